@@ -20,6 +20,7 @@ from tests.editions.publishing import (
     all_follow,
     ask,
     hand_to,
+    hivewise,
     publish,
     vouched,
     write_map,
@@ -110,6 +111,20 @@ async def test_an_app_on_the_map_from_before_a_split_in_the_boxes_csv(town):
     with pytest.raises(BadRequest, match="segment 171 is not among"):
         await ask(phone, 171)
     assert await phone.erase(segments=[7]) == 6 and not await phone.shared()
+
+
+async def test_a_log_may_be_in_the_ids_of_a_csv_that_is_newer_than_the_config_s(town, box):
+    """One half of the split road keeps its id there."""
+    _, client = box
+    await publish(town, {7 if id == 171 else id: road for id, road in SPLIT.items()})
+    await hand_to(town, "box", client)
+    rows = [f"{t.segment},{t.time},rain,{t.seconds}\n" for t in trips(7, 20) + trips(172, 90)]
+    (log := town.folder / "log.csv").write_text("segment,time,weather,seconds\n" + "".join(rows))
+    options = "--map", town.folder / "published.csv", "--config", town.folder / "box/node.toml"
+    for counts in ("12 stored, 0 already", "0 stored, 12 already"):
+        assert counts in await hivewise("observe", log, *options)
+    halves = [(await answered(client, id)).seconds for id in (await ask(client, 7)).successors]
+    assert halves == pytest.approx([20, 90], rel=0.05)
 
 
 async def test_a_phone_with_another_origin_answers_under_an_alias_that_it_lists(town):

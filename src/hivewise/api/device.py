@@ -152,3 +152,5 @@ class Status(msgspec.Struct, frozen=True):
     """Those that it found changed, and that the network's calendar overrules."""
     shared_until: dt.datetime | None = None
     """While a change has no receipt: until when keepers may serve the answers that it replaces."""
+    network_map_file: str = ""
+    """The node's built copy of the map in force."""

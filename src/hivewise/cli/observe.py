@@ -2,8 +2,9 @@
 
 from bisect import bisect_left, bisect_right
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import UTC, tzinfo
 from functools import partial
@@ -37,6 +38,7 @@ from hivewise.files.observations import (
     toward_time_order,
 )
 from hivewise.files.table import FileError, column_name
+from hivewise.maps.mapfile import MapFile
 from hivewise.maps.sources import open_map
 from hivewise.model.citymap import CityMap
 from hivewise.model.observation import MAX_ID_BYTES, Observation
@@ -143,12 +145,12 @@ def observe(
     with connect(config, api, token) as client:
         status = client.status()
         city, zone = _map_in_force(status), _zone_of(status)
-        ids = None
+        own, to_apps_id = city, None
         if logs_map is not None:
             if city is None:
                 raise BadRequest(f"--map needs {status.map} as the node loaded it; reload first")
             own = open_map(logs_map, status.map_decimal or decimal, status.map_ragged or ragged)
-            ids = AppIds(own, city)
+            to_apps_id = _translation(own, city, status)
         # An edition may have roads that the file lacks, and only the node knows those.
         all_roads = city if status.network_map == status.map_digest else None
         ignored = set(map(column_name, ignore_column or ()))
@@ -168,10 +170,10 @@ def observe(
 
         def batches_of(path: Path, tally: Tally) -> Iterator[list[_Entry]]:
             ordered = in_time_order if status.kind == "phone" else toward_time_order
-            entries = _entries(
-                ordered(read(path, ids.map if ids else city, zone, tally.reject)), tally
-            )
-            return _batches(_in_present_ids(entries, ids) if ids else entries, all_roads)
+            entries = _entries(ordered(read(path, own, zone, tally.reject)), tally)
+            if own and to_apps_id:
+                entries = _in_present_ids(entries, own, to_apps_id)
+            return _batches(entries, all_roads)
 
         each = list(map(batches_of, files, tallies))
         jobs = [(batches, [tally]) for batches, tally in zip(each, tallies, strict=True)]
@@ -205,15 +207,29 @@ def _zone_of(status: Status) -> tzinfo:
         return UTC
 
 
-def _in_present_ids(entries: Iterable[_Entry], ids: AppIds) -> Iterator[_Entry]:
+def _translation(logs: CityMap, apps: CityMap, status: Status) -> Callable[[int], int | None]:
+    """From a log's ids to the apps'. If the edition was built from the log's map, it has the table,
+    also for roads that are newer than the config's map."""
+    if status.network_map_file and apps.digest not in (logs.digest, status.network_map):
+        with suppress(FileError):  # the caller may have no right to read the node's folder
+            network = MapFile(local_path(status.network_map_file))
+            if network.renaming_of(logs.digest) is not None:
+                there, back = AppIds(logs, network), AppIds(apps, network)
+                return lambda id: None if (road := there.permanent(id)) is None else back.own(road)
+    return AppIds(logs, apps).permanent
+
+
+def _in_present_ids(
+    entries: Iterable[_Entry], own: CityMap, to_apps_id: Callable[[int], int | None]
+) -> Iterator[_Entry]:
     for entry in entries:
         row = entry.row
-        if (segment := ids.permanent(row.segment)) is not None:
-            exit = None if row.next_segment is None else ids.permanent(row.next_segment)
+        if (segment := to_apps_id(row.segment)) is not None:
+            exit = None if row.next_segment is None else to_apps_id(row.next_segment)
             yield entry._replace(
                 row=replace(row, segment=segment, next_segment=exit, map_told=True)
             )
-        elif row.segment in ids.map.segments:
+        elif row.segment in own.segments:
             entry.reject(f"segment {row.segment} of --map is no single road of the node's map")
         else:
             entry.reject(f"segment {row.segment} is not on the map that --map names")

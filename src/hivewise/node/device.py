@@ -418,6 +418,7 @@ class Device:
             map_ragged=self.config.map_ragged,
             edition=self.editions.held.signed.edition.number,
             network_map=self.city.digest,
+            network_map_file=path_text(self.editions.map_file),
             calendar_digest=self.desk.calendar.digest,
             differs_from=self.editions.rivals(),
             needs_restart=self._needs_restart,

@@ -103,6 +103,10 @@ class Following:
     def held(self) -> Held:
         return self._notices.held
 
+    @property
+    def map_file(self) -> Path:
+        return self._shelf.path_of(name_of(self.ids.city))
+
     def may_misfile(self) -> bool:
         """Whether its trips may lie under the wrong hours, so that its answers need a label."""
         return self._notices.has_other_rules

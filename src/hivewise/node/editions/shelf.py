@@ -66,9 +66,12 @@ class Shelf:
     def _all(self, pattern: str) -> list[Path]:
         return list(self._folder.glob(f"map-{pattern}"))
 
+    def path_of(self, name: MapName) -> Path:
+        return self._path(f"{key_of(name)}.map")
+
     def find(self, name: MapName) -> MapFile | None:
         try:
-            return MapFile(self._path(f"{key_of(name)}.map"))
+            return MapFile(self.path_of(name))
         except FileError:
             return None
 
@@ -76,7 +79,7 @@ class Shelf:
         """Raises `FileError` unless the parcel gives exactly that map, and OSError."""
         if found := self.find(name):
             return found
-        path = self._path(f"{key_of(name)}.map")
+        path = self.path_of(name)
         return install(parcel, name, path, self._to_read_whole(base) if base else None)
 
     def _to_read_whole(self, city: CityMap) -> MapFile | None:
@@ -93,7 +96,7 @@ class Shelf:
             built = import_map(
                 config.map, self._path("own.new"), config.map_decimal, config.map_ragged
             )
-            built.path.replace(self._path(f"{key_of(built.name)}.map"))
+            built.path.replace(self.path_of(built.name))
             for earlier in self._all("*.name"):
                 earlier.unlink()
         except OSError:  # a node must start on a full disk too, so that its rider can erase
