@@ -309,11 +309,20 @@ def test_a_private_area_holds_through_new_ids_and_then_a_survey(store, city, loa
     assert (times(store), store.warnings) == ({1: 2}, [])
 
 
-def test_on_an_even_grid_a_new_origin_sets_trips_aside_and_an_area_still_erases_them(start, load):
+def test_on_an_even_grid_a_new_origin_sets_trips_aside_and_an_area_s_erase_names_them(start, load):
+    """It may be the same street, cut 12 roads further on. Then they are not in that area."""
     drive(store := start(city=CityMap(street(lambda _: 500))), 13, 1)
     store = load(store, CityMap(street(lambda _: 500, east_m=6000)))
     assert not times(store) and "set aside" in store.warnings[0]
-    assert erase(store, area=Area(12_500, 0, 10)) == Erased(3)
+    assert erase(store, area=Area(12_500, 0, 10)) == Erased(0, unplaced=[13])
+    assert erase(store, segments=[13]) == Erased(3)
+
+
+def test_an_even_grid_that_moves_by_no_whole_block_keeps_trips_and_an_area_erases_them(start, load):
+    drive(store := start(city=CityMap(street(lambda _: 500))), 13, 1)
+    store = load(store, CityMap(street(lambda _: 500, east_m=6100)))
+    assert times(store) == {13: 1}
+    assert erase(store, area=Area(12_600, 0, 10)) == Erased(3)
 
 
 @pytest.mark.parametrize("seed", range(4))
