@@ -45,5 +45,7 @@ def start(data, city, stop):
 def reads(monkeypatch):
     """The roads whose observations are read from now on, to be learned again."""
     found, read = [], TripTable.on_roads
-    monkeypatch.setattr(TripTable, "on_roads", lambda t, keys: found.append(keys) or read(t, keys))
+    monkeypatch.setattr(
+        TripTable, "on_roads", lambda t, keys, *hours: found.append(keys) or read(t, keys, *hours)
+    )
     return found

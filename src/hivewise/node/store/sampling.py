@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import Mode, context_of, describe_slot, split
+from hivewise.model.context import Mode, context_of, split
 from hivewise.model.history import day_of
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS, Observation
 from hivewise.model.plausibility import is_possible
@@ -24,7 +24,6 @@ from hivewise.node.store.trip_ends import TripEnds
 
 _LEAST_COVERED: Final = 0.3
 """A smaller part of a joined road says too little of the whole, and its stops would be scaled."""
-_HOUR_US: Final = 3_600_000_000
 _ROUNDING_S: Final = 60
 """Many logs give a leg's start in whole minutes."""
 _MOST_AT_ONCE: Final = 64
@@ -103,14 +102,6 @@ def samples_of(
             seconds, last = sum(piece.leg.seconds for piece in passage) / covers, passage[-1]
             take(last.trip, last.row, last.segment, _timed(passage[0].leg, seconds))
     return sorted(found, key=itemgetter(0)) if pieces else found
-
-
-def in_hours_of(slots: Iterable[int], trips: list[Trip]) -> list[Trip]:
-    """Leaves out, cheaply, most of those that are in other slots. None may have a shift."""
-    hours = {describe_slot(slot)[1] for slot in slots}
-    return [
-        t for t in trips if t.clock or type(t.time) is not int or t.time // _HOUR_US % 24 in hours
-    ]
 
 
 def _passages(pieces: list[_Piece]) -> list[list[_Piece]]:

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.confidence import NO_PRIOR
-from hivewise.model.context import Context, Mode, split
+from hivewise.model.context import Context, Mode, describe_slot, split
 from hivewise.model.ends import MOST_SHIFT_S
 from hivewise.model.holdback import HoldBack
 from hivewise.model.journeys import with_exits
@@ -35,7 +35,7 @@ from hivewise.node.store.identity import Arrival
 from hivewise.node.store.placing import SET_ASIDE
 from hivewise.node.store.relearning import Samples
 from hivewise.node.store.roads import AppIds, RoadKey, Roads
-from hivewise.node.store.sampling import in_hours_of, samples_of
+from hivewise.node.store.sampling import samples_of
 from hivewise.node.store.store_state import State
 from hivewise.node.store.trip import on_clock
 from hivewise.node.store.trip_ends import TripEnds
@@ -363,16 +363,17 @@ class StoredModel:
         def read(
             segment: int, calendar: Calendar, slots: frozenset[int] | None
         ) -> Iterator[Samples]:
-            found = self.table.by_clock(calendar.clock).on_roads(self.roads.filed(segment))
+            hours = {describe_slot(slot)[1] for slot in slots or ()}
+            found = self.table.by_clock(calendar.clock).on_roads(self.roads.filed(segment), hours)
             if calendar.offsets not in ends:
                 ends[calendar.offsets] = self._find_ends(self.state, calendar)
             by = self.roads, ends[calendar.offsets], calendar, self.city, self.state.mode, segment
             parts = (
                 [t for t in some if t.number < first_new and t.number not in held] for some in found
             )
+            near = (samples_of(trips, *by) for trips in parts)
             if slots is None:
-                return (samples_of(trips, *by) for trips in parts)
-            near = (samples_of(in_hours_of(slots, trips), *by) for trips in parts)
+                return near
             return ([one for one in some if split(one[1][0])[1] in slots] for some in near)
 
         ends = {self.calendar.offsets: self.ends}

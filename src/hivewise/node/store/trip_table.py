@@ -221,20 +221,28 @@ class TripTable:
     def numbered(self, numbers: Sequence[int]) -> list[Trip]:
         return self._read(self._database.where_in("SELECT * FROM trips WHERE number IN", numbers))
 
-    def on_roads(self, roads: Iterable[RoadKey]) -> Iterator[list[Trip]]:
-        """Those stored by now, in order of arrival. It takes no longer in a larger store."""
-        numbers = sorted({n for road in roads for n in self._numbers_on(road)})
+    def on_roads(
+        self, roads: Iterable[RoadKey], hours: Collection[int] = ()
+    ) -> Iterator[list[Trip]]:
+        """Those stored by now, in order of arrival. It takes no longer in a larger store.
+
+        With `hours` of the day, it leaves out the rows that are surely in others.
+        """
+        numbers = sorted({n for road in roads for n in self._numbers_on(road, hours=hours)})
         parts = (numbers[n : n + _ROWS_A_SCAN] for n in range(0, len(numbers), _ROWS_A_SCAN))
         return map(self.numbered, parts)
 
     def has_any(self, road: RoadKey, exit: int | None = None) -> bool:
         return bool(self._numbers_on(road, 1, exit))
 
-    def _numbers_on(self, road: RoadKey, most: int = -1, exit: int | None = None) -> list[int]:
+    def _numbers_on(
+        self, road: RoadKey, most: int = -1, exit: int | None = None, hours: Collection[int] = ()
+    ) -> list[int]:
         keyed = "CROSS JOIN trips USING (number) WHERE key BETWEEN ?3 AND ?4"
+        in_hours = f"clock OR time / {_HOUR_US} % 24 IN ({','.join(map(str, hours))})"
         sql = " UNION ALL ".join(
             f"SELECT number {rows} AND sent_as = ?1 AND generation = ?2"
-            " AND (?6 IS NULL OR exit = ?6)"
+            f" AND (?6 IS NULL OR exit = ?6) AND ({in_hours if hours else 1})"
             for rows in (_UNKEYED, *(f"FROM {table} {keyed}" for table in KEY_TABLES))
         )
         keys = _road_key(road[0]), _road_key(road[0]) + (1 << _ROAD_SHIFT) - 1
