@@ -1,10 +1,24 @@
 # 501. After an odd week, a road's return to normal was not seen in time
 
-**Status:** partly fixed
+**Status:** fixed
 
-**Since 0.6.0.** For its first days, a return to normal gives the same observations as a pause in a lasting change, or a run of
-green at a new light. A quicker rule for one is a wrong rule for the others, as the costs below show. That is a trade-off, and no
-proof that this rule is the best.
+**Since 0.6.0.** The wrong guess was that a return could not be told from a pause. The fault was in finding the week's start. A run of the cumulative sum that had opened
+by chance was still open when the week began, so the change was placed up to 11 days early, or failed its test of ranks. The search that corrects this looked for two levels
+in all the days, and the return blurred them. If it finds none, it now looks again in the days up to where the run is plainest.
+
+| Of 1,000 roads, over 10% off or shown with stops, eight trips after | Before | Now |
+| --- | --- | --- |
+| Five days at 3 times the usual time | 12.6% | 2.5% |
+| At 1.5 times | 6.3% | 0.5% |
+| At 0.67 times | 5.5% | 1.0% |
+| Four days at 3 times | 22.4% | 3.8% |
+| Five at 3 times, with a spread of 0.2 in place of 0.08 | 21.3% | 14.4% |
+| Five at 1.5 times, with that spread | 28.7% | 26.4% |
+
+Eight trips with a spread of 0.2 have a standard error of 7%, so even their exact mean is over 10% off for one road in six. Of 5,000 roads that never changed,
+at most 0.2 points more lose days.
+
+The rest of this page describes 0.6.0, but for its test.
 
 **Found by:** the independent test of the clients
 
@@ -28,4 +42,4 @@ The trips before the odd week stay dropped, so confidence falls.
 **What failed.** Dropping only the odd days kept the confidence. But a road that had settled 25% slower after its roadworks kept its old trips,
 and its interval covered 67%, against 86%.
 
-**Test.** `tests/model/test_odd_weeks.py`. What is left is an expected failure there. The finder's script passes on an installed build.
+**Test.** `tests/model/test_odd_weeks.py`. The finder's script passes on an installed build.

@@ -24,13 +24,8 @@ def share_off(spell_s):
 
 
 @pytest.mark.parametrize("spell_s", [60, 135, 270])
-def test_most_roads_are_back_to_normal_eight_trips_after_an_odd_week(spell_s):
-    assert share_off(spell_s) < 0.25
-
-
-@pytest.mark.xfail(strict=True, reason="known issue 501: some odd weeks are not found")
-def test_nearly_every_road_is_back_to_normal_eight_trips_after_a_week_of_roadworks():
-    assert share_off(270) < 0.05
+def test_nearly_every_road_is_back_to_normal_eight_trips_after_an_odd_week(spell_s):
+    assert share_off(spell_s) < 0.05
 
 
 def test_a_new_light_keeps_its_first_red_days_if_it_is_red_again():

@@ -71,7 +71,7 @@ def _first_change(days: Sequence[float]) -> int:
     usual = sorted(days[:_FIRST_DAYS])
     rise = fall = 0.0
     rose = fell = _FIRST_DAYS
-    alarmed = False
+    alarmed = 0  # where the latest run to raise the alarm began
     for end, value in enumerate(days[_FIRST_DAYS:], _FIRST_DAYS + 1):
         rank = (bisect_left(usual, value) + bisect_right(usual, value) + 1) / (2 * len(usual) + 2)
         most = min(abs(value - usual[len(usual) // 2]) / _LEAST_DEVIATION, _MOST_A_DAY)
@@ -84,20 +84,30 @@ def _first_change(days: Sequence[float]) -> int:
         if rise >= _ALARM or fall >= _ALARM:
             start = rose if rise > fall else fell
             if abs(_rank_sum(days[:start], days[start:end])) >= _CLEAR_RANKS:
-                return max(start, _plainest_change(days))
-            alarmed = True
+                return max(start, _placed(days, start))
+            alarmed = start
         # Days join the scale only once they are in no run, or a run would excuse itself.
         for settled in days[len(usual) : min(rose, fell)]:
             insort(usual, settled)
-    return _plainest_change(days) if alarmed else 0
+    return _placed(days, alarmed) if alarmed else 0
 
 
-def _plainest_change(days: Sequence[float]) -> int:
-    """The day that best parts them into two levels, or 0 if those are not plainly apart.
+def _placed(days: Sequence[float], start: int) -> int:
+    """The first day of the change behind a run that began at `start`, or 0 if none is plain.
 
     A run that opened by chance may still be open when the road changes. The change then falls
-    within that run, and not at its start.
+    within that run, and not at its start. If it has ended since, the later days would blur it.
     """
+    if lasting := _plainest_change(days, _PLAIN_RANKS):
+        return lasting
+    usual = median(sorted(days[:start]))
+    sums = accumulate([value - usual for value in days[start:]])
+    gains = [total * total / count for count, total in enumerate(sums, 1)]
+    return _plainest_change(days[: start + gains.index(max(gains)) + 1], _CLEAR_RANKS)
+
+
+def _plainest_change(days: Sequence[float], least_ranks: float) -> int:
+    """The day that best parts them into two levels, or 0 if those are not plainly apart."""
     ordered, count = sorted(days), len(days)
     least, most = ordered[_FEWEST_DAYS - 1], ordered[-_FEWEST_DAYS]
     sums = list(accumulate([min(max(value, least), most) for value in days]))
@@ -109,7 +119,7 @@ def _plainest_change(days: Sequence[float]) -> int:
     before, since = sorted(days[:first]), sorted(days[first:])
     if not first or abs(median(since) - median(before)) < _PLAIN_CHANGE:
         return 0
-    return first if abs(_rank_sum(before, since)) >= _PLAIN_RANKS else 0
+    return first if abs(_rank_sum(before, since)) >= least_ranks else 0
 
 
 def _change_back(earlier: Sequence[float], days: Sequence[float]) -> int:
