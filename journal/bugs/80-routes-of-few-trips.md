@@ -1,11 +1,31 @@
 # 80. A route's interval held few trips where its riders had few
 
-**Status:** partly fixed
+**Status:** limit
 
-**Since 0.6.0.** Four trips now show two stops, and the pool adds back lone ones ([the sketch](../sketch.md)). With modes told,
-none of the 72 routes over stops covers under 70%. What is left is a sole rider of four trips over one or five unmarked ferries,
-which covers 60 to 68%, since a lone long wait must not show. The case of five passed in 0.6.0, so it is no limit. Letting each leg of few
-trips allow for a wait as long as the other legs show took it from 60 to 66%, and gained nothing in the score. That was undone.
+**Since 0.6.0.** Four trips now show two stops, and the pool adds back lone ones ([the sketch](../sketch.md)). A leg of few trips that shows
+no stops may also hide what the route's average leg met, and a marked one allows for the error of its mean delay. For a sole rider's four trips,
+on the test's seed:
+
+| Cover over so many ferries | 1 | 5 | 20 |
+| --- | --- | --- | --- |
+| 0.6.0 | 66% | 73% | 68% |
+| The sketch alone | 67% | 60% | 76% |
+| Now | 67% | 71% | 77% |
+| Marked, the sketch alone | 71% | 71% | 69.7% |
+| Marked, now | 74% | 74% | 75% |
+
+These pass the test's 70% narrowly. On three other seeds, five unmarked ferries cover 72 to 74%, and 20 cover 68 to 73%. On six, marked ones cover 66 to 82%.
+
+It has a cost where a route's one unmarked ferry is taken for a sign of others. With nine plain streets, all known from four trips, `high_s` is 56 minutes
+when the ferry shows. It was 41, and the truth is 33. The score of streets with no modes or marks is 0.014 worse in 34.1, three groups are 0.1 to 0.3 better,
+and no other moves by a printed digit. Asking for two legs that show waits had no such cost, but covered 64% over five ferries. Adding the allowance
+to the one for lone stops, which is about the same hidden waits, covered 83% over 20, but made told routes score worse.
+
+**The limit** is one unmarked ferry. Of 2,000 riders with four trips over it, 910 met at most one wait. A lone long wait must not show, and all 910 gave exactly the
+route's answer that their quick trips alone would give on a road with no ferry. An interval that suits that road can hold only the 60% of ferry trips that do not wait,
+and it holds 57%. The other riders' intervals hold 77%. The mean could reach 70% by widening those, but that would do nothing for the 910.
+
+The rest of this page describes 0.6.0.
 
 **Found by:** the project's own benchmark
 

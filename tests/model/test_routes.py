@@ -202,13 +202,16 @@ async def test_a_route_of_lights_and_a_ferry_takes_a_time_that_real_trips_take(f
     )
 
 
-async def covered(road, riders, days, legs, mapped=False, plain=0):
+async def covered(road, riders, days, legs, mapped=False, plain=0, **marks):
     """The share of real trips in the intervals of routes over such roads.
 
-    Each rider also knows so many `plain` roads, which have no stops.
+    Each rider also knows so many `plain` roads, which have no stops. The map gives each of the
+    others these `marks`.
     """
     random, offered = Random(riders), defaultdict(list)
-    city = [Segment(n, n, n + 1, 0, 0, 14 * road.moving_s, road.moving_s) for n in range(100)]
+    city = [
+        Segment(n, n, n + 1, 0, 0, 14 * road.moving_s, road.moving_s, **marks) for n in range(100)
+    ]
     contexts = [context_of(leg.segment, slot_of("weekday", 8, "clear")) for leg in city]
     roads = {leg.segment: leg for leg in city if mapped}
     for _ in range(riders):
@@ -220,7 +223,8 @@ async def covered(road, riders, days, legs, mapped=False, plain=0):
         ]
         for context, estimate in Model.from_history(samples, TODAY, roads=roads).estimates.items():
             offered[context].append(estimate)
-    ask_all = Oracle(offered).ask_all
+    oracle = Oracle(offered)
+    oracle.roads, ask_all = roads, oracle.ask_all
     routes = [random.sample(city, legs) for _ in range(30)]
     said = [await ask_trip(route, at(8, 10), "clear", ask_all) for route in routes]
     real = [sum(road.drive(random) for _ in range(legs)) for _ in range(500)]
@@ -320,13 +324,18 @@ UNSEEN = pytest.mark.xfail(strict=True, reason="a limit (80): a lone long wait m
     ("riders", "days", "legs"),
     [(20, 7, 1), (20, 7, 5), (20, 7, 20)]
     + [
-        pytest.param(n, 4, legs, marks=UNSEEN if n == 1 and legs < 20 else [])
+        pytest.param(n, 4, legs, marks=UNSEEN if n == legs == 1 else [])
         for n in (1, 4, 20)
         for legs in (1, 5, 20)
     ],
 )
 async def test_a_route_allows_for_ferries_that_riders_of_few_trips_missed(riders, days, legs):
     assert await covered(ROADS_WITH_STOPS["a ferry"], riders, days, legs) > 0.7
+
+
+@pytest.mark.parametrize("legs", [1, 5, 20])
+async def test_a_route_allows_for_marked_ferries_that_a_sole_rider_missed(legs):
+    assert await covered(ROADS_WITH_STOPS["a ferry"], 1, 4, legs, mapped=True, ferry=True) > 0.7
 
 
 @pytest.mark.parametrize("others", [0, 2])

@@ -12,10 +12,11 @@ from msgspec.structs import astuple
 
 from hivewise.api.replies import Consensus
 from hivewise.model.citymap import Segment
+from hivewise.model.confidence import NORMAL_90
 from hivewise.model.estimate import Stops
 from hivewise.model.pooling import FEW_POOLED
 from hivewise.model.posterior import STEP
-from hivewise.model.stops import unseen_part
+from hivewise.model.stops import delay_square, unseen_part
 from hivewise.model.walks import walked_s
 
 _FEW_STOPS: Final = 3  # in a whole pool. Where so few show, other roads hide theirs altogether
@@ -41,9 +42,13 @@ class Allowance(NamedTuple):
     quicker_s: float = 0.0
     """What it may save on average, if their few trips all stopped and others do not."""
     walked_s: float = 0.0
-    """A wait that it may show too seldom, as riders took it for a walk."""
+    """A wait that it may show too seldom, as riders took it for a walk or have few trips."""
     shows: float = 0.0
     """1 if it shows stops."""
+    met_s: float = 0.0
+    """The mean delay that its trips met, if they are so few that they might have missed it."""
+    met_square: float = 0.0
+    """That delay's mean square."""
 
 
 NO_ALLOWANCE: Final = Allowance()
@@ -57,18 +62,24 @@ def allowance_for(
     # A few experts help little, since a router may have picked those who met no stop.
     is_thin = trips == STEP * experts and experts <= FEW_POOLED
     blind = 1.0 if is_thin else _BLIND_WITH_SIX if trips == 2 * STEP else 0.0
-    quicker_s = blind * _MAY_BE_QUICK * max(moving_s - _HELD_UP * free_s, 0)
+    held_s = max(moving_s - _HELD_UP * free_s, 0)
+    quicker_s = blind * _MAY_BE_QUICK * held_s
     if pooled.stops is None:
-        return NO_ALLOWANCE if is_marked or not blind else Allowance(0, blind, quicker_s)
-    if is_marked:
-        return Allowance(quicker_s=quicker_s) if quicker_s else NO_ALLOWANCE
+        if is_marked or not blind:
+            return NO_ALLOWANCE
+        met_s = blind * held_s - quicker_s
+        return Allowance(0, blind, quicker_s, met_s=met_s, met_square=met_s * held_s)
     stops = Stops(*astuple(pooled.stops))
+    if is_marked:
+        error_s = blind * sqrt(delay_square(stops) / max(trips, STEP))  # of its mean delay
+        return Allowance(quicker_s=quicker_s, walked_s=error_s) if blind else NO_ALLOWANCE
     unseen_s, hidden_s = 0.0, _UNTOLD * walked_s(road, stops, each)
     if stops.share * trips < _FEW_STOPS * sqrt(max(experts, 1)):
         # The rarer the stops, the more roads met just one for each road that met two.
         lone = _LONE * max(_NONE_LONE - stops.share, 0) * unseen_part(stops)
         unseen_s = lone * stops.wait_s / max(trips, STEP)
-    return Allowance(unseen_s, 0, 0, hidden_s, 1)
+    met_s = blind * stops.share * stops.wait_s
+    return Allowance(unseen_s, 0, 0, hidden_s, 1, met_s, blind * delay_square(stops))
 
 
 def blended(own: Allowance, other: Allowance, weight: float) -> Allowance:
@@ -83,11 +94,11 @@ def widened(
     """A median and its interval as they are given out."""
     seconds, low_s, high_s = times_s
     if any(leg is not NO_ALLOWANCE for leg in legs):
-        _, blind, quicker_s, hidden_s, _ = zip(*legs, strict=True)
+        _, blind, quicker_s, hidden_s, *_ = zip(*legs, strict=True)
         high_s += _unseen_s(legs)
         high_s = seconds + hypot(high_s - seconds, _WALKED_REACH * hypot(*hidden_s))
         if any(blind):
-            high_s = _with_blind_legs(seconds, high_s, blind)
+            high_s = _with_blind_legs(seconds, high_s, blind, _delay_like(legs))
             # With nearly no trips left above the interval, more may lie below it.
             low_s *= (seconds / low_s) ** (_GIVEN_UP * sum(blind) / len(blind)) if low_s else 1
         less_s = sum(quicker_s) + _ALL_QUICK * hypot(*quicker_s)
@@ -107,9 +118,27 @@ def _unseen_s(legs: Sequence[Allowance]) -> float:
     return _together([leg.unseen_s for leg in legs]) * min(len(legs) / showing - 1, 1)
 
 
-def _with_blind_legs(seconds: float, high_s: float, blind: Sequence[float]) -> float:
-    """The high end of an interval, if each leg may have an ordinary light or crossing."""
-    mean_s, deviation_s = _ORDINARY_DELAY_S
+def _delay_like(legs: Sequence[Allowance]) -> tuple[float, float]:
+    """What a blind leg may hide, in the form of `_ORDINARY_DELAY_S`, which is the least.
+
+    Its few trips may just have been luckier than those of the route's average leg.
+    """
+    blind = sum([leg.blind for leg in legs])
+    usual_s = sum([leg.met_s for leg in legs]) / len(legs)
+    usual_square = sum([leg.met_square for leg in legs]) / len(legs)
+    mean_s = sum([leg.blind * max(usual_s - leg.met_s, 0) for leg in legs]) / blind
+    square = sum([leg.blind * max(usual_square - leg.met_square, 0) for leg in legs]) / blind
+    deviation_s = sqrt(max(square - mean_s**2, 0))
+    mean_s -= (1 + _LIKELY) * _unseen_s(legs) / blind  # already in the time and in its high end
+    light_s, reach_s = _ORDINARY_DELAY_S
+    return max(mean_s, light_s), max(NORMAL_90 * deviation_s, reach_s)
+
+
+def _with_blind_legs(
+    seconds: float, high_s: float, blind: Sequence[float], delay_s: tuple[float, float]
+) -> float:
+    """The high end of an interval, if each blind leg may hide this delay."""
+    mean_s, deviation_s = delay_s
     legs, (further_s, few) = hypot(*blind) ** 2, _ONE_CROSSING
     variance = max(deviation_s**2 * legs, further_s**2 * min(legs, few))
     return seconds + mean_s * sum(blind) + sqrt((high_s - seconds) ** 2 + variance)
