@@ -391,7 +391,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [494](494-a-lone-relay-s-restart.md) | A lone listed relay did not count its saved votes after a restart | fixed |
 | [495](495-no-stand-in-of-one-s-own.md) | A device's own published knowledge was never its own `nearby` | partly fixed |
 | [500](500-a-vans-own-stops.md) | A van's own stops are taken for a light that the cars missed | limit |
-| [501](501-an-odd-week.md) | After an odd week, a road's return to normal was not seen in time | limit |
+| [501](501-an-odd-week.md) | After an odd week, a road's return to normal was not seen in time | fixed |
 | [502](502-a-route-jammed-as-a-whole.md) | A route that is jammed as a whole on a few days is too slow on all | fixed |
 | [503](503-old-riders-put-new-ones-out.md) | Riders of half a year ago put this week's out of the consensus | fixed |
 | [504](504-disputes-at-a-long-light.md) | Honest riders at a long light were disputed twice as often as in 0.5.0 | fixed |
