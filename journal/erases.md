@@ -17,9 +17,11 @@ the model's cache is written anew and the file is blanked.
 
 These are single runs of `python -m bench.node.erases --observations 10000000` at `e6fc2aa9`, uncompiled, on a busy 32-core AMD EPYC. The study's rows were others.
 
-**The price is silence.** 0.6.0 went on answering from the erased trips until its commit. Now a road is withheld until it is learned again, and a day touches every road.
-With 600,000 rows, a real box left 99 of 209 questions unanswered for 20 s, where 0.6.0 answered all and took 7 s. The whole road is learned again, and 0.6.0 took only
-the contexts that lost a row. Keeping debts by context would shorten that, and was not built.
+Run again after the change below, at a load average of 60 to 150, they took 21 and 458 s, and the longest waits were 15 and 19 s. We did not separate the load from the change.
+
+**The price is silence.** 0.6.0 went on answering from the erased trips until its commit. We first withheld each whole road until it was learned again, and a day touches every road.
+With 600,000 rows, a real box left 99 of 209 questions unanswered for 20 s, where 0.6.0 answered all and took 7 s. Now a box withholds only the contexts that lose a row, which left
+23 of 235 unanswered. It still took 23 s, uncompiled, so the work for each road matters more than that for each row.
 
 | Question | Answer |
 | --- | --- |

@@ -219,14 +219,19 @@ class Eraser:
 
     def _delete_slice(self, job: _Job) -> bool:
         """Returns whether that was the last."""
+        e, roads = job.erasure, self._stored.roads
+        others = e.ids, e.since, e.until, e.sources, e.journeys
+        is_whole = job.roads is not None and all(value is None for value in others)
+        is_whole = is_whole and all(
+            roads.filed(s) <= (job.roads or set()) for s in roads.filed_under(job.roads)
+        )
         while True:
             found, done = self._find(job, job.done, self._most)
             is_last = done >= self._last_for(job)
             try:
                 if found or is_last:
-                    self._stored.delete(
-                        [found], self._recorder(job, found, is_last), more=not is_last
-                    )
+                    record = self._recorder(job, found, is_last)
+                    self._stored.delete([found], record, more=not is_last, whole_roads=is_whole)
                 break
             except StoreUnwritable:
                 if len(found) <= _SMALLEST_SLICE:
@@ -257,7 +262,10 @@ class Eraser:
                 )
                 stay = self._stored.table.contents_like(trips) if may_differ else set()
                 alone = Trip.counted_content if by_label else Trip.content
-                names = [t.numbered_content() if t.content() in stay else alone(t) for t in trips]
+                names = [
+                    t.numbered_content() if stay and t.content() in stay else alone(t)
+                    for t in trips
+                ]
                 # Those of a missed erasure only count: a later copy may have these rows anew.
                 names = [b"missed"] * len(trips) if erasure.missed_at else names
                 self._controls.keep_fingerprints(erased, names)

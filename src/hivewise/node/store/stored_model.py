@@ -391,11 +391,13 @@ class StoredModel:
         record: Callable[[list[Trip]], int],
         *,
         more: bool = False,
+        whole_roads: bool = False,
     ) -> int:
         """In one commit. Returns how many there were. Their roads are withdrawn, for `work`.
 
         `record` is given the rows before the commit, and last none. It returns `State.erased`.
-        Unless `more` are about to go, one slice of that work is done at once.
+        Unless `more` are about to go, one slice of that work is done at once. If `whole_roads`
+        go, the rows' contexts need not be worked out.
         """
         held, count, ways = self._held(), 0, set[tuple[RoadKey, int | None]]()
         unlearned, is_damaged = held.keys(), False
@@ -411,7 +413,8 @@ class StoredModel:
                     ways.update((trip.road, trip.exit) for trip in trips)
                     is_damaged |= not all(map(Trip.content, trips))
                     held.forget({trip.number for trip in trips})
-                    for n, sample in self._samples(t for t in trips if t.number not in unlearned):
+                    learned = () if whole_roads else (t for t in trips if t.number not in unlearned)
+                    for n, sample in self._samples(learned):
                         numbers[sample[0]].append(n)
                 # An upload that was undone leaves rows too, so even an empty erase is scrubbed.
                 state = replace(self.state, erased=record([]), held=held.trips, scrub_due=True)
@@ -419,7 +422,7 @@ class StoredModel:
                     state = self._without(state, count, whole)
                     if is_damaged:  # that row may have counted on any road
                         ways.update((key, None) for key in self.roads.in_use())
-                    self._forget(ways, numbers, is_damaged)
+                    self._forget(ways, numbers, is_damaged or whole_roads)
                 state = self._write(state, lesson := self._lesson(()))
             self._commit(state, lesson)
         except BaseException:
@@ -447,11 +450,11 @@ class StoredModel:
         self,
         ways: set[tuple[RoadKey, int | None]],
         numbers: dict[Context, list[int]],
-        is_damaged: bool,
+        is_unsure: bool,
     ) -> None:
         """`ways` are the roads and exits of the erased rows."""
         # A leg's context may depend on others: by a journey's shift, or on a road that was joined.
-        is_unsure = is_damaged or self._freshness is not None
+        is_unsure = is_unsure or self._freshness is not None
         rows = ((key, row) for key, _ in ways if (row := self.roads.row(key)))
         segments = self.roads.filed_under(
             key for key, row in rows if is_unsure or row.heirs != ((row.segment, 1.0),)

@@ -290,8 +290,11 @@ class TripTable:
         return trips
 
     def _drop_keys(self, trips: Collection[Trip]) -> None:
-        keys, damaged = keys_of(trips), [(trip.number,) for trip in trips if not trip.content()]
-        for table in KEY_TABLES:
+        keys = keys_of(trips)
+        damaged = [(n,) for n in {trip.number for trip in trips} - {number for _, number in keys}]
+        for table in KEY_TABLES if trips else ():
+            if not self._database.select(f"SELECT 1 FROM {table} LIMIT 1"):
+                continue
             self._database.delete(table, "key = ? AND number = ?", keys)
             self._database.delete(table, "number = ?", damaged)
 
