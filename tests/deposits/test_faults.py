@@ -151,3 +151,16 @@ def test_doubt_ends_for_a_rider_whose_app_always_starts_cold_and_never_runs_for_
         town.run(40)
         town.start("cat")
     assert reasons == ["catching_up"] * 3 + [None]
+
+
+def test_a_deposit_that_all_its_keepers_lost_long_ago_comes_back_when_its_phone_wakes():
+    town = Town(2)
+    town.run(60)
+    town.pause("ann")
+    for box in town.all_boxes:
+        town.wipe(box)
+    town.run(140)
+    assert town.says() == ("bob", "catching_up")
+    town.resume("ann")
+    town.run(3)
+    assert town.says() == ("ann", "catching_up")

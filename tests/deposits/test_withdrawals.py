@@ -81,9 +81,11 @@ def test_a_side_that_cannot_vouch_serves_sleepers_for_three_minutes():
 def test_revoking_a_sleeping_phone_takes_its_deposit_back():
     town = Town()
     town.pause("ann")
-    mark, box = key_mark(town.devices["ann"].alias_key), town.devices[town.others()[0]]
-    town.network.call(box, lambda _: box.wire.revocations.revoke(f" {mark:x}", False))
-    town.run(5)
+    box = town.devices[town.others()[0]]
+    for key in b"an earlier one", town.devices["ann"].alias_key:
+        item = f" {key_mark(key):x}"
+        town.network.call(box, lambda _, item=item: box.wire.revocations.revoke(item, False))
+        town.run(5)
     assert town.says() == ("bob", None)
     assert ANNS_FIGURE not in town.disks()
 

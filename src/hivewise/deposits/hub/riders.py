@@ -76,11 +76,20 @@ class Riders:
         return sorted([seat for seat in known if absent >> seat & 1])
 
     def needy(self, zones: list[int]) -> list[int]:
-        """Those with no keeper in reach that is sure to have been whole all along."""
-        if not self._hearing.spell.lasts(self._agenda.now):
+        """Those with no keeper in reach that seems to have been whole all along."""
+        now, unsure = self._agenda.now, 0
+        if not self._hearing.spell.lasts(now):
             return zones
+        for epoch in self._mesh.presence.since(now - PRESENT_S):
+            unsure |= epoch.troubled  # a bit for each seat modulo 64
+        if self._mesh.directory.seating.count > FULL_MESH and unsure.bit_count() > 32:
+            unsure = 0  # they tell nothing now, and every phone in the city would deposit again
         listed, may_vouch = self._keepers.listed, self._ways.may_vouch
-        return [zone for zone in zones if not any(may_vouch(seat) for seat in listed(zone))]
+        return [
+            zone
+            for zone in zones
+            if all(unsure >> seat % 64 & 1 or not may_vouch(seat) for seat in listed(zone))
+        ]
 
     def on_deposit(self, link: Neighbour, deposit: Deposit) -> None:
         """A device may speak only under its own aliases, and with seals that revoking it finds."""

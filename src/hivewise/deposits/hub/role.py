@@ -31,7 +31,7 @@ from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
 from hivewise.routing.hub.membership.presence import marks_of
 from hivewise.routing.messages import Heartbeat, Member, Members, Sync, encode
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import EPOCH_S, FULL_MESH, HEARTBEAT_S, PRESENT_S
+from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, HEARTBEAT_S, PRESENT_S
 from hivewise.routing.pressure import Door
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rosters import better_roster
@@ -68,7 +68,8 @@ class Hub:
         self._memory, self._saved = memory, (-1, False)
         self._placed_for, self._shut = -1, False
         self._seen_at = self._review_at = self._sweep_at = self._report_at = -inf
-        self._alone_at, self._retire_at = now, inf
+        self._alone_at, self._sure_at, self._retire_at = now, now, inf
+        self._needy: list[int] = []
         self._timer: Timer = host.agenda.at(now, self._tick)
 
     def start(self) -> None:
@@ -279,8 +280,7 @@ class Hub:
         hearing.see(now, mesh.present, third_at, most_at, self._shut)
         if were != mesh.present:
             self._ways.lost(were & ~mesh.present)
-            depositing = self._parts.depositing
-            depositing.hubs_changed(self._riders.needy(list(depositing.zones)))
+            self._parts.depositing.hubs_changed(self._needy)
 
     def _tick(self) -> None:
         now, mesh = self._agenda.now, self.mesh
@@ -294,6 +294,8 @@ class Hub:
         load.advance()
         mesh.load, mesh.phones = load.percent, len(self._riders.zones)
         mesh.owed = self._intake.overdue()
+        self._sure_at = self._sure_at if self.tables.lacks_own() else now
+        mesh.troubled = now > self._sure_at + GRACE_S  # so that phones deposit here again
         mesh.tick()
         self._see()
         if mesh.ring.present != self._placed_for:
@@ -335,6 +337,10 @@ class Hub:
         now = self._agenda.now
         self._remember()
         self._sweep_at = now + _SWEEP_S
+        depositing = self._parts.depositing
+        if (needy := self._riders.needy(list(depositing.zones))) != self._needy:
+            self._needy = needy
+            depositing.hubs_changed(needy)
         self._riders.sweep()
         self._riders.name_standbys()
         for link in self._of_other_protocols():

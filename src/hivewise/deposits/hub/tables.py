@@ -166,6 +166,10 @@ class Tables:
             self._save_standing(self._dated_by)
         self.writing.flush()
 
+    def lacks_own(self) -> bool:
+        """Whether some zone that the list gives this hub is not whole."""
+        return any(self._mesh.seat in self._keepers.listed(table.zone) for table in self.unsure)
+
     def is_sound(self, table: Table) -> bool:
         return table.standing.sound and self._mesh.seat in self._keepers.listed(table.zone)
 

@@ -29,6 +29,10 @@ _FAULTY: Final = 0.15
 _FORMER: Final = 8
 
 
+def _reach(view: View) -> tuple[list[int], list[int], bool]:
+    return view.absent, view.needy, view.most_ms is None
+
+
 class Home:
     def __init__(self, link: Neighbour) -> None:
         self.link = link
@@ -162,7 +166,7 @@ class Homes:
             self._former = dict(former[-_FORMER:])
         self._place(home, view)
         self._parts.depositing.refresh(view.needy)
-        if old is None or (old.absent, old.most_ms is None) != (view.absent, view.most_ms is None):
+        if old is None or _reach(old) != _reach(view):
             self._parts.depositing.hubs_changed(view.needy)
 
     # Which side it is on

@@ -51,8 +51,10 @@ class SimRevocations:
     def missing(self, their_digest: bytes, hub: bool) -> list[bytes]:
         if not self._revoked:
             return []
-        theirs = {True: their_digest[:4], False: their_digest[4:]}
-        differs = {part: theirs[part] != self._checksum(part) for part in theirs}
+        theirs = {True: their_digest[:8], False: their_digest[8:]}
+        own = {part: self._checksum(part) for part in theirs}
+        # A peer that has more tells this node first, as a real one does.
+        differs = {p: theirs[p] != own[p] and theirs[p][:4] <= own[p][:4] for p in theirs}
         return [
             bytes([of_hub]) + name.encode()
             for name, of_hub in self._revoked.items()
@@ -71,7 +73,7 @@ class SimRevocations:
 
     def _checksum(self, of_hubs: bool) -> bytes:
         names = sorted(name for name, hub in self._revoked.items() if hub == of_hubs)
-        return zlib.crc32(" ".join(names).encode()).to_bytes(4)
+        return len(names).to_bytes(4) + zlib.crc32(" ".join(names).encode()).to_bytes(4)
 
 
 def _nothing() -> None:
