@@ -164,3 +164,16 @@ def test_a_deposit_that_all_its_keepers_lost_long_ago_comes_back_when_its_phone_
     town.resume("ann")
     town.run(3)
     assert town.says() == ("ann", "catching_up")
+
+
+@pytest.mark.parametrize("old", ["f0", "f1"])
+def test_a_young_home_sends_its_phones_to_the_one_box_that_never_stopped(old):
+    town = Town(2)
+    town.run(10)
+    town.pause("ann", "bob", "cat")
+    (young,) = {"f0", "f1"} - {old}
+    town.start(young)
+    town.run(20)
+    town.resume("cat")
+    town.said_for(3)
+    assert town.said_for(3) == {("ann", None)}

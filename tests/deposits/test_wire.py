@@ -104,7 +104,7 @@ def test_a_phone_that_is_too_old_is_told_to_upgrade():
     town, sent = Town(1), []
 
     def as_an_older_phone(by, to, message):
-        if isinstance(message, m.Question | m.Deposit):
+        if by != "ann" and isinstance(message, m.Question | m.Deposit):
             message.level = 0
             sent.append(type(message))
 
