@@ -16,10 +16,11 @@ design for deposits joins four things that had been reasoned about only apart:
 First in a random timed model of one zone, with 2 to 16 boxes and 400 one-second ticks a run. It has
 crashes, pauses, wipes, restores, partitions, boxes that pass heartbeats but no data, new lists,
 a reset clock, erases, and an asker. With only the fractions changed from quarters to thirds, the watermark
-held in 4,000 runs and 515,038 receipts.
+held in 4,000 runs and 515,038 receipts. The rule below, with claims for (a), (b), (c), erases and
+leases, held in 5,000 runs and 430,213 receipts. That model was a throw-away, and is not in the repository.
 
 Then exhaustively, in `spec/`, on the shipped `deposits/rule.py` and `clock.py`. `python -m spec --without CLAUSE`
-prints each counterexample below.
+prints the counterexample for each of 36 clauses. Neither model has (d): the asker simply remembers what it was given (`asking.py`).
 
 ## The rule that holds
 
@@ -46,7 +47,7 @@ prints each counterexample below.
   the city. Here a young hub is only routed around. That removes suspects, flapping, wariness and introductions.
 - **No trouble is city-wide,** except hubs with another map or protocol.
 
-The rule is about 200 lines, where `routing/labels.py` has 574.
+The rule is about 240 lines, where 0.6.0's `routing/labels.py` has 574.
 
 ## Two limits, where the promise asks for more than any rule can know
 
@@ -64,3 +65,5 @@ The only other choice is to wait for every keeper. One dead box would then keep 
 - That a keeper could throw its old disk away on meeting a whole fellow, and so need no clock. A rebuild from disks still needs one.
 - That leases could be stamped in the shared clock. Each correction of that clock would then lapse or prolong every lease. Durations on the wire confine an error to disks that were dated meanwhile.
 - The first `Tables` model broke under new lists, twice. Both times it had forgotten that the hubs which make up a third also carry the list.
+- That a witness must have been with the keeper for all of the two minutes. It need be so only while the asker relied on it. In the first two minutes of a `blackout`, that cut such labels from 5,293 to 236.
+- That a flag on the asker's disk is enough. Each cold start began the two minutes again, so an app that never ran for that long labelled for ever. The flag is now dated by the shared clock. That step has a story, but is not in `spec/`.
