@@ -15,8 +15,8 @@ and nearly all know the centre.
 | A phone | Has |
 | --- | --- |
 | That is new | One home. Among far keepers it keeps one of the phone's zones, drawn with odds of 1/n², where n phones have named that zone to the adviser. |
-| That its agent calls an expert | New advice, by the zones where it is one. It keeps its agent and adds a keeper, and more if they earn it. |
-| Among up to 128 hubs | Three, if it is an expert or asks often. A home then keeps a 32nd of the ring or more, so a third saves an asker hops. |
+| That its agent calls an expert | New advice, by the zones where it is one. It keeps its agent and [adds two](#a-third-home-for-every-expert), keepers first, and more if they earn it. |
+| Among up to 128 hubs | Three also if it only asks often. A home then keeps a 32nd of the ring or more, so a third saves an asker hops. |
 | That rests | No link. If its home is silent for 70 ms while a question waits, it also resumes with its seed. |
 | Whose advice passed no keeper over | No more advice for 15 to 30 minutes, unless something goes wrong. |
 
@@ -148,3 +148,41 @@ about the tenth. Hubs fell behind, and the worst 5 s were 61% good. Three rules 
 - A new phone watches its home for 31 s, as if it had just asked, which is 11 packets.
 - A dead home stays a resting phone's spare until its next advice.
 - A phone that cannot reach its keepers tries them again whenever it has forgotten that, and moves meanwhile.
+
+## A third home for every expert
+
+Schedule 20369 ended with 164 good answers to 173 questions, and needs 168. Of its 130 boxes, 63 die at 48 s. Among over
+128 hubs an expert had two homes. The third had been weighed only as a way to save hops, and not as a spare.
+
+| Misses | When | Cause |
+| ---: | --- | --- |
+| 5 | 64.3 to 69.2 s | The idle experts `p7` and `p40` had each lost both homes, and their next keep-alives were due after 72 s. Their NATs let no other box in. |
+| 3 | 66.5 to 69.8 s | Their own questions, by which they found out. Each had a new link 0.75 s after it first asked, and a new agent 0.8 s after that. |
+| 1 | 67.2 s | A phone with no link took 0.31 s to get one. |
+
+So each was away for over 19 s, and all but 1.6 s of that passed before it sent anything. Version 0.6.0 has the same weakness, and passed at the limit.
+
+| Option | Verdict |
+| --- | --- |
+| Condemn a home sooner, or dial several boxes at once | Not built. It could save about a second, and one miss. The other home is probed at once already, and only boxes that answer a ping are dialled. |
+| Appoint the new agent without waiting 0.5 s for the second dead home | Not built. It is real waste, of 0.7 s, but no miss fell in it. |
+| Stagger the homes' keep-alives, or expect beacons between them | Not built. It would halve the wait, and double the radio's wakings. |
+| Choose homes that do not share a fate | No gain here. 25% of experts lost both, which is what chance gives. |
+| Three homes for an expert in a city of any size | Kept. Nothing changes up to 128 hubs. |
+
+`tests/sim/test_stranded_experts.py` has 130 boxes and 300 idle experts behind NATs, and half the boxes die. The first four rows
+are means and ranges over seeds 1 to 18. The last two are from 140 idle seconds of seed 1.
+
+| | Two homes | Three |
+| --- | ---: | ---: |
+| Experts that lose every home | 74 (61 to 87) | 35 (17 to 53) |
+| Those with no link after 15 s | 36 (29 to 42) | 18 (7 to 24) |
+| Mean time with no link, over all experts | 3.8 s (3.1 to 4.4) | 1.9 s (0.8 to 2.6) |
+| The longest | 31 s (29.5 to 31) | 31 s (29 to 32) |
+| Radio wakings an hour | 129 | 129 |
+| MB a day | 0.58 | 0.74 |
+
+The schedule now misses only the last question in the first table. The change halves the odds of being stranded and does not shorten
+the wait of a phone that is, so [bug 79](bugs/79-failing-schedules.md) stands, and another seed can still fail in this way.
+It also gives back most of what two homes saved at a join: 2.74 handshakes against 3.40, [as measured above](#what-each-change-gained).
+That was not measured again, in the simulator or on real machines.

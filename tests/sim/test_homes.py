@@ -7,7 +7,6 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing.hub.home.advice import FEWEST_HOMES
 from hivewise.routing.messages import Advise, Hello, Summary, View
 from hivewise.routing.params import (
     ACTIVE_S,
@@ -232,7 +231,7 @@ def test_among_far_keepers_an_expert_keeps_its_agent_and_adds_the_homes_that_it_
     city.phone("bob", knows([8, 70, 140, 200, 254], 0.9) | knows([33], 0.01), seeds=["f198"])
     city.run(4)
     ann, bob = (set(city.status(name).neighbours) for name in ("ann", "bob"))
-    assert len(ann) == FEWEST_HOMES and ann & set(keepers(city, Story.context(250)))
+    assert len(ann) == HOMES and ann & set(keepers(city, Story.context(250)))
     assert all(bob & set(keepers(city, Story.context(s))) for s in (8, 70, 140, 200, 254))
     assert [len(set(sent_to(said, name, Summary))) for name in ("ann", "bob")] == [1, 1]
     # Even an agent that keeps none of its zones stays, though two keepers would be far better.
@@ -244,7 +243,8 @@ def test_among_far_keepers_an_expert_keeps_its_agent_and_adds_the_homes_that_it_
     homes, _ = adviser.choose(
         {zone_of[one >> SLOT_BITS]: 900 for one in roads}, advise, HOMES, "cy"
     )
-    assert [home.name in kept_by for home in homes] == [False, True] and homes[0].name == agent
+    assert [home.name in kept_by for home in homes] == [False, True, True]
+    assert homes[0].name == agent
 
 
 @pytest.mark.long

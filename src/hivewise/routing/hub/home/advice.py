@@ -16,7 +16,8 @@ from hivewise.routing.params import EPOCH_S, HOMES, KEEPERS, ROSTER_HUBS, TRUST_
 from hivewise.routing.ring import VOLUNTEERS, draw, seats_in
 
 FEWEST_HOMES: Final = 2
-"""An expert must be in reach when one dies. For another phone the second is a spare."""
+"""For a phone that only asks, and so finds out by itself that they have died. An expert has `HOMES`
+in a city of any size: if it loses them all, nothing can reach it before its next keep-alive."""
 EARNS_A_LINK: Final = 15_000
 """The weight that a further home must cover. A context weighs its confidence in thousandths."""
 _CAPACITY_A_LINK: Final = 25
@@ -132,9 +133,11 @@ class Adviser:
         # A new agent delivers everything again. That is dear for far keepers, and for full hubs.
         agent = [seat for seat in had[:1] if far and seat in staying]
         agent = [seat for seat in had[:1] if seat in merits] if self._load > FILLING else agent
-        homes, worth = self._cover(weights, merits, budget, staying + agent, agent)
+        wide = mesh.directory.seating.count <= KEEPERS * _WIDE
+        least = HOMES if wide or advise.expert else FEWEST_HOMES
+        homes, worth = self._cover(weights, merits, least, budget, staying + agent, agent)
         if staying and not rationed:
-            fresh, fresh_worth = self._cover(weights, merits, budget, agent, agent)
+            fresh, fresh_worth = self._cover(weights, merits, least, budget, agent, agent)
             margin = _WORTH_A_MOVE if mesh.age.initialised else _WORTH_A_FIRST_MOVE
             homes = fresh if fresh_worth > margin * worth else homes
         if full and not self._mostly_phones:
@@ -242,6 +245,7 @@ class Adviser:
         self,
         weights: dict[int, int],
         merits: dict[int, float],
+        least: int,
         budget: int,
         staying: list[int],
         first: list[int],
@@ -254,9 +258,8 @@ class Adviser:
                 if seat in zones_of:
                     zones_of[seat].append(zone)
         spare = 1 + _COVERED * sum(left.values())  # what a home is worth that keeps none of it
-        wide = self._mesh.directory.seating.count <= KEEPERS * _WIDE
         homes: list[int] = []
-        worth, least = 0.0, HOMES if wide else FEWEST_HOMES
+        worth = 0.0
         while len(homes) < budget:
             gains = {seat: sum([left[zone] for zone in zones]) for seat, zones in zones_of.items()}
             if len(homes) >= least:
