@@ -150,7 +150,7 @@ def test_a_node_starts_whatever_its_memory_holds(seed, name):
 
 
 def unreadable(garbler, random):
-    """Casts that are random, cut short or damaged, and packets of no known kind."""
+    """Casts that are random, cut short or damaged, and frames that are too short."""
     union = m.Query
     for kind in m.ON_LINKS:
         union |= kind
@@ -159,7 +159,7 @@ def unreadable(garbler, random):
     def frame(kind, body):
         return bytes([kind]) + len(body).to_bytes(2) + body
 
-    yield from (b"\x01\x00", b"\x03", b"\x00\x00\x02\x90", frame(9, b"\x90"))
+    yield from (b"\x01\x00", b"\x03", b"\x00\x00\x02\x90")
     yield from (frame(kind, b"\x00") for kind in (1, 2, 3, 4))
     yield frame(1, b"\xff\xff\xff\xff\x00\x00")
     for array in b"\x91" * 1100, b"\xdd\xff\xff\xff\xff", b"\x91\x92\x06\xa1\xff":
@@ -184,6 +184,7 @@ def test_undecodable_input_changes_only_a_counter(victim, sender):
     payloads = list(unreadable(Garbler(story), story.random))
     for payload in payloads:
         link.receive(payload)
+    link.receive(b"\x09\x00\x01\x90")  # a later release's kind of frame is skipped, and not counted
     before.counters["malformed"] += len(payloads)
     assert story.status(victim) == before and device.router.entries() == entries
 
