@@ -38,6 +38,8 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [newcomers](newcomers.md) | Linking to hubs that return together | By overlay and repair |
 | [editions-in-routing](editions-in-routing.md) | Routing while the map changes | |
 | [receipts](receipts.md) | Receipts, watermarks and labels, when keepers answer for sleepers | |
+| [deposits](deposits.md) | Keepers that answer for sleeping phones | |
+| [deposits-left](deposits-left.md) | What that router still lacks | |
 | [deposits-on-real-nodes](deposits-on-real-nodes.md) | The keepers' file, and deposits on real processes | |
 | **Links and certificates** | | |
 | [transport](transport.md) | UDP, a TLS handshake, then bare AES-GCM | In part, by resumption |
