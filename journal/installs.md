@@ -32,3 +32,9 @@ one platform.
 | Two embedded nodes in two threads could get each other's datagrams. The GIL was thought to guard the buffers, but making a tuple can run a finalizer. | Each thread has its own buffers. Pausing the collector would have closed only that one way in. |
 | A hub replied to each peer from the address that it had called, even once the machine had lost that address. | A packet that fails is sent again from any address. A prototype forgot every peer's address at any failure, which would let one unreachable peer spoil the others' replies. |
 | The node shrank the buffer of asyncio's private TLS class, for the whole process. | The TLS listener holds a quarter as many connections, and half as many without a token. By arithmetic, not measurement, that is about the same memory. A TLS layer of our own would have been about 90 lines. |
+
+## Over 40 MB
+
+Editions, format 5 and a second router took the node alone to 40.8 MB on Python 3.15. Our own code is 6.6 MB of that, with its bytecode.
+Leaving out the router for deposits, which only the lab runs so far, saves 0.7 MB, and the authority, which no app runs, about 0.2 MB.
+Dropping `prometheus-client` would save 0.6 MB, at the cost of `/metrics`, so it stays. That router must come back when it replaces the first.

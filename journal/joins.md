@@ -186,3 +186,7 @@ The schedule now misses only the last question in the first table. The change ha
 the wait of a phone that is, so [bug 79](bugs/79-failing-schedules.md) stands, and another seed can still fail in this way.
 It also gives back most of what two homes saved at a join: 2.74 handshakes against 3.40, [as measured above](#what-each-change-gained).
 That was not measured again, in the simulator or on real machines.
+
+The third home moved the phones of `test_a_city_of_many_hubs`, and a row then held seven offers where the test wanted six. Traced: one agent
+had taken over an expert, and held cut-offs from a second before the row filled. Cut-offs under 30 s old are meant to let one more offer in, so
+six had been luck. The test now finds such agents beforehand.

@@ -16,8 +16,9 @@ from hivewise.links.endpoint import Endpoint
 from hivewise.links.link import Link
 from hivewise.links.secure import REVIEW_S, SecureWire
 from hivewise.links.wire import Early
-from hivewise.pki.authority import Authority, make_request, new_key
+from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
+from hivewise.pki.keys import make_request, new_key
 
 LINKS = 10_000
 IDLE_REVIEWS = 10

@@ -13,8 +13,9 @@ from pathlib import Path
 from hivewise.lab.citylinks import delay_s
 from hivewise.links.agenda import Agenda
 from hivewise.links.secure import SecureWire
-from hivewise.pki.authority import Authority, make_request, new_key
+from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
+from hivewise.pki.keys import make_request, new_key
 from hivewise.pki.revocations import KnownRevocations
 
 FOG = ("127.0.0.1", 1)

@@ -8,11 +8,17 @@ ROOT = Path(__file__).parents[2]
 WHOLE, EMBED = (tomllib.loads((ROOT / at / "pyproject.toml").read_text()) for at in (".", "embed"))
 
 
-def test_an_embedded_node_has_all_the_source_but_the_commands_and_the_lab():
+def test_an_embedded_node_has_all_the_source_but_the_commands_the_authority_and_the_lab():
     included = EMBED["tool"]["hatch"]["build"]["targets"]["wheel"]["force-include"]
-    left_out = {path.name for path in (ROOT / "src/hivewise").iterdir()}
-    left_out -= {Path(path).name for path in included} | {"__pycache__", "_compiled"}
-    assert left_out == {"__main__.py", "_packets.c", "cli", "lab"}
+    package = ROOT / "src/hivewise"
+    parts = {*package.iterdir(), *package.glob("pki/*.py"), *package.glob("maps/*.py")}
+    left_out = {f"hivewise/{part.relative_to(package)}" for part in parts} - {*included.values()}
+    left_out = {name.removeprefix("hivewise/") for name in left_out}
+    assert left_out - {"__pycache__", "_compiled", "pki", "maps"} == {
+        *("__main__.py", "_packets.c", "cli", "lab", "deposits"),
+        *(f"pki/{name}.py" for name in ("authority", "ledger", "seating", "series")),
+        *(f"maps/{name}.py" for name in ("building", "geojson", "publishing", "review")),
+    }
     needs = {need.partition(";")[0] for need in EMBED["project"]["dependencies"]}
     assert needs < set(WHOLE["project"]["dependencies"])
 

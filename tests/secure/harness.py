@@ -13,9 +13,9 @@ from hivewise.links.agenda import Agenda
 from hivewise.links.handshake import MAGIC
 from hivewise.links.secure import SecureWire
 from hivewise.links.tickets import Tickets
-from hivewise.pki.authority import make_request, new_key
 from hivewise.pki.bulletin import RevocationList
 from hivewise.pki.certs import Credentials
+from hivewise.pki.keys import make_request, new_key
 from hivewise.pki.revocations import KnownRevocations
 
 ONE_WAY_S = 0.03

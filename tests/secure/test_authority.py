@@ -12,9 +12,10 @@ from cryptography.hazmat.primitives.asymmetric import ed25519
 
 from hivewise.model.aliases import alias
 from hivewise.model.citymap import zone_at
-from hivewise.pki.authority import Authority, make_request, new_key
+from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import DAY_S, CertificateError, Fault, read_identities
+from hivewise.pki.keys import make_request, new_key
 from tests.secure.harness import Device, ca
 
 

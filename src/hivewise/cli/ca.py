@@ -38,6 +38,7 @@ from hivewise.pki.identity import (
     date_text,
     read_identities,
 )
+from hivewise.pki.keys import make_request, new_key
 from hivewise.pki.ledger import LEDGER_FILE
 from hivewise.pki.roles import Role
 
@@ -106,8 +107,8 @@ def request(
     """On the device: make its private key, and a request to send to the authority."""
     with errors_reported():
         ca.refuse_existing(credentials, KEY_FILE, REQUEST_FILE)
-        key = ca.new_key()
-        signing_request = ca.make_request(key, name)
+        key = new_key()
+        signing_request = make_request(key, name)
         make_folder(credentials)
         write_new(credentials / KEY_FILE, key, secret=True)
         write_new(credentials / REQUEST_FILE, signing_request)

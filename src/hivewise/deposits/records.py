@@ -7,7 +7,6 @@ from zlib import crc32
 from hivewise.model.citymap import CityMap
 from hivewise.routing.interface import Answer
 
-LONGEST_LEASE_S: Final = 3 * 86_400.0
 LIVE_S: Final = 250.0
 """The lease on the offers of a device that is asked live. A dead one causes labels for this long,
 and with less it would have to renew them more than once a minute."""

@@ -6,13 +6,14 @@ from typing import Final, TypeVar
 from msgspec import MsgspecError, msgpack
 
 from hivewise.deposits.messages import Part, Record, Seat
+from hivewise.routing.interface import OWN_ROWS
 from hivewise.routing.messages import Dialable, Member
 
 T = TypeVar("T")
 
 # A key on the shelf is one of these, then a zone, and for a record its node.
 HEADER: Final = b"h"
-OWN: Final = b"o"
+OWN: Final = OWN_ROWS
 RECORD: Final = b"r"
 SOUND: Final = b"s"
 

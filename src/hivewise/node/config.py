@@ -12,11 +12,10 @@ from urllib.parse import urlsplit
 import msgspec
 
 from hivewise.api.errors import HivewiseError
-from hivewise.deposits.records import LONGEST_LEASE_S
 from hivewise.files.numbers import DecimalMark
 from hivewise.model.calendar import Calendar
 from hivewise.model.context import Mode
-from hivewise.routing.interface import Kind
+from hivewise.routing.interface import LONGEST_LEASE_S, Kind
 
 MAX_DEPOSIT_S: Final = int(LONGEST_LEASE_S)
 

@@ -48,6 +48,7 @@ from hivewise.pki.identity import (
     read_identities,
     subject_of,
 )
+from hivewise.pki.keys import make_request, new_key
 from hivewise.pki.ledger import LEDGER_FILE, Ledger, create_ledger, open_ledger
 from hivewise.pki.roles import Role
 from hivewise.pki.seating import Seating
@@ -70,18 +71,6 @@ _MADE: Final = (
     _WAITING_KEY_FILE,
 )
 _PEM: Final = serialization.Encoding.PEM
-
-
-def new_key() -> bytes:
-    return ec.generate_private_key(ec.SECP256R1()).private_bytes(
-        _PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )
-
-
-def make_request(key: bytes, name: str) -> bytes:
-    """A signing request: the name and the public key, with proof of holding the private one."""
-    builder = x509.CertificateSigningRequestBuilder().subject_name(subject_of(name))
-    return builder.sign(load_key(key), hashes.SHA256()).public_bytes(_PEM)
 
 
 def refuse_existing(folder: Path, *files: str) -> None:

@@ -20,6 +20,10 @@ DEFAULT_CAPACITY: Final[dict[Kind, int]] = {"phone": 200, "fog": 5000}
 MAX_DEADLINE_S: Final = 5.0
 MAX_HOP_LIMIT: Final = 12
 NO_QUERY: Final = -1
+LONGEST_LEASE_S: Final = 3 * 86_400.0
+"""Of a deposit."""
+OWN_ROWS: Final = b"o"
+"""On a `Shelf`, the keys of the rows about this device's own deposits begin with this."""
 Event: TypeAlias = Literal["woke", "will_sleep", "network_changed"]
 
 Reason: TypeAlias = Literal[

@@ -14,11 +14,11 @@ from hivewise.deposits.hub.keepers import Keepers
 from hivewise.deposits.hub.table import Held, Table
 from hivewise.deposits.hub.writing import Writing
 from hivewise.deposits.messages import Record
-from hivewise.deposits.records import LIVE_S, LONGEST_LEASE_S, seal_of
+from hivewise.deposits.records import LIVE_S, seal_of
 from hivewise.deposits.rule import Hearing, Standing
 from hivewise.model.context import Context
 from hivewise.routing.hub.membership.mesh import Mesh
-from hivewise.routing.interface import Host
+from hivewise.routing.interface import LONGEST_LEASE_S, Host
 from hivewise.routing.messages import Range, encode
 from hivewise.routing.ring import EVERYTHING, FIRST_LISTED, NOTHING
 

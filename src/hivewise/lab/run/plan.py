@@ -17,7 +17,8 @@ from hivewise.lab.world import Device, Event, read_roll
 from hivewise.lab.world.cast import Cast
 from hivewise.lab.world.parts import read_recipe
 from hivewise.links.wire import Address
-from hivewise.pki.authority import Authority, make_request, new_key
+from hivewise.pki.authority import Authority
+from hivewise.pki.keys import make_request, new_key
 
 _FILE: Final = "plan.json"
 

@@ -6,20 +6,19 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from hivewise.deposits.saved import OWN
 from hivewise.node.config import ConfigError
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.kept import RETRY_S
 from hivewise.node.runtime.rowfile import Changes, RowFile
 from hivewise.node.threads import in_thread
-from hivewise.routing.interface import Shelf
+from hivewise.routing.interface import OWN_ROWS, Shelf
 
 _log = logging.getLogger(__name__)
 
 
 def _is_own(key: bytes) -> bool:
     """Such a row names a zone from which the device may have to withdraw, however old it is."""
-    return key.startswith(OWN)
+    return key.startswith(OWN_ROWS)
 
 
 class DiskShelf(Shelf):
