@@ -30,6 +30,21 @@ With 600,000 rows, a real box left 99 of 209 questions unanswered for 20 s, wher
 | Why is the blanking not in slices? | Between two of them SQLite may renumber pages, and so move stale bytes into a part that is done. |
 | Why does a phone delete in one commit? | Each commit must know the ends of all journeys that are left, and finding them reads every row. |
 
+## Are large erases slower than in 0.6.0?
+
+They seemed to take twice as long. With the model compiled in both, they take no more of the processor. These are medians and ranges of
+three runs of `Store.erase` alone, on a busy machine.
+
+| Erase | 0.6.0 | Format 5 |
+| --- | ---: | ---: |
+| One day of 600,000 rows on 500 roads | 8.4 s (5.7 to 9.7) | 8.6 s (6.6 to 9.7), or 9.1 s as source |
+| Eight roads with 800,000 rows | 15.4 s (14.8 to 17.4) | 10.3 s (8.6 to 10.7) |
+
+The call can still last longer, since observations are now stored between its slices. On an uncompiled box the second erase took 23 and 26 s,
+and 240,000 rows that came meanwhile were stored in its first 7 and 9 s. We did not profile the rest of that call.
+
+Checking each row's checksum twice, and not three times, gave 10.1 s (8.5 to 11.1). That is within the noise, so we left it out.
+
 ## Which roads
 
 | Option | Verdict |

@@ -47,6 +47,19 @@ against 1.3. Most of the rest is spread over wider rows, more objects for the ga
 An erase learns whole roads again, where 0.6.0 learned only contexts. Erasing one day of those 400,000 rows took 23 s against
 8.5 s, and one road 1.2 s against 2.2 s.
 
+## A log that comes in order
+
+In a profile of such an import, the largest avoidable part was the test of whether new trips make a step. It sifts the old history again, and
+weighs both. Three trips that are later than that history, and within 15 days of each other, always pass it, so they now skip it.
+
+| `Store.add` of 100,000 rows on 84 roads, 5,000 at a time | Processor time |
+| --- | ---: |
+| 0.6.0 | 3.7 s (3.3 to 5.1) |
+| Format 5, testing every step | 5.7 s (4.5 to 6.7) |
+| Format 5, skipping the sure ones | 3.9 s (3.6 to 4.6) |
+
+These are medians and ranges of six runs in turn, with the model compiled, on a busy machine. A shuffled log seldom has such trips, so it should gain little.
+
 ## A small commit
 
 One observation used to change the row's page, one or two pages of keys, the log of cells and the state. Keys are now written once in

@@ -11,6 +11,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from hivewise.model.cells import EMPTY, after, counted_in, with_none_waiting
 from hivewise.model.confidence import NO_PRIOR
 from hivewise.model.history import MOST_TRIPS, day_of, extended, trips_of
 from hivewise.model.moments import is_a_step
@@ -183,3 +184,18 @@ def test_trips_from_a_clock_that_was_ahead_are_found_once_they_outweigh_real_one
     assert model.misdated() == Model(TODAY, cells=dict(model.cells)).misdated() == {1}
     model.apply(model.learn([(0, DAY, 50)], 3))
     assert model.misdated() == {0, 1}
+
+
+@pytest.mark.parametrize("earlier", [3, 4, 20])
+def test_trips_that_come_in_order_make_a_step_only_if_they_hide_each_other(earlier):
+    cell, waited = (
+        after(EMPTY, [(DAY - 400 - 9 * n, 4.0, 0, None) for n in range(earlier)], None),
+        0,
+    )
+    for gap, span, last in product((0, 1, 200), (0, 15, 16, 40, 150), (4.0, 9.0)):
+        day = DAY - 400 + gap
+        new = after(cell, [(day, 4.0, 0, None)] * 2 + [(day + span, last, 0, None)], None)
+        hidden = is_a_step(counted_in(cell), counted_in(with_none_waiting(new)))
+        assert hidden == (not new.waiting)
+        waited += not hidden
+    assert 0 < waited < 30

@@ -13,18 +13,21 @@ from hivewise.model.history import (
     Arrival,
     Trip,
     extended,
+    last_day,
     marks_of,
     stands_for,
     trips_of,
 )
 from hivewise.model.moments import evidence_of, is_a_step
-from hivewise.model.posterior import NO_EVIDENCE, STEP, Evidence
+from hivewise.model.posterior import HALF_LIFE_DAYS, NO_EVIDENCE, STEP, Evidence
 from hivewise.model.rounding import rounded
 from hivewise.model.sifting import counted
 from hivewise.model.walks import may_hold_walks, without_walks
 
 _CARRIED_SPREAD: Final = 0.15
 """In log time. A split road's delay is seldom shared out as its length is."""
+_FRESH_DAYS: Final = HALF_LIFE_DAYS // 4
+"""Three trips of this age still weigh 2.52 together, and a step needs 2.5."""
 
 Newcomer: TypeAlias = tuple[float, float, int, int | None]
 """An `Arrival` whose marks do not yet hold its exit, and that exit."""
@@ -57,11 +60,25 @@ def after(cell: Cell, newcomers: list[Newcomer], road: Segment | None) -> Cell:
         arrivals, exits = _marked(cell, newcomers)
         new, trips = _learned(cell, arrivals, exits)
         if len(trips) >= STEP:
-            before, now = drives(road, cell, counted_in(cell)), drives(road, new, trips)
+            now = drives(road, new, trips)
+            if _is_surely_a_step(cell, now):
+                return new
+            before = drives(road, cell, counted_in(cell))
             # To begin or to stop publishing shows no difference between two answers.
             if min(len(before), len(now)) < STEP or is_a_step(before, now):
                 return new
     return still_waiting(cell, newcomers)
+
+
+def _is_surely_a_step(cell: Cell, now: list[Trip]) -> bool:
+    """Spares a log that comes in order the work of `is_a_step`, which would say the same.
+
+    No trip weighs over 1, so it is enough that the last few are new and have hardly faded.
+    """
+    if len(now) < 2 * STEP:  # the last few then share their weight with older ones
+        return False
+    first_day = now[-STEP][0]
+    return first_day > last_day(cell.history) and now[-1][0] - first_day <= _FRESH_DAYS
 
 
 def still_waiting(cell: Cell, newcomers: list[Newcomer]) -> Cell:
