@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.model.context import split
 from hivewise.routing.hub.home.advice import FEWEST_HOMES
 from hivewise.routing.messages import Goodbye
 from hivewise.routing.params import GRACE_S, GRID, KEEPERS
@@ -92,13 +93,31 @@ def no_link_flaps_and_cut_offs_work(city):
     for n in range(6):
         city.publish(f"p{n}", {road: 0.9})
     city.run(4 * GRACE_S + 1)  # by then those offers have been reported again
-    for n in range(6, PHONES):
-        city.publish(f"p{n}", {road: 0.5})
+    unaware = unaware_agents(city, road)
+    assert 0 < len(unaware) <= 2
+    for name in [*(f"p{n}" for n in range(6, PHONES)), *unaware]:
+        city.publish(name, {road: 0.5})
     city.run(2)
     city.on_sent = None
     assert not closed
     tables = [city.devices[hub].router.hub.keeper.table for hub in keepers(city, road)]
-    assert {len(table.rows[road].entries) for table in tables} == {6}
+    for table in tables:
+        held = [holding.expert.name for *_, holding in table.rows[road].entries]
+        assert set(held[:6]) == {f"p{n}" for n in range(6)}
+        assert len(held) == 6 + len(unaware)
+        assert all(agent.registrations.keys() & held[6:] for agent in unaware.values())
+
+
+def unaware_agents(city, road):
+    """Their cut-offs are empty and under 30 s old, so each lets in just one more expert."""
+    zone = city.network.city.zone_of[split(road)[0]]
+    hubs = [city.devices[name] for name in named(city, "f")]
+    agents = {hub.name: hub.router.hub.agent for hub in hubs if hub.state == "running"}
+    return {
+        name: agent
+        for name, agent in agents.items()
+        if (old := agent._checks.held(zone, 30)) and not old.ranks
+    }
 
 
 def a_sixth_of_the_ring_does_not_vouch_when_it_is_cut_off(city):
