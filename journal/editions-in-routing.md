@@ -43,3 +43,14 @@ So a greeting carries 16 bits of each recent revision's digest.
 - A foreign phone has no offers that count, so it went to rest before it could fetch the boxes' map. It now stays linked.
 - An opinion that was dated by an old calendar stood for good, since no agent tells of a change that
   moves no offer. Such an opinion now expires like one that nobody watches.
+
+## What it costs a calm city
+
+`bench.targets rush-hour --seed 7411`, on 1,000 processes and 32 cores that ran nothing else, in turn with 0.6.0. The first pair and
+the last run of `db92ea77` waited much for the host's processors. Editions, format 5 and the new pool were not timed apart.
+
+| | `8358577` | `db92ea77` |
+| --- | --- | --- |
+| Good, % | 99.514, 99.985, 99.997 | 99.827, 99.999, 99.996 |
+| p99, ms | 197, 175, 171 | 184, 170, 173 |
+| Cores | 18.3, 17.1, 16.8 | 18.4, 17.4, 19.2 |

@@ -240,11 +240,11 @@ def test_among_far_keepers_an_expert_keeps_its_agent_and_adds_the_homes_that_it_
     agent = next(box for box in named(city, "f") if box not in kept_by)
     advise = Advise([], [agent], [], 0, expert=True)
     adviser = city.devices[agent].router.hub.adviser
-    homes, _ = adviser.choose(
-        {zone_of[one >> SLOT_BITS]: 900 for one in roads}, advise, HOMES, "cy"
-    )
-    assert [home.name in kept_by for home in homes] == [False, True, True]
-    assert homes[0].name == agent
+    weights = {zone_of[one >> SLOT_BITS]: 900 for one in roads}
+    for budget in (HOMES, 2):  # with two, the agent takes a keeper's place
+        homes, _ = adviser.choose(weights, advise, budget, "cy")
+        assert [home.name in kept_by for home in homes] == [False, True, True][:budget]
+        assert homes[0].name == agent
 
 
 @pytest.mark.long
