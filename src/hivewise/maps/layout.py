@@ -19,6 +19,7 @@ import msgspec
 
 from hivewise.maps.hashindex import index_of
 from hivewise.model.citymap import Segment, Successor, extent_of, spelling
+from hivewise.model.lines import Line
 from hivewise.pki.disk import replacing
 
 MAGIC: Final = b"hivewise map 1\n\0"
@@ -34,9 +35,11 @@ END: Final = struct.Struct("<Q32s")
 
 
 class Details(msgspec.Struct, frozen=True, omit_defaults=True):
-    """Fields may be added, such as a road's line. Older nodes pass them on without reading them."""
+    """Fields may be added. Older nodes pass them on without reading them."""
 
     successors: tuple[Successor, ...] = ()
+    line: Line | None = None
+    """A retired road has none."""
 
 
 class RevisionName(msgspec.Struct, frozen=True, array_like=True):

@@ -31,11 +31,13 @@ from hivewise.maps.layout import (
 )
 from hivewise.model.boxes import BoxIndex
 from hivewise.model.citymap import CityMap, Renaming, Retired, Revision, Segment, traits_in
+from hivewise.model.lines import Line
 from hivewise.pki.edition import MapName
 
 _REMEMBERED: Final = 1 << 16
 """Look-ups of each kind. More would take a busy hub more memory, and spare it a microsecond."""
 _BLOCK: Final = 1 << 18
+_DETAILS: Final = msgspec.msgpack.Decoder(Details).decode
 
 _Value = TypeVar("_Value")
 
@@ -72,6 +74,8 @@ class MapFile(CityMap):
         self.segments = _Segments(rows, self._totals.count)
         self.zone_of = _Lookup(rows.zone_of, rows.open_ids, self._totals.count)
         self.retired = _Lookup(rows.retired, rows.retired_ids, rows.count - self._totals.count)
+        has_lines = any(rows.line(id) for _, id in self._totals.outline[:1])
+        self.lines = _Lookup(rows.line, rows.open_ids, self._totals.count, 0) if has_lines else {}
         self.lay_out(dict(zip(rows.zones, rows.places, strict=True)))
 
     @cached_property
@@ -87,6 +91,14 @@ class MapFile(CityMap):
         ys = enumerate(memoryview(rows).cast("d")[4::WORDS])
         found = [ROW.unpack_from(rows, n * ROW.size) for n, y in ys if south <= y <= north]
         return [_segment(row) for row in found if not row[8]]
+
+    def lines_in(self, zone: int) -> list[tuple[Segment, Line]]:
+        part, found, end = self.part_of(zone), [], 0
+        for row in ROW.iter_unpack(part.rows):
+            start, end = end, end + row[-1]
+            if end > start and (line := _DETAILS(part.details[start:end]).line):
+                found.append((_segment(row), line))
+        return found
 
     def parts(self) -> Iterator[ZonePart]:
         return map(self._rows.part, range(len(self.zones)))
@@ -128,7 +140,11 @@ def write_map(city: CityMap, path: Path, after: CityMap | None = None) -> MapFil
         retired.setdefault(was.zone, []).append(was)
 
     def part_of(zone: int, place: int) -> ZonePart:
-        records = {road.segment: (row_of(road, False, last), b"") for road in city.in_zone(zone)}
+        records = {}
+        for road in city.in_zone(zone):
+            line = city.lines.get(road.segment)
+            details = msgspec.msgpack.encode(Details((), line)) if line else b""
+            records[road.segment] = row_of(road, False, last, len(details)), details
         for was in retired.get(zone, ()):
             details = msgspec.msgpack.encode(Details(was.successors))
             records[was.road.segment] = row_of(was.road, True, last, len(details)), details
@@ -182,9 +198,10 @@ class _Lookup(Mapping[int, _Value]):
         find: Callable[[int], _Value | None],
         keys: Callable[[], Iterator[int]],
         count: int | None = None,
+        remembered: int = _REMEMBERED,
     ) -> None:
         self._keys, self._count = keys, count
-        self._get = lru_cache(_REMEMBERED)(lambda key: find(key) if isinstance(key, int) else None)
+        self._get = lru_cache(remembered)(lambda key: find(key) if isinstance(key, int) else None)
 
     def get(self, key: int, default: Any = None) -> Any:
         return default if (found := self._get(key)) is None else found
@@ -260,9 +277,11 @@ class _Rows:
     def retired(self, id: int) -> Retired | None:
         if (row := self._find(id, True)) is None:
             return None
-        part = self.part(bisect_right(self._firsts, row) - 1)
-        details = msgspec.msgpack.decode(part.records()[id][1], type=Details)
-        return Retired(self._road(row), part.zone, details.successors)
+        zone = self.zones[bisect_right(self._firsts, row) - 1]
+        return Retired(self._road(row), zone, self._details(row).successors)
+
+    def line(self, id: int) -> Line | None:
+        return None if (row := self._find(id, False)) is None else self._details(row).line
 
     def meeting(self, junction: int) -> list[Segment] | None:
         rows = sorted({*self._by_start.places(junction), *self._by_end.places(junction)})
@@ -288,6 +307,14 @@ class _Rows:
         for row in self._by_id.places(id):
             return row if self._is_retired(row) == is_retired else None
         return None
+
+    def _details(self, row: int) -> Details:
+        index = bisect_right(self._firsts, row) - 1
+        first, end = self._firsts[index : index + 2]
+        block, step = self._blocks[self._starts[index] :], ROW.size // 4
+        sizes = block[: (row + 1 - first) * ROW.size].cast("I")[step - 1 :: step]
+        stop = (end - first) * ROW.size + sum(sizes)
+        return _DETAILS(block[stop - sizes[-1] : stop]) if sizes[-1] else Details()
 
     def _is_retired(self, row: int) -> int:
         return self._blocks[self._start_of(row) + RETIRED_AT]

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from copy import copy
 from functools import cached_property, lru_cache
 from hashlib import blake2s
-from itertools import islice
+from itertools import chain, islice
 from math import asin, asinh, cos, cosh, degrees, hypot, inf, pi, radians, remainder, tan, tanh
 from operator import attrgetter
 from typing import Final, NamedTuple, Self
@@ -22,6 +22,7 @@ import msgspec
 
 from hivewise.model.boxes import Box, BoxIndex
 from hivewise.model.context import MODES, Mode
+from hivewise.model.lines import Line
 
 ZONE_M: Final = 500
 _SIDE: Final = 1 << 17  # zones along each axis: enough for any projection of the Earth
@@ -167,14 +168,23 @@ class CityMap:
     published: tuple[tuple[int, int], ...] = ()
     """For the latest revisions that were published: the first edition with each, and its index."""
 
-    def __init__(self, segments: Iterable[Segment], *, geographic: bool = False) -> None:
+    def __init__(
+        self,
+        segments: Iterable[Segment],
+        *,
+        geographic: bool = False,
+        lines: Mapping[int, Line] | None = None,
+    ) -> None:
         """The first map of a register. `revising.revise` makes the later ones."""
         self.segments: Mapping[int, Segment] = {s.segment: s for s in segments}
         self.retired: Mapping[int, Retired] = {}
         """These are in neither `segments` nor `zone_of`. A road that reopens leaves it again."""
         self.geographic = geographic
         """Whether x and y came from `project`, so that a longitude and latitude can be found."""
-        self.digest = digest_of(spelling(self.segments[id]) for id in sorted(self.segments))
+        self.lines: Mapping[int, Line] = lines or {}
+        """Of every open road, or of none if the map came from a CSV."""
+        roads = (spelling(self.segments[id]) for id in sorted(self.segments))
+        self.digest = digest_of(chain(roads, (self.lines[id].packed for id in sorted(self.lines))))
         """Twelve hex digits: equal for the same roads, however a file orders or spells them."""
         self.frame = self.digest
         """Within a register it changes only if the coordinates do, as with a new origin."""
@@ -275,6 +285,9 @@ class CityMap:
             for road in self.in_zone(zone):
                 if distance_m(road, x, y, self.geographic) <= reach_m + road.length_m / 2:
                     yield road
+
+    def lines_in(self, zone: int) -> list[tuple[Segment, Line]]:
+        return [(road, self.lines[road.segment]) for road in self.in_zone(zone) if self.lines]
 
     def around(self, x: float, y: float, reach_m: float) -> Iterator[Segment]:
         """The roads whose midpoints are so near."""

@@ -34,7 +34,9 @@ def revise(
     `carry` brings the retired roads along to new coordinates.
     An `edition` makes it as if it had been published, which simulations need.
     """
-    new = CityMap(roads, geographic=(source or old).geographic)
+    permanent = permanent or {}
+    lines = {permanent.get(own, own): line for own, line in source.lines.items()} if source else {}
+    new = CityMap(roads, geographic=(source or old).geographic, lines=lines)
     kept = [id for id in new.segments if id in old.segments]
     gone = {
         id: Retired(road, old.zone_of[id], tuple((successors or {}).get(id, ())))
@@ -47,7 +49,7 @@ def revise(
     new.zone_of = _zones(old, new, kept)
     new.lay_out(_places(old, set(new.zone_of.values())))
 
-    source_digest, renaming = (source or new).digest, Renaming.of(permanent or {})
+    source_digest, renaming = (source or new).digest, Renaming.of(permanent)
     facts = old.digest, new.digest, source_digest, sorted(gone.items())
     new.digest = blake2s(msgspec.msgpack.encode(facts), digest_size=6).hexdigest()
     turnover = sorted(gone.keys() | (new.segments.keys() - kept))

@@ -1,0 +1,65 @@
+"""Where a road runs, and what OpenStreetMap calls it."""
+
+from collections.abc import Sequence
+from itertools import accumulate
+from math import cos, hypot, radians, remainder
+from operator import sub
+from typing import Final, TypeAlias
+
+import msgspec
+
+Point: TypeAlias = tuple[float, float]
+"""A longitude and a latitude."""
+
+STEPS: Final = 10_000_000
+"""In a degree. OpenStreetMap holds places as whole numbers of these, each about a centimetre."""
+DEGREE_M: Final = 111_195
+"""Of latitude."""
+
+_ENCODE: Final = msgspec.msgpack.Encoder().encode
+_DECODE: Final = msgspec.msgpack.Decoder(tuple[list[int], list[int], list[int], list[int]]).decode
+
+
+class Line(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Everything that it returns is in the direction of travel."""
+
+    packed: bytes
+    """Both directions of a street have the same bytes, so the second compresses to nothing."""
+    backward: bool = False
+
+    @classmethod
+    def of(
+        cls, lons: Sequence[int], lats: Sequence[int], ways: Sequence[int], nodes: Sequence[int]
+    ) -> "Line":
+        """The places are in `STEPS`."""
+        return cls(_ENCODE((_differences(lons), _differences(lats), ways, _differences(nodes))))
+
+    def points(self) -> list[Point]:
+        lons, lats, _, _ = _DECODE(self.packed)
+        both = zip(accumulate(lons), accumulate(lats), strict=True)
+        points = [(lon / STEPS, lat / STEPS) for lon, lat in both]
+        return points[::-1] if self.backward else points
+
+    def ways(self) -> list[int]:
+        """Negative where the road runs against a way."""
+        ways = _DECODE(self.packed)[2]
+        return [-way for way in reversed(ways)] if self.backward else ways
+
+    def nodes(self) -> list[int]:
+        """OpenStreetMap's id for each point."""
+        nodes = list(accumulate(_DECODE(self.packed)[3]))
+        return nodes[::-1] if self.backward else nodes
+
+
+def offset_m(origin: Point, point: Point) -> tuple[float, float]:
+    """Metres east and north, the shorter way round the Earth. For places in one region."""
+    east = remainder(point[0] - origin[0], 360) * cos(radians(origin[1] + point[1]) / 2)
+    return DEGREE_M * east, DEGREE_M * (point[1] - origin[1])
+
+
+def between_m(a: Point, b: Point) -> float:
+    return hypot(*offset_m(a, b))
+
+
+def _differences(values: Sequence[int]) -> list[int]:
+    return list(map(sub, values, (0, *values)))
