@@ -10,7 +10,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from hivewise.lab.world import Floats, Ints, Observations
-from hivewise.lab.world.generate import sleep
+from hivewise.lab.world.generate import failures, sleep
 from hivewise.lab.world.generate.city import CLEAR, PAST_WEEKDAYS, RAIN
 from hivewise.lab.world.generate.demand import Topics
 from hivewise.lab.world.generate.draft import START_MINUTE, STARTING_S, Draft
@@ -348,6 +348,13 @@ SCENARIOS: Final = {
     "asleep": Scenario("95% of phones are frozen; a fifth wake cold", 250, 600, sleep.asleep),
     "asleep-routes": Scenario("The same, and riders ask in routes", 250, 600, sleep.in_routes),
     "asleep-news": Scenario("The same, and news contradicts sleepers", 250, 600, sleep.with_news),
+    "bad-day": Scenario(
+        "Phones sleep; a tenth of the boxes are out, and others flap, stall or return wiped",
+        250,
+        900,
+        failures.bad_day,
+        fog=lambda devices: max(2, round(0.1 * devices)),
+    ),
     "dense": Scenario(
         "Hundreds of phones know each busy context, and come and go",
         2000,

@@ -1,0 +1,54 @@
+"""The faults that a real fleet of boxes always has, while its phones sleep."""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from hivewise.lab.world import Action
+from hivewise.lab.world.generate.draft import Draft
+from hivewise.lab.world.generate.sleep import asleep
+
+OUT_SHARE: Final = 0.1
+FLAPPING_SHARE: Final = 0.02
+STALLING_SHARE: Final = 0.03
+DISTRICT_SHARE: Final = 0.15
+REPAIRED_SHARE: Final = 0.3
+"""Of the boxes that are out. A real one waits for days, but a world is a time-lapse."""
+
+
+def bad_day(draft: Draft) -> None:
+    asleep(draft)
+    city, rng, count = draft.city, draft.rng, len(draft.city.boxes)
+    sizes = [math.ceil(share * count) for share in (FLAPPING_SHARE, STALLING_SHARE)]
+    ends = np.cumsum([round(OUT_SHARE * count), *sizes])
+    out, flapping, stalling, well = np.split(rng.permutation(city.boxes), ends)
+    for box in flapping.tolist():
+        _come_and_go(draft, box, ("kill", "start"), up_s=(5, 40), down_s=(5, 20))
+    for box in stalling.tolist():
+        _come_and_go(draft, box, ("pause", "resume"), up_s=(20, 100), down_s=(0.5, 8))
+
+    centre = city.xy[rng.choice(city.boxes)]
+    well = well[np.argsort(np.linalg.norm(city.xy[well] - centre, axis=1))]
+    district, well = np.split(well, [round(DISTRICT_SHARE * count)])
+    draft.happen(0.4 * draft.seconds, "kill", district)
+    draft.happen(0.6 * draft.seconds, "start", district)
+
+    # As a dead box is repaired, and comes back with an empty disk, another dies.
+    draft.happen(0.001, "kill", out)
+    repaired = out[: math.ceil(REPAIRED_SHARE * len(out))]
+    for box, other in zip(repaired.tolist(), rng.permutation(well).tolist(), strict=False):
+        at_s = rng.uniform(0.1, 0.9) * draft.seconds
+        draft.happen(at_s, "wipe", [box])
+        draft.happen(at_s, "kill", [other])
+
+
+def _come_and_go(
+    draft: Draft, box: int, actions: tuple[Action, Action], up_s: tuple[float, float],
+    down_s: tuple[float, float],
+) -> None:  # fmt: skip
+    at_s = draft.rng.uniform(*up_s)
+    while (back_s := at_s + draft.rng.uniform(*down_s)) < draft.seconds:
+        draft.happen(at_s, actions[0], [box])
+        draft.happen(back_s, actions[1], [box])
+        at_s = back_s + draft.rng.uniform(*up_s)
