@@ -91,6 +91,7 @@ class SecureWire:
         self.answering = credentials.identity.role != "phone"
         """Whoever dials a node sees its certificate, and can then work out all its aliases."""
         self.disowns = False
+        self.other_versions: dict[Address, float] = {}
         self.run = secrets.token_bytes(RUN_BYTES)
         self.events = Events(agenda)
         self.count = self.events.count
@@ -135,6 +136,9 @@ class SecureWire:
         dial.stamp = make_stamp(ticket.clock, self._clock(), secrets.randbits(63))
         dial.start(knock_first=False)
         return ticket.peer.name
+
+    def has_ticket(self, address: Address) -> bool:
+        return self._ticket_for(address) is not None
 
     def _ticket_for(self, address: Address) -> Ticket | None:
         ticket = self.tickets.held_for(address)
@@ -336,6 +340,8 @@ class SecureWire:
         elif (dial := self._dials.get(dial_id)) is not None:
             dial.heard, dial.outdated = True, version > VERSION
             dial.fail()
+        elif dial_id == self._knock_id and len(self.other_versions) < 256:
+            self.other_versions[address] = self.agenda.now
 
     # Upkeep
 
