@@ -32,7 +32,7 @@ class Agenda:
 
     __slots__ = (
         "_chores", "_count", "_phase", "_timers", "_young", "_young_due", "dropped_at", "lag_s",
-        "now", "stalled_at", "waited_s",
+        "now", "shed", "stalled_at", "waited_s",
     )  # fmt: skip
 
     def __init__(self, now: float) -> None:
@@ -42,6 +42,8 @@ class Agenda:
         """How long the input that is being handled has waited for the processor."""
         self.lag_s = 0.0
         """How long this node's input has lately waited for the processor."""
+        self.shed = 0
+        """How many packets of new questions have found the short buffer full."""
         self.dropped_at = self.stalled_at = -inf
         """When a packet was last stale, and when input or a timer last waited long."""
         self._chores: deque[tuple[float, Callable[[], None]]] | None = None

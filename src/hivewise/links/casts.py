@@ -24,11 +24,13 @@ _split: Final = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 
 
 class Casts(Stream):
-    __slots__ = ("_bodies", "_copies_seen", "_copies_sent", "_newest_copy", "twice")
+    __slots__ = ("_bodies", "_copies_seen", "_copies_sent", "_newest_copy", "_vital", "twice")
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
         super().__init__(endpoint, session)
         self._bodies: list[bytes] | None = None
+        self._vital = False
+        """Whether any of those is more than a new question."""
         self.twice = False
         """Whether each cast is sent in two packets, so that losing one costs no time."""
         self._copies_sent = self._copies_seen = self._newest_copy = 0
@@ -43,17 +45,18 @@ class Casts(Stream):
             self._add_casts(b"\x91" + body, twice)
             self._end_packet()
         else:
-            self.recast(body)
+            self.recast(body, type(message) in endpoint.sheddable)
         return body
 
-    def recast(self, body: bytes) -> None:
+    def recast(self, body: bytes, sheddable: bool = False) -> None:
         if len(body) > _CAST_BYTES:
             self._enqueue(body)
             return
         if self._bodies is None:
-            self._bodies = [body]
+            self._bodies, self._vital = [body], not sheddable
         else:
             self._bodies.append(body)
+            self._vital |= not sheddable
         self._flush_in_turn()
 
     def _write(self) -> None:
@@ -89,7 +92,7 @@ class Casts(Stream):
             self._end_packet()
             self._add(frame)
         else:
-            self._add(_CAST_FRAME.pack(CAST, len(array)) + array)
+            self._add(_CAST_FRAME.pack(CAST, len(array)) + array, not (self._vital or twice))
 
     def _on_casts(self, array: bytes) -> None:
         endpoint = self._endpoint

@@ -21,17 +21,19 @@ FRAME_BYTES: Final = MAX_PAYLOAD - 12
 
 
 class Frames:
-    __slots__ = ("_endpoint", "_held", "_packet", "_send", "name", "open", "session")
+    __slots__ = ("_endpoint", "_held", "_packet", "_send", "_sheddable", "name", "open", "session")
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
         self._endpoint = endpoint
         self.session = session
         self.name = session.name
         self.open = True
-        self._send: Callable[[bytes], None] = session.send
+        self._send: Callable[[bytes, bool], None] = session.send
         self._held = False
         """Whether the endpoint will flush it at the end of this turn."""
         self._packet = b""
+        self._sheddable = False
+        """Whether all of that packet's frames are."""
 
     def flush(self) -> None:
         self._held = False
@@ -40,7 +42,7 @@ class Frames:
 
     def keep_alive(self) -> None:
         """The smallest packet, which draws no reply."""
-        self._send(b"")
+        self._send(b"", False)
 
     def _write(self) -> None:
         """Adds each frame that is waiting."""
@@ -53,16 +55,15 @@ class Frames:
             self._held = True
             self._endpoint.holding.append(self)
 
-    def _add(self, frame: bytes) -> None:
-        if not self._packet:
-            self._packet = frame
-        elif len(self._packet) + len(frame) <= MAX_PAYLOAD:
+    def _add(self, frame: bytes, sheddable: bool = False) -> None:
+        if self._packet and len(self._packet) + len(frame) <= MAX_PAYLOAD:
             self._packet += frame
+            self._sheddable &= sheddable
         else:
             self._end_packet()
-            self._packet = frame
+            self._packet, self._sheddable = frame, sheddable
 
     def _end_packet(self) -> None:
         if packet := self._packet:
             self._packet = b""
-            self._send(packet)
+            self._send(packet, self._sheddable)

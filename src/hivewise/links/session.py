@@ -16,6 +16,8 @@ WINDOW: Final = 1024
 """A packet may be overtaken by this many, less one, and still be delivered."""
 FAREWELL: Final = 0
 """The number of the packet that says that the wire has ended the session."""
+SHEDDABLE: Final = 1 << 31
+"""Added to the number of a packet that has only new questions, where the kernel can see it."""
 _HEADER_BYTES: Final = 8
 OVERHEAD_BYTES: Final = _HEADER_BYTES + 16
 PROVEN: Final = -1
@@ -95,11 +97,11 @@ class SecureSession:
         """The highest packet number received."""
         return self._keys.newest
 
-    def send(self, payload: bytes) -> None:
+    def send(self, payload: bytes, sheddable: bool = False) -> None:
         if len(payload) > MAX_PAYLOAD:
             raise ValueError(f"a payload of {len(payload)} bytes is over {MAX_PAYLOAD}")
         self._keys.sent += 1
-        self._seal(self._keys.sent, payload)
+        self._seal(self._keys.sent + SHEDDABLE * sheddable, payload)
 
     def close(self) -> None:
         if self._sessions.get(self.id) is self:
@@ -153,7 +155,7 @@ class Intake:
         session = self._sessions.get(_word_at(data, 0))
         if session is None:
             return self._sessionless(data, address)
-        keys, number = session._keys, _word_at(data, 4)
+        keys, number = session._keys, _word_at(data, 4) % SHEDDABLE
         payload = keys.cipher.open(data)
         if payload is None:
             return self._count("forged", address)

@@ -40,6 +40,8 @@ class Shared:
         self.delays_acks = False
         """Whether its ACKs wait for a packet to share. That pays on a node that is often awake."""
         self.handlers: dict[type, Callable[[Any, Any], None]] = {}
+        self.sheddable: tuple[type, ...] = ()
+        """The casts that begin new work, which a full peer may drop before it reads them."""
         self.on_large_unheeded: Callable[[Address], None] = lambda address: None
         """A large packet to a peer that this node dialled has been sent several times, in vain."""
         self.malformed = 0

@@ -57,7 +57,8 @@ class Session(Protocol):
     early: Early
     receiver: Receiver | None
 
-    def send(self, payload: bytes) -> None: ...
+    def send(self, payload: bytes, sheddable: bool = False) -> None:
+        """A `sheddable` packet has only new questions. A full hub drops those first, unread."""
 
     def close(self) -> None:
         """Forget the session, telling nobody."""

@@ -4,11 +4,12 @@
 opinions; advice and handshakes; relaying; new questions. Its capacity is shared out in that order.
 """
 
-from math import exp, inf
+from math import ceil, exp, inf, log
 from random import Random
 from typing import Final
 
 from hivewise.links.agenda import BEHIND_S, Agenda
+from hivewise.links.link import Link
 from hivewise.links.wire import Wire
 from hivewise.routing.params import EPOCH_S, OVERDUE_S, RETRY_S, SEARCH_S
 
@@ -21,7 +22,21 @@ _WINDOW_S: Final = 0.5
 _THROTTLE_S: Final = 2.0
 _ALWAYS_SENT: Final = 3
 """A phone judges by about this long, and sends this many in that time whatever came of them."""
-_OVERLOAD_S: Final = 30.0
+_REVIEW_S: Final = 0.1
+_LASTING_S: Final = 0.35
+"""A surplus that ends sooner was a burst or a stall, and paces nobody."""
+_CROWDED_S: Final = 1.5
+"""Pacing ends this long after the last surplus."""
+_HEARD_S: Final = 3.0
+"""A phone keeps to a gap for this long, unless it is told of another. It checks in more often."""
+_SURPLUS: Final = 0.03
+_GAIN: Final = 2.0
+"""The gap is steered to this share of surplus, by so many times the error each second."""
+_LONGEST_GAP_S: Final = 1.0
+_BAD_SECONDS: Final = 3
+_SILENT_GAP_S: Final = 0.25
+"""A phone keeps this gap once most of its questions have gone unanswered for so many seconds."""
+_OVERLOAD_S: Final = 10.0
 """Hubs take about this long to come back from a surge, and questions time out meanwhile."""
 _QUEUE_S: Final = 0.015
 """The wait that shares are steered to. A question may wait at hubs six times."""
@@ -183,6 +198,119 @@ class Shares:
             self._askers, self._span_s = count * (count - 1) / max(pairs, 2), 1 / rate
             self._rate, self._since = min(0.7 * rate, 0.4 * self._capacity), came_at
         self._asked, self._count = {}, 0
+
+
+class Spacing:
+    """The time that a hub wants between one phone's questions. Its surplus sets it: the questions
+    that it refuses, and those that its short buffer drops. Phones that ask less are not held up.
+    """
+
+    def __init__(self, agenda: Agenda) -> None:
+        self._agenda, self._shed = agenda, agenda.shed
+        self._taken = self._refused = 0
+        self._askers: set[str] = set()
+        self._earlier_askers = 0
+        self._gap_s = self._rate = 0.0
+        self._reviewed_at = self._counted_at = self._first_at = self._last_at = -inf
+        """The last two are of the present run of surpluses."""
+
+    @property
+    def gap_ms(self) -> int:
+        return ceil(1000 * self._gap_s) if self._agenda.now < self._last_at + _CROWDED_S else 0
+
+    def note(self, phone: str, taken: bool) -> None:
+        self._taken += taken
+        self._refused += not taken
+        if self._gap_s:
+            self._askers.add(phone)
+        if self._agenda.now >= self._reviewed_at + _REVIEW_S:
+            self._review(self._agenda.now)
+
+    def _review(self, now: float) -> None:
+        span_s, taken = min(now - self._reviewed_at, 1.0), max(self._taken, 1)
+        surplus = self._refused + self._agenda.shed - self._shed
+        self._taken, self._refused, self._shed, self._reviewed_at = 0, 0, self._agenda.shed, now
+        self._rate += (taken / span_s - self._rate) / 3
+        if now >= self._counted_at + _CROWDED_S:
+            self._counted_at, self._earlier_askers, self._askers = now, len(self._askers), set()
+        if now > self._last_at + (_CROWDED_S if self._gap_s else _LASTING_S):
+            self._gap_s, self._first_at = 0.0, now
+        if surplus:
+            self._last_at = now
+        if self._last_at >= self._first_at + _LASTING_S:
+            excess = log(1 + surplus / taken) - _SURPLUS - (now - self._last_at) / 2
+            gap_s = max(self._gap_s, 1 / self._rate) * exp(_GAIN * excess * span_s)
+            # Phones hear of a change late. With equal shares as the limit, it cannot overshoot far.
+            equal_s = max(len(self._askers), self._earlier_askers, 1) / self._rate
+            self._gap_s = min(gap_s, equal_s, _LONGEST_GAP_S)
+
+
+class _Turns:
+    def __init__(self) -> None:
+        self.gap_s, self.until, self.next_at = 0.0, -inf, -inf
+        self.sent = self.missed = self.bad_seconds = 0
+        self.judge_at = -inf
+
+
+class Pace:
+    """Keeps at the phone the questions that a crowded hub would only drop."""
+
+    def __init__(self, agenda: Agenda, random: Random) -> None:
+        self._agenda, self._random = agenda, random.random
+        self._hubs: dict[str, _Turns] = {}
+        self._crowded_at = -inf
+
+    @property
+    def overloaded(self) -> bool:
+        """Whether a crowd is the likely cause of a missing answer."""
+        return self._agenda.now < self._crowded_at + _OVERLOAD_S
+
+    def is_crowded(self, link: Link) -> bool:
+        """Such a hub is alive, though most questions to it are lost. Resends would only add."""
+        turns = self._hubs.get(link.name)
+        return turns is not None and self._agenda.now < turns.until
+
+    def admits(self, link: Link) -> bool:
+        """A question may be one turn early."""
+        now, turns = self._agenda.now, self._hubs.get(link.name)
+        if turns is None:
+            return True
+        if now < turns.until:
+            if now < turns.next_at - turns.gap_s:
+                return False
+            turns.next_at = max(turns.next_at, now) + turns.gap_s
+        elif now > turns.judge_at + 1.0:
+            del self._hubs[link.name]
+        turns.sent += 1
+        return True
+
+    def heard(self, link: Link, gap_ms: int) -> None:
+        if gap_ms:
+            self._hold(self._turns(link), min(gap_ms / 1000, _LONGEST_GAP_S), _HEARD_S)
+        elif (turns := self._hubs.get(link.name)) is not None and turns.bad_seconds < _BAD_SECONDS:
+            turns.until = -inf
+
+    def unanswered(self, link: Link) -> None:
+        """A hub may be too far behind to say that it is crowded. One stall is not taken for it."""
+        now, turns = self._agenda.now, self._turns(link)
+        turns.missed += 1
+        if now >= turns.judge_at:
+            bad = now < turns.judge_at + 1.0 and 2 * turns.missed > max(turns.sent, 4)
+            turns.bad_seconds = turns.bad_seconds + 1 if bad else 0
+            turns.sent, turns.missed, turns.judge_at = 0, 0, now + 1.0
+            if turns.bad_seconds >= _BAD_SECONDS:
+                self._hold(turns, max(turns.gap_s, _SILENT_GAP_S), _CROWDED_S)
+
+    def _turns(self, link: Link) -> _Turns:
+        if link.name not in self._hubs:
+            self._hubs[link.name] = _Turns()
+        return self._hubs[link.name]
+
+    def _hold(self, turns: _Turns, gap_s: float, for_s: float) -> None:
+        now = self._crowded_at = self._agenda.now
+        if now >= turns.until:  # or all phones' turns would come together
+            turns.next_at = now + gap_s * (1 + self._random())
+        turns.gap_s, turns.until = gap_s, now + for_s
 
 
 class Door:

@@ -19,7 +19,6 @@ from hivewise.lab.sim.wire import SimWire, WireDisk
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
-from hivewise.node.runtime.driver import BATCH
 from hivewise.node.runtime.reactor import TICK_S
 from hivewise.pki.hublist import KnownList
 from hivewise.pki.seating import LISTED_RELAYS
@@ -94,7 +93,8 @@ class Network(Medium):
         """A device that is down. Its address here takes the place of the one in `settings`."""
         device = Device(len(self.devices), settings)
         device.hubs = self.authority.credentials(device.name)
-        device.processor = None if self._speed is None else Processor(self._speed)
+        if self._speed is not None:
+            self.set_speed(device, self._speed)
         self.devices.append(device)
         self.attach(device, dialable)
         return device
@@ -283,7 +283,7 @@ class Network(Medium):
 
     def set_speed(self, device: Device, speed: float) -> None:
         """Give it a processor that is this many times as fast as a server's core."""
-        processor = Processor(speed)
+        processor = Processor(speed, device.kind == "fog")
         if device.processor is None:
             device.processor = processor
             for packet in device.backlog:
@@ -376,7 +376,7 @@ class Network(Medium):
 
     def _take_turn(self, device: Device, processor: Processor) -> None:
         """As a real node's driver does: a batch of packets, the app's calls, then the timers."""
-        now, clock_s, inbox = self.now, device.clock_s, processor.inbox
+        now, clock_s, inbox = self.now, device.clock_s, processor.inbox or processor.questions
         agenda, router = device.agenda, device.router
         if processor.free_at > now:  # the alarm was set before its last turn
             return self._set_alarm(device)
@@ -386,12 +386,13 @@ class Network(Medium):
             agenda.lag_s = processor.lag.mean_s
         processor.begin(now)
         router.cork()
-        for _ in range(min(len(inbox), BATCH)):
-            waited_s = processor.free_at - inbox[0][0]
-            packet = processor.read()
+        agenda.shed, began_at = processor.shed, processor.free_at
+        for packet in processor.batch():
+            waited_s = began_at - packet[0]
             agenda.now = processor.free_at + clock_s
             agenda.waited_s = waited_s if waited_s > TICK_S else 0.0
             device.wire.receive(self.devices[packet[2]], packet)
+            began_at = processor.free_at
         if device.calls:
             calls, device.calls = device.calls, []
             for call in calls:
@@ -410,7 +411,7 @@ class Network(Medium):
     def _set_alarm(self, device: Device) -> None:
         when = device.agenda.due() - device.clock_s + _ROUNDING_S
         if (processor := device.processor) is not None and (
-            processor.inbox or device.calls or when < processor.free_at
+            processor.inbox or processor.questions or device.calls or when < processor.free_at
         ):
             when = processor.free_at
         if when < device.wakes_at and device.state == "running":

@@ -5,10 +5,13 @@ sends more costs more, with no new price. journal/simulated-processor.md says wh
 """
 
 from collections import deque
+from collections.abc import Iterator
 from typing import Any, Final
 
 from hivewise.api.lag import Lag
 from hivewise.links.handshake import Kind
+from hivewise.node.runtime.driver import BATCH, QUESTION_BATCH
+from hivewise.node.runtime.shortbuffer import Places
 
 # Seconds of one server core, which is a speed of 1.
 WAKE_S: Final = 20e-6
@@ -40,13 +43,25 @@ _ROOM_BYTES: Final = 832, 2304
 _COLD_S: Final = 0.001
 
 
-class Processor:
-    __slots__ = ("buffer_bytes", "busy_s", "free_at", "held_bytes", "inbox", "lag", "lost", "speed")
+class Sheddable(bytes):
+    """The payload of a packet whose header would have that bit."""
 
-    def __init__(self, speed: float = 1.0, buffer_bytes: int = BUFFER_BYTES) -> None:
+
+def _is_question(packet: Any) -> bool:
+    return type(packet[5]) is Sheddable or (packet[4] == -Kind.RESUME and bool(packet[5][2]))
+
+
+class Processor:
+    __slots__ = (
+        "buffer_bytes", "busy_s", "free_at", "held_bytes", "inbox", "lag", "lost", "places",
+        "questions", "shed", "short", "speed",
+    )  # fmt: skip
+
+    def __init__(self, speed: float = 1.0, short: bool = False) -> None:
+        """With `short` it has a fog box's second buffer, for new questions."""
         if not speed > 0:
             raise ValueError(f"a processor's speed must be above 0, not {speed}")
-        self.speed, self.buffer_bytes = speed, buffer_bytes
+        self.speed, self.short, self.buffer_bytes = speed, short, BUFFER_BYTES
         self.busy_s = 0.0
         """All the time that it has worked."""
         self.lost = 0
@@ -59,6 +74,8 @@ class Processor:
         """When the work that it has begun will be done, on the network's clock."""
         self.inbox: deque[Any] = deque()
         self.held_bytes = 0
+        self.questions: deque[Any] = deque()
+        self.places, self.shed = Places(), 0
         self.lag = Lag()
 
     def begin(self, now: float) -> None:
@@ -79,6 +96,12 @@ class Processor:
         return max(self.free_at, now)
 
     def queue(self, packet: Any) -> None:
+        if self.short and _is_question(packet):
+            if len(self.questions) < self.places.count:
+                self.questions.append(packet)
+            else:
+                self.shed += 1
+            return
         held_bytes = self.held_bytes + _ROOM_BYTES[packet[8] > _SMALL_BYTES]
         if held_bytes > self.buffer_bytes:
             self.lost += 1
@@ -86,10 +109,21 @@ class Processor:
             self.held_bytes = held_bytes
             self.inbox.append(packet)
 
-    def read(self) -> Any:
-        packet = self.inbox.popleft()
-        size = packet[8]
-        self.held_bytes -= _ROOM_BYTES[size > _SMALL_BYTES]
+    def batch(self) -> Iterator[Any]:
+        """One turn's packets, in the order in which a real node reads them."""
+        count = min(len(self.inbox), BATCH)
+        for _ in range(count):
+            self.held_bytes -= _ROOM_BYTES[self.inbox[0][8] > _SMALL_BYTES]
+            yield self._read(self.inbox.popleft())
+        if self.questions and count < BATCH:
+            count = min(len(self.questions), QUESTION_BATCH)
+            self.places.read(count, self.free_at - self.questions[0][0])
+            if self.free_at >= self.places.review_at:
+                self.places.review(self.free_at, self.busy_s)
+            for _ in range(count):
+                yield self._read(self.questions.popleft())
+
+    def _read(self, packet: Any) -> Any:
         # A flight's bytes are keys and padding, which `FLIGHT_S` pays for if they are ever used.
-        self.spend(PACKET_IN_S + BYTE_IN_S * size if packet[4] > 0 else PACKET_IN_S)
+        self.spend(PACKET_IN_S + BYTE_IN_S * packet[8] if packet[4] > 0 else PACKET_IN_S)
         return packet

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from typing import Final, Protocol
 
 from hivewise.lab.sim.medium import Medium, Packet, Station
+from hivewise.lab.sim.processor import Sheddable
 from hivewise.links.early import HubClock
 from hivewise.links.session import OVERHEAD_BYTES, PROVEN, WINDOW
 from hivewise.links.wire import MAX_PAYLOAD, Address, Early, Receiver
@@ -119,7 +120,7 @@ class SimSession:
         self.dialled, self.early, self.allowance = dialled, Early.NONE, PROVEN
         self.receiver: Receiver | None = None
 
-    def send(self, payload: bytes) -> None:
+    def send(self, payload: bytes, sheddable: bool = False) -> None:
         size = len(payload)
         if size > MAX_PAYLOAD:
             raise ValueError(f"a payload of {size} bytes is over the limit of {MAX_PAYLOAD}")
@@ -130,7 +131,7 @@ class SimSession:
             self.allowance -= size
         if self.id in wire.sessions:
             self._sent += 1
-            payload = bytes(payload)
+            payload = Sheddable(payload) if sheddable else bytes(payload)
             wire.medium.send(wire.station, self.address, self.their_id, self._sent, payload, size)
 
     def close(self) -> None:

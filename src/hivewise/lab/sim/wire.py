@@ -122,8 +122,8 @@ def _asking_bytes(question: bytes) -> int:
 class SimWire:
     __slots__ = (
         "_answered", "_answers", "_calls", "_crowd", "_disk", "_guard", "_ids", "_started_at",
-        "_taken", "_turns", "_unproven", "agenda", "disowns", "listener", "medium", "revocations",
-        "sessions", "station", "turned_away", "wall",
+        "_taken", "_turns", "_unproven", "agenda", "disowns", "listener", "medium",
+        "other_versions", "revocations", "sessions", "station", "turned_away", "wall",
     )  # fmt: skip
 
     def __init__(
@@ -138,6 +138,7 @@ class SimWire:
         self.medium, self.station, self.agenda = medium, station, agenda
         self.listener: Listener | None = None
         self.disowns = False
+        self.other_versions: dict[Address, float] = {}
         self.wall: Callable[[], float] = lambda: medium.now
         self.turned_away = 0
         """Rises with each caller that it keeps out for load, and each second that one waits."""
@@ -183,6 +184,9 @@ class SimWire:
 
     def _call_to(self, address: Address) -> _Call | None:
         return next((call for call in self._calls.values() if call.address == address), None)
+
+    def has_ticket(self, address: Address) -> bool:
+        return address in self._disk.tickets
 
     def is_outdated(self, address: Address) -> bool:
         return False  # every simulated wire has one version

@@ -36,7 +36,7 @@ def _option_numbers() -> tuple[int, int]:
     return (29, 8) if sys.platform in ("linux", "android") else (0x400, 26)
 
 
-def open_socket(address: Address, called: bool = True) -> socket.socket:
+def open_socket(address: Address, called: bool = True, shared: bool = False) -> socket.socket:
     """Only the bind must succeed: the node works without any of the options.
 
     A node that is `called` replies to each peer from the address that it called, or a NAT would
@@ -52,6 +52,8 @@ def open_socket(address: Address, called: bool = True) -> socket.socket:
         while size > _LEAST_BUFFER_BYTES and not _set(sock, socket.SO_RCVBUF, size):
             size //= 2
         _set(sock, timestamp, 1)
+        if shared:
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
         sock.bind(address)
         if called and sock.getsockname()[0] == "0.0.0.0":
             _set(sock, pktinfo, 1, socket.IPPROTO_IP)
@@ -129,9 +131,11 @@ class Datagrams:
         self._sources: dict[AnyAddress, bytes] | None = None
         self._older_sources: dict[AnyAddress, bytes] = {}
 
-    def receive(self, limit: int) -> list[Incoming]:
+    def receive(self, limit: int, twin: object = None) -> list[Incoming]:
+        """`twin` is the handle of another socket on the same port, to read instead."""
+        handle = self._handle if twin is None else twin
         try:
-            datagrams = _receive(self._handle, limit) if self._open else []
+            datagrams = _receive(handle, limit) if self._open else []
         except OSError:
             self._counters["receive_errors"] += 1
             return []

@@ -5,7 +5,9 @@ it send what it has to say in shared packets, and then arms the timer for whatev
 Waking a process costs more than handling a message, so a turn does as much as it can.
 """
 
+import logging
 import socket
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -15,15 +17,19 @@ from hivewise.api.lag import BEHIND_S, Lag
 from hivewise.links.agenda import Agenda
 from hivewise.links.session import AnyAddress
 from hivewise.node.hooks import Hooks
-from hivewise.node.runtime import reactor
-from hivewise.node.runtime.datagrams import Datagrams, arrival_of
+from hivewise.node.runtime import reactor, shortbuffer
+from hivewise.node.runtime.datagrams import Datagrams, Incoming, arrival_of
 from hivewise.node.runtime.reactor import TICK_S
 from hivewise.node.runtime.reactor import clock as clock
+from hivewise.node.runtime.syscalls import handle_of
 from hivewise.routing.interface import Router
 
 BATCH: Final = 128
 """Packets in one turn. More would keep the timers and the local API waiting."""
+QUESTION_BATCH: Final = 16
+"""The same from the short buffer. Each may bring a reply, which is to be read before the next."""
 _wall_clock: Final = time.time
+_log: Final = logging.getLogger(__name__)
 
 
 class Output:
@@ -46,6 +52,9 @@ class Driver:
         self.reactor = reactor.of_this_loop()
         self._socket = sock
         self._datagrams = Datagrams(sock, self.counters)
+        self._short: tuple[socket.socket, object] | None = None
+        self._places = shortbuffer.Places()
+        self._drops = 0
         self._cork: Callable[[], None] | None = None
         self._uncork: Callable[[], None] | None = None
         self._to_wire: Callable[[bytes, AnyAddress], None] | None = None
@@ -60,6 +69,18 @@ class Driver:
         self._arrived: Callable[[bytes, AnyAddress, float], None]
         self.send, self._arrived = hooks.wrap(self._send, self._receive, self)
         self.reactor.watch(sock.fileno(), self._read)
+
+    def open_short_buffer(self) -> None:
+        """For a fog box. Without it, a surge leaves the box no time to answer."""
+        if sys.platform != "linux":
+            return
+        try:
+            sock = shortbuffer.open_beside(self._socket)
+        except OSError as error:
+            _log.warning("this kernel cannot drop a surge of questions: %s", error)
+        else:
+            self._short = sock, handle_of(sock)
+            self.reactor.watch(sock.fileno(), self._read)
 
     def attach(
         self, router: Router | None, agenda: Agenda, to_wire: Callable[[bytes, AnyAddress], None]
@@ -86,6 +107,10 @@ class Driver:
         self.reactor.forget(self._alarm)
         self.reactor.unwatch(self._socket.fileno())
         self._socket.close()
+        if self._short is not None:
+            self.reactor.unwatch(self._short[0].fileno())
+            self._short[0].close()
+            self._short = None
 
     def __enter__(self) -> None:
         self.begin()
@@ -169,14 +194,30 @@ class Driver:
     def _read(self) -> None:
         self.begin()
         try:
-            arrived = self._arrived
-            datagrams = self._datagrams.receive(BATCH)
-            self._packets += len(datagrams)
-            self._backlogged = len(datagrams) == BATCH
-            for datagram in datagrams:
-                arrived(datagram[0], datagram[1], arrival_of(datagram))
+            self._take(self._datagrams.receive(BATCH), BATCH)
+            if self._short is not None and not self._backlogged:
+                self._read_questions(*self._short)
         finally:
             self.end()
+
+    def _take(self, datagrams: list[Incoming], limit: int) -> None:
+        arrived = self._arrived
+        self._packets += len(datagrams)
+        self._backlogged = len(datagrams) == limit
+        for datagram in datagrams:
+            arrived(datagram[0], datagram[1], arrival_of(datagram))
+
+    def _read_questions(self, sock: socket.socket, handle: object) -> None:
+        datagrams, places = self._datagrams.receive(QUESTION_BATCH, handle), self._places
+        if not datagrams:
+            return
+        places.read(len(datagrams), _wall_clock() - arrival_of(datagrams[0]))
+        if self.agenda.now >= places.review_at:
+            places.review(self.agenda.now, time.thread_time())
+            shortbuffer.resize(sock, places.count)
+            before, self._drops = self._drops, shortbuffer.drops(sock)
+            self.agenda.shed += (self._drops - before) % (1 << 32)
+        self._take(datagrams, QUESTION_BATCH)
 
     def _on_timer(self, due: float) -> None:
         self.begin()

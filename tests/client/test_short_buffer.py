@@ -1,0 +1,83 @@
+"""The kernel drops a surge of new questions, and nothing else."""
+
+import sys
+
+import pytest
+
+from hivewise.links import handshake
+from hivewise.links.cipher import HEADER
+from hivewise.links.session import SHEDDABLE
+from hivewise.node.hooks import Hooks
+from hivewise.node.runtime.datagrams import open_socket
+from hivewise.node.runtime.driver import Driver
+from hivewise.node.runtime.shortbuffer import MOST_PLACES, Places
+from tests.client.town import eventually
+
+on_linux = pytest.mark.skipif(sys.platform != "linux", reason="it needs Linux's socket filters")
+QUESTION = HEADER.pack(1 << 31, SHEDDABLE + 1) + bytes(60)
+REPLY = HEADER.pack(1 << 31, 2) + bytes(60)
+
+
+def resume(question):
+    note = handshake.sized(bytes(60 + len(question) + handshake.padding_bytes(question)))
+    return handshake.packet(handshake.Kind.RESUME, bytes(8), bytes(16) + note + bytes(150))
+
+
+async def read_after_a_stall(packets):
+    """Returns what a box reads of these, in order, and how many it knows to be dropped."""
+    sock, read = open_socket(("127.0.0.1", 0)), []
+    driver = Driver(sock, Hooks())
+    driver.open_short_buffer()
+    driver.attach(None, driver.agenda, lambda data, _: read.append(data))
+    agenda = driver.agenda
+    with open_socket(("127.0.0.1", 0)) as phone:
+        for packet in packets:
+            phone.sendto(packet, sock.getsockname())
+
+    async def accounted_for():
+        return len(read) + agenda.shed == len(packets)
+
+    try:
+        await eventually(accounted_for)
+    finally:
+        driver.close()
+    return read, agenda.shed
+
+
+@on_linux
+async def test_a_reply_is_read_before_a_surge_of_which_most_is_dropped_and_counted():
+    read, shed = await read_after_a_stall([*[QUESTION] * 3 * MOST_PLACES, REPLY])
+    assert read[0] == REPLY and set(read[1:]) == {QUESTION}
+    assert shed > MOST_PLACES
+
+
+@on_linux
+async def test_a_first_packet_waits_with_the_questions_only_if_it_has_one():
+    others = [resume(b""), handshake.knock(bytes(8)), b"x"]
+    assert await read_after_a_stall([resume(b"?"), *others]) == ([*others, resume(b"?")], 0)
+
+
+@on_linux
+async def test_a_second_node_still_finds_the_port_taken():
+    driver = Driver(sock := open_socket(("127.0.0.1", 0)), Hooks())
+    driver.open_short_buffer()
+    address = sock.getsockname()
+    with pytest.raises(OSError, match="in use"):
+        open_socket(address)
+    driver.close()
+    open_socket(address).close()
+
+
+def places_after(seconds, share_worked, places=None, began=0.0):
+    places = places or Places()
+    for tick in range(8 * seconds):
+        places.read(125, waited_s=0.05)
+        places.review(began + tick / 8, began + share_worked * tick / 8)
+    return places
+
+
+def test_the_buffer_shrinks_only_while_the_processor_is_full():
+    assert places_after(2, share_worked=0.1).count == MOST_PLACES
+    full = places_after(2, share_worked=1.0)
+    assert full.count == 20  # 1,000 a second, for 20 ms
+    assert places_after(1, 0.1, full, began=2.0).count == MOST_PLACES
