@@ -22,6 +22,7 @@ from typing import Final, NamedTuple
 
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.schedules import Schedule
+from hivewise.lab.sim.sleepy import with_sleep
 
 _WIDTH: Final = 240
 _SEEDS_SHOWN: Final = 12
@@ -77,10 +78,10 @@ def shrink(schedule: Schedule) -> Game:
     return game
 
 
-def account(game: Game, boxes: int | None) -> str:
+def account(game: Game, options: str = "") -> str:
     """What happened, what was wrong, and the command that plays it again."""
     schedule = game.schedule
-    again = f"python -m bench.schedules {schedule.seed}" + f" --boxes {boxes}" * (boxes is not None)
+    again = f"python -m bench.schedules {schedule.seed}{options}"
     if schedule.skipped:
         again += " --skip " + " ".join(map(str, sorted(schedule.skipped)))
     lines = [*str(schedule).splitlines(), *(f" !! {line}" for line in game.wrong)]
@@ -116,6 +117,8 @@ def main() -> int:
     parser.add_argument("--processes", type=int, default=2)
     parser.add_argument("--boxes", type=int, help="this many fog boxes, whatever the seed draws")
     parser.add_argument("--most-boxes", type=int, help="pass over the seeds that draw more")
+    parser.add_argument("--deposit-s", type=int, help="the lease. With 0, all are asked live")
+    parser.add_argument("--sleep", action="store_true", help="add what tests deposits")
     parser.add_argument("--skip", type=int, nargs="+", default=[], help="faults to leave out")
     parser.add_argument("--shrink", action="store_true", help="find the faults that matter")
     parser.add_argument("--keep", type=Path, help="keep each world and run in this folder")
@@ -128,6 +131,12 @@ def main() -> int:
     seeds, began = range(args.first, args.first + args.count), time.monotonic()
     drawn = (replace(Schedule.draw(s, args.boxes), skipped=frozenset(args.skip)) for s in seeds)
     schedules = [s for s in drawn if args.most_boxes is None or s.boxes <= args.most_boxes]
+    options = f" --boxes {args.boxes}" * (args.boxes is not None)
+    if args.sleep:
+        schedules, options = list(map(with_sleep, schedules)), options + " --sleep"
+    if args.deposit_s is not None:
+        schedules = [replace(schedule, deposit_s=args.deposit_s) for schedule in schedules]
+        options += f" --deposit-s {args.deposit_s}"
     schedules.sort(key=lambda schedule: -schedule.boxes * schedule.seconds)  # the longest first
     each = shrink if args.shrink else partial(play, keep=args.keep, window=args.trace)
     games: list[Game] = []
@@ -135,7 +144,7 @@ def main() -> int:
         for ended in as_completed([pool.submit(each, schedule) for schedule in schedules]):
             games.append(game := ended.result())
             if game.wrong or args.count == 1:
-                print(account(game, args.boxes), flush=True)
+                print(account(game, options), flush=True)
     failed = sum(bool(game.wrong) for game in games)
     took = f"{time.monotonic() - began:.0f} s ({os.times().children_user:.0f} s of processor time)"
     print(summary(games), f"{failed} of {len(games)} schedules failed, in {took}", sep="\n")

@@ -5,8 +5,9 @@ from itertools import product
 from math import inf
 from typing import Any, NamedTuple
 
-from hivewise.routing.messages import Report, pack
 from hivewise.routing.packing import confidence_of, rank_of
+
+from hivewise.routing.greetings import Report, pack
 from spec.explore import Table, freeze, thaw
 from spec.parts import BEST, STEP_S, Keeping, less, owed_s
 from spec.shipped import OFFERS, Rule

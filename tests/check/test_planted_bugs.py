@@ -6,6 +6,10 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pytest
+from hivewise.routing.answering import Answering
+from hivewise.routing.hub.keeper import consulting
+from hivewise.routing.hub.keeper.consulting import Consulting
+from hivewise.routing.hub.relay import Serving
 
 from hivewise.lab.check import broken, check_run
 from hivewise.lab.recorder import Recorder
@@ -18,11 +22,7 @@ from hivewise.lab.world import Device, Event, Observations, Questions, World, wr
 from hivewise.model.aliases import alias
 from hivewise.model.history import trips_of
 from hivewise.routing import neighbour
-from hivewise.routing.answering import Answering
-from hivewise.routing.hub.keeper import consulting
-from hivewise.routing.hub.keeper.consulting import Consulting
-from hivewise.routing.hub.relay import Serving
-from hivewise.routing.messages import Message
+from hivewise.routing.greetings import Message
 from hivewise.routing.peer import Peer
 from tests.check.bugs import peer_that_saves_lazily
 from tests.check.runs import faults

@@ -6,10 +6,10 @@ import pytest
 from msgspec import msgpack
 
 from hivewise import Client, Observation
-from hivewise.deposits import saved
 from hivewise.lab.check import check_run
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.options import Options
+from hivewise.routing import saved
 from tests.client.town import eventually
 from tests.cluster.launch import hivewise, rows, small_world
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from hivewise.deposits.hub.messages import ON_LINKS
-from hivewise.deposits.messages import FROZEN, Message
+from hivewise.routing.hub.messages import ON_LINKS
 from hivewise.routing.interface import Observer
+from hivewise.routing.messages import FROZEN, Message
 from tests.deposits.town import ROAD, SPARE, Town
 from tests.routing.garble import Garbler, decodes
 from tests.sim.town import any_seed

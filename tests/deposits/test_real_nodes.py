@@ -5,9 +5,9 @@ from dataclasses import replace
 
 import pytest
 
-from hivewise.deposits.peer import Peer
 from hivewise.node.config import load_config
 from hivewise.node.runtime.assembly import serve
+from hivewise.routing.peer import Peer
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import eventually, trips
 from tests.deposits.town import LEASE_S

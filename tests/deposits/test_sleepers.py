@@ -4,8 +4,8 @@ from itertools import pairwise
 
 import pytest
 
-from hivewise.deposits.messages import Deposit
 from hivewise.model.aliases import ALIAS_MARK
+from hivewise.routing.messages import Deposit
 from tests.deposits.town import LEASE_S, ROAD, SPARE, Town
 
 

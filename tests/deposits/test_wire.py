@@ -7,10 +7,10 @@ from pathlib import Path
 import pytest
 from msgspec import msgpack
 
-from hivewise.deposits import messages as m
-from hivewise.deposits.peer import Peer
 from hivewise.model.estimate import Consensus, Estimate, Figures, Stops, Turn
+from hivewise.routing import messages as m
 from hivewise.routing.interface import Answer, Step
+from hivewise.routing.peer import Peer
 from tests.deposits.town import ROAD, Town
 
 RELEASES = json.loads(Path(__file__).with_name("wire.json").read_text())

@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import pytest
 
-from hivewise.deposits.records import LIVE_S
 from hivewise.pki.identity import key_mark
+from hivewise.routing.records import LIVE_S
 from tests.deposits.town import LEASE_S, ROAD, Town
 
 ANNS_FIGURE = struct.pack(">d", 0.8)

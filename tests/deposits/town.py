@@ -1,8 +1,8 @@
 """The stage for the stories of deposits: a few boxes, two riders who know a road, and an asker."""
 
-from hivewise.deposits.peer import Peer
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import SLOT_BITS
+from hivewise.routing.peer import Peer
 
 LEASE_S = 3 * 86_400.0
 ROAD, SPARE = Story.context(7), Story.context(100)

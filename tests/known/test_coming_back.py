@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.lab.check.durability import READY_WITHIN_S
 from hivewise.lab.sim.story import Story
-from hivewise.routing.messages import Goodbye
+from hivewise.routing.greetings import Goodbye
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
 from tests.known.issues import should, unless_spared

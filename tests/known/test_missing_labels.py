@@ -2,7 +2,7 @@
 
 import pytest
 
-from hivewise.routing.messages import Summary
+from hivewise.routing.greetings import Summary
 from hivewise.routing.params import BEACON_S, GRACE_S, ROSTER_HUBS, TRUST_S
 from hivewise.routing.rosters import roster_of
 from spec.checks import check, hubs

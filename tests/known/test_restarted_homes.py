@@ -4,7 +4,7 @@ from copy import deepcopy
 
 import pytest
 
-from hivewise.routing.messages import Ask
+from hivewise.routing.greetings import Ask
 from tests.known.issues import should, unless_spared
 from tests.sim.test_far_keepers import far_roads, new_city
 from tests.sim.town import agent_of, tell

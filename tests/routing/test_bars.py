@@ -1,10 +1,10 @@
 """Offers that are too low to matter are held back, and found again when the experts go."""
 
 import pytest
+from hivewise.routing.hub.keeper.offers import EXPERTS
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.params import GRACE_S, REFRESH_S, REST_S
 from tests.sim.town import agent_of, any_seed, keepers, town, vouched_for
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from hivewise.links.agenda import Agenda
 from hivewise.pki.hublist import Contents, HubList, KnownList
-from hivewise.routing import messages as m
+from hivewise.routing import greetings as m
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.ring import FIRST_LISTED
 from tests.sim.town import any_seed, named, town

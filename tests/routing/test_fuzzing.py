@@ -12,7 +12,7 @@ from bench.network.churn import bytes_held
 from hivewise.lab.sim.story import Story
 from hivewise.links.stream import MAX_MESSAGE_BYTES
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing import messages as m
+from hivewise.routing import greetings as m
 from hivewise.routing.interface import Observer
 from hivewise.routing.params import UNAIDED_S
 from hivewise.routing.peer import Peer

@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.lab.citylinks import FOG_S, PAGING_S, PHONE_FIXED_S, Radio
 from hivewise.lab.sim.story import Story
-from hivewise.routing.messages import Ask, AskReply, Reply
+from hivewise.routing.greetings import Ask, AskReply, Reply
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers, listen, revoke
 

@@ -3,7 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.messages import Ask
+from hivewise.routing.greetings import Ask
 from hivewise.routing.peer import Peer
 
 ROAD = Story.context(7)

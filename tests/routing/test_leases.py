@@ -5,7 +5,7 @@ from bisect import bisect_right
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.messages import Ask, AskReply
+from hivewise.routing.greetings import Ask, AskReply
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers, listen, named, tell, town
 

@@ -1,10 +1,10 @@
 """The most confident device answers, and the next ones say whether they agree."""
 
 import pytest
+from hivewise.routing.hub.keeper.offers import EXPERTS
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.hub.keeper.offers import EXPERTS
-from hivewise.routing.messages import Ask, Summary
+from hivewise.routing.greetings import Ask, Summary
 from tests.sim.town import any_seed, keepers, named, tell, town
 
 ROAD = Story.context(7)

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from hivewise.links.wire import MAX_PAYLOAD
-from hivewise.routing import messages as m
+from hivewise.routing import greetings as m
 from hivewise.routing.hub.membership.presence import EVERY_MARK, Presence, marks_of
 from hivewise.routing.params import EPOCH_S, PRESENT_S
 from hivewise.routing.ring import seats_in

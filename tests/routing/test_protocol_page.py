@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-from hivewise.routing.messages import Roster
+from hivewise.routing.greetings import Roster
 from tests.routing.garble import KINDS, fields_within
 
 PAGE = (Path(__file__).parents[2] / "docs" / "protocol.md").read_text(encoding="utf-8")

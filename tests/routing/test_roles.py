@@ -7,7 +7,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOT_BITS, SLOT_MASK
-from hivewise.routing import messages as m
+from hivewise.routing import greetings as m
 from hivewise.routing.params import ENOUGH_HUBS, KEEP_ALIVE_S, TRUST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import (

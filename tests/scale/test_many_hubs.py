@@ -4,11 +4,11 @@ import os
 from collections import Counter
 
 import pytest
+from hivewise.routing.hub.home.advice import FEWEST_HOMES
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import split
-from hivewise.routing.hub.home.advice import FEWEST_HOMES
-from hivewise.routing.messages import Goodbye
+from hivewise.routing.greetings import Goodbye
 from hivewise.routing.params import GRACE_S, GRID, KEEPERS
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import place_of

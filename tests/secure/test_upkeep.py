@@ -22,7 +22,7 @@ from hivewise.node.runtime.assembly import serve
 from hivewise.node.store.archive import Archive
 from hivewise.pki.authority import Authority
 from hivewise.pki.certs import DAY_S, CertificateError, Credentials, stamp_files
-from hivewise.routing.messages import Revoked
+from hivewise.routing.greetings import Revoked
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import eventually
 from tests.secure.harness import Device

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from hivewise.routing.messages import View
+from hivewise.routing.greetings import View
 from hivewise.routing.params import ACTIVE_S, BEACON_S, GRACE_S, PROBE_S
 from tests.sim.town import any_seed, listen, named, road, town
 

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.messages import Advice, Advise, Deliver, Summary, encode
+from hivewise.routing.greetings import Advice, Advise, Deliver, Summary, encode
 from hivewise.routing.params import GRACE_S, REFRESH_S, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import agent_of, any_seed, listen, named, road, town

@@ -3,11 +3,11 @@
 from math import inf
 
 import pytest
+from hivewise.routing.hub.keeper.offers import OfferTable
+from hivewise.routing.packing import confidence_of
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.hub.keeper.offers import OfferTable
-from hivewise.routing.messages import Deliver, Reopen, Report, pack, unpack
-from hivewise.routing.packing import confidence_of
+from hivewise.routing.greetings import Deliver, Reopen, Report, pack, unpack
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD, town
 from tests.sim.town import any_seed, keepers, listen, named

@@ -6,7 +6,7 @@ from itertools import cycle
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing import messages as m
+from hivewise.routing import greetings as m
 from hivewise.routing.params import ACTIVE_S, ENOUGH_HUBS, GRACE_S, LEASE_S, PRESENT_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, listen, named, vouched_for

@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing.messages import Deliver
+from hivewise.routing.greetings import Deliver
 from hivewise.routing.params import FULL_MESH, GRACE_S, OVERDUE_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import agent_of, keepers, listen, named

@@ -9,7 +9,7 @@ from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.aliases import alias
 from hivewise.model.citymap import ZONE_M, CityMap
 from hivewise.model.revising import revise
-from hivewise.routing.messages import Check, Deliver, Query
+from hivewise.routing.greetings import Check, Deliver, Query
 from hivewise.routing.params import GRACE_S, TRUST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD, assert_poor_answers_are_labelled, hubs, town

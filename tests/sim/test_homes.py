@@ -7,7 +7,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing.messages import Advise, Hello, Summary, View
+from hivewise.routing.greetings import Advise, Hello, Summary, View
 from hivewise.routing.params import (
     ACTIVE_S,
     BEACON_S,

@@ -3,7 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.messages import Ask, Query
+from hivewise.routing.greetings import Ask, Query
 from hivewise.routing.params import LEASE_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers, listen, named

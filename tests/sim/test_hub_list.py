@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
 from hivewise.lab.sim.wire import SimWire
+from hivewise.routing.greetings import Hello
 from hivewise.routing.hub.membership.pinging import PINGS_A_SECOND
 from hivewise.routing.interface import AlreadyInitialised
-from hivewise.routing.messages import Hello
 from hivewise.routing.params import (
     FULL_MESH,
     GRACE_S,

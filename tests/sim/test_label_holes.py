@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing.messages import Deliver
+from hivewise.routing.greetings import Deliver
 from hivewise.routing.params import GRACE_S, REST_S, UNAIDED_S
 from tests.sim.poor_answers import (
     ROAD,

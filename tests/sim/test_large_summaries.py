@@ -2,7 +2,7 @@
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOTS_A_MODE, context_of
-from hivewise.routing.messages import Deliver, encode
+from hivewise.routing.greetings import Deliver, encode
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import listen

@@ -1,10 +1,10 @@
 """An expert that misses an ask is asked again in time, and meanwhile hides nobody else."""
 
 import pytest
+from hivewise.routing.hub.keeper.offers import EXPERTS
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.params import ACTIVE_S, GRACE_S, REST_S, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hivewise.routing.messages import Check, Deliver
+from hivewise.routing.greetings import Check, Deliver
 from hivewise.routing.params import GRACE_S, TRUST_S
 from tests.sim.poor_answers import ROAD, hubs, town
 from tests.sim.town import agent_of, any_seed, lose, shares, vouched_for

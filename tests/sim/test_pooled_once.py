@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing.messages import Report, pack
+from hivewise.routing.greetings import Report, pack
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD
 

@@ -1,10 +1,10 @@
 """When a road's experts are gone, the best of the phones that they held back is called back."""
 
 import pytest
+from hivewise.routing.hub.keeper.offers import EXPERTS
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.hub.keeper.offers import EXPERTS
-from hivewise.routing.messages import Summary
+from hivewise.routing.greetings import Summary
 from hivewise.routing.params import ACTIVE_S, PROBE_S, REST_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, listen, named

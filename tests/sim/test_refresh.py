@@ -1,7 +1,7 @@
 """A refresh sends checksums in place of offers, and still mends a keeper's table."""
 
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing.messages import Deliver
+from hivewise.routing.greetings import Deliver
 from hivewise.routing.params import OFFER_MEMORY_S, REFRESH_S
 from tests.sim.poor_answers import ROAD, hubs, town
 from tests.sim.town import agent_of, any_seed, listen

@@ -7,8 +7,8 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.lab.sim.wire import SimWire
+from hivewise.routing.greetings import Check, Deliver, Delivered, Summary
 from hivewise.routing.hub.membership.pinging import PINGS_A_SECOND
-from hivewise.routing.messages import Check, Deliver, Delivered, Summary
 from hivewise.routing.params import GRACE_S, PING_S, PROBE_S, SEARCH_S
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD, ROADS, hubs, town

@@ -1,8 +1,8 @@
 """A resend is for a lost packet, and between fog boxes few are lost."""
 
 from hivewise.lab.sim.story import Story
+from hivewise.routing.greetings import Query, Reply
 from hivewise.routing.interface import MAX_HOP_LIMIT
-from hivewise.routing.messages import Query, Reply
 from hivewise.routing.next_hop import KEEPS, Way
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers, listen, named

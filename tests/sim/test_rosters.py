@@ -1,10 +1,10 @@
 """A phone that could have been told of a new or moved box finds it when no other is in reach."""
 
 import pytest
+from hivewise.routing.hub.keeper.offers import EXPERTS
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.hub.keeper.offers import EXPERTS
-from hivewise.routing.messages import Advice, Advise, Roster, encode
+from hivewise.routing.greetings import Advice, Advise, Roster, encode
 from hivewise.routing.params import GRACE_S, KEEP_ALIVE_S, REST_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import FIRST_LISTED

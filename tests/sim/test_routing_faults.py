@@ -10,8 +10,8 @@ from hivewise.lab.sim.story import Story, grid_city
 from hivewise.links.link import DEAD_S
 from hivewise.pki.certs import MAX_NAME_BYTES
 from hivewise.routing.calls import SUSPECT_AT_TRY
+from hivewise.routing.greetings import Ask, AskReply, Query, Reply
 from hivewise.routing.interface import MAX_HOP_LIMIT
-from hivewise.routing.messages import Ask, AskReply, Query, Reply
 from hivewise.routing.params import ACTIVE_S, HOMES, KEEP_ALIVE_S, PROBE_S, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import (

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hivewise.routing.messages import Ask
+from hivewise.routing.greetings import Ask
 from tests.sim.town import SPARE, listen, named, road, tell, town
 
 

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from hivewise.routing.messages import Query, Reply
+from hivewise.routing.greetings import Query, Reply
 from tests.sim.town import SPARE, any_seed, listen, named, shares, town
 
 pytestmark = any_seed

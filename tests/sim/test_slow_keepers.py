@@ -2,7 +2,7 @@
 
 import pytest
 
-from hivewise.routing.messages import Deliver
+from hivewise.routing.greetings import Deliver
 from hivewise.routing.params import GRACE_S, KEEP_ALIVE_S
 from tests.sim.town import agent_of, any_seed, keepers, listen, named, town
 

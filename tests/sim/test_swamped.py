@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from hivewise.links.link import Link
-from hivewise.routing.messages import Query, Reply
+from hivewise.routing.greetings import Query, Reply
 from hivewise.routing.params import GRACE_S, TRUST_S
 from tests.links.pair import Note, Pair
 from tests.sim.town import SPARE, listen, named, shares, town, vouched_for

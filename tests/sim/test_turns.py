@@ -1,10 +1,10 @@
 """No repeat, merge or deputy gives one turn's consensus for another."""
 
 import pytest
+from hivewise.routing.hub.keeper import consulting
 from msgspec.structs import replace
 
 from hivewise.model.consensus import weigh
-from hivewise.routing.hub.keeper import consulting
 from tests.sim.test_deputies import ROAD, RUSH, city, deputies
 from tests.sim.town import any_seed, named
 

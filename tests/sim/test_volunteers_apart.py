@@ -1,14 +1,14 @@
 """A volunteer that some hubs cannot reach is still asked, and never twice."""
 
 import pytest
+from hivewise.routing.hub.keeper.reaching import Reaching
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOT_MASK
 from hivewise.model.revising import revise
-from hivewise.routing.hub.keeper.reaching import Reaching
+from hivewise.routing.greetings import Ask, AskReply, Query, Routed
 from hivewise.routing.hub.membership.mesh import Mesh
-from hivewise.routing.messages import Ask, AskReply, Query, Routed
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, listen, tell

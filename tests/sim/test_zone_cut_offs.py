@@ -3,14 +3,14 @@
 from math import inf
 
 import pytest
-
-from hivewise.lab.sim.story import Story
-from hivewise.model.context import SLOT_BITS
 from hivewise.routing.hub.home.registration import ZoneCutOffs
 from hivewise.routing.hub.keeper.cut_offs import CutOffTable
 from hivewise.routing.hub.keeper.offers import EXPERTS, OfferTable
-from hivewise.routing.messages import Check, Report, SummaryAck, pack
 from hivewise.routing.packing import confidence_of, unpack_ranks
+
+from hivewise.lab.sim.story import Story
+from hivewise.model.context import SLOT_BITS
+from hivewise.routing.greetings import Check, Report, SummaryAck, pack
 from hivewise.routing.params import GRACE_S, REST_S, SPREAD_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import agent_of, any_seed, keepers, listen, named

@@ -32,7 +32,7 @@ LeaseMs = Annotated[int, typer.Option(min=0, max=1000, help="How long a relay ma
 DepositS = Annotated[
     int,
     typer.Option(
-        min=0, max=MAX_DEPOSIT_S, help="Over 0, keepers answer for sleeping phones for so long."
+        min=0, max=MAX_DEPOSIT_S, help="The lease on deposits. With 0, every phone is asked live."
     ),
 ]
 Seed = Annotated[int, typer.Option(min=0, help="The same seed gives the same result.")]
@@ -155,7 +155,7 @@ def up(
     out: Out,
     links: Links = "city",
     lease_ms: LeaseMs = 1000,
-    deposit_s: DepositS = 0,
+    deposit_s: DepositS = MAX_DEPOSIT_S,
     hold_back: HoldBack = False,
     console_port: Annotated[int, typer.Option(min=0, max=65535, help="0 is any free one.")] = 0,
 ) -> None:
@@ -186,7 +186,7 @@ def replay(
     out: Out,
     links: Links = "city",
     lease_ms: LeaseMs = 1000,
-    deposit_s: DepositS = 0,
+    deposit_s: DepositS = MAX_DEPOSIT_S,
     hold_back: HoldBack = False,
     processes: Processes = None,
     hub_processes: HubProcesses = None,
@@ -209,13 +209,12 @@ def simulate(
     seed: Seed = 1,
     links: Links = "city",
     lease_ms: LeaseMs = 1000,
-    deposit_s: DepositS = 0,
+    deposit_s: DepositS = MAX_DEPOSIT_S,
     processes: Annotated[int, typer.Option(min=1, help="More is faster, with the same run.")] = 1,
     hold_back: HoldBack = False,
 ) -> None:
     """Play the world in virtual time, on the same routing code."""
     from hivewise.lab.sim.simulate import simulate
-    from hivewise.node.runtime.assembly import router_for
 
     with errors_reported():
         simulate(
@@ -225,7 +224,6 @@ def simulate(
             links=links,
             lease_ms=lease_ms,
             deposit_s=deposit_s,
-            router=router_for(deposit_s),
             processes=processes,
             hold_back=hold_back,
             progress=progress,
@@ -256,7 +254,7 @@ def plan(
     first_port: Annotated[int, typer.Option(help="Each process takes one, from here up.")] = 20_000,
     links: Links = "city",
     lease_ms: LeaseMs = 1000,
-    deposit_s: DepositS = 0,
+    deposit_s: DepositS = MAX_DEPOSIT_S,
     hold_back: HoldBack = False,
     processes: Processes = None,
     hub_processes: HubProcesses = None,

@@ -12,11 +12,11 @@ import msgspec
 from mypy_extensions import mypyc_attr
 
 from hivewise.lab import records
-from hivewise.lab.records import ANSWER, HEARSAY, OFFER, PUBLISHED, STATEMENT, VISIT, Tapes, Write
+from hivewise.lab.records import ANSWER, OFFER, PUBLISHED, STATEMENT, VISIT, Tapes, Write
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.context import Context, context_of, split
 from hivewise.model.estimate import Estimate, Published
-from hivewise.routing import messages
+from hivewise.routing import greetings, messages
 from hivewise.routing.interface import Answer, Observer, Status
 
 _WINDOW_BYTES: Final = VISIT.size * mmap.ALLOCATIONGRANULARITY
@@ -28,13 +28,8 @@ _WITHDRAWN: Final = Estimate(0.0, 0.0, 0.0, 0.0, 0, 0.0, 0.0)
 _WITNESSES: Final = 8
 _REMEMBERED: Final = 100_000
 """Claims that a recorder keeps in mind. Forgetting costs only a repeated record."""
-SILENT: Final = frozenset({messages.Query, messages.Ask, messages.Working, messages.Heartbeat})
-"""Frequent messages with no field that can tell of a device's knowledge. A test sees to that."""
-_SHIPPED: Final = frozenset(
-    kind
-    for kind in vars(messages).values()
-    if isinstance(kind, type) and kind.__module__ == messages.__name__
-)
+SILENT: Final = frozenset({messages.Ask, *greetings.Message.__subclasses__()})
+"""Messages with no field that can tell of a device's knowledge. A test sees to that."""
 
 
 class _MappedTape:
@@ -135,41 +130,37 @@ class Recorder(Observer):
             self._write(records.Keepers(self._clock(), zone, keepers))
 
     def sent(self, to: str, message: msgspec.Struct) -> None:
-        """Records, once each, what this device says of its own knowledge and of others'.
+        """Records, once each, what this device says of its own knowledge.
 
-        A message of another protocol needs a method `disclosures()`, which yields pairs of a
+        Each message needs a method `disclosures()`, which yields pairs of a
         context and either an `Answer` or the sender's own confidence. Any other fails the check.
         """
         self._messages += 1
         kind = type(message)
         if kind in SILENT:
             return
-        if isinstance(message, messages.Reply) and not (message.nearby or message.referral):
+        if isinstance(message, messages.Reply) and not message.nearby:
             # The usual reply is read here, which is quicker than through a generator.
             if message.answer is not None and (claim := self._answer(message.answer)):
                 self._state(claim)
             return
         claims = []
-        told = messages.disclosures(message) if kind in _SHIPPED else self._foreign(message)
-        for whose, where, what in told:
+        for context, what in self._disclosures(message):
             if isinstance(what, Answer):
                 claim = self._answer(what)
             else:
-                claim = self._confidence(whose is None or whose == self._device, where, what)
+                claim = self._confidence(context, what)
             if claim:
                 claims.append(claim)
         if claims:
             self._state(b"".join(claims))
 
-    def _foreign(self, message: Any) -> Iterable[tuple[str | None, Context, object]]:
+    def _disclosures(self, message: Any) -> Iterable[tuple[Context, Answer | float]]:
         if not hasattr(message, "disclosures"):
             if self._is_new(type(message)):
                 self._write(records.Opaque(self._clock(), type(message).__qualname__))
             return ()
-        return [
-            (None, context, what if isinstance(what, Answer) else what * 1000)
-            for context, what in message.disclosures()
-        ]
+        return list(message.disclosures())
 
     def _answer(self, answer: Answer) -> bytes:
         """One that is surely another's tells nothing new: it was recorded as it left that node."""
@@ -179,11 +170,11 @@ class Recorder(Observer):
             return b""
         return _statement(self._clock(), answer.version, 0, answer.estimate, ANSWER)
 
-    def _confidence(self, is_own: bool, context: Context, thousandths: Any) -> bytes:
-        if not self._is_new((context, thousandths) if is_own else context):
+    def _confidence(self, context: Context, confidence: float) -> bytes:
+        if not self._is_new((context, confidence)):
             return b""
-        said = msgspec.structs.replace(_WITHDRAWN, confidence=thousandths / 1000)
-        return _statement(self._clock(), 0, context, said, OFFER if is_own else HEARSAY)
+        said = msgspec.structs.replace(_WITHDRAWN, confidence=confidence)
+        return _statement(self._clock(), 0, context, said, OFFER)
 
     def _is_new(self, told: object) -> bool:
         if told in self._disclosed:

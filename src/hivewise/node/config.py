@@ -74,11 +74,10 @@ class Config(
     public_api: PublicApi | None = None
     mode: Mode | None = None
     """Of the observations that name none. Without it they are a car's, unless they look walked."""
-    deposit_s: Annotated[int, msgspec.Meta(ge=0, le=MAX_DEPOSIT_S)] = 0
-    """For the lab. Over 0, the node runs the router whose keepers answer for sleeping phones, with
-    this lease. That router has its own protocol, so every node of a network must choose alike."""
+    deposit_s: Annotated[int, msgspec.Meta(ge=0, le=MAX_DEPOSIT_S)] = MAX_DEPOSIT_S
+    """How long keepers may answer for a phone that is asleep. With 0, it is asked live."""
     live: bool = False
-    """With `deposit_s`: whether this phone is asked live all the same, and deposits nothing."""
+    """Whether this phone is asked live all the same, and deposits nothing."""
 
     def __post_init__(self) -> None:
         try:

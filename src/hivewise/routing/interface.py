@@ -60,7 +60,7 @@ class Settings:
     """Whether the config names no seeds. `seeds` is also empty until their names resolve."""
     restored: bool = False
     """Whether its files are from a backup, so that its memory may lack a cut that it was in."""
-    deposit_s: float = 0.0
+    deposit_s: float = LONGEST_LEASE_S
     """The network's lease on deposits. With 0, every phone is asked live."""
     live: bool = False
     """Whether this phone has chosen to be asked live all the same."""

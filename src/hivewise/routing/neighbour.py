@@ -7,7 +7,7 @@ from hivewise.links.link import Link
 from hivewise.links.shared import Shared
 from hivewise.links.wire import Session
 from hivewise.model.aliases import alias
-from hivewise.routing.messages import Hello, Member
+from hivewise.routing.greetings import Hello, Member
 
 UNUSABLE: Final = 10.0
 UNTRUSTED: Final = 0.3

@@ -6,8 +6,8 @@ import msgspec
 
 from hivewise.links.endpoint import Endpoint
 from hivewise.links.wire import Address
+from hivewise.routing.greetings import Goodbye, Hello, Member, Members, Revoked
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Goodbye, Hello, Member, Members, Revoked
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.revisions import is_foreign, name_of
 from hivewise.routing.ring import FIRST_LISTED

@@ -8,7 +8,7 @@ crosses to it. A revision is known here by its number, counted from the register
 from math import inf
 
 from hivewise.model.citymap import CityMap
-from hivewise.routing.messages import MAX_LINEAGE, MapName
+from hivewise.routing.greetings import MAX_LINEAGE, MapName
 
 
 def revision_of(city: CityMap) -> int:

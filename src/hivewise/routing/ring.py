@@ -15,7 +15,7 @@ from zlib import crc32
 
 from hivewise.model.citymap import LINE, ZONES, CityMap
 from hivewise.pki.hublist import HubList
-from hivewise.routing.messages import Range
+from hivewise.routing.greetings import Range
 from hivewise.routing.params import ENOUGH_HUBS, FULL_MESH, GRID, KEEPERS, LIVE_KEEPERS, ROSTER_HUBS
 
 VOLUNTEERS: Final = (1 << ENOUGH_HUBS) - 1

@@ -7,7 +7,7 @@ from msgspec import MsgspecError, msgpack
 from msgspec.structs import replace
 
 from hivewise.links.wire import Address
-from hivewise.routing.messages import MAX_STANDBYS, Roster, encode
+from hivewise.routing.greetings import MAX_STANDBYS, Roster, encode
 from hivewise.routing.params import ROSTER_HUBS
 from hivewise.routing.ring import FIRST_LISTED
 

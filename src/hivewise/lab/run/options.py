@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from hivewise.routing.interface import Router, RouterFactory
+from hivewise.routing.interface import LONGEST_LEASE_S, Router, RouterFactory
 
 if TYPE_CHECKING:  # every command loads this module, and most have no use for the links' table
     from hivewise.lab.citylinks import Links
@@ -32,8 +32,8 @@ class Options:
     lease_ms: int = 1000
     hold_back: bool = False
     """Whether phones wait 5 to 20 minutes before they publish a trip, as deployed ones do."""
-    deposit_s: int = 0
-    """Over 0, nodes run the router that answers for sleeping phones, with this lease."""
+    deposit_s: int = int(LONGEST_LEASE_S)
+    """The lease on deposits. With 0, every phone is asked live."""
     router: RouterFactory | None = None
     """Runs in place of the shipped router."""
     node_cpus: frozenset[int] | None = None

@@ -128,8 +128,6 @@ def write_plan(
     """Takes as many of the ports as it needs, from the first."""
     if not hosts:
         raise ClusterError("give at least one host")
-    if packing and options.deposit_s:
-        raise ClusterError("packed devices have no disks for deposits: leave out --processes")
     if recipe := read_recipe(world_dir):
         if packing is None:
             raise ClusterError(f"{world_dir} is a world in parts, so it needs --processes")

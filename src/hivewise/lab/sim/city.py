@@ -25,7 +25,7 @@ from hivewise.links.wire import Address
 from hivewise.model.holdback import Leg
 from hivewise.model.observation import Sample
 from hivewise.pki.identity import key_mark
-from hivewise.routing.interface import Router, Settings
+from hivewise.routing.interface import LONGEST_LEASE_S, Router, Settings
 
 SEEDS: Final = 4
 _READY_POLL_S: Final = 0.05
@@ -52,7 +52,7 @@ class City:
     """
 
     def __init__(
-        self, world: World, network: Network, lease_s: float, deposit_s: float = 0.0
+        self, world: World, network: Network, lease_s: float, deposit_s: float = LONGEST_LEASE_S
     ) -> None:
         self.world, self.network = world, network
         self.zero_s = 0.0
@@ -62,8 +62,6 @@ class City:
         self.on_sent: Callable[[str, str, msgspec.Struct], None] | None = None
         """Sees each message's sender, receiver and contents."""
         self.on_start: Callable[[Device], None] | None = None
-        self.revokes_on_wipe = bool(deposit_s)
-        """Whether the old key's revocation is spread. Only what is stored outlives its sessions."""
         self.disks: dict[Device, Disk] = {}
         self._heals: defaultdict[frozenset[str], list[Callable[[], None]]] = defaultdict(list)
         self._blocks: list[tuple[Block, Callable[[], None]]] = []
@@ -181,8 +179,7 @@ class City:
             }[action]
             for device in devices:
                 if action == "wipe":  # every shard plays the authority, for every device
-                    if self.revokes_on_wipe:
-                        self._revoke(_mark(device), hub=False)
+                    self._revoke(_mark(device), hub=False)
                     self._give_key(device)
                     network.wipe(device)
                 elif action == "start" and device in self._unenrolled:

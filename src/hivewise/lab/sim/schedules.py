@@ -27,7 +27,7 @@ from hivewise.lab.sim.traffic import CALM_S, Traffic
 from hivewise.lab.world import Device, Event, write_world
 from hivewise.lab.world.blocks import ARROW
 from hivewise.model.citymap import CityMap
-from hivewise.routing.interface import RouterFactory
+from hivewise.routing.interface import LONGEST_LEASE_S, RouterFactory
 from hivewise.routing.params import TRUST_S
 from hivewise.routing.peer import Peer
 
@@ -80,6 +80,7 @@ class Schedule:
     """These start on an older edition than the others."""
     skipped: frozenset[int] = frozenset()
     """The faults, by their places, that are left out in the search for those that matter."""
+    deposit_s: float = LONGEST_LEASE_S
 
     @classmethod
     def draw(cls, seed: int, boxes: int | None = None) -> "Schedule":
@@ -120,6 +121,7 @@ class Schedule:
         head += ", untidy links" * bool(self.usual) + f", speed {self.speed}" * bool(self.speed)
         head += f", busy at the start: {brief(self.busy)}" * bool(self.busy)
         head += f", on an old edition: {brief(self.old_maps)}" * bool(self.old_maps)
+        head += ", all asked live" * (not self.deposit_s)
         faults = (f"{n:3} {fault}" for n, fault in enumerate(self.faults) if n not in self.skipped)
         return "\n".join([head, *faults])
 
@@ -140,7 +142,6 @@ class Schedule:
         folder: Path,
         router: RouterFactory = Peer,
         watch: Callable[[City], object] | None = None,
-        deposit_s: float = 0,
     ) -> Path:
         """Writes a world and its run into `folder`. Returns the run, ready for the checker."""
 
@@ -175,7 +176,7 @@ class Schedule:
             run,
             seed=self.seed,
             router=router,
-            deposit_s=deposit_s,
+            deposit_s=self.deposit_s,
             prepare=prepare,
             script=script,
             waits=False,

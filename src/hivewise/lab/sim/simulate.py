@@ -20,7 +20,7 @@ from hivewise.lab.sim.feed import Feed
 from hivewise.lab.sim.network import Network
 from hivewise.lab.sim.shards import Shard, in_shards
 from hivewise.lab.world import World, leases_s, read_world
-from hivewise.routing.interface import RouterFactory
+from hivewise.routing.interface import LONGEST_LEASE_S, RouterFactory
 from hivewise.routing.peer import Peer
 
 START_WITHIN_S: Final = 0.5
@@ -56,7 +56,7 @@ def simulate(
     waits: bool = True,
     speed: float | None = 1.0,
     lease_ms: int = 1000,
-    deposit_s: float = 0,
+    deposit_s: float = LONGEST_LEASE_S,
     hold_back: bool = False,
     router: RouterFactory = Peer,
     processes: int = 1,

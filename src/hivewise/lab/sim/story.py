@@ -35,6 +35,7 @@ from hivewise.model.context import SLOT_BITS, Context, Weather, context_of, slot
 from hivewise.model.estimate import Estimate
 from hivewise.routing.interface import (
     DEFAULT_CAPACITY,
+    LONGEST_LEASE_S,
     NO_QUERY,
     Kind,
     Observer,
@@ -128,10 +129,11 @@ class Story:
         links: Links = "city",
         city: CityMap | None = None,
         speed: float | None = None,
+        deposit_s: float = LONGEST_LEASE_S,
     ) -> None:
         """With a `speed` every node has a processor. 1 is a server's core."""
         self.network = Network(city or grid_city(), router, seed=seed, links=links, speed=speed)
-        self.random = Random(seed)
+        self.random, self.deposit_s = Random(seed), deposit_s
         self.devices: dict[str, Device] = {}
         self.models: dict[str, GivenModel] = {}
         self.asked: dict[int, Asked] = {}
@@ -169,7 +171,7 @@ class Story:
         nat_s: float | None = None,
         relay: bool = True,
         lease_s: float = 1.0,
-        deposit_s: float = 0.0,
+        deposit_s: float | None = None,
         live: bool = False,
         seeds: Sequence[str] | None = None,
         seconds: float = 60.0,
@@ -186,6 +188,7 @@ class Story:
             seeds = list(islice((d.name for d in self.network.devices if d.nat is None), 3))
         addresses = [self.devices[seed].address for seed in seeds]
         capacity = capacity or DEFAULT_CAPACITY[kind]
+        deposit_s = self.deposit_s if deposit_s is None else deposit_s
         settings = Settings(
             name, kind, capacity, None, addresses, relay, lease_s, deposit_s=deposit_s, live=live
         )

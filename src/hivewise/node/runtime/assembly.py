@@ -40,14 +40,6 @@ class Node(NamedTuple):
     public_api: str | None
 
 
-def router_for(deposit_s: float) -> RouterFactory:
-    if not deposit_s:
-        return Peer
-    from hivewise.deposits import peer  # other nodes are spared its memory
-
-    return peer.Peer
-
-
 @asynccontextmanager
 async def serve(
     config: Config, *, router: RouterFactory | None = None, hooks: Hooks | None = None
@@ -64,7 +56,7 @@ async def serve(
         closing.push_async_callback(archive.close)
         with _setting("bind", config.bind):
             sock = open_socket(split_address(config.bind), config.advertised() is not None)
-        router = router or router_for(config.deposit_s)
+        router = router or Peer
         device = Device(config, editions, credentials, archive, sock, router, hooks)
         device.desk.admitted = lambda: device.peering.admitted
         closing.callback(device.driver.close)

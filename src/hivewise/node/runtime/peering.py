@@ -144,7 +144,7 @@ class Peering:
             self._revocations.on_unsaved()
 
     async def _open_shelf(self) -> None:
-        if self._config.deposit_s and not self._shelf.is_open:
+        if not self._shelf.is_open:
             await self._shelf.open()
 
     def shared_until(self, routed: routing.Status) -> dt.datetime | None:
@@ -334,7 +334,7 @@ class Peering:
             self._memory_file.age_s,
             agenda.now - self._first_joined_at,
             outdated=lambda: self._desk.doubts() or self._editions.may_misfile(),
-            shelf=self._shelf if config.deposit_s else routing.Shelf(),
+            shelf=self._shelf,
             wall=time.time,
         )
         router = self._desk.router = self._make_router(host)

@@ -1,222 +1,213 @@
-"""A node while it is a hub: its parts, the messages that go to each, and the tick."""
+"""A node while it is a hub: its parts, the messages that go to each, and the tick.
 
-from collections import Counter
-from collections.abc import Callable, Mapping
+serving.py, consulting.py, live.py    a question: to a keeper, at the keeper, to a live expert
+riders.py, intake.py                  phones' check-ins, and their deposits
+tables.py, merging.py                 what it keeps, and how it catches up
+"""
+
+from collections.abc import Callable
 from functools import partial
 from math import inf
 from typing import Any, Final
 
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
-from hivewise.model.context import SLOT_BITS
 from hivewise.routing import messages as m
-from hivewise.routing.answering import Answering
-from hivewise.routing.hub.deputies import Deputies
-from hivewise.routing.hub.home.advice import Adviser
-from hivewise.routing.hub.home.agent import Agent
-from hivewise.routing.hub.home.riders import Riders
-from hivewise.routing.hub.keeper.catching_up import CatchingUp
-from hivewise.routing.hub.keeper.consulting import Consulting
-from hivewise.routing.hub.keeper.keeper import Keeper
-from hivewise.routing.hub.keeper.leases import Leases
-from hivewise.routing.hub.keeper.reaching import Reaching
+from hivewise.routing.greetings import Heartbeat, Member, Members, Sync, encode
+from hivewise.routing.hub import messages as h
+from hivewise.routing.hub.consulting import Consulting
+from hivewise.routing.hub.intake import Intake
+from hivewise.routing.hub.keepers import Keepers
+from hivewise.routing.hub.live import Live
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
-from hivewise.routing.hub.membership.paths import Paths
-from hivewise.routing.hub.membership.volunteers import Volunteers
-from hivewise.routing.hub.new_runs import NewRuns
-from hivewise.routing.hub.relay import Serving
-from hivewise.routing.interface import MAX_DEADLINE_S, Host, Observer
+from hivewise.routing.hub.membership.presence import marks_of
+from hivewise.routing.hub.merging import Merging
+from hivewise.routing.hub.riders import Riders
+from hivewise.routing.hub.serving import Serving
+from hivewise.routing.hub.tables import Tables
+from hivewise.routing.hub.ways import Ways
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.neighbours import Links
-from hivewise.routing.packing import unpack
-from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, REFRESH_S, SPREAD_S
+from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, HEARTBEAT_S, PRESENT_S
+from hivewise.routing.parts import Parts
 from hivewise.routing.pressure import Door
-from hivewise.routing.revisions import turnover_after
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rosters import better_roster
-from hivewise.routing.summary import OwnSummary
+from hivewise.routing.rule import Hearing, has_a_third, has_two_thirds
+from hivewise.routing.saved import Memory
 
-_TURN_S: Final = MAX_DEADLINE_S + 0.5
+_SWEEP_S: Final = 5.0
+_REPORT_S: Final = 60.0
 
 
 class Hub:
     def __init__(
-        self, host: Host, links: Links, summary: OwnSummary, answering: Answering, own: m.Member,
-        memory: m.Memory, strangers: list[Address], step_down: Callable[[], None],
+        self, parts: Parts, own: Member, memory: Memory, shelved: dict[bytes, bytes],
+        strangers: list[Address], step_down: Callable[[], None],
     ) -> None:  # fmt: skip
-        self._host, self._agenda, self._links = host, host.agenda, links
-        self._summary, self._answering, self._step_down = summary, answering, step_down
+        host, links, now = parts.host, parts.links, parts.host.agenda.now
+        self._parts, self._agenda, self._step_down = parts, host.agenda, step_down
         links.member = own
         directory = Directory(host, links, own, memory.members)
         self.mesh = mesh = Mesh(host, links, directory, strangers, memory.initialised)
-        self.paths = paths = Paths(host, mesh)
-        self.keeper = keeper = Keeper(host, mesh, paths)
-        self._catching_up = CatchingUp(host, mesh, paths, keeper)
-        self.agent = Agent(host, mesh, paths)
-        links.endpoint.on_nudge = self.agent.recalls.on_nudge
-        self._new_runs = NewRuns(host, links, mesh, paths, self.agent.registrations)
-        self._reaching = reaching = Reaching(host, mesh, paths, links.all, answering)
-        self.leases = leases = Leases(host, reaching, keeper.table)
-        consulting = Consulting(host, mesh, keeper, leases, reaching, answering)
-        self.serving = Serving(host, mesh, paths, keeper, leases, consulting, answering)
-        self.riders = Riders(host, links, mesh, self.agent.kept_waiting)
-        self._deputies = Deputies(
-            host, mesh, keeper, self._catching_up, leases, self.riders, answering
-        )
-        self.serving.on_deputy_query = self._deputies.on_query
-        self.adviser = Adviser(host, mesh)
-        self._volunteers = Volunteers(host, mesh)
-        self._door = Door(host.agenda, host.wire)
-        paths.deliver, mesh.on_return = self._deliver, self._returned
-        mesh.on_keepers = self._keepers_changed
-        now = self._mended_at = self._turn_at = self._review_at = self._placed_at = host.agenda.now
-        self.knows_others = len(directory.members) > 1
-        self._memory, self._saved, self._saved_at = memory, (-1, False, False), -inf
-        self._retire_at, self._held_up_at, self._common_revision = inf, now, mesh.common_revision
+        self.hearing = hearing = Hearing(now)
+        keepers = Keepers(host, mesh)
+        self.tables = tables = Tables(host, mesh, keepers, hearing, shelved)
+        self._ways = ways = Ways(host, links, mesh, keepers, hearing)
+        self._merging = Merging(host, mesh, keepers, hearing, tables, ways)
+        self._intake = intake = Intake(host, mesh, keepers, hearing, tables, ways)
+        calls, visits, expert = parts.calls, parts.visits, parts.expert
+        self._live = live = Live(host, mesh, ways, calls, visits, expert)
+        consulting = Consulting(host, hearing, tables, live, expert)
+        self._serving = Serving(host, mesh, tables, ways, calls, visits, consulting, expert)
+        self._riders = Riders(host, links, mesh, keepers, hearing, tables, ways, intake, live)
+        self._door, self._marks = Door(host.agenda, host.wire), marks_of(1 << own.seat)
+        ways.deliver = self._deliver
+        self._speaks: dict[Neighbour, h.Speaks] = {}
+        self._direct: set[Neighbour] = set()
+        self._memory, self._saved = memory, (-1, False)
+        self._placed_for, self._shut = -1, False
+        self._seen_at = self._review_at = self._sweep_at = self._report_at = -inf
+        self._alone_at, self._sure_at, self._retire_at = now, now, inf
+        self._needy: list[int] = []
         self._timer: Timer = host.agenda.at(now, self._tick)
 
     def start(self) -> None:
         """Once it is the links' role."""
-        self._keepers_changed([])
-        self._summary.homes = [self._host.settings.name]
-        self.published(list(self._summary.offers), first=True)
-        self._links.greet_all()
-        for link in list(self._links.all.values()):
+        self._parts.depositing.on_change = self._deposit
+        self._parts.links.greet_all()
+        for link in self._parts.links.all.values():
             self.linked(link)
-            if link.hello is not None:
-                self.greeted(link)
+        self._announce_list()
 
-    def handlers(self) -> Mapping[type, Callable[[Neighbour, Any], None]]:
-        directory = self.mesh.directory
+    def _announce_list(self) -> None:
+        if (observer := self._parts.host.observer) is not None:
+            observer.keeps(None, list(self.mesh.directory.seating.seat_of))
+
+    def handlers(self) -> dict[type, Callable[[Neighbour, Any], None]]:
+        directory, from_hub = self.mesh.directory, self._from_hub
         return {
-            m.Query: self.serving.on_query,
-            m.InformedQuery: self.serving.on_query,
-            m.Reply: self.serving.on_reply,
-            m.Ask: self._on_ask,
-            m.AskReply: self._on_ask_reply,
-            m.Appoint: self._deputies.on_appoint,
-            m.Duty: self._deputies.on_duty,
-            m.Loan: self._deputies.on_loan,
-            m.Heartbeat: self.mesh.on_heartbeat,
-            m.Restarted: self._new_runs.on_restarted,
-            m.Routed: self._on_routed,
-            m.Summary: partial(self._put_off, self.agent.on_summary, False),
-            m.Advise: partial(self._put_off, self.adviser.on_advise, True),
-            m.Sync: self._on_sync,
-            m.Members: partial(self._put_off, directory.on_members, False),
+            m.Question: partial(self._timely, self._serving.on_question),
+            m.CheckIn: partial(self._timely, self._riders.on_check_in),
+            m.Deposit: self._riders.on_deposit,
+            h.Speaks: self._on_speaks,
+            h.Passed: partial(from_hub, self._serving.on_passed),
+            h.Carried: partial(from_hub, self._live.on_carried),
+            h.Post: partial(from_hub, self._ways.on_post),
+            Heartbeat: partial(from_hub, self.mesh.on_heartbeat),
+            Sync: partial(self._put_off, directory.on_sync),
+            Members: directory.on_members,
         }
 
-    def published(self, zones: list[int], first: bool = False) -> None:
-        summary, name = self._summary, self._host.settings.name
-        for part in summary.parts(zones):
-            self.agent.take(name, self._answering.alias_key, summary.message(part, 0, first), None)
+    def ask(self, question: m.Question, deadline: float, done: Callable[[m.Reply], None]) -> None:
+        self._catch_up_with_clock()
+        self._serving.ask(question, deadline, done)
 
     def adopt_list(self) -> None:
         self.mesh.adopt_list()
+        self._announce_list()
+        if not self.mesh.directory.unseated:
+            self.tables.place()
 
-    def follow_map(self, retired_in: set[int]) -> None:
-        """No zone moves, so the only work is for the roads that have come or gone."""
-        ring, city = self.mesh.ring, self._host.city
+    def follow_map(self) -> None:
+        """No receipt can have been given for a zone without some disk that has it."""
+        ring, city = self.mesh.ring, self._parts.host.city
+        new = [zone for zone in city.zones if zone not in ring.place_of]
         ring.zones, ring.place_of = city.zones, city.place_of
-        self.riders.zones = self.mesh.ring.range_of(self.mesh.seat)
-        self.keeper.keep(self.riders.zones)
-        self.keeper.drop_retired(retired_in)
-        self._links.greet_all()
+        self.tables.place()
+        for zone in new:
+            if (table := self.tables.kept(zone)) is not None:
+                table.standing.sound = True
 
     def retire(self) -> None:
-        """Serves on for a moment, while its phones move."""
-        self._retire_at = min(self._retire_at, self._agenda.now + SPREAD_S / 2)
-        self.riders.retiring = True
+        self._retire_at = self._agenda.now
 
     def stop(self) -> None:
         cancel(self._timer)
-        self.leases.stop()
-        self.serving.end_all()
+        self._parts.depositing.on_change = lambda: None
 
-    def memory(self) -> m.Memory:
+    def memory(self) -> Memory:
         """Its neighbours will tell it where the other hubs are."""
         mesh, directory = self.mesh, self.mesh.directory
         retired = directory.seating.counted & ~directory.seating.listed
         near = (mesh.linking.wanted | retired | 1 << mesh.seat) & directory.known
         members = [directory.members[seat] for seat in seats_in(near) if seat >= FIRST_LISTED]
         kept = self._memory.roster
-        roster = better_roster(self.adviser.roster(""), kept) if members else kept
-        partitioned = mesh.trust.recently_partitioned(self._agenda.now)
-        oldest_list = max(directory.seating.oldest, self._memory.oldest_list)
-        return m.Memory(partitioned, mesh.age.initialised, oldest_list, [], roster, members)
+        roster = better_roster(self._riders.roster(""), kept) if members else kept
+        homes = [(one.seat, one.address) for one in members if mesh.link_to(one.seat)][:2]
+        # It has not watched its side as an asker must, in case it next runs as a mere phone.
+        return Memory(True, False, mesh.age.initialised, homes, roster, members)
 
     @property
-    def delivered(self) -> bool:
-        return self.agent.registrations.get(self._host.settings.name) not in self.agent.unsettled
+    def joined(self) -> bool:
+        return self.hearing.spell.lasts(self._agenda.now)
+
+    @property
+    def knows_the_hubs(self) -> bool:
+        settings = self._parts.host.settings
+        first = settings.founder or settings.address in settings.seeds
+        return first or len(self.mesh.directory.members) > 1
 
     @property
     def settled(self) -> bool:
-        mesh, keeper = self.mesh, self.keeper
-        linked = mesh.linking.complete and mesh.present == mesh.ring.present
+        mesh, now = self.mesh, self._agenda.now
         known = not mesh.present & mesh.directory.seating.listed & ~mesh.directory.known
-        moving = keeper.others or self._agenda.now < self._placed_at + SPREAD_S
-        quiet = not (self._volunteers.busy or moving or (mesh.trust.steady and keeper.unsure))
-        return linked and known and quiet and self.delivered
-
-    def show(self, observer: Observer) -> None:
-        """For the lab: how much it holds of others' offers, as a keeper or as a home."""
-        name, zone_of = self._host.settings.name, self._host.city.zone_of
-        rows = self.keeper.table.rows.items()
-        held = {c for c, row in rows if any(one.expert.name != name for _, _, one in row.entries)}
-        for registration in self.agent.registrations.values():
-            for offers in registration.offers.values() if registration.name != name else ():
-                held.update(unpack(offers))
-        zones = Counter([zone_of.get(context >> SLOT_BITS) for context in held])
-        for zone, contexts in zones.items():
-            if zone is not None:
-                observer.holds(zone, contexts)
+        caught_up = not (self._shut or (self.hearing.is_steady(now) and self.tables.unsure))
+        return mesh.linking.complete and mesh.present == mesh.ring.present and known and caught_up
 
     def report(self, gauges: dict[str, float], counters: dict[str, int]) -> None:
-        mesh, serving, leases, keeper = self.mesh, self.serving, self.leases, self.keeper
+        mesh, tables = self.mesh, self.tables.all.values()
         gauges["list_number"] = mesh.directory.seating.number
         gauges["hubs"] = (mesh.present & mesh.directory.known | mesh.missing).bit_count()
         gauges["hubs_missing"] = mesh.missing.bit_count()
-        gauges["steady"] = int(mesh.trust.steady)
-        gauges["demand_per_second"] = mesh.load * self._host.settings.capacity / 100
-        gauges["zones_kept"] = len(keeper.zones)
-        gauges["zones_catching_up"] = len(keeper.unsure.keys() & keeper.zones.keys())
-        gauges["contexts_kept"] = len(keeper.table.rows)
-        gauges["deputies"] = len(self._deputies.all)
-        gauges["ways"] = len(self.paths)
-        gauges["summaries"] = len(self.agent.registrations)
-        gauges["answers_held"] = len(leases.held)
-        gauges["replies_remembered"] = len(serving.replied)
-        gauges["pending_queries"] += len(serving.pending)
-        counters["forwards"] += serving.forwards
-        counters["forwards_corrected"] = serving.corrected
-        counters["served"], counters["busy"] = serving.served, serving.busy
-        counters["repeated"] = serving.repeated
-        counters["asks_direct"], counters["asks_via_home"] = leases.direct, leases.via_home
-        counters["asks_for_opinions"] = leases.opinions
-        for verdict in ("vouched", "degraded", "unknown", "failed"):
-            counters[f"judged_{verdict}"] = 0
-        for (answered, reason), count in serving.judged.items():
-            refused = "unknown" if reason == "unknown" else "failed"
-            verdict = refused if not answered else "degraded" if reason else "vouched"
-            counters[f"judged_{verdict}"] += count
+        gauges["steady"] = int(self.hearing.is_steady(self._agenda.now))
+        gauges["zones_kept"], gauges["zones_catching_up"] = len(tables), len(self.tables.unsure)
+        gauges["contexts_kept"] = sum([len(table.rows) for table in tables])
+        gauges["records_kept"] = sum([len(table.held) for table in tables])
+        gauges["direct_links"] = len(self._ways.direct)
+        gauges["other_protocols"] = len(self._of_other_protocols())
+        counters["forwards"] = self._serving.forwards
 
     # What the links report
 
     def linked(self, link: Neighbour) -> None:
-        self.riders.linked(link)
+        if self._ways.dialled_direct(link):
+            self._direct.add(link)
+        if link.session.role != "phone":
+            link.send(h.Speaks(self._parts.protocol, link in self._direct))
+
+    def _on_speaks(self, link: Neighbour, speaks: h.Speaks) -> None:
+        self._speaks[link] = speaks
+        if speaks.direct:
+            self._direct.add(link)
+        self.greeted(link)
+
+    def _is_fellow_hub(self, link: Neighbour) -> bool:
+        speaks = self._speaks.get(link)
+        agrees = speaks is not None and speaks.protocol == self._parts.protocol
+        return agrees and link.member is not None
+
+    def _of_other_protocols(self) -> list[Neighbour]:
+        listed, own = self.mesh.directory.seating.seat_of, self._parts.protocol
+        others = [link for link, speaks in self._speaks.items() if speaks.protocol != own]
+        return [link for link in others if link.name in listed]
 
     def greeted(self, link: Neighbour) -> None:
-        self.riders.greeted(link)
-        self.mesh.greeted(link)
-        if link.member is not None:
-            self.knows_others = True
-            self.agent.parted(link)
+        member = link.member
+        if member is None or (self._is_fellow_hub(link) and link not in self._direct):
+            self.mesh.greeted(link)
+        elif self._is_fellow_hub(link) and link.name in self.mesh.directory.seating.seat_of:
+            self._ways.direct[self.mesh.directory.seating.seat_of[link.name]] = link
 
     def parted(self, link: Neighbour) -> None:
-        self.riders.parted(link)
+        self._speaks.pop(link, None)
+        if link in self._direct:
+            self._direct.remove(link)
+            direct = self._ways.direct
+            for seat in [seat for seat, one in direct.items() if one is link]:
+                del direct[seat]
+        self._riders.parted(link)
         self.mesh.parted(link)
-        self.agent.parted(link)
 
     def doubted(self, link: Neighbour) -> None:
         self.mesh.changes += link.member is not None
@@ -226,137 +217,134 @@ class Hub:
 
     # Messages
 
+    def _timely(self, handler: Callable[[Neighbour, Any], None], link: Neighbour, one: Any) -> None:
+        self._catch_up_with_clock()
+        handler(link, one)
+
+    def _from_hub(
+        self, handler: Callable[[Neighbour, Any], None], link: Neighbour, message: Any
+    ) -> None:
+        if self._is_fellow_hub(link):
+            self._timely(handler, link, message)
+
     def _put_off(
-        self, handler: Callable[[Neighbour, Any], None], repeated: bool, link: Neighbour,
-        message: Any,
-    ) -> None:  # fmt: skip
-        self._agenda.chore(partial(handler, link, message), repeated)
+        self, handler: Callable[[Neighbour, Any], None], link: Neighbour, one: Any
+    ) -> None:
+        self._agenda.chore(partial(handler, link, one), True)
 
-    def _on_sync(self, link: Neighbour, sync: m.Sync) -> None:
-        """One that is no hub wants the roster, and asks only once. A box may want the list too."""
-        if link.member is None:
-            self._put_off(self.adviser.on_sync, False, link, sync)
-        if link.member is not None or link.session.role == "fog":
-            self._put_off(self.mesh.directory.on_sync, True, link, sync)
-
-    def _on_ask(self, link: Neighbour, ask: m.Ask) -> None:
-        if link.member is not None:
-            link.cast(self._answering.answer(ask, link))
-
-    def _on_ask_reply(self, link: Neighbour, reply: m.AskReply) -> None:
-        if reply.keeper is not None:
-            self.paths.send(reply.keeper, reply)
+    def _deliver(self, origin: int, letter: h.Letter) -> None:
+        """Acknowledgements are handled on arrival, and repair in its turn."""
+        if origin < FIRST_LISTED and self._parts.host.settings.kind == "fog":
+            return  # the mere offers that a volunteer was given must not replace phones' deposits
+        if isinstance(letter, h.Stored):
+            self._intake.on_stored(origin, letter)
         else:
-            self.leases.on_reply(reply)
+            self._agenda.chore(partial(self._repair, origin, letter), True)
 
-    def _on_routed(self, link: Neighbour, routed: m.Routed) -> None:
-        body = routed.body
-        if link.member is None or link.foreign:
+    def _repair(self, origin: int, letter: h.Letter) -> None:
+        if self._parts.links.role is not self:
             return
-        if isinstance(body, m.Ask) and body.query is not None and routed.to != self.mesh.seat:
-            self._reaching.pass_on(routed, body)
-        else:
-            self.paths.on_routed(routed)
-
-    def _deliver(self, origin: int, message: m.Routable) -> None:
-        """Questions and acknowledgements are handled on arrival, and repair in its turn."""
-        if isinstance(message, m.Ask):
-            self._reaching.as_home(origin, message)
-        elif isinstance(message, m.AskReply):
-            self.leases.on_reply(message)
-        elif isinstance(message, m.Delivered):
-            self.agent.on_delivered(origin, message)
-        elif isinstance(message, m.NewRuns):
-            self._new_runs.on_new_runs(origin, message)
-        else:
-            repeated = isinstance(message, m.Deliver | m.Check | m.CatchUp)
-            self._agenda.chore(partial(self._repair, origin, message), repeated)
-
-    def _repair(self, origin: int, message: m.Routable) -> None:
-        if isinstance(message, m.Deliver):
-            self.keeper.on_deliver(origin, message)
-        elif isinstance(message, m.Check):
-            self.keeper.on_check(origin, message)
-        elif isinstance(message, m.CutOffs):
-            self.agent.on_cut_offs(message)
-        elif isinstance(message, m.CatchUp):
-            self._catching_up.on_catch_up(origin, message)
-        elif isinstance(message, m.Handover):
-            self._catching_up.on_handover(origin, message)
-        elif isinstance(message, m.Reopen):
-            self.keeper.on_reopen(message)
-            self.agent.on_reopen(message)
-
-    def _returned(self, hubs: int) -> None:
-        self.agent.returned(hubs)
-        self.keeper.returned(hubs)
-
-    def _keepers_changed(self, gained: list[tuple[int, int]]) -> None:
-        zones = self.riders.zones = self.mesh.ring.range_of(self.mesh.seat)
-        if zones != self.keeper.range:
-            self._placed_at = self._agenda.now
-            self.keeper.keep(zones)
-        self.agent.serve(gained)
+        if isinstance(letter, h.Store):
+            self._intake.on_store(origin, letter)
+        elif isinstance(letter, h.Pull):
+            self._merging.on_pull(origin, letter)
+        elif isinstance(letter, h.Changes):
+            self._merging.on_changes(origin, letter)
+        elif isinstance(letter, h.Fetch):
+            self._merging.on_fetch(origin, letter)
+        elif isinstance(letter, h.Fetched):
+            self._merging.on_fetched(origin, letter)
 
     # The tick
+
+    def _catch_up_with_clock(self) -> None:
+        """After a pause, messages may be read before the tick is run."""
+        if self._agenda.now > self._seen_at + HEARTBEAT_S:
+            self.mesh.catch_up_with_clock()
+            self._see()
+
+    def _see(self) -> None:
+        """Tells the rule whom this hub hears."""
+        now, mesh, hearing = self._agenda.now, self.mesh, self.hearing
+        seating, presence = mesh.directory.seating, mesh.presence
+        self._seen_at, hearing.born_at = now, mesh.trust.born_at
+        third_at = presence.heard_at(lambda hubs: has_a_third(hubs, seating.lists))
+        most_at = presence.heard_at(lambda hubs: has_two_thirds(hubs, seating.lists))
+        epochs = presence.since(now - PRESENT_S)
+        if any(epoch.newest_list > seating.number for epoch in epochs):
+            third_at = most_at = -inf
+        if any(epoch.oldest_list < seating.number for epoch in presence.since(most_at)):
+            most_at = -inf
+        owed = any(epoch.owed & self._marks == self._marks for epoch in epochs)
+        were, self._shut = hearing.present, owed or self._door.is_shut() or mesh.other_maps
+        hearing.see(now, mesh.present, third_at, most_at, self._shut)
+        if were != mesh.present:
+            self._ways.lost(were & ~mesh.present)
+            self._parts.depositing.hubs_changed(self._needy)
 
     def _tick(self) -> None:
         now, mesh = self._agenda.now, self.mesh
         self._timer = self._agenda.at(now + TICK_S, self._tick)
-        if now >= self._retire_at or mesh.directory.unseated:
+        if mesh.seat >= FIRST_LISTED or not mesh.present >> FIRST_LISTED:
+            self._alone_at = now  # a volunteer serves only while no listed hub is in reach
+        if now >= min(self._retire_at, self._alone_at + PRESENT_S) or mesh.directory.unseated:
             self._step_down()
             return
-        self._answering.load.advance()
-        mesh.load, mesh.phones = self._answering.load.percent, len(self.riders.all)
-        self.adviser.tick()
-        mesh.troubled = self._door.is_shut()
+        load = self._parts.visits.load
+        load.advance()
+        mesh.load, mesh.phones = load.percent, len(self._riders.zones)
+        mesh.owed = self._intake.overdue()
+        self._sure_at = self._sure_at if self.tables.lacks_own() else now
+        mesh.troubled = now > self._sure_at + GRACE_S  # so that phones deposit here again
         mesh.tick()
-        # No offer crosses to a foreign hub, or comes from one.
-        mended_at = now if mesh.other_maps else mesh.trust.lost_track_at
-        if mended_at > self._mended_at + mesh.other_maps * EPOCH_S:
-            self._mended_at = mended_at
-            self.keeper.start_over()
-        if mesh.trust.held_up_at > self._held_up_at:
-            self._held_up_at = mesh.trust.held_up_at
-            self.keeper.start_unsure_over()
-        self.keeper.tick()
-        self.agent.tick()
-        self._new_runs.tick()
-        self.riders.tick()
-        self._deputies.tick(self.serving.delegable)
-        self.adviser.deputised = bool(self._deputies.all)
+        self._see()
+        if mesh.ring.present != self._placed_for:
+            self._placed_for = mesh.ring.present
+            self.tables.place()
+        self._deposit()
+        self._intake.tick()
         if now >= self._review_at:
-            self._review()
+            self._review_at = now + EPOCH_S / 2
+            self.tables.review()
+            self._intake.confirm_unsaved()
+            self._merging.tick()
+            if mesh.directory.seating.count > FULL_MESH and mesh.linking.complete:
+                self._ways.link_ahead(self._parts.host.city.zones)
+            # It spreads to every hub, and they label, as they do while any has another map.
+            mesh.presence.epochs[0].other_maps |= bool(self._of_other_protocols())
+            self._remember()
+        if now >= self._sweep_at:
+            self._sweep()
 
-    def _deliver_new_roads(self) -> None:
-        """Once every hub has them. A keeper that had not would wait for the next refresh."""
-        before, self._common_revision = self._common_revision, self.mesh.common_revision
-        if before < self._common_revision:
-            city, keepers = self._host.city, self.mesh.ring.keepers
-            added = [road for road in turnover_after(city, before) if road in city.zone_of]
-            zones = sorted({city.zone_of[road] for road in added})
-            self.agent.serve([(zone, seat) for zone in zones for seat in keepers(zone)])
+    def _deposit(self) -> None:
+        """A hub is asked live, and is its own home."""
+        records = self._parts.depositing.due(0.0, [self.mesh.seat], self.tables.clock.ahead_s)
+        if records:
+            self._intake.take(records, self._on_receipts)
 
-    def _review(self) -> None:
-        now, mesh = self._agenda.now, self.mesh
-        self._review_at = now + 0.9 * HEARTBEAT_S
-        self._catching_up.tick()
-        self._deliver_new_roads()
-        if self.riders.all and mesh.trust.steady:  # a wiped box has an old list, but is not steady
-            self._host.hubs.note_use()
-        if mesh.trust.steady and not mesh.age.initialised:
-            self._host.hubs.note_unknown_past()
-        if self._retire_at == inf and self._volunteers.tick(self.riders.willing):
-            self.retire()
-        if now >= self._turn_at:
-            self._turn_at = now + _TURN_S
-            # Later, since after a pause the repeats of old queries are still unread.
-            self._agenda.at(now + HEARTBEAT_S, self.serving.turn)
-            self.leases.tick()
-            self.riders.sweep(self.agent.registrations)
-        state = mesh.directory.digest, mesh.trust.recently_partitioned(now), mesh.age.initialised
-        pressing = state[1] > self._saved[1] or state[2] > self._saved[2]
-        due_s = SPREAD_S if len(self._memory.members) < 2 else REFRESH_S
-        if pressing or (state != self._saved and now > self._saved_at + due_s):
-            self._saved, self._saved_at, self._memory = state, now, self.memory()
-            self._host.remember(m.encode(self._memory))
+    def _on_receipts(self, receipts: list[m.Receipt]) -> None:
+        with_most = self._agenda.now <= self.hearing.most_at + PRESENT_S
+        self._parts.depositing.on_receipts(receipts, with_most)
+
+    def _remember(self) -> None:
+        state = self.mesh.directory.digest, self.mesh.age.initialised
+        due = self._agenda.now >= self._sweep_at or len(self._memory.members) < 2
+        if state != self._saved and (due or state[1] != self._saved[1]):
+            self._saved, self._memory = state, self.memory()
+            self._parts.host.remember(encode(self._memory))
+
+    def _sweep(self) -> None:
+        now = self._agenda.now
+        self._remember()
+        self._sweep_at = now + _SWEEP_S
+        depositing = self._parts.depositing
+        if (needy := self._riders.needy(list(depositing.zones))) != self._needy:
+            self._needy = needy
+            depositing.hubs_changed(needy)
+        self._riders.sweep()
+        self._riders.name_standbys()
+        for link in self._of_other_protocols():
+            link.probe()  # so that labels end when it is switched off
+        if now >= self._report_at:
+            self._report_at = now + _REPORT_S
+            self.tables.report_holdings()

@@ -1,1 +1,1 @@
-"""A node while it is a phone: its homes, its questions and its offers."""
+"""A node while it is no hub."""

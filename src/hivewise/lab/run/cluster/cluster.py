@@ -24,8 +24,8 @@ from hivewise.lab.run.options import Options, refuse_if_used
 from hivewise.lab.run.plan import write_plan
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.world import BLOCKS, CUTS, STARTS, Action, World, leases_s, read_world
-from hivewise.node.runtime.assembly import router_for
 from hivewise.node.store.database import stored_ids
+from hivewise.routing.peer import Peer
 
 INIT_S: Final = 1.5
 """For word that the network is new to reach every node."""
@@ -209,7 +209,7 @@ class Cluster:
             site.stations(),
             self.board,
             site.plan.links,
-            options.router or router_for(site.plan.deposit_s),
+            options.router or Peer,
             options.probe,
         )
         self.helpers = await enter(fork_server(load.preload))

@@ -3,9 +3,9 @@
 from math import inf
 
 from hivewise.links.agenda import Agenda
+from hivewise.routing.greetings import Heartbeat, in_ms
 from hivewise.routing.interface import AlreadyInitialised
 from hivewise.routing.labels import HubTrust
-from hivewise.routing.messages import Heartbeat, in_ms
 from hivewise.routing.params import BREAK_S
 
 

@@ -12,7 +12,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from hivewise.routing import messages as m
+from hivewise.routing import greetings as m
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links

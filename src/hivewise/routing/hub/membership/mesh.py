@@ -7,7 +7,7 @@ from typing import Final
 
 from hivewise.links.link import DEAD_S
 from hivewise.links.wire import Address
-from hivewise.routing import messages as m
+from hivewise.routing import greetings as m
 from hivewise.routing.hub.membership.age import NetworkAge
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.linking import Linking

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from math import inf
 from typing import Final
 
-from hivewise.routing import messages as m
+from hivewise.routing import greetings as m
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S
 from hivewise.routing.ring import seats_in

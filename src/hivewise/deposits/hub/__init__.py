@@ -1,1 +1,0 @@
-"""A node while it is a hub. `role.py` lists its parts."""

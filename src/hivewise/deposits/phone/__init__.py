@@ -1,1 +1,0 @@
-"""A node while it is no hub."""

@@ -1,0 +1,299 @@
+"""A device's own records: when each is sent, and what has a receipt. Boxes have them too.
+
+A zone is noted on the shelf before anything new is sent for it. So after a crash the device still
+knows every zone from which it may have to withdraw.
+"""
+
+from collections.abc import Callable, Iterable
+from functools import partial
+from hashlib import blake2s
+from math import inf
+from typing import Final
+
+from msgspec.structs import replace
+
+from hivewise.model.context import SLOT_BITS, Context, split
+from hivewise.pki.identity import key_mark
+from hivewise.routing import saved
+from hivewise.routing.asking import Expert
+from hivewise.routing.clock import AGREED_S
+from hivewise.routing.greetings import encode, in_ms
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Item, Leased, Receipt, Record
+from hivewise.routing.records import HELD_S, LIVE_S, seal_of
+
+_SOONEST_S: Final = 1.0
+_RESEND_S: Final = HELD_S - 1.0
+"""Until then the entry has the record, and gives it to any keeper that returns."""
+_APART_S: Final = 30.0
+"""Between resends on a side that can give no receipt, once its keepers have the record."""
+_REFRESH_S: Final = 55.0
+"""Between renewals of live offers, and of deposits where no keeper's table is whole."""
+_LONGEST_WAIT_S: Final = 3600.0
+"""After a refusal, which only an upgrade is likely to end."""
+_TRIES_KEPT: Final = 6
+_BATCH_ITEMS: Final = 1000
+"""Sent at once, so that a long history neither stalls the node nor fills a link."""
+
+
+class Own:
+    """This device's record in one zone."""
+
+    def __init__(self, key: bytes, zone: int) -> None:
+        secret = int.from_bytes(blake2s(b"lease %d" % zone, key=key, digest_size=8).digest())
+        # Numbers and expiries are on keepers' disks. If they agreed, they would join the aliases.
+        self.shift, self.share = secret >> 24, 0.8 + 0.15 * (secret & 0xFFFFFF) / 0xFFFFFF
+        self.contexts: set[Context] = set()
+        self.digest = -1
+        self.number = 0
+        self.unshelved = 0
+        """How many writes must reach the disk before it is sent."""
+        self.tries: dict[int, tuple[float, float]] = {}
+        """For each recent record with the present answers: when it was sent, and its lease."""
+        self.sent_at = self.due_at = -inf
+        self.wanted_at = inf
+        """When it is to be sent for its side's sake, whatever receipt comes."""
+        self.shared_until = -inf
+        """When all that has been sent will have lapsed."""
+        self.spread = self.safe = False
+        """Whether the latest record has reached the keepers of one side, and has a receipt."""
+        self.whole = True
+        """Whether some keeper's table was, when it last had a receipt."""
+        self.changed = True
+        """Whether no record with the present answers has had a receipt."""
+        self.earlier: saved.Sent | None = None
+        """From the last run, until the hubs' clock can tell how old that is."""
+
+
+class Depositing:
+    def __init__(self, host: Host, expert: Expert, shelved: dict[bytes, bytes]) -> None:
+        self._host, self._agenda, self._expert = host, host.agenda, expert
+        self.zones: dict[int, Own] = {}
+        self.unsettled: set[int] = set()
+        """Zones whose answers may be unknown to some side that can vouch."""
+        self.due_at = -inf
+        self.on_change: Callable[[], None] = lambda: None
+        self.refused = ""
+        settings = host.settings
+        self.longest_s = 0.0 if settings.live or settings.kind == "fog" else settings.deposit_s
+        """The longest lease that this device agrees to. Hubs may set a shorter one."""
+        self._ahead_s, self._news_at = 0.0, -inf
+        self._terms: tuple[float, list[int]] | None = None
+        for key, data in shelved.items():
+            if key[:1] == saved.OWN and (sent := saved.read(data, saved.Sent)) is not None:
+                own = self._own(saved.zone_in(key))
+                own.number, own.shared_until = sent.number, host.agenda.now + sent.lease_s
+                if not host.settings.restored:
+                    own.digest, own.earlier, own.changed = sent.digest, sent, False
+        self._review({*self.zones, *self._file(host.model.estimates)})
+        self.unsettled.update(self.zones)
+
+    # The model's changes
+
+    def published(self, contexts: Iterable[Context]) -> None:
+        self._review(self._file(contexts))
+
+    def follow_map(self) -> None:
+        """Roads may have been retired or added."""
+        for own in self.zones.values():
+            own.contexts = set()
+        self._review({*self.zones, *self._file(self._host.model.estimates)})
+
+    def _own(self, zone: int) -> Own:
+        if zone not in self.zones:
+            self.zones[zone] = Own(self._host.settings.alias_key, zone)
+        return self.zones[zone]
+
+    def _file(self, contexts: Iterable[Context]) -> set[int]:
+        estimates, zone_of, zones = self._host.model.estimates, self._host.city.zone_of, set()
+        for context in contexts:
+            zone = zone_of.get(context >> SLOT_BITS)
+            if zone is not None and context in estimates:
+                self._own(zone).contexts.add(context)
+                zones.add(zone)
+            elif zone is not None and zone in self.zones:
+                self.zones[zone].contexts.discard(context)
+                zones.add(zone)
+        return zones
+
+    def _items(self, own: Own) -> list[Item]:
+        model, items = self._host.model, []
+        for context in sorted(own.contexts):
+            if (estimate := model.estimates.get(context)) is not None:
+                segment, slot = split(context)
+                items.append(Item(segment, slot, model.version_of(context), estimate))
+        return items
+
+    def _review(self, zones: set[int]) -> None:
+        host, changed = self._host, []
+        notes: dict[bytes, bytes | None] = {}
+        for zone in sorted(zones):
+            own = self.zones[zone]
+            said = encode((host.city.register, self._items(own)))
+            digest = blake2s(said, key=host.settings.alias_key, digest_size=7).digest()
+            if int.from_bytes(digest) != own.digest:
+                own.digest, own.tries, own.earlier = int.from_bytes(digest), {}, None
+                own.changed, own.unshelved = True, own.unshelved + 1
+                self._unsettle(zone, own)
+                lease_s = max(own.shared_until - self._agenda.now, self.longest_s, LIVE_S)
+                notes[saved.key_of(saved.OWN, zone)] = encode(saved.Sent(own.number, lease_s))
+                changed.append(own)
+        if changed:
+            host.shelf.write(notes, partial(self._shelved, changed))
+
+    def _unsettle(self, zone: int, own: Own) -> None:
+        own.spread, own.safe = False, False
+        own.due_at = self.due_at = -inf
+        self.unsettled.add(zone)
+
+    def _shelved(self, changed: list[Own]) -> None:
+        for own in changed:
+            own.unshelved -= 1
+        self.due_at = -inf
+        self.on_change()
+
+    # Sending
+
+    def due(self, lease_s: float, homes: list[int], ahead_s: float) -> list[Leased]:
+        """The records to send now. With no lease it sends offers, to be asked for through `homes`.
+
+        The hubs' common clock is `ahead_s` ahead of this node's.
+        """
+        now, terms = self._agenda.now, (lease_s, [] if lease_s else homes)
+        self._ahead_s = ahead_s
+        if terms != self._terms:
+            self._bring_forward(self.zones, _SOONEST_S)
+            for zone, own in self.zones.items():
+                self._recall(zone, own, lease_s)
+            self._terms = terms
+        if now < self.due_at:
+            return []
+        records: list[Leased] = []
+        room, self.due_at = _BATCH_ITEMS, inf
+        for zone, own in self.zones.items():
+            if own.unshelved:
+                continue
+            if now >= min(own.due_at, own.wanted_at) and room > 0:
+                records.append(self._record(zone, own, lease_s, homes))
+                room -= len(own.contexts) + 1
+            self.due_at = min(self.due_at, own.due_at, own.wanted_at)
+        return records
+
+    def _recall(self, zone: int, own: Own, lease_s: float) -> None:
+        """A cold start sends nothing whose receipt still has long to last."""
+        earlier, own.earlier = own.earlier, None
+        if earlier is not None and lease_s and earlier.lease_s == own.share * lease_s:
+            sent_at = earlier.at - self._ahead_s
+            if sent_at - AGREED_S <= self._agenda.now < sent_at + lease_s / 3:
+                own.sent_at, own.due_at, own.wanted_at = sent_at, sent_at + lease_s / 3, inf
+                own.shared_until, own.spread, own.safe = sent_at + earlier.lease_s, True, True
+                self.unsettled.discard(zone)
+
+    def _record(self, zone: int, own: Own, lease_s: float, homes: list[int]) -> Leased:
+        now, items = self._agenda.now, self._items(own)
+        # The clock puts it above the records of a later life than this disk remembers.
+        number = own.number = max(own.number + 1, int((now + self._ahead_s) * 1000) + own.shift)
+        lasts_s = own.share * (lease_s or LIVE_S)
+        if not own.safe:
+            self.unsettled.add(zone)  # a renewal has gone unanswered
+        own.tries = dict([*own.tries.items(), (number, (now, lasts_s))][-_TRIES_KEPT:])
+        own.sent_at, own.due_at, own.wanted_at = now, now + _RESEND_S, inf
+        own.spread, own.safe = False, False
+        own.shared_until = max(own.shared_until, now + lasts_s)
+        if self._host.observer is not None:
+            self._host.observer.deposited(zone)
+        node = self._expert.name_in(zone)
+        seal = seal_of(key_mark(self._host.settings.alias_key), zone)
+        edition, after_ms = self._host.city.edition, in_ms(own.shared_until - now - lasts_s)
+        record = Record(zone, node, seal, number, items, edition=edition, after_ms=after_ms)
+        if items and not lease_s:
+            offers = [(i.segment, i.slot, round(i.estimate.confidence * 1000)) for i in items]
+            record = replace(record, items=[], offers=offers, homes=homes, digest=own.digest)
+        return record, in_ms(lasts_s) + after_ms
+
+    def entry_changed(self) -> None:
+        self._resend_within(_SOONEST_S)
+
+    def hubs_changed(self, needy: list[int]) -> None:
+        """Other keepers are in reach. The `needy` zones may have none that has their records."""
+        self._resend_within(_RESEND_S)
+        unsure = [zone for zone, own in self.zones.items() if own.safe and not own.whole]
+        self._bring_forward([*needy, *unsure], _RESEND_S)
+
+    def _resend_within(self, gap_s: float) -> None:
+        """For the records that have no receipt."""
+        self._news_at = self._agenda.now
+        for own in () if self.refused else self.zones.values():
+            if not own.safe:
+                own.due_at = min(own.due_at, own.sent_at + gap_s)
+                self.due_at = min(self.due_at, own.due_at)
+
+    def refresh(self, zones: Iterable[int]) -> None:
+        """These may have no keeper in reach that serves them for more than three minutes."""
+        self._bring_forward(zones, _REFRESH_S)
+
+    def _bring_forward(self, zones: Iterable[int], gap_s: float) -> None:
+        for zone in () if self.refused else zones:
+            if (own := self.zones.get(zone)) is not None:
+                own.wanted_at = min(own.wanted_at, own.sent_at + gap_s)
+                self.due_at = min(self.due_at, own.wanted_at)
+
+    # Receipts
+
+    def on_receipts(self, receipts: list[Receipt], with_most: bool) -> None:
+        """`with_most` is whether their giver hears two thirds of the hubs."""
+        notes: dict[bytes, bytes | None] = {}
+        for receipt in receipts:
+            own = self.zones.get(receipt.zone)
+            if own is None or receipt.number not in own.tries:
+                continue
+            if receipt.highest > own.number:
+                own.number = receipt.highest
+                self._unsettle(receipt.zone, own)
+            elif receipt.reason not in ("", "outbid"):
+                self.refused, own.due_at = receipt.reason, own.sent_at + _LONGEST_WAIT_S
+                self.unsettled.discard(receipt.zone)
+            elif receipt.safe:
+                notes[saved.key_of(saved.OWN, receipt.zone)] = self._settle(receipt, own)
+            elif not receipt.reason and not own.safe:
+                own.spread = True
+                if receipt.number == own.number and not with_most and own.sent_at >= self._news_at:
+                    own.due_at = own.sent_at + _APART_S
+        if notes:
+            self._host.shelf.write(notes, lambda: None)
+
+    def _settle(self, receipt: Receipt, own: Own) -> bytes | None:
+        """Returns what the shelf is to have for its zone."""
+        now, zone, (sent_at, lasts_s) = self._agenda.now, receipt.zone, own.tries[receipt.number]
+        own.tries = {number: one for number, one in own.tries.items() if number > receipt.number}
+        own.spread, own.safe, own.changed, self.refused = True, True, False, ""
+        own.whole = receipt.whole
+        self.unsettled.discard(zone)
+        lease_s = 0.0 if self._terms is None else self._terms[0]
+        if self._host.observer is not None:
+            kept_s = lasts_s - min(AGREED_S, lasts_s / 20)
+            self._host.observer.receipted(zone, now - sent_at, sent_at + kept_s - now)
+        if not own.contexts:
+            del self.zones[zone]
+            return None
+        wait_s = lease_s / 3 if lease_s and receipt.whole else min(lease_s / 3 or inf, _REFRESH_S)
+        if receipt.number == own.number:
+            own.due_at = sent_at + wait_s
+        self.due_at = min(self.due_at, own.due_at)
+        return encode(saved.Sent(own.number, lasts_s, own.digest, sent_at + self._ahead_s))
+
+    # For the node's status
+
+    @property
+    def spread(self) -> bool:
+        return all(self.zones[zone].spread for zone in self.unsettled)
+
+    def shared_s(self) -> float | None:
+        """While a change has no receipt: how much longer what it replaces may be served."""
+        ends = [own.shared_until for own in self.zones.values() if own.changed]
+        return max(max(ends) - self._agenda.now, 0.0) if ends else None
+
+    def best_known(self) -> list[int]:
+        """Ties fall differently for each device, or all would gather at the same hubs."""
+        ranks = [(-len(own.contexts), own.shift, zone) for zone, own in self.zones.items()]
+        return [zone for _, _, zone in sorted(ranks)]

@@ -1,0 +1,185 @@
+"""How linked nodes greet each other, how hubs learn who is there, and the types of all fields.
+
+Confidences are whole thousandths. Times are durations, since no two clocks agree.
+"""
+
+from typing import Annotated, Final, TypeAlias
+
+import msgspec
+from msgspec import Meta
+
+from hivewise.model.citymap import ZONES
+from hivewise.pki.hublist import MAX_SEATS, SERVED_DAYS
+
+SEATS: Final = MAX_SEATS + 64
+MAX_STANDBYS: Final = 4
+MAX_EPOCHS: Final = 4
+MAX_LINEAGE: Final = 16
+MAX_MS: Final = 1 << 40
+
+Thousandths: TypeAlias = Annotated[int, Meta(ge=0, le=1000)]
+Count: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 62)]
+Milliseconds: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_MS)]
+Day: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 20)]
+"""Since 1970. Certificates already need clocks that agree about that."""
+Percent: TypeAlias = Annotated[int, Meta(ge=0, le=255)]
+Zone: TypeAlias = Annotated[int, Meta(ge=0, le=ZONES)]
+Seat: TypeAlias = Annotated[int, Meta(ge=0, lt=SEATS)]
+Seats: TypeAlias = Annotated[bytes, Meta(max_length=SEATS // 8)]
+"""A bit for each seat."""
+Folded: TypeAlias = Annotated[bytes, Meta(max_length=8)]
+"""A bit for each seat modulo 64, so that a heartbeat's size is fixed. It errs toward labels."""
+Salt: TypeAlias = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
+"""The bits in which a query's id differs from its app's, under which visits are recorded."""
+Key: TypeAlias = Annotated[bytes, Meta(max_length=32)]
+Register: TypeAlias = Annotated[str, Meta(max_length=32)]
+_OCTET: Final = r"(25[0-5]|(2[0-4]|1[0-9]|[1-9])?[0-9])"
+_NUMERIC_HOST: Final = rf"^({_OCTET}(\.{_OCTET}){{3}}|[0-9a-fA-F]*:[0-9a-fA-F:.]+)\Z"
+"""A socket would take anything else for a name, and stall the node while it looked that up."""
+Dialable: TypeAlias = tuple[
+    Annotated[str, Meta(pattern=_NUMERIC_HOST, max_length=45)],
+    Annotated[int, Meta(ge=1, le=65535)],
+]
+Range: TypeAlias = tuple[Zone, Zone]
+"""The zones from the first up to but not including the second, going round the ring."""
+
+
+def in_ms(seconds: float) -> int:
+    """An age that a peer gave goes on growing, and must still fit when it is passed on."""
+    return int(min(max(seconds * 1000, 0.0), MAX_MS))
+
+
+def pack_seats(hubs: int) -> bytes:
+    return hubs.to_bytes((hubs.bit_length() + 7) // 8, "little")
+
+
+def unpack_seats(packed: bytes) -> int:
+    return int.from_bytes(packed, "little")
+
+
+class Part(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    pass
+
+
+class MapName(Part, frozen=True):
+    """Enough to tell whether two nodes mean the same roads by their ids."""
+
+    register: Register
+    revision: Count
+    lineage: Annotated[list[Count], Meta(max_length=MAX_LINEAGE)]
+    """Checksums of this map and of those that it was built after, the latest first."""
+
+
+class Member(Part, frozen=True):
+    """Where a hub is. Every hub holds the latest record of every other."""
+
+    seat: Seat
+    term: Count
+    """Of two volunteers in one seat the later term stays, and then the later name."""
+    name: str
+    version: Count
+    address: Dialable
+    capacity: Count
+    alias_key: Key
+    """Empty for a fog box, which goes by its name."""
+    standbys: Annotated[tuple[tuple[Count, Dialable], ...], Meta(max_length=MAX_STANDBYS)] = ()
+    """Its strongest phones that are willing to be hubs, each after its capacity."""
+
+
+class Epoch(Part, frozen=True):
+    """What the sender has heard, by any chain of hubs, since one moment."""
+
+    number: Count
+    age_ms: Milliseconds
+    hubs: Seats
+    oldest_list: Count
+    newest_list: Count
+    owed: Annotated[bytes, Meta(max_length=20)] = b""
+    """Keepers for which some hub holds offers that are overdue, as a Bloom filter."""
+    troubled: Folded = b""
+    """Hubs that keep phones out, or are behind with offers for any keeper."""
+    other_maps: bool = False
+    """Whether two hubs that are linked are foreign to each other."""
+    oldest_revision: Count = 0
+
+
+class Roster(Part, frozen=True):
+    """Where a phone that has lost its homes can look for others."""
+
+    hubs: list[tuple[Seat, Dialable]] = []
+    standbys: list[Dialable] = []
+    complete: bool = False
+    """Whether it is drawn from so many hubs that any side with a quorum has one of them."""
+    edition: Count = 0
+    quorate: bool = False
+    """Whether it is drawn from a quorum at least. A wiped box on an island knows only itself."""
+
+
+class Message(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
+    pass
+
+
+# Between any two linked nodes, on the link's stream
+
+
+class Hello(Message, tag=6):
+    """Sent first, and again when any of it changes."""
+
+    map: MapName
+    revocations: bytes
+    capacity: Count
+    address: Dialable | None
+    willing: bool
+    """Whether it would be a hub if asked."""
+    list_number: Count = 0
+    member: Member | None = None
+
+
+class Goodbye(Message, tag=7):
+    pass
+
+
+class Revoked(Message, tag=8):
+    """Revocations, each signed by the authority."""
+
+    items: list[bytes]
+
+
+# Between neighbouring hubs
+
+
+class Heartbeat(Message, tag=15):
+    heard_ms: Milliseconds
+    """How long ago the sender last heard the receiver."""
+    load: Percent
+    phones: Count
+    steady: bool
+    digest: Count
+    """Of the sender's directory."""
+    epochs: Annotated[list[Epoch], Meta(max_length=MAX_EPOCHS)]
+    """The newest first."""
+    network_age_ms: Milliseconds | None = None
+    """Since `init`."""
+    at_least: bool = False
+    """Whether the sender knows only that `init` was before then."""
+    linked: Seats = b""
+    """The hubs to which it has working links, where the list is short enough for that to fit."""
+    spares_bridges: bool = True
+    """Whether its links to its own neighbours do all that a link to another hub could."""
+
+
+class Sync(Message, tag=17):
+    """Asks for a newer list, the records that the sender lacks, and the rows that differ."""
+
+    list_number: Count
+    known: Seats = b""
+    digests: Annotated[list[Count], Meta(max_length=SEATS // 64)] = []
+
+
+class Members(Message, tag=16):
+    members: list[Member]
+    signed_list: bytes = b""
+    served: Annotated[tuple[tuple[Day, Count], ...], Meta(max_length=SERVED_DAYS)] = ()
+
+
+encode: Final = msgspec.msgpack.Encoder().encode

@@ -1,0 +1,78 @@
+"""Which homes a phone should have: keepers of the zones that it knows best.
+
+So phones that drive the same roads gather at the same hubs, which can answer most of their
+questions, and ask them directly. Where the hubs are phones, each hop takes a quarter of the
+deadline. A phone then has enough homes to keep every zone between them.
+"""
+
+from functools import partial
+from typing import Final
+from zlib import crc32
+
+from hivewise.links.wire import Address
+from hivewise.routing.hub.keepers import Keepers
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.ways import Ways
+from hivewise.routing.interface import Host
+from hivewise.routing.next_hop import FILLING, load_of
+from hivewise.routing.params import HOMES
+from hivewise.routing.records import MOST_HOMES
+
+_SPREAD: Final = 2654435761
+"""Multiplying by this spreads checksums that are nearly alike."""
+
+
+class Advice:
+    def __init__(self, host: Host, mesh: Mesh, keepers: Keepers, ways: Ways) -> None:
+        self._host, self._mesh, self._keepers, self._ways = host, mesh, keepers, ways
+
+    def homes(self, phone: str, known: list[int]) -> list[tuple[int, Address]]:
+        """The best first. A live phone needs several, since a question may have visited one."""
+        luck, zones = crc32(phone.encode()), self._host.city.zones
+        wanted = [*known[:HOMES], *[zones[luck * n % len(zones)] for n in (1, 7, 49)]]
+        seats = [] if self._host.settings.kind == "fog" else self._cover(zones.index(wanted[0]))
+        for zone in wanted:
+            if len(seats) < HOMES and (fit := self._fit(zone, seats)):
+                seats.append(max(fit, key=partial(self._draw, luck)))
+        seats.sort(key=lambda seat: not self._is_steady(seat))
+        members = self._mesh.directory.members
+        return [(seat, members[seat].address) for seat in seats[:MOST_HOMES] or [self._mesh.seat]]
+
+    def _cover(self, first: int) -> list[int]:
+        """Few hubs that keep every zone between them, going round from the `first`."""
+        zones, seats = self._host.city.zones, list[int]()
+        zones = [*zones[first:], *zones[:first]]
+        for place, zone in enumerate(zones):
+            kept = any(seat in seats for seat in self._keepers.of(zone))
+            if not kept and (fit := self._fit(zone, seats)):
+                seats.append(max(fit, key=partial(self._reach, zones[place:])))
+        return seats
+
+    def _fit(self, zone: int, taken: list[int]) -> list[int]:
+        """Its other keepers that are there. If some are neither young nor full, only those."""
+        mesh, now, choice = self._mesh, self._host.agenda.now, []
+        seats = [seat for seat in self._keepers.of(zone) if seat in mesh.directory.members]
+        seats = [seat for seat in seats if seat not in taken and not mesh.is_late(seat)]
+        for seat in seats:
+            link = self._ways.link_to(seat)
+            load = mesh.load if seat == mesh.seat else 0 if link is None else load_of(link, now)
+            if self._is_steady(seat) and load < FILLING:
+                choice.append(seat)
+        return choice or seats
+
+    def _is_steady(self, seat: int) -> bool:
+        """To a hub that is young itself every other is new, so it goes by their own word."""
+        link = self._ways.link_to(seat)
+        return self._ways.may_vouch(seat) or (link is not None and link.steady)
+
+    def _reach(self, zones: list[int], seat: int) -> int:
+        """How many of these it keeps, from the first on."""
+        for count, zone in enumerate(zones):
+            if seat not in self._keepers.of(zone):
+                return count
+        return len(zones)
+
+    def _draw(self, luck: int, seat: int) -> float:
+        """Rendezvous hashing: each hub wins phones in proportion to its capacity."""
+        share = ((crc32(b"%d" % seat, luck) * _SPREAD >> 8) % 65521 + 1) / 65522
+        return float(share ** (1 / (self._mesh.directory.members[seat].capacity + 1)))

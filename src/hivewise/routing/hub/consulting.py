@@ -1,0 +1,268 @@
+"""A question at its keeper: the most confident answer, what the others say of it, and its label.
+
+Deposits and live offers stand in one ranking. A deposit is in hand. A live expert must be asked,
+and its answer may then be repeated for a second. After that it still serves as an *opinion* in the
+consensus, until the expert's record says that something has changed.
+"""
+
+from functools import cache, partial
+from math import inf
+from typing import Final
+
+from hivewise.links.agenda import cancel
+from hivewise.model.choosing import chosen
+from hivewise.model.consensus import weigh
+from hivewise.model.context import SLOT_MASK, slot_distance, slots_like
+from hivewise.model.estimate import Consensus
+from hivewise.routing.asking import Expert
+from hivewise.routing.greetings import in_ms
+from hivewise.routing.hub.live import Live
+from hivewise.routing.hub.query import Query
+from hivewise.routing.hub.table import Offer, Table
+from hivewise.routing.hub.tables import Tables
+from hivewise.routing.interface import Answer, Host
+from hivewise.routing.messages import Reply
+from hivewise.routing.params import LEASE_S, OPINION_S
+from hivewise.routing.records import confidence_of, is_near
+from hivewise.routing.rule import Hearing
+
+_OPINIONS: Final = 6
+"""So many of the most confident live experts are asked, for the consensus."""
+_SLOW_S: Final = 0.11
+"""An expert that has not answered by then has its runner-up asked too."""
+_SPARE_S: Final = 0.12
+"""With less time left, an answer in hand waits for no opinion."""
+_RETRY_S: Final = 2.0
+"""Between asks of an expert that keeps missing them."""
+_RENEW_FROM: Final = 0.7
+"""An answer that is repeated this far into its second is asked for again, before anyone waits."""
+_TIE: Final = 0.98
+"""An answer in hand is as good as one on offer that is no further above it than this."""
+
+
+@cache
+def _stand_ins(slot: int) -> list[int]:
+    return sorted(slots_like(slot), key=lambda other: slot_distance(slot, other))
+
+
+class Voice:
+    """An answer that the keeper has for one question."""
+
+    def __init__(self, answer: Answer, offer: Offer | None, fresh: bool) -> None:
+        self.answer, self.offer, self.confidence = answer, offer, confidence_of(answer)
+        self.fresh = fresh
+        """Whether it may be the reply, and is no mere opinion."""
+
+
+def _rank(voice: Voice) -> tuple[int, str]:
+    return -voice.confidence, voice.answer.node
+
+
+class Consulting:
+    def __init__(
+        self, host: Host, hearing: Hearing, tables: Tables, live: Live, expert: Expert
+    ) -> None:
+        self._host, self._agenda, self._hearing = host, host.agenda, hearing
+        self._tables, self._live, self._expert = tables, live, expert
+        live.on_news = self.consult
+
+    def consult(self, query: Query) -> None:
+        """Finishes it, or has this called again when an expert answers or is overdue."""
+        table = self._tables.kept(query.zone)
+        cancel(query.timer)
+        if table is None:
+            query.finish(Reply(0, reason="catching_up"))
+        while table is not None and query.is_open:
+            reply = self._reply(query, table)
+            if reply is None:
+                return
+            if query.refused is not None and reply.answer is not None:
+                disputed = reply.reason == "disputed"
+                query.refused.nearby = query.target & SLOT_MASK, reply.answer, disputed
+                query.refused.consensus = reply.consensus
+            if reply.answer is not None or not self._turn_nearby(query, table):
+                query.finish(query.refused or reply)
+            query.refused = query.refused or reply
+
+    def _turn_nearby(self, query: Query, table: Table) -> bool:
+        """To the next nearest slot of the same road that anybody offers."""
+        if self._agenda.now >= query.deadline or query.shortfall == "busy":
+            return False
+        road, slots = query.context & ~SLOT_MASK, _stand_ins(query.context & SLOT_MASK)
+        for slot in slots[slots.index(query.target & SLOT_MASK) + 1 :]:
+            if road | slot in table.rows:
+                query.target = road | slot
+                return True
+        return False
+
+    def _reply(self, query: Query, table: Table) -> Reply | None:
+        """None while it waits."""
+        ranking = table.ranking(query.target, self._agenda.now)
+        voices, unheard = self._gather(query, table, ranking)
+        leader = next((voice for voice in voices if voice.fresh), None)
+        have = 0 if leader is None else leader.confidence
+        best = max(have, unheard[0].confidence if unheard else 0)
+        again_at = self._ask_better(query, unheard, have)
+        again_at = min(again_at, self._ask_opinions(query, table, ranking, unheard))
+        if self._waits(query, again_at):
+            return None
+        reply = Reply(0, keeper=query.name, best=best, edition=self._host.city.edition)
+        disputed = False
+        if leader is not None:
+            others = [one for one in voices if one is not leader and not one.answer.outdated]
+            voices = [leader, *others]
+            reply.consensus, place, disputed = self._weigh(query, table, voices)
+            winner = voices[place]
+            if not winner.fresh and winner.offer is not None:
+                if self._waits(query, self._ask_better(query, [winner.offer], 0)):
+                    return None
+                winner = leader  # the best that can be had, and it is labelled
+            self._give(query, winner, voices, reply)
+        if disputed:
+            reply.reason = "disputed"
+        elif not is_near(have, best):
+            reply.reason = query.shortfall if self._agenda.now < query.deadline else "timeout"
+        elif not self._vouches(query, table):
+            reply.reason = "catching_up"
+        elif leader is None:
+            reply.reason = "unknown"
+        query.note("", have / 1000, f"replies: {reply.reason or 'vouched for'}")
+        # A busy expert may stay so, and then a retry is better than a poor answer.
+        return Reply(0, reason="busy", best=best) if reply.reason == "busy" else reply
+
+    def _gather(
+        self, query: Query, table: Table, ranking: list[Offer]
+    ) -> tuple[list[Voice], list[Offer]]:
+        """The answers in hand, and the live offers with no fresh one. A device's answer corrects
+        its offer.
+        """
+        own = self._expert.answer(query.target)
+        told = [*query.known] if query.target == query.context else []
+        told += [] if own is None else [own]
+        voices, unheard = [Voice(answer, None, True) for answer in told], []
+        nodes = [query.name, *[answer.node for answer in told]]
+        for offer in ranking:
+            visited = not offer.deposited and offer.node in query.path
+            if offer.node in nodes or visited:
+                continue
+            fresh = offer.deposited or self._is_fresh(query, offer)
+            if not fresh:
+                unheard.append(offer)
+            if offer.answer is not None and (fresh or self._stands(table, offer)):
+                voices.append(Voice(offer.answer, offer, fresh))
+        return sorted(voices, key=_rank), unheard
+
+    def _is_fresh(self, query: Query, offer: Offer) -> bool:
+        if offer in query.asked:
+            return offer.node in query.reached
+        lease_s = LEASE_S if offer in query.awaited else self._host.settings.lease_s
+        # To reply with an opinion that it sent for would hide a hop.
+        return self._agenda.now < offer.asked_at + lease_s and offer not in query.aside
+
+    def _stands(self, table: Table, offer: Offer) -> bool:
+        """Whether a live expert's last answer may still be pooled."""
+        now = self._agenda.now
+        watched = offer.asked_at > offer.held.failed_at and table.standing.is_whole(now)
+        watched &= any(self._hearing.has_been_with(home, now) for home in offer.held.record.homes)
+        return watched or now < offer.asked_at + OPINION_S
+
+    # Live experts
+
+    def _ask_better(self, query: Query, unheard: list[Offer], have: int) -> float:
+        """Asks the best, and its runner-up if that is slow. Returns when to look again, if ever."""
+        now, live, again_at = self._agenda.now, self._live, inf
+        for offer in unheard if now < query.deadline else ():
+            if have >= _TIE * offer.confidence:
+                break
+            if self._is_lost(query, offer):
+                continue
+            fetching = live.fetching.get(offer)
+            if fetching is None and all(one.node != offer.node for one in query.asked):
+                fetching = live.fetch(offer, query.target, query)
+                if fetching is None:
+                    self._fetch_aside(
+                        query, offer
+                    )  # its way is through a hub that this has visited
+                else:
+                    query.note(offer.node, offer.confidence / 1000, "is the best left")
+            if fetching is not None:
+                query.wait_for(offer, fetching.waiting)
+                again_at = query.deadline
+                if now < fetching.began_at + _SLOW_S:
+                    return min(fetching.began_at + _SLOW_S, again_at)
+                if is_near(have, offer.confidence):
+                    return inf
+        return again_at
+
+    def _ask_opinions(
+        self, query: Query, table: Table, ranking: list[Offer], unheard: list[Offer]
+    ) -> float:
+        now, again_at = self._agenda.now, inf
+        live = [offer for offer in ranking if not offer.deposited] if unheard else []
+        for offer in () if self._agenda.behind else live[:_OPINIONS]:
+            if offer in unheard and not (self._stands(table, offer) or self._is_lost(query, offer)):
+                self._fetch_aside(query, offer)
+                if (fetching := self._live.fetching.get(offer)) is not None:
+                    until = min(fetching.began_at + _SLOW_S, query.deadline - _SPARE_S)
+                    if now < until:
+                        query.wait_for(offer, fetching.waiting)
+                        again_at = min(again_at, until)
+        return again_at
+
+    def _is_lost(self, query: Query, offer: Offer) -> bool:
+        """Whether it missed its last ask. If so it is tried again, but no question waits."""
+        held = offer.held
+        if -inf < held.failed_at <= self._agenda.now - _RETRY_S * (held.failures > 1):
+            self._fetch_aside(query, offer)
+        return held.failed_at > -inf
+
+    def _fetch_aside(self, query: Query, offer: Offer) -> None:
+        """An ask that is no part of the question."""
+        if offer not in self._live.fetching and offer not in query.aside:
+            query.aside.append(offer)
+            self._live.fetch(offer, query.target, None)
+
+    def _waits(self, query: Query, until: float) -> bool:
+        if until < inf:
+            query.timer = self._agenda.at(until, partial(self.consult, query))
+        return until < inf
+
+    # The reply
+
+    def _weigh(
+        self, query: Query, table: Table, voices: list[Voice]
+    ) -> tuple[Consensus, int, bool]:
+        row, exit = table.rows.get(query.target), query.question.exit
+        answers = [voice.answer for voice in voices]
+        if row is not None and row.weighed != answers:
+            row.weighed, row.verdicts = answers, {}
+        verdict = None if row is None else row.verdicts.get(exit)
+        if verdict is None:
+            road = self._host.city.segments.get(query.question.segment)
+            verdict = weigh([answer.estimate for answer in answers], exit, road)
+            if row is not None:
+                row.verdicts[exit] = verdict
+        return verdict
+
+    def _give(self, query: Query, winner: Voice, voices: list[Voice], reply: Reply) -> None:
+        host, offer = self._host, winner.offer
+        reply.answer = winner.answer
+        if offer is not None and offer.deposited:
+            # Its true age would be the same under each of the phone's aliases.
+            reply.deposited, reply.age_ms = True, in_ms(host.settings.deposit_s)
+        elif offer is not None and offer not in query.asked:
+            age_s = self._agenda.now - offer.asked_at
+            reply.age_ms = max(in_ms(age_s), 1)
+            if 0 < _RENEW_FROM * host.settings.lease_s < age_s:
+                self._fetch_aside(query, offer)
+        if host.observer is not None:
+            places = chosen([voice.answer.estimate for voice in voices], query.question.exit)
+            host.observer.pooled(query.app_id, query.zone, [voices[n].answer for n in places])
+
+    def _vouches(self, query: Query, table: Table) -> bool:
+        now, hearing = self._agenda.now, self._hearing
+        for seat, since_ms, until_ms in query.question.witnesses:
+            if not hearing.was_with(seat, now - since_ms / 1000, now - until_ms / 1000, now):
+                return False
+        relayed = all(hearing.has_been_with(seat, now) for seat in query.relays)
+        return relayed and table.standing.vouches(hearing, now)

@@ -1,0 +1,187 @@
+"""Deposits on their way in. The entry hub gives each record to the zone's keepers, gathers their
+word, and gives the receipt. It keeps nothing afterwards, and no keeper is told who the phone is.
+
+One batch at a time is on its way to each keeper. So a slow keeper is sent less, and not more.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from math import inf
+from typing import Final
+
+from hivewise.routing.greetings import in_ms
+from hivewise.routing.hub.keepers import Keepers
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.messages import Store, Stored
+from hivewise.routing.hub.tables import Tables
+from hivewise.routing.hub.ways import Ways
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Leased, Receipt, Record
+from hivewise.routing.pressure import RoundTrip
+from hivewise.routing.records import HELD_S
+from hivewise.routing.rule import Hearing
+
+_BATCH_ITEMS: Final = 300
+_OVERDUE_S: Final = 5.0
+"""A keeper that is present, and has been owed a record for this long, is told to label."""
+_UNSAVED: Final = 4096
+
+
+class Sender:
+    """Gathers one deposit's receipts, so that they share a packet."""
+
+    def __init__(self, tell: Callable[[list[Receipt]], None]) -> None:
+        self.tell = tell
+        self.receipts: list[Receipt] = []
+
+
+class Pending:
+    def __init__(self, sender: Sender, record: Record, left_s: float, now: float) -> None:
+        self.sender, self.record, self.key = sender, record, (record.zone, record.node)
+        self.began_at, self.until = now, now + left_s
+        self.have: list[int] = []
+        self.saved: list[int] = []
+        self.whole = self.told_spread = False
+
+
+class Outbox:
+    """What one keeper is owed."""
+
+    def __init__(self) -> None:
+        self.since: dict[tuple[int, str], float] = {}
+        """For each record's zone and node, the oldest first."""
+        self.sent_at = self.due_at = -inf
+        self.tries = 0
+
+
+class Intake:
+    def __init__(
+        self, host: Host, mesh: Mesh, keepers: Keepers, hearing: Hearing, tables: Tables, ways: Ways
+    ) -> None:
+        self._host, self._agenda, self._mesh, self._keepers = host, host.agenda, mesh, keepers
+        self._hearing, self._tables, self._ways = hearing, tables, ways
+        self._round_trip = RoundTrip(host.random)
+        self._pending: dict[tuple[int, str], Pending] = {}
+        self._outboxes: dict[int, Outbox] = {}
+        self._unsaved: deque[tuple[int, Stored]] = deque(maxlen=_UNSAVED)
+        """What this keeper took before it could use its disk, with each entry."""
+
+    # At the entry
+
+    def take(self, records: list[Leased], tell: Callable[[list[Receipt]], None]) -> None:
+        sender = Sender(tell)
+        for record, left_ms in records:
+            if record.zone in self._host.city.place_of:
+                one = Pending(sender, record, left_ms / 1000, self._agenda.now)
+                self._pending[one.key] = one
+                self._owe(one)
+        self._send_all()
+
+    def tick(self) -> None:
+        now, senders = self._agenda.now, list[Sender]()
+        for one in list(self._pending.values()):
+            receipt = None if now > one.began_at + HELD_S else self._receipt(one)
+            if now > one.began_at + HELD_S or (receipt is not None and receipt.safe):
+                del self._pending[one.key]
+            if receipt is not None:
+                senders += [] if one.sender.receipts else [one.sender]
+                one.sender.receipts.append(receipt)
+        for sender in senders:
+            receipts, sender.receipts = sender.receipts, []
+            sender.tell(receipts)
+        self._send_all()
+
+    def overdue(self) -> int:
+        """The keepers that this hub is failing, with a bit for each."""
+        waited_s, seats = self._agenda.listened_s, 0
+        for seat, outbox in self._outboxes.items():
+            if outbox.since and waited_s(next(iter(outbox.since.values()))) > _OVERDUE_S:
+                seats |= 1 << seat
+        return seats
+
+    def _owe(self, one: Pending) -> bool:
+        """Returns whether any keeper that is present lacks it."""
+        seats = self._keepers.of(one.record.zone)
+        lacking = [seat for seat in seats if seat not in one.have and self._mesh.is_present(seat)]
+        for seat in lacking:
+            if seat not in self._outboxes:
+                self._outboxes[seat] = Outbox()
+            self._outboxes[seat].since.setdefault(one.key, self._agenda.now)
+        return bool(lacking)
+
+    def _receipt(self, one: Pending) -> Receipt | None:
+        zone, number = one.record.zone, one.record.number
+        if self._owe(one) or not one.have:
+            return None
+        if self._hearing.may_give_receipt(self._keepers.listed(zone), one.saved, self._agenda.now):
+            return Receipt(zone, number, True, one.whole)
+        told, one.told_spread = one.told_spread, True
+        return None if told else Receipt(zone, number)
+
+    def _send_all(self) -> None:
+        for seat, outbox in list(self._outboxes.items()):
+            if not (outbox.since and self._mesh.is_present(seat)):
+                del self._outboxes[seat]
+            elif self._agenda.now >= outbox.due_at:
+                self._send(seat, outbox)
+
+    def _send(self, seat: int, outbox: Outbox) -> None:
+        now, room, gone, records = self._agenda.now, _BATCH_ITEMS, [], []
+        for key in outbox.since:
+            one = self._pending.get(key)
+            if one is None:
+                gone.append(key)
+            elif room <= 0:
+                break
+            else:
+                room -= 1 + len(one.record.items) + len(one.record.offers) // 8
+                records.append((one.record, in_ms(one.until - now)))
+        for key in gone:
+            del outbox.since[key]
+        if records:
+            outbox.sent_at, outbox.tries = now, outbox.tries + 1
+            outbox.due_at = now + self._round_trip.wait_s(outbox.tries)
+            self._ways.post(seat, Store(records))
+
+    def on_stored(self, seat: int, stored: Stored) -> None:
+        outbox = self._outboxes.get(seat) or Outbox()
+        owed = len(outbox.since)
+        for zone, node, number, whole in stored.held:
+            one = self._pending.get((zone, node))
+            if one is not None and number > one.record.number:
+                del self._pending[one.key]
+                one.sender.tell([Receipt(zone, one.record.number, reason="outbid", highest=number)])
+            elif one is not None and number == one.record.number:
+                one.have.append(seat)
+                one.saved += [seat] * stored.saved
+                one.whole |= whole
+            outbox.since.pop((zone, node), None)  # if it is still owed, it goes to the back
+        if len(outbox.since) < owed:
+            if outbox.tries == 1:
+                self._round_trip.measured(self._agenda.now - outbox.sent_at)
+            outbox.tries, outbox.due_at = 0, -inf
+            self._send(seat, outbox)
+
+    # At a keeper
+
+    def on_store(self, entry: int, store: Store) -> None:
+        """It holds number 0 of a zone that it does not keep, and of a device that is revoked."""
+        now, tables = self._agenda.now, self._tables
+        stored = Stored([], tables.saving)
+        for record, left_ms in store.records:
+            table = tables.kept(record.zone)
+            held = None if table is None else tables.take(table, record, left_ms / 1000)
+            number = 0 if held is None else held.record.number
+            if held is not None and number == record.number:
+                held.told_at = now
+            whole = table is not None and table.standing.is_whole(now)
+            stored.held.append((record.zone, record.node, number, whole))
+        if not stored.saved:
+            self._unsaved.append((entry, Stored(stored.held, True)))
+        tables.writing.then(partial(self._ways.post, entry, stored))
+
+    def confirm_unsaved(self) -> None:
+        while self._unsaved and self._tables.saving:
+            entry, stored = self._unsaved.popleft()
+            self._tables.writing.then(partial(self._ways.post, entry, stored))

@@ -1,1 +1,0 @@
-"""A hub as the keeper of its zones: it ranks their experts, and asks them."""

@@ -1,0 +1,121 @@
+"""What hubs say to each other. The operator upgrades them, so any change just raises `PROTOCOL`."""
+# ruff: noqa: RUF012  # msgspec copies an empty list that is a default
+
+from collections.abc import Iterator
+from typing import Annotated, Final, TypeAlias
+
+from msgspec import Meta
+
+from hivewise.model.context import Context
+from hivewise.routing.greetings import Count, Milliseconds, Seat, Zone
+from hivewise.routing.interface import Answer
+from hivewise.routing.messages import Ask, Leased, Message, Question, Reading, Request
+
+PROTOCOL: Final = 1
+MAX_POST_HOPS: Final = 16
+
+Seats: TypeAlias = Annotated[list[Seat], Meta(max_length=MAX_POST_HOPS)]
+ClockReading: TypeAlias = tuple[Reading, Count, bool]
+"""The common clock, its era, and whether it is more than a guess."""
+
+
+class Speaks(Message, tag=96):
+    """A hub's first word to another. This message alone is frozen. Hubs whose protocols differ say
+    nothing more to each other, and both label.
+    """
+
+    protocol: Count
+    direct: bool = False
+    """Whether the link is only for questions and deposits, and has no heartbeats."""
+
+
+class Passed(Request, tag=97):
+    """A question on its way to a keeper, which sends a `Reply`."""
+
+    to: Seat
+    question: Question
+    path: list[str]
+    """Everyone who has had it, the asker first and the sender included."""
+    seats: Seats
+    """The hubs among those."""
+    known: list[Answer] = []
+    """Their own answers, since no keeper may ask them again."""
+
+    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
+        return ((-1, answer) for answer in self.known)
+
+
+class Carried(Request, tag=98):
+    """An ask on its way to an expert's home."""
+
+    node: str
+    ask: Ask
+    onward: Seats = []
+    """The hubs that it has yet to pass, after the receiver."""
+
+
+# Inside `Post`. The sender repeats them until they are answered.
+
+
+class Store(Message, tag=99):
+    records: list[Leased]
+
+
+class Stored(Message, tag=100):
+    held: list[tuple[Zone, str, Count, bool]]
+    """Each record's zone and node, the number that is now held, and whether that table is whole."""
+    saved: bool
+    """Whether they are on disk."""
+
+
+class Pull(Message, tag=101):
+    """Asks a fellow keeper what has changed in its tables."""
+
+    stamp: Reading
+    run: Count
+    cursor: Count
+    """Where the sender got to, in the log of that run of the receiver."""
+    unsure: list[Zone]
+    """The sender's zones that are not whole."""
+    clock: ClockReading
+    handing_over: bool = False
+    """Whether the sender has tables that it no longer keeps, and should be pulled from."""
+
+
+class Changes(Message, tag=102):
+    stamp: Reading
+    run: Count
+    cursor: Count
+    clock: ClockReading
+    heads: list[tuple[Zone, str, Count]] = []
+    more: bool = False
+    list_number: Count = 0
+    sound: list[Zone] = []
+    whole: list[Zone] = []
+    """Both of the `unsure` zones."""
+    watermark_ms: Milliseconds = 0
+    """The age of those that are whole."""
+
+
+class Fetch(Message, tag=103):
+    stamp: Reading
+    wanted: list[tuple[Zone, str]]
+
+
+class Fetched(Message, tag=104):
+    stamp: Reading
+    run: Count
+    records: list[Leased]
+
+
+Letter: TypeAlias = Store | Stored | Pull | Changes | Fetch | Fetched
+
+
+class Post(Message, tag=105):
+    to: Seat
+    seats: Annotated[Seats, Meta(min_length=1)]
+    """The hubs that it has left, its origin first."""
+    body: Letter
+
+
+ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, Passed, Carried, Post

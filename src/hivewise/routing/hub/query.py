@@ -1,0 +1,61 @@
+"""A question while a hub has it."""
+
+from collections.abc import Callable
+
+from hivewise.links.agenda import Timer, cancel
+from hivewise.model.context import context_of
+from hivewise.routing.hub.messages import Passed
+from hivewise.routing.hub.table import Offer
+from hivewise.routing.interface import MAX_HOP_LIMIT, Step
+from hivewise.routing.messages import Reply
+
+
+class Query:
+    def __init__(
+        self, passed: Passed, zone: int, name: str, seat: int, deadline: float,
+        done: Callable[[Reply], None],
+    ) -> None:  # fmt: skip
+        """`name` and `seat` are this hub's."""
+        question = self.question = passed.question
+        self.zone, self.name, self.deadline = zone, name, deadline
+        self.app_id = question.id ^ question.salt
+        self.context = self.target = context_of(question.segment, question.slot)
+        """What is looked up: the context, or a nearby one if nobody knows that."""
+        self.relays, self.known = passed.seats, passed.known
+        self.path, self.seats = [*passed.path, name], [*passed.seats, seat]
+        self.hops_left = min(question.hops_left, MAX_HOP_LIMIT) - len(passed.path)
+        self.reached: list[str] = []
+        """Who is known to have had it after this hub."""
+        self.asked: list[Offer] = []
+        self.aside: list[Offer] = []
+        """The asks that it has started: as part of itself, and for opinions or later questions."""
+        self.awaited: list[Offer] = []
+        self.shortfall = "expert_lost"
+        """What to say if the answer is not near the best."""
+        self.refused: Reply | None = None
+        """What came of its own context, once it has turned to a nearby one."""
+        self.steps: list[Step] | None = [] if question.explain else None
+        self.timer: Timer | None = None
+        self._done: Callable[[Reply], None] | None = done
+
+    @property
+    def is_open(self) -> bool:
+        return self._done is not None
+
+    def wait_for(self, offer: Offer, waiting: "list[Query]") -> None:
+        if self not in waiting:
+            waiting.append(self)
+            self.awaited.append(offer)
+
+    def note(self, chose: str, expected: float, why: str) -> None:
+        if self.steps is not None:
+            self.steps.append(Step(self.name, chose, expected, why))
+
+    def finish(self, reply: Reply) -> None:
+        done, self._done = self._done, None
+        if done is not None:
+            cancel(self.timer)
+            reply.reached = [*self.reached, *reply.reached]
+            if self.steps is not None:
+                reply.steps = [*self.steps, *(reply.steps or ())]
+            done(reply)

@@ -1,0 +1,132 @@
+"""A hub's phones: it tells them how it stands and which homes to have, and takes their deposits."""
+
+from functools import partial
+from typing import Final
+from zlib import crc32
+
+from hivewise.pki.identity import key_mark
+from hivewise.routing.greetings import MAX_STANDBYS, in_ms
+from hivewise.routing.hub.advice import Advice
+from hivewise.routing.hub.intake import Intake
+from hivewise.routing.hub.keepers import Keepers
+from hivewise.routing.hub.live import Live
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.rostering import Rostering
+from hivewise.routing.hub.tables import Tables
+from hivewise.routing.hub.ways import Ways
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import LEVEL, CheckIn, Deposit, Receipt, Receipts, View
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.neighbours import Links
+from hivewise.routing.params import FULL_MESH, PRESENT_S, TRUST_S
+from hivewise.routing.records import seal_of
+from hivewise.routing.ring import FIRST_LISTED, seats_in
+from hivewise.routing.rosters import roster_of
+from hivewise.routing.rule import Hearing
+
+LEAST_TO_OFFER: Final = 1
+"""The oldest level of phone whose confidences can be ranked with today's."""
+_SILENT_S: Final = 45.0
+"""A phone's link is forgotten after this long. The phone has given it up by then."""
+
+
+class Riders:
+    def __init__(
+        self, host: Host, links: Links, mesh: Mesh, keepers: Keepers, hearing: Hearing,
+        tables: Tables, ways: Ways, intake: Intake, live: Live,
+    ) -> None:  # fmt: skip
+        self._host, self._agenda, self._links, self._mesh = host, host.agenda, links, mesh
+        self._keepers, self._hearing, self._tables = keepers, hearing, tables
+        self._ways, self._intake, self._live = ways, intake, live
+        self._rosters, self._advice = Rostering(mesh), Advice(host, mesh, keepers, ways)
+        self.zones: dict[Neighbour, list[int]] = {}
+        """For each phone that has checked in, where it has records."""
+
+    def roster(self, phone: str) -> bytes:
+        return self._rosters.roster(phone)
+
+    def on_check_in(self, link: Neighbour, check_in: CheckIn) -> None:
+        now, hearing, mesh, host = self._agenda.now, self._hearing, self._mesh, self._host
+        if check_in.zones is not None:
+            self.parted(link)
+            self.zones[link] = [zone for zone in check_in.zones if zone in host.city.place_of]
+            for zone in self.zones[link] if check_in.live else ():
+                self._live.phones[link.public(zone)] = link
+        # A phone that is a hub shows that no box is in reach, and it must hold no rider's figures.
+        lease_s = host.settings.deposit_s if host.settings.kind == "fog" else 0.0
+        clock_ms, zones = int((now + self._tables.clock.ahead_s) * 1000), self.zones.get(link, [])
+        number, kept = mesh.directory.seating.number, self._tables.range
+        view = View(LEVEL, check_in.stamp, mesh.seat, in_ms(lease_s), clock_ms, number, kept)
+        view.most_ms = in_ms(now - hearing.most_at) if now <= hearing.most_at + PRESENT_S else None
+        view.born_ms = in_ms(now - hearing.born_at) if now < hearing.born_at + TRUST_S else None
+        view.steady, view.needy = hearing.is_steady(now), self.needy(zones)
+        roster = self.roster(link.name)
+        view.roster = b"" if crc32(roster) == check_in.roster else roster
+        view.absent = self._absent(roster, check_in.former)
+        if check_in.advise:
+            view.homes = self._advice.homes(link.name, zones)
+        link.send(view)
+
+    def _absent(self, roster: bytes, former: list[int]) -> list[int]:
+        mesh = self._mesh
+        absent = (mesh.directory.seating.listed | mesh.directory.known) & ~mesh.present
+        if not absent or mesh.directory.seating.count <= FULL_MESH:
+            return list(seats_in(absent))
+        known = {*[seat for seat, _ in roster_of(roster).hubs], *former}
+        return sorted([seat for seat in known if absent >> seat & 1])
+
+    def needy(self, zones: list[int]) -> list[int]:
+        """Those with no keeper in reach that seems to have been whole all along."""
+        now, unsure = self._agenda.now, 0
+        if not self._hearing.spell.lasts(now):
+            return zones
+        for epoch in self._mesh.presence.since(now - PRESENT_S):
+            unsure |= epoch.troubled  # a bit for each seat modulo 64
+        if self._mesh.directory.seating.count > FULL_MESH and unsure.bit_count() > 32:
+            unsure = 0  # they tell nothing now, and every phone in the city would deposit again
+        listed, may_vouch = self._keepers.listed, self._ways.may_vouch
+        return [
+            zone
+            for zone in zones
+            if all(unsure >> seat % 64 & 1 or not may_vouch(seat) for seat in listed(zone))
+        ]
+
+    def on_deposit(self, link: Neighbour, deposit: Deposit) -> None:
+        """A device may speak only under its own aliases, and with seals that revoking it finds."""
+        mark, taken, refused = key_mark(link.session.alias_key), [], []
+        for record, left_ms in () if link.foreign else deposit.records:
+            zone = record.zone
+            if deposit.level < LEAST_TO_OFFER and (record.items or record.offers):
+                refused.append(Receipt(zone, record.number, reason="upgrade_required"))
+            elif record.node == link.public(zone) and record.seal == seal_of(mark, zone):
+                taken.append((record, left_ms))
+        if refused:
+            _tell(link, refused)
+        self._agenda.chore(partial(self._intake.take, taken, partial(_tell, link)), False)
+
+    def parted(self, link: Neighbour) -> None:
+        for zone in self.zones.pop(link, ()) if self._live.phones else ():
+            if self._live.phones.get(alias := link.public(zone)) is link:
+                del self._live.phones[alias]
+        self.zones.pop(link, None)
+
+    def sweep(self) -> None:
+        """Forgets silent phones without a word, which would only wake a radio."""
+        for link in list(self._links.all.values()):
+            if link.member is None and self._agenda.listened_s(link.heard_at) > _SILENT_S:
+                self._links.endpoint.drop(link)
+
+    def name_standbys(self) -> None:
+        """Rosters name the strongest willing phones, which serve a side that has no hub."""
+        directory = self._mesh.directory
+        if directory.seating.count > FULL_MESH or self._mesh.seat < FIRST_LISTED:
+            return
+        hellos = [link.hello for link in self.zones if link.hello and link.hello.willing]
+        willing = {(hello.capacity, hello.address) for hello in hellos if hello.address}
+        # Depositing phones come and go, so those that are named stay until stronger ones call.
+        named = [*directory.own.standbys, *sorted(willing - set(directory.own.standbys))]
+        directory.name_standbys(tuple(sorted(named, key=lambda one: -one[0])[:MAX_STANDBYS]))
+
+
+def _tell(link: Neighbour, receipts: list[Receipt]) -> None:
+    link.send(Receipts(receipts))

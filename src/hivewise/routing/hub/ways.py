@@ -1,0 +1,163 @@
+"""How a hub reaches another, and which of a zone's keepers it turns to.
+
+On a long list most hubs are not neighbours. A hub then dials a keeper of each zone, and keeps
+those *direct* links with no heartbeats. Until one is open, or if it fails, the grid is the way.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from math import inf
+from typing import Final
+from zlib import crc32
+
+from hivewise.links.wire import Address
+from hivewise.routing.hub.keepers import Keepers
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.paths import Paths
+from hivewise.routing.hub.messages import MAX_POST_HOPS, Letter, Post
+from hivewise.routing.interface import Host
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.neighbours import Links
+from hivewise.routing.next_hop import FILLING, FULL, load_of
+from hivewise.routing.params import PRESENT_S
+from hivewise.routing.rule import Hearing
+
+_DIALS: Final = 2
+"""Direct links being opened at once. The rest of the budget is for the mesh."""
+_LOOKED_AT: Final = 8
+_REDIAL_S: Final = 30.0
+_UNSURE_S: Final = 5.0
+"""A keeper that could not vouch is passed over for this long."""
+
+# What each doubt about a keeper costs, on a scale where a second's delay costs 1.
+_SILENT: Final = 2.0
+_STAND_IN: Final = 1.0
+_FULL: Final = 0.5
+_LABELS: Final = 0.3
+_DETOUR: Final = 0.05
+_AFFINITY: Final = 0.02
+"""Breaks ties alike on every hub, so that a zone's questions meet at one keeper's repeats."""
+
+
+class Ways:
+    def __init__(
+        self, host: Host, links: Links, mesh: Mesh, keepers: Keepers, hearing: Hearing
+    ) -> None:
+        self._agenda, self._random, self._links = host.agenda, host.random, links
+        self._mesh, self._keepers, self._hearing = mesh, keepers, hearing
+        self._paths = Paths(host, mesh)
+        self.direct: dict[int, Neighbour] = {}
+        self.deliver: Callable[[int, Letter], None] = lambda origin, letter: None
+        self._dialled_at: dict[Address, float] = {}
+        self._unsure_until: dict[int, float] = {}
+
+    # Links
+
+    def link_to(self, seat: int) -> Neighbour | None:
+        link = self._mesh.link_to(seat) or self.direct.get(seat)
+        return link if link is not None and link.usable else None
+
+    def step(self, seat: int, visited: list[int]) -> Neighbour | None:
+        """The link to that hub, or else to one that leads there and has not been visited."""
+        if (link := self.link_to(seat)) is not None:
+            return link
+        steps = [link for link in self._paths.first_steps(seat) if link.seat not in visited]
+        if len(visited) > 1 or not steps:  # it has had its corner, so it follows word of that hub
+            source = self._mesh.presence.source(seat, self._agenda.now - PRESENT_S)
+            if source is not None and source.seat >= 0 and source.seat not in visited:
+                return source
+        return self._random.choice(steps) if steps else None
+
+    def relay_to(self, seat: int, visited: list[int]) -> Neighbour | None:
+        """A neighbour that has its own link to that hub, and has not been visited."""
+        steps = [link for link in self._paths.first_steps(seat) if link.seat not in visited]
+        return next((link for link in steps if self._paths.leads_to(link, seat)), None)
+
+    def want_direct(self, seat: int) -> None:
+        now, member = self._agenda.now, self._mesh.directory.members.get(seat)
+        if member is None or member.name in self._links.all or not self._mesh.is_far(seat):
+            return
+        room = len(self._links.endpoint.dialling) < _DIALS and not self._agenda.behind
+        if room and now >= self._dialled_at.get(member.address, -inf) + _REDIAL_S:
+            self._dialled_at[member.address] = now
+            self._links.dial(member.address, brief=True)
+
+    def link_ahead(self, zones: list[int]) -> None:
+        """Looks at a few zones, and dials a keeper of one that it has no link toward."""
+        for zone in self._random.choices(zones, k=_LOOKED_AT):
+            if not any(self.link_to(seat) for seat in self._keepers.listed(zone)):
+                self.want_direct(self.keeper_for(zone, [self._mesh.seat]))
+                return
+
+    def dialled_direct(self, link: Neighbour) -> bool:
+        at = self._dialled_at.pop(link.session.address, -inf) if link.session.dialled else -inf
+        return self._agenda.now < at + PRESENT_S
+
+    def lost(self, hubs: int) -> None:
+        """A hub that is absent may restart, and the mesh may need to dial it itself."""
+        for seat, link in list(self.direct.items()):
+            if hubs >> seat & 1:
+                self._links.close(link)
+
+    # Letters
+
+    def post(self, to: int, letter: Letter) -> None:
+        """It may be lost."""
+        own = self._mesh.seat
+        if to == own:
+            self._agenda.at(self._agenda.now, partial(self.deliver, own, letter))
+        else:
+            self._forward(Post(to, [own], letter))
+
+    def on_post(self, link: Neighbour, post: Post) -> None:
+        if link.foreign:
+            return
+        if post.to == self._mesh.seat:
+            self.deliver(post.seats[0], post.body)
+        elif len(post.seats) < MAX_POST_HOPS:
+            post.seats.append(self._mesh.seat)
+            self._forward(post)
+
+    def _forward(self, post: Post) -> None:
+        link = self.step(post.to, post.seats) or self._mesh.linking.by_seat.get(post.to)
+        if link is not None:
+            link.cast(post)
+
+    # Keepers
+
+    def keeper_for(self, zone: int, visited: list[int]) -> int:
+        """The most promising one that is present, or -1. The list gives a first estimate, and
+        replies teach the rest: silence, delay, load and labels.
+        """
+        mesh, listed = self._mesh, self._keepers.listed(zone)
+        best, lowest = -1, inf
+        for seat in self._keepers.of(zone):
+            if seat not in visited and mesh.is_present(seat):
+                cost = self._cost(seat, zone) + (0.0 if seat in listed else _STAND_IN)
+                if cost < lowest:
+                    best, lowest = seat, cost
+        return best
+
+    def _cost(self, seat: int, zone: int) -> float:
+        now, link = self._agenda.now, self.link_to(seat)
+        cost = _AFFINITY * (crc32(b"%d %d" % (seat, zone)) * 2654435761 % 1021) / 1021
+        unsure = now < self._unsure_until.get(seat, -inf)
+        cost += _LABELS * (unsure + (not self.may_vouch(seat)))
+        if self._mesh.is_late(seat):
+            cost += _SILENT
+        if link is None:  # a link that has failed more often means a death than a block
+            failed = seat in self.direct or seat in self._mesh.linking.by_seat
+            return cost + (_SILENT if failed else _DETOUR)
+        if self._random.random() * (FULL - FILLING) < load_of(link, now) - FILLING:
+            cost += _FULL
+        return cost + 3 * link.fault + max(link.rtt_s - 1.5 * link.usual_rtt_s, 0.0)
+
+    def may_vouch(self, seat: int) -> bool:
+        """False for a hub that is young, or has been away."""
+        now, hearing = self._agenda.now, self._hearing
+        if seat == self._mesh.seat:
+            return hearing.is_steady(now)
+        return hearing.has_been_with(seat, now)
+
+    def was_unsure(self, seat: int) -> None:
+        self._unsure_until[seat] = self._agenda.now + _UNSURE_S

@@ -1,0 +1,17 @@
+"""What a node has whether it is a phone or a hub."""
+
+from hivewise.routing.asking import Expert
+from hivewise.routing.calls import Calls
+from hivewise.routing.depositing import Depositing
+from hivewise.routing.interface import Host
+from hivewise.routing.neighbours import Links
+from hivewise.routing.visits import Visits
+
+
+class Parts:
+    def __init__(self, host: Host, shelved: dict[bytes, bytes], protocol: int) -> None:
+        self.host, self.protocol = host, protocol
+        self.links = Links(host)
+        self.calls, self.visits = Calls(host.agenda), Visits(host)
+        self.expert = Expert(host, self.visits)
+        self.depositing = Depositing(host, self.expert, shelved)

@@ -1,0 +1,300 @@
+"""A node while it is no hub. It talks only when it has a reason to:
+
+- it has asked in the last 31 s, and must know which side it is on;
+- a change has no receipt, and must reach every side that it can;
+- a minute has passed, and its side may need its deposits again;
+- it is asked live.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from math import inf
+from typing import Any, Final
+
+from hivewise.links.agenda import Timer, cancel
+from hivewise.links.link import RADIO_IDLE_S
+from hivewise.links.wire import Address
+from hivewise.model.context import context_of
+from hivewise.routing import messages as m
+from hivewise.routing.asking import label
+from hivewise.routing.calls import refusal
+from hivewise.routing.greetings import Sync, encode, in_ms
+from hivewise.routing.interface import Step
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
+from hivewise.routing.parts import Parts
+from hivewise.routing.phone.homes import Home, Homes
+from hivewise.routing.rosters import roster_of
+from hivewise.routing.rule import Whereabouts
+from hivewise.routing.saved import Memory
+
+_TOUCH_S: Final = 2.0
+"""Between check-ins while it must know its side. With more, a home's death would be a gap."""
+_LIVE_TOUCH_S: Final = RADIO_IDLE_S - 1.0
+"""The same for a phone that is asked live. Its radio stays awake, so no ask waits for paging."""
+_CHECK_IN_S: Final = 60.0
+_TRYING_S: Final = 5.0
+"""A check-in that finds no hub for this long is given up until the next."""
+_LINK_LASTS_S: Final = 15.0
+"""A link that has been quiet for longer is resumed anew, which shows whether its hub is there."""
+_TICK_S: Final = 0.5
+_PAUSE_S: Final = 1.0
+"""A timer that is this late shows that the phone was frozen."""
+_STEP_UP_S: Final = 4.0
+
+
+class Waiting:
+    """A question that has no link to leave by yet."""
+
+    def __init__(
+        self, question: m.Question, deadline: float, done: Callable[[m.Reply], None]
+    ) -> None:
+        self.question, self.deadline, self.done = question, deadline, done
+
+
+class Phone:
+    def __init__(self, parts: Parts, memory: Memory, step_up: Callable[[], None]) -> None:
+        self._parts, self._agenda, self._step_up = parts, parts.host.agenda, step_up
+        now = self._due_at = self._check_in_at = self._agenda.now
+        self._where = Whereabouts(now, memory.doubtful)
+        if memory.asking:
+            self._where.asked(now)
+        self.homes = Homes(parts, memory, self._where)
+        self._entries: list[Home] = []
+        """The homes that deposits last went to."""
+        self.joined = False
+        self._memory, self._started_at = memory, now
+        self._ahead_s: float | None = None
+        """Of the hubs' common clock, once a steady hub has told it."""
+        self._lease_s = parts.depositing.longest_s
+        self._waiting: list[Waiting] = []
+        self._timer: Timer | None = self._agenda.at(now, self._tick)
+        parts.depositing.on_change = self._soon
+
+    @property
+    def _live(self) -> bool:
+        return not self._lease_s
+
+    def handlers(self) -> dict[type, Callable[[Neighbour, Any], None]]:
+        return {m.View: self._on_view, m.Receipts: self._on_receipts}
+
+    # Questions
+
+    def ask(self, question: m.Question, deadline: float, done: Callable[[m.Reply], None]) -> None:
+        self._notice_pause()
+        was_asking = self._agenda.now <= self._where.active_until
+        self._where.asked(self._agenda.now)
+        one = Waiting(question, deadline, done)
+        if not (was_asking and self._send(one)):
+            self._waiting.append(one)
+            self._tick()
+
+    def _send(self, one: Waiting) -> bool:
+        now, question = self._agenda.now, one.question
+        zone = self._parts.host.city.zone_of.get(question.segment, 0)
+        home = self.homes.entry_for(zone)
+        if home is None:
+            return False
+        for seat, (since, until) in self._where.witnesses(now).items():
+            question.witnesses.append((seat, in_ms(now - since), in_ms(now - until)))
+        if self._live:
+            question.own = self._parts.expert.answer(context_of(question.segment, question.slot))
+        done = partial(self._replied, home.link, zone, one)
+        self._parts.calls.make(home.link, question, one.deadline, done)
+        return True
+
+    def _replied(self, link: Neighbour, zone: int, one: Waiting, reply: m.Reply | None) -> None:
+        if reply is None:
+            one.done(refusal("timeout" if self._timer is not None else "unavailable"))
+            return
+        self._notice_pause()
+        reply.reached = [link.public(zone), *reply.reached]
+        if reply.steps is not None:
+            name = self._parts.expert.name_in(zone)
+            reply.steps = [Step(name, reply.reached[0], 1.0, "is its best home"), *reply.steps]
+        if self._where.is_lost(self._agenda.now):
+            label(reply)
+        one.done(reply)
+
+    def _send_waiting(self) -> float:
+        """Returns when the first of those that are left must be given up."""
+        waiting, self._waiting = self._waiting, []
+        for one in waiting:
+            if self._agenda.now >= one.deadline:
+                wire = self._parts.host.wire
+                outdated = any(wire.is_outdated(address) for _, address in self.homes.advised)
+                one.done(refusal("upgrade_required" if outdated else "no_route"))
+            elif not self._send(one):
+                self._waiting.append(one)
+        return min([one.deadline for one in self._waiting], default=inf)
+
+    # Deposits
+
+    def _on_view(self, link: Neighbour, view: m.View) -> None:
+        home = self.homes.all.get(link)
+        if home is None:
+            return
+        self._notice_pause()
+        self.joined, self._check_in_at = True, self._agenda.now + _CHECK_IN_S
+        self.homes.on_view(home, view, self._live)
+        if view.steady:
+            self._ahead_s = home.ahead_s
+            if self._memory.doubted_by is not None:
+                self._where.backdate(self._started_at, self._memory.doubted_by - home.ahead_s)
+        self._soon()
+
+    def _deposit(self) -> None:
+        sides = self.homes.sides()
+        views = [home.view for home in self.homes.kept(self._live) if home.view is not None]
+        if not sides or self.homes.is_moving():
+            return
+        if any(home not in self._entries for home in sides):
+            self._parts.depositing.entry_changed()
+        self._entries = sides
+        self._lease_s = min(self._parts.depositing.longest_s, views[0].lease_ms / 1000)
+        seats = sorted([view.seat for view in views])
+        records = self._parts.depositing.due(self._lease_s, seats, sides[0].ahead_s)
+        for home in sides if records else ():
+            home.link.send(m.Deposit(m.LEVEL, records))
+        for home in self.homes.usable() if records and self._live else ():
+            if home.told != (sorted(self._parts.depositing.zones), True):
+                self.homes.check_in(home, True)  # it must know the new aliases
+
+    def _on_receipts(self, link: Neighbour, receipts: m.Receipts) -> None:
+        home = self.homes.all.get(link)
+        if home is not None and home.view is not None:
+            self._parts.depositing.on_receipts(receipts.receipts, home.view.most_ms is not None)
+
+    # The tick
+
+    def _soon(self) -> None:
+        self._notice_pause()
+        self._set_timer(self._agenda.now)
+
+    def _set_timer(self, at: float) -> None:
+        if self._timer is not None:
+            cancel(self._timer)
+            self._due_at, self._timer = at, self._agenda.at(at, self._tick)
+
+    def _notice_pause(self) -> None:
+        now = self._agenda.now
+        if now > self._due_at + _PAUSE_S:
+            self._where.paused(self._due_at, now)
+            self._due_at, self._check_in_at = now, max(self._check_in_at, now)
+            self.homes.search.end()
+            self._drop_quiet_links()
+
+    def _drop_quiet_links(self) -> None:
+        for link in list(self._parts.links.all.values()):
+            if link.session.dialled and self._agenda.now > link.heard_at + _LINK_LASTS_S:
+                self._parts.links.endpoint.drop(link)
+
+    def _tick(self) -> None:
+        self._notice_pause()
+        self._drop_quiet_links()
+        now, depositing, homes = self._agenda.now, self._parts.depositing, self.homes
+        if now > self._check_in_at + _TRYING_S:
+            self._check_in_at = now + _CHECK_IN_S
+        watchful = now <= self._where.active_until or bool(depositing.unsettled) or not self.joined
+        next_at = min(self._check_in_at, depositing.due_at)
+        if watchful or homes.is_moving() or self._live or now >= next_at:
+            period_s = _LIVE_TOUCH_S if self._live and not watchful else _TOUCH_S
+            if watchful and homes.look_around():
+                period_s /= 2  # so that it can tell a second side within the grace
+            next_at = homes.tend(self._live, period_s)
+            self._deposit()
+            idle = not watchful and self._live and bool(homes.sides())
+            next_at = min(next_at, max(depositing.due_at, now + _TICK_S) if idle else now + _TICK_S)
+        else:
+            homes.search.end()
+        next_at = min(next_at, self._send_waiting())
+        self._set_timer(max(next_at, now + SOONEST_S))
+        self._remember()
+        if self._may_step_up():
+            self._step_up()
+
+    def _may_step_up(self) -> bool:
+        """Whether no hub is in reach, not even a busy one, and others have turned to this phone."""
+        settings, search = self._parts.host.settings, self.homes.search
+        if not self._parts.links.willing or settings.kind == "fog":
+            return False
+        alone_s = self._agenda.listened_s(max(search.alone_at, search.hub_heard_at))
+        called = any(not link.session.dialled for link in self._parts.links.all.values())
+        return alone_s > _STEP_UP_S and (called or settings.founder)
+
+    # What the links report
+
+    def linked(self, link: Neighbour) -> None:
+        if link.session.dialled:
+            self.homes.all[link] = Home(link)
+        else:  # the caller can find no hub, and this phone may have to become one
+            self._check_in_at = self._agenda.now
+        self._soon()
+
+    def greeted(self, link: Neighbour) -> None:
+        host, homes = self._parts.host, self.homes.all
+        if link.member is None:
+            self.homes.found_no_hub(link)
+        elif not link.session.dialled:
+            self._parts.links.close(link)
+        else:
+            homes.setdefault(link, Home(link))
+            if host.settings.kind == "fog":  # a later list may have a seat for it
+                link.send(Sync(host.hubs.current.number))
+        self._soon()
+
+    def parted(self, link: Neighbour) -> None:
+        self.homes.all.pop(link, None)
+        self._set_timer(min(self._due_at, self._agenda.now))
+
+    def doubted(self, link: Neighbour) -> None:
+        self._soon()
+
+    def answered(self, address: Address) -> None:
+        self.homes.search.answered(address)
+
+    # The rest
+
+    def network_changed(self) -> None:
+        self._check_in_at = self._agenda.now
+        for home in self.homes.all.values():
+            home.checked_at = -inf
+        self._soon()
+
+    def stop(self) -> None:
+        cancel(self._timer)
+        waiting, self._waiting, self._timer = self._waiting, [], None
+        for one in waiting:
+            one.done(refusal("unavailable"))
+
+    def memory(self) -> Memory:
+        now, where, old = self._agenda.now, self._where, self._memory
+        doubtful, asking = where.is_doubtful(min(now, self._due_at)), now <= where.active_until
+        homes, roster = self.homes.advised, self.homes.search.roster
+        by = self._doubted_by() if doubtful else None
+        return Memory(doubtful, asking, old.initialised, homes, roster, old.members, by)
+
+    def _doubted_by(self) -> float | None:
+        """Without a date, an app that never runs for two minutes would doubt for ever."""
+        at, saved = self._where.doubted_at(), self._memory.doubted_by
+        if self._ahead_s is None:
+            return saved if at <= self._started_at else None
+        holds = saved is not None and at <= saved - self._ahead_s + _TICK_S
+        return saved if holds else at + self._ahead_s + GRACE_S  # ahead, so that it is seldom saved
+
+    def _remember(self) -> None:
+        if (memory := self.memory()) != self._memory:
+            self._memory = memory
+            self._parts.host.remember(encode(memory))
+
+    @property
+    def knows_the_hubs(self) -> bool:
+        return roster_of(self.homes.search.roster).quorate
+
+    @property
+    def settled(self) -> bool:
+        return not self._parts.links.endpoint.dialling
+
+    @property
+    def labelling(self) -> bool:
+        return self._where.is_lost(min(self._agenda.now, self._due_at + PRESENT_S))

@@ -1,0 +1,46 @@
+"""What devices and keepers must agree on about records and answers."""
+
+from hashlib import blake2s
+from math import isfinite
+from typing import Final
+from zlib import crc32
+
+from hivewise.model.citymap import CityMap
+from hivewise.routing.interface import Answer
+
+LIVE_S: Final = 250.0
+"""The lease on the offers of a device that is asked live. A dead one causes labels for this long,
+and with less it would have to renew them more than once a minute."""
+MOST_HOMES: Final = 8
+HELD_S: Final = 10.0
+"""An entry gives up a record that has no receipt by then. Its device sends it again."""
+
+
+def seal_of(mark: int, zone: int) -> bytes:
+    """`mark` is what the authority lists when it revokes a key. Until then no keeper knows it, so
+    seals do not join a phone's records.
+    """
+    return blake2s(b"%d %d" % (mark, zone), digest_size=8).digest()
+
+
+def register_of(city: CityMap) -> int:
+    return crc32(city.register.encode())
+
+
+def confidence_of(answer: Answer | None) -> int:
+    return 0 if answer is None else round(answer.estimate.confidence * 1000)
+
+
+def is_near(confidence: int, best: int) -> bool:
+    return 10 * confidence >= 9 * best
+
+
+def is_sound(answer: Answer) -> bool:
+    """So that no peer can hand an app what JSON cannot carry."""
+    e = answer.estimate
+    times = e.seconds > 0 and e.low_s > 0 and e.high_s > 0
+    return (
+        times
+        and 0 < e.confidence <= 1
+        and isfinite(e.seconds + e.low_s + e.high_s + e.variance + e.entropy)
+    )

@@ -1,0 +1,72 @@
+"""What a node keeps on its disk: `Memory`, which it can do without, and the rows of its shelf."""
+# ruff: noqa: RUF012  # msgspec copies an empty list that is a default
+
+from typing import Final, TypeVar
+
+from msgspec import MsgspecError, msgpack
+
+from hivewise.routing.greetings import Dialable, Member
+from hivewise.routing.interface import OWN_ROWS
+from hivewise.routing.messages import Part, Record, Seat
+
+T = TypeVar("T")
+
+# A key on the shelf is one of these, then a zone, and for a record its node.
+HEADER: Final = b"h"
+OWN: Final = OWN_ROWS
+RECORD: Final = b"r"
+SOUND: Final = b"s"
+
+
+class Memory(Part, frozen=True):
+    doubtful: bool
+    """Whether it has lately been asking on a side that it can no longer name."""
+    asking: bool = False
+    initialised: bool = False
+    homes: list[tuple[Seat, Dialable]] = []
+    roster: bytes = b""
+    members: list[Member] = []
+    doubted_by: float | None = None
+    """A time by the hubs' common clock that the doubt is no later than, if it can tell."""
+
+
+class Header(Part, frozen=True):
+    """Of a keeper's tables."""
+
+    register: str
+    list_number: int
+    era: int
+    ahead_s: float
+    """How far the hubs' common clock was ahead of this box's wall clock."""
+
+
+class Shelved(Part, frozen=True):
+    record: Record
+    until: float
+    """By the hubs' common clock."""
+
+
+class Sent(Part, frozen=True):
+    """What a device remembers of its own record in one zone."""
+
+    number: int
+    lease_s: float
+    digest: int = -1
+    """Of the answers that have a receipt, or -1 if others may have been sent since."""
+    at: float = 0.0
+    """When those were sent, by the hubs' common clock."""
+
+
+def key_of(kind: bytes, zone: int, node: str = "") -> bytes:
+    return kind + zone.to_bytes(5) + node.encode()
+
+
+def zone_in(key: bytes) -> int:
+    return int.from_bytes(key[1:6])
+
+
+def read(data: bytes, kind: type[T]) -> T | None:
+    try:
+        return msgpack.decode(data, type=kind)
+    except MsgspecError:
+        return None

@@ -1,0 +1,63 @@
+"""The requests that a node takes from others, or refuses for want of capacity."""
+
+from typing import Final
+
+from hivewise.routing.calls import refusal
+from hivewise.routing.greetings import in_ms
+from hivewise.routing.interface import MAX_DEADLINE_S, Host
+from hivewise.routing.messages import Reply, Request
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.pressure import Load
+from hivewise.routing.recent import Recent
+
+_REMEMBERED_S: Final = 3 * MAX_DEADLINE_S
+
+
+class Visit:
+    """A request that this node has taken."""
+
+    def __init__(self, visits: "Visits", link: Neighbour, request: Request) -> None:
+        agenda = visits.agenda
+        self._visits, self._id, self._began_at, self.link = visits, request.id, agenda.now, link
+        self.deadline = agenda.now - agenda.waited_s + min(request.left_ms / 1000, MAX_DEADLINE_S)
+        self.sent = b""
+
+    def reply(self, reply: Reply) -> None:
+        reply.id, reply.load = self._id, self._visits.load.percent
+        reply.held_ms = in_ms(self._visits.agenda.now - self._began_at)
+        if self.link.open:
+            self.sent = self.link.cast(reply)
+
+
+class Visits:
+    """The requests that others have sent. A resend draws the same reply, and is no second visit."""
+
+    def __init__(self, host: Host) -> None:
+        self.agenda, self._observer = host.agenda, host.observer
+        self.load = Load(host.agenda, host.settings.capacity)
+        self.served = self.busy = 0
+        self._recent: Recent[Visit] = Recent()
+        self._turn_at = host.agenda.now
+
+    def admit(self, link: Neighbour, request: Request, query: int, reserve: float) -> Visit | None:
+        """None if it has been dealt with. `query` is the id that the lab knows it by."""
+        earlier = self._recent.get(request.id)
+        if earlier is not None and earlier.link is link:
+            if earlier.sent:
+                link.recast(earlier.sent)
+            else:
+                link.keep_alive()
+            return None
+        if self.agenda.now >= self._turn_at:
+            self._turn_at = self.agenda.now + _REMEMBERED_S
+            self._recent.turn()
+        visit = self._recent.new[request.id] = Visit(self, link, request)
+        served = self.load.admit(reserve)
+        if self._observer is not None:
+            self._observer.visited(query, served)
+        if served:
+            self.served += 1
+            return visit
+        self.busy += 1
+        visit.reply(refusal("busy"))
+        return None
