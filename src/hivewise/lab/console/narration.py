@@ -6,13 +6,12 @@ from math import ceil
 from typing import Final
 
 from hivewise.api.meanings import REASONS
-from hivewise.api.replies import Reason
 from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, TRUST_S, UNAIDED_S
 
 _NOTICEABLE: Final = 0.03
 _MANY_REFUSED: Final = 0.25
 """Some roads are known to nobody, so a calm city refuses a few questions too."""
-_WAITS: Final[dict[Reason, list[tuple[float, str]]]] = {
+_WAITS: Final[dict[str, list[tuple[float, str]]]] = {
     "catching_up": [
         (TRUST_S, "whoever was out of touch may have missed a surer device"),
         (UNAIDED_S, "some hubs had no other to catch up from"),
@@ -34,7 +33,7 @@ def about_trouble(killed: Sequence[str], cut_off: int, healed: bool, raining: bo
 
 
 def about_labels(
-    labels: Counter[Reason], replies: int, since_s: float | None, refused: int = 0
+    labels: Counter[str], replies: int, since_s: float | None, refused: int = 0
 ) -> str:
     """`since_s` is the time since a button broke or mended something, and None during a cut."""
     if not replies:
@@ -45,7 +44,7 @@ def about_labels(
     return f"{refused / replies:.0%} of questions are refused. {said}"
 
 
-def _about_labels(labels: Counter[Reason], replies: int, since_s: float | None) -> str:
+def _about_labels(labels: Counter[str], replies: int, since_s: float | None) -> str:
     if (share := labels.total() / replies) < _NOTICEABLE:
         return f"{'Hardly any' if share else 'No'} answer is marked degraded."
     reason = labels.most_common(1)[0][0]
@@ -58,4 +57,5 @@ def _about_labels(labels: Counter[Reason], replies: int, since_s: float | None) 
             return f"{opening} {why}. That usually ends within {left_s} s, at worst {worst_s} s."
         case [(left_s, why)]:
             return f"{opening} {why}. That should end within {left_s} s."
-    return f"{opening} {REASONS[reason]}."
+    meaning = next((text for name, text in REASONS.items() if name == reason), reason)
+    return f"{opening} {meaning}."

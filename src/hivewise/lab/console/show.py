@@ -17,7 +17,7 @@ import numpy as np
 
 from hivewise.api.errors import BadRequest, HivewiseError
 from hivewise.api.questions import DEADLINE_MS, time_of_day
-from hivewise.api.replies import Reason, Reply
+from hivewise.api.replies import Reply
 from hivewise.lab.console.journey import describe, hops_of
 from hivewise.lab.console.layout import Layout
 from hivewise.lab.console.narration import about_labels, about_trouble
@@ -52,7 +52,7 @@ class Seen(msgspec.Struct, frozen=True):
 class _Tally:
     answerable: int = 0
     good: int = 0
-    labels: Counter[Reason] = field(default_factory=Counter)
+    labels: Counter[str] = field(default_factory=Counter)
     refused: int = 0
     waits_ms: list[float] = field(default_factory=list)
     journeys: list[list[tuple[str, str]]] = field(default_factory=list)
@@ -123,7 +123,7 @@ class Show:
         }
 
     def _story(self) -> list[str]:
-        labels = sum((tally.labels for tally in self._latest), Counter[Reason]())
+        labels = sum((tally.labels for tally in self._latest), Counter[str]())
         replies = sum(len(tally.waits_ms) for tally in self._latest)
         refused = sum(tally.refused for tally in self._latest)
         (button, at), cut_off = self._trouble, len(self._west) * self._parted
