@@ -82,15 +82,14 @@ class Endpoint(Shared, Generic[L]):
             self.dialling.add(address)
             self._wire.dial(address, brief)
 
-    def ask(self, address: Address, question: msgspec.Struct) -> bool:
-        """A brief dial with a question, as `Wire.ask`. If False, nothing was dialled or sent."""
+    def ask(self, address: Address, question: msgspec.Struct) -> str | None:
+        """A brief dial with a question, as `Wire.ask`. If None, nothing was dialled or sent."""
         hub = self._wire.ask(address, msgspec.msgpack.encode(question))
-        if hub is None:
-            return False
-        self.dialling.add(address)
-        if self.tap is not None:
-            self.tap(hub, question)
-        return True
+        if hub is not None:
+            self.dialling.add(address)
+            if self.tap is not None:
+                self.tap(hub, question)
+        return hub
 
     def asked(self, session: Session, question: bytes) -> None:
         try:

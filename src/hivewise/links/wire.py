@@ -123,6 +123,10 @@ class Wire(Protocol):
         """Rises with each caller that is refused for lack of time or room."""
 
     @property
+    def other_versions(self) -> dict[Address, float]:
+        """When each address last answered a knock in another version. The reader removes them."""
+
+    @property
     def revocations(self) -> Revocations: ...
 
     def dial(self, address: Address, brief: bool = False) -> None:
@@ -138,6 +142,9 @@ class Wire(Protocol):
         Returns the hub's name. Does nothing and returns None if there is no ticket, if a dial there
         is under way, or if the question is over `MAX_EARLY`.
         """
+
+    def has_ticket(self, address: Address) -> bool:
+        """Whether a dial there would be a resumption."""
 
     def is_outdated(self, address: Address) -> bool:
         """Whether the latest dial there met a later version of the wire. That is not authentic."""

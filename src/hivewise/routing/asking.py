@@ -11,7 +11,7 @@ from hivewise.routing.interface import NO_QUERY, Answer, Host, Outcome, Reason, 
 from hivewise.routing.messages import LEVEL, Ask, Question, Reply
 from hivewise.routing.neighbour import Neighbour, public_name
 from hivewise.routing.params import TRUST_S
-from hivewise.routing.pressure import ASK, OPINION
+from hivewise.routing.pressure import ASK, OPINION, Pace
 from hivewise.routing.records import confidence_of, is_near, is_sound, register_of
 from hivewise.routing.visits import Visits
 
@@ -68,8 +68,8 @@ def reserve_for(ask: Ask) -> float:
 
 
 class Asking:
-    def __init__(self, host: Host, expert: Expert) -> None:
-        self._host, self._expert = host, expert
+    def __init__(self, host: Host, expert: Expert, pace: Pace) -> None:
+        self._host, self._expert, self._pace = host, expert, pace
         self._given: dict[Context, dict[str, tuple[int, float]]] = {}
         """The answers of the last two minutes: for each keeper, a confidence and when."""
         self._sweep_at = host.agenda.now
@@ -95,6 +95,8 @@ class Asking:
             reply = refusal("no_route")
         if reply.reason not in _REASONS and (reply.reason or reply.answer is None):
             reply.reason = "no_route" if reply.answer is None else "catching_up"
+        if reply.answer is None and reply.reason in ("timeout", "no_route"):
+            reply.reason = "busy" if self._pace.overloaded else reply.reason
         own = self._expert.answer(context)
         outdone = not is_near(confidence_of(reply.answer), confidence_of(own))
         # Overload can last, and then a retry is better than a poor answer.

@@ -6,13 +6,19 @@ from collections.abc import Callable
 from functools import partial
 from typing import Final
 
-from hivewise.links.agenda import Agenda, Timer, cancel
+from hivewise.links.agenda import Timer, cancel
+from hivewise.routing.claims import Claims, asks_unannounced, is_granted
 from hivewise.routing.greetings import in_ms
-from hivewise.routing.messages import Reply, Request
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Ask, Claim, Ping, Reply, Request
 from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.pressure import Pace
+from hivewise.routing.tries import Budget
 
 _SUSPECT_TRIES: Final = 3
 _MOST_TRIES: Final = 6
+_RESENT: Final = 3
+"""Of the requests that wait on a silent link. More would only lengthen a stalled peer's queue."""
 _JITTER_S: Final = 0.015
 """The callee's time is shorter by a round trip and this, so that a slow reply is still in time."""
 _LEARNING: Final = 0.1
@@ -30,48 +36,93 @@ class Call:
         self._calls, self._deadline = calls, deadline
         self.link, self.request, self.done = link, request, done
         self.began_at, self.tries = calls.agenda.now, 0
+        self._queued = link.calls >= _RESENT
         self.timer: Timer | None = None
 
     def send(self) -> None:
         agenda, link, deadline = self._calls.agenda, self.link, self._deadline
-        if self.tries >= _SUSPECT_TRIES and link.heard_at <= self.began_at:
+        crowded = self.tries > 0 and self._calls.pace.is_crowded(link)
+        silent = self.tries > 0 and link.heard_at <= self.began_at
+        if self.tries >= _SUSPECT_TRIES and silent and not crowded:
             link.suspect()
         if agenda.now >= deadline or not link.open:
             self._calls.end(self, None)
             return
+        if not (crowded or (silent and self._queued)):
+            spare_s = link.rtt_s + min(link.rtt_s, _JITTER_S)
+            self.request.left_ms = in_ms(deadline - agenda.now - spare_s)
+            link.cast(self.request)
+        self.sent()
+
+    def sent(self) -> None:
+        agenda, deadline = self._calls.agenda, self._deadline
         self.tries += 1
-        self.request.left_ms = in_ms(
-            deadline - agenda.now - link.rtt_s - min(link.rtt_s, _JITTER_S)
-        )
-        link.cast(self.request)
-        again_at = agenda.now + link.resend_s if self.tries < _MOST_TRIES else deadline
+        again_at = agenda.now + self.link.resend_s if self.tries < _MOST_TRIES else deadline
         self.timer = agenda.at(min(again_at, deadline), self.send)
 
 
 class Calls:
     """The requests that this node has sent. Their fate teaches it which links deliver."""
 
-    def __init__(self, agenda: Agenda) -> None:
-        self.agenda = agenda
+    def __init__(self, host: Host) -> None:
+        self.agenda = agenda = host.agenda
         self.pending: dict[tuple[Neighbour, int], Call] = {}
+        self.pace = Pace(agenda, host.random)
+        self.budget, self.claims = Budget(agenda), Claims(agenda)
+        self.pings = 0
 
     def make(
         self, link: Neighbour, request: Request, deadline: float,
-        done: Callable[[Reply | None], None],
+        done: Callable[[Reply | None], None], claim: Claim | None = None,
     ) -> None:  # fmt: skip
-        """Calls `done` once, and never at once. It is given None if no reply came in time."""
+        """Calls `done` once, and never at once. It is given None if no reply came in time.
+
+        With a `claim`, the request is sent only if the peer grants that.
+        """
         if self.agenda.now >= deadline or not link.open or (link, request.id) in self.pending:
             self.agenda.at(self.agenda.now, partial(done, None))
-            return
+        elif claim is None or (isinstance(request, Ask) and asks_unannounced(claim)):
+            self._begin(link, request, deadline, done).send()
+        else:
+            claimed = partial(self._claimed, link, request, deadline, done)
+            self._begin(link, self.ping_for(claim), deadline, claimed).send()
+
+    def adopt(
+        self, link: Neighbour, request: Request, deadline: float,
+        done: Callable[[Reply | None], None],
+    ) -> None:  # fmt: skip
+        """As `make`, for a request that went in the first packet of this link's dial."""
+        call = self._begin(link, request, deadline, done)
+        call.tries = 1  # its reply must not be taken for a round trip from now
+        call.sent()
+
+    def ping_for(self, claim: Claim) -> Ping:
+        self.pings += 1
+        return Ping(self.pings, 0, claim)
+
+    def _begin(
+        self, link: Neighbour, request: Request, deadline: float,
+        done: Callable[[Reply | None], None],
+    ) -> Call:  # fmt: skip
         call = self.pending[link, request.id] = Call(self, link, request, deadline, done)
         link.calls += 1
-        call.send()
+        return call
+
+    def _claimed(
+        self, link: Neighbour, request: Request, deadline: float,
+        done: Callable[[Reply | None], None], reply: Reply | None,
+    ) -> None:  # fmt: skip
+        if is_granted(reply):
+            self.make(link, request, deadline, done)
+        else:
+            done(reply)
 
     def on_reply(self, link: Neighbour, reply: Reply) -> None:
         call = self.pending.get((link, reply.id))
         if call is None:
             return
-        link.told_load(reply.load)
+        if not isinstance(call.request, Ping):
+            link.told_load(reply.load)
         if call.tries == 1:
             link.measured(max(self.agenda.now - call.began_at - reply.held_ms / 1000, 0.0))
         self.end(call, reply)

@@ -86,6 +86,10 @@ class View(Message, tag=65):
     """The best first."""
     roster: bytes = b""
     """An encoded `Roster`, unless the phone has this one."""
+    gap_ms: Milliseconds = 0
+    """As in a `Reply`."""
+    missing: Thousandths = 1000
+    """The share of the listed hubs that is absent, if the list is longer than a roster."""
 
 
 # Deposits. These go on the stream, and never in a first packet.
@@ -161,6 +165,16 @@ class Receipts(Message, tag=67):
     receipts: list[Receipt]
 
 
+class Carry(Message, tag=72):
+    """A note from a hub that cannot give a receipt alone. The phone passes it, unread, to its
+    other hubs.
+    """
+
+    note: bytes
+    hubs: list[Dialable] = []
+    """Further hubs to deposit with, and to pass it to."""
+
+
 # Questions. These are cast, and the caller resends on the same link until it has the reply.
 
 
@@ -182,17 +196,34 @@ Witnesses: TypeAlias = list[tuple[Seat, Milliseconds, Milliseconds]]
 
 
 class Attempt(Part, frozen=True):
-    """What lets a question be tried twice, and yet visit no node twice. Not in use yet.
+    """One of a question's tries. claims.py says how they keep off each other's nodes."""
 
-    The first try may reach no hub but its entry and one *reserved* keeper. The second keeps off
-    both, and starts no live ask.
+    span_ms: Milliseconds
+    """From the question's start to its deadline."""
+    list_number: Count = 0
+    """The list of hubs by which one keeper is reserved for the first try. With 0, none is."""
+    number: Count = 0
+    first_entry: str = ""
+    """The hub that the first try was sent to. Only later tries say."""
+    claims_phones: bool = False
+    """Whether every try may ask a live phone. If not, only the first may, and it needs no ping."""
+
+
+class Claim(Part, frozen=True):
+    query: int
+    """The `id` of the question."""
+    zone: Zone
+    attempt: Attempt
+
+
+class Ping(Request, tag=71):
+    """Asks whether a try may come to this node. It names no road or time, so it is no hop.
+
+    Its `Reply` has only a reason: none, or `catching_up` if what comes of the question must be
+    labelled. Any other means no.
     """
 
-    list_number: Count
-    reserved: Count
-    """That keeper's place among the zone's by that list, counting round. A phone holds no list."""
-    first_entry: Seat | None = None
-    """Set in the second try."""
+    claim: Claim
 
 
 class Question(Request, tag=68):
@@ -216,6 +247,7 @@ class Question(Request, tag=68):
     """From an asker that is asked live, since nobody may ask it again."""
     explain: bool = False
     attempt: Attempt | None = None
+    """None if there will be no other try."""
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
         if self.own is not None:
@@ -241,6 +273,9 @@ class Reply(Response, tag=69):
     steps: list[Step] | None = None
     gap_ms: Milliseconds = 0
     """The time that the sender wants between this phone's questions."""
+    digest: Count = 0
+    items: list[Item] = []
+    """For an ask with a digest."""
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
         if self.answer is not None:
@@ -256,25 +291,13 @@ class Ask(Request, tag=70):
     slot: Count
     query: int | None = None
     """The app's id of the question that waits for it, of which it is then a hop."""
+    digest: Count | None = None
+    """Set to ask for all its answers in that road's zone, unless they still have this digest."""
+    claim: Claim | None = None
+    """Of that question's try, for the hubs that carry this."""
 
 
 # The rest have their form settled, but no node sends or takes them yet.
-
-
-class Ping(Message, tag=71):
-    """It names no road, so it is no hop. A second try goes to the first hub that answers."""
-
-    id: int
-
-
-class Pong(Response, tag=72):
-    pass
-
-
-class KeeperSilent(Message, tag=73):
-    """From an entry: the reserved keeper has not answered, so the second try need not wait."""
-
-    id: int
 
 
 class Route(Request, tag=74):
@@ -301,41 +324,6 @@ class Replies(Message, tag=75):
     replies: list[Reply]
 
 
-class Copy(Message, tag=76):
-    """A hot zone's records, for an entry or a volunteer that has sent `WantCopy`."""
-
-    stamp: Reading
-    zone: Zone
-    base: Count
-    generation: Count
-    """It has the changes from the first generation to the second. From 0, it has everything."""
-    records: list[Leased]
-    watermark_ms: Milliseconds | None = None
-    """The watermark's age at the time of `stamp`."""
-    vouches: bool = False
-
-
-class WantCopy(Message, tag=77):
-    stamp: Reading
-    zones: list[tuple[Zone, Count]]
-    """Each with the generation that the sender has."""
-
-
-class Appoint(Message, tag=78):
-    """Asks a willing phone to serve copies of these zones. With none, it ends that."""
-
-    zones: list[Zone]
-
-
-class Refer(Message, tag=79):
-    """Questions in these zones may go to a volunteer for so long."""
-
-    zones: list[Zone]
-    address: Dialable
-    for_ms: Milliseconds
-
-
 FROZEN: Final[tuple[type[Message], ...]] = (
-    CheckIn, View, Deposit, Receipts, Question, Reply, Ask, Ping, Pong, KeeperSilent, Route,
-    Replies, Copy, WantCopy, Appoint, Refer,
+    CheckIn, View, Deposit, Receipts, Carry, Question, Reply, Ask, Ping, Route, Replies,
 )  # fmt: skip

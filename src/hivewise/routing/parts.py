@@ -12,6 +12,6 @@ class Parts:
     def __init__(self, host: Host, shelved: dict[bytes, bytes], protocol: int) -> None:
         self.host, self.protocol = host, protocol
         self.links = Links(host)
-        self.calls, self.visits = Calls(host.agenda), Visits(host)
+        self.calls, self.visits = Calls(host), Visits(host)
         self.expert = Expert(host, self.visits)
         self.depositing = Depositing(host, self.expert, shelved)

@@ -19,6 +19,7 @@ from hivewise.routing import messages as m
 from hivewise.routing import saved
 from hivewise.routing.asking import Asking
 from hivewise.routing.calls import refusal
+from hivewise.routing.claims import no_objection
 from hivewise.routing.greetings import (
     Goodbye,
     Heartbeat,
@@ -40,6 +41,7 @@ from hivewise.routing.ring import FIRST_LISTED, seating_of
 
 _READY_S: Final = 2.6
 """A node that knows the network is ready after this long, whatever it could not finish."""
+_NEW_WORK: Final[tuple[type, ...]] = (m.Question, m.Route, m.Ping)
 
 
 def _ignore(link: Neighbour, message: object) -> None:
@@ -60,8 +62,9 @@ class Peer:
         self._host, self._started_at = host, host.agenda.now - host.running_s
         self._shelved = host.shelf.read()
         self.parts = Parts(host, self._shelved, protocol)
-        self._asking = Asking(host, self.parts.expert)
+        self._asking = Asking(host, self.parts.expert, self.parts.calls.pace)
         host.wire.disowns = True  # most links have no heartbeats to show that a hub has restarted
+        self.parts.links.endpoint.early_kinds = _NEW_WORK
         self._ready = False
         self._last_memory: bytes | None = None
         self._be_phone(_recall(host))
@@ -73,12 +76,14 @@ class Peer:
     def _become(self, role: Phone | Hub) -> None:
         parts, links = self.parts, self.parts.links
         links.role = self.role = role
+        links.endpoint.sheddable = _NEW_WORK if isinstance(role, Phone) else ()
         common: dict[type, Callable[[Neighbour, Any], None]] = {
             Hello: links.on_hello,
             Goodbye: links.on_goodbye,
             Revoked: links.on_revoked,
             Members: self._on_members,
             m.Reply: parts.calls.on_reply,
+            m.Ping: parts.calls.claims.on_ping,
             m.Ask: parts.expert.on_ask,
         }
         kinds: list[type] = [*m.FROZEN, *ON_LINKS, Heartbeat, Sync]
@@ -86,6 +91,7 @@ class Peer:
 
     def _be_phone(self, memory: saved.Memory) -> None:
         self.parts.links.member = None
+        self.parts.calls.claims.judge_later_try = no_objection
         self._become(Phone(self.parts, memory, self._step_up))
 
     def _be_hub(self, seat: int, strangers: list[Address]) -> None:
@@ -150,8 +156,10 @@ class Peer:
         done: Callable[[Outcome], None],
         explain: bool = False,
         exit: int | None = None,
+        day: int = 0,
     ) -> None:
         question = self._asking.question(query_id, context, hop_limit, explain, exit)
+        question.day = day
         end = self._asking.ending(context, done)
         if self._last_memory is not None:
             end(refusal("unavailable"))
@@ -229,6 +237,7 @@ class Peer:
             "zones_without_receipt": len(depositing.unsettled),
         }
         counters = {"served": parts.visits.served, "busy": parts.visits.busy}
+        counters["second_tries"], counters["pings"] = parts.calls.budget.spent, parts.calls.pings
         counters["malformed"] = parts.links.endpoint.malformed
         if isinstance(role, Hub):
             role.report(gauges, counters)

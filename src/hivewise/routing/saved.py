@@ -28,6 +28,10 @@ class Memory(Part, frozen=True):
     members: list[Member] = []
     doubted_by: float | None = None
     """A time by the hubs' common clock that the doubt is no later than, if it can tell."""
+    founding: bool = False
+    """Whether `init` was called, and the hubs have yet to link up."""
+    live: bool = False
+    """Whether its hubs last took no deposits."""
 
 
 class Header(Part, frozen=True):

@@ -4,10 +4,11 @@ from collections.abc import Callable
 
 from hivewise.links.agenda import Timer, cancel
 from hivewise.model.context import context_of
+from hivewise.routing.claims import may_ask_phones
 from hivewise.routing.hub.messages import Passed
 from hivewise.routing.hub.table import Offer
 from hivewise.routing.interface import MAX_HOP_LIMIT, Step
-from hivewise.routing.messages import Reply
+from hivewise.routing.messages import Claim, Reply
 
 
 class Query:
@@ -19,6 +20,10 @@ class Query:
         question = self.question = passed.question
         self.zone, self.name, self.deadline = zone, name, deadline
         self.app_id = question.id ^ question.salt
+        attempt = question.attempt
+        self.claim = None if attempt is None else Claim(question.id, zone, attempt)
+        """What a further node must grant before this try goes there."""
+        self.may_ask_phones = may_ask_phones(self.claim)
         self.context = self.target = context_of(question.segment, question.slot)
         """What is looked up: the context, or a nearby one if nobody knows that."""
         self.relays, self.known = passed.seats, passed.known

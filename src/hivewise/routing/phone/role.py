@@ -11,6 +11,8 @@ from functools import partial
 from math import inf
 from typing import Any, Final
 
+from msgspec.structs import replace
+
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.link import RADIO_IDLE_S
 from hivewise.links.wire import Address
@@ -272,7 +274,9 @@ class Phone:
         doubtful, asking = where.is_doubtful(min(now, self._due_at)), now <= where.active_until
         homes, roster = self.homes.advised, self.homes.search.roster
         by = self._doubted_by() if doubtful else None
-        return Memory(doubtful, asking, old.initialised, homes, roster, old.members, by)
+        return replace(
+            old, doubtful=doubtful, asking=asking, homes=homes, roster=roster, doubted_by=by
+        )
 
     def _doubted_by(self) -> float | None:
         """Without a date, an app that never runs for two minutes would doubt for ever."""
