@@ -46,6 +46,10 @@ class News:
         last = scores.replies["path"].str.extract(r"(\S+)$")
         self._hub = run.devices(scores.replies["vouched_by"].fill_null(last)).copy()
         self._hub[self._served["reply"].to_numpy()] = run.devices(self._served["device"])
+        is_known = scores.replies["vouched_by"].is_not_null().to_numpy().copy()
+        is_known[self._served["reply"].to_numpy()] = True
+        self._side = np.where(is_known & (self._hub >= 0), self._hub, scores.asked.asker)
+        """Whose past a reply is judged by. A heal may bring an asker to a hub that was cut off."""
 
     def _told(self) -> Floats:
         """By when a hub knew that each offer had been replaced or withdrawn.
@@ -100,18 +104,18 @@ class News:
         return take(table.select(since).to_series().to_numpy(), later, inf)
 
     def _is_overdue(self, replies: Ints, offered: Ints) -> Bools:
-        """Whether each offer's end was known for over 10 s on the side of each reply's asker."""
-        due_s, askers, _ = self._scores.asked.only(replies)
+        """Whether each offer's end was known for over 10 s on the side that made each reply."""
+        due_s, hubs = self._scores.asked.due_s[replies], self._side[replies]
         told_s = take(self._told_s, offered, inf)
         overdue: Bools = due_s > told_s + NEWS_S
         rows = np.flatnonzero(overdue)
         devices, due_s = self._offers.device[offered[rows]], due_s[rows]
-        ends, timeline = (askers[rows], devices), self._run.timeline
+        ends, timeline = (hubs[rows], devices), self._run.timeline
         since_s = told_s[rows] - _TELLING_S
         overdue[rows] = timeline.reach.throughout(*ends, since_s, due_s)
-        # After a cut between the two, the hubs on the asker's side are yet to be told.
+        # After a cut between the two, the hubs on that side are yet to be told.
         if len(cut := np.flatnonzero(~overdue[rows])):
-            joined = timeline.reach.spans(askers[rows[cut]], devices[cut])
+            joined = timeline.reach.spans(hubs[rows[cut]], devices[cut])
             kept, from_s, to_s = joined.within(np.arange(len(cut)), since_s[cut], due_s[cut])
             cut, from_s = cut[kept[to_s == due_s[cut[kept]]]], from_s[to_s == due_s[cut[kept]]]
             overdue[rows[cut]] = (
