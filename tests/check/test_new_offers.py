@@ -2,7 +2,7 @@
 
 import pytest
 
-from hivewise.model.consensus import weigh
+from tests.check.test_news import pooled
 
 
 def ask_after_a_new_offer(run, times_s, pooled_at_s=None, better=0, **new):
@@ -12,7 +12,7 @@ def ask_after_a_new_offer(run, times_s, pooled_at_s=None, better=0, **new):
     newest = run.publish("c", **{"confidence": 0.7, "seconds": 66} | new, at_s=20)
     for at_s in times_s:
         panel = [best, *others, *[newest] * (at_s == pooled_at_s)]
-        run.ask(at_s, best, consensus=weigh([one.estimate for one in panel])[0])
+        run.ask(at_s, best, **pooled(*panel))
 
 
 def unpooled(run, times_s, **story):
@@ -36,8 +36,8 @@ def test_a_new_offer_among_the_best_four_must_join_the_consensus(run, story, cou
     assert unpooled(run, **story) == count
 
 
-def test_one_that_is_outvoted_need_not(run):
-    assert not unpooled(run, [31.1, 32.1, 33.1], better=2, seconds=600)
+def test_one_that_is_heard_and_outvoted_need_not(run):
+    assert not unpooled(run, [31.1, 32.1, 33.1], pooled_at_s=31.1, better=2, seconds=600)
 
 
 def test_nor_need_one_that_is_cut_off(run):

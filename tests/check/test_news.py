@@ -14,7 +14,10 @@ EVENING = slot_of("weekday", 17, "clear")
 
 
 def pooled(*answers):
-    return weigh([answer.estimate for answer in answers])[0]
+    """What the hub says, and records, of a reply that it made from these."""
+    consensus = weigh([answer.estimate for answer in answers])[0]
+    made = {"path": "a fog", "vouched_by": "fog", "age_ms": 1}
+    return made | {"consensus": consensus, "pooled": answers}
 
 
 def change(run, name, at_s=20, **figures):
@@ -29,35 +32,30 @@ def test_an_opinion_must_leave_the_consensus(run, new, stops):
     others = [run.offer("d", 0.6, seconds=55), run.offer("e", 0.5, seconds=70)]
     change(run, "c", **new)
     for at_s, panel in ((30.9, [old, *others]), (31.1, [old, *others]), (32, others)):
-        run.ask(at_s, best, consensus=pooled(best, *panel))
+        run.ask(at_s, best, **pooled(best, *panel))
     report = run.check()
-    assert faults(report) == {"outdated_consensus": 1} and not report["unchecked"]
+    assert faults(report) == {"outdated_pool": 1} and not report["unchecked"]
 
 
-TWIN = pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="known issue 592"))
-
-
-@pytest.mark.parametrize("has_twin", [TWIN, False])
-def test_an_opinion_from_far_down_is_not_taken_for_an_old_one(run, monkeypatch, has_twin):
-    monkeypatch.setattr("hivewise.lab.check.panels._TRIED", 2)
+@pytest.mark.parametrize("has_twin", [True, False])
+def test_an_opinion_from_far_down_is_not_taken_for_an_old_one(run, has_twin):
     best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
     run.offer("d", 0.75, seconds=50)
     run.offer("fog2", 0.699, seconds=52)
     low = run.offer("e", 0.698, seconds=64 if has_twin else 54)
-    assert (pooled(best, low) == pooled(best, old)) == has_twin
+    assert (pooled(best, low)["consensus"] == pooled(best, old)["consensus"]) == has_twin
     change(run, "c", confidence=0)
-    run.ask(40, best, consensus=pooled(best, old))
-    assert faults(run.check()) == ({} if has_twin else {"outdated_consensus": 1})
+    run.ask(40, best, **pooled(best, low if has_twin else old))
+    assert faults(run.check()) == ({} if has_twin else {"outdated_pool": 1})
 
 
-def test_sleepers_do_not_hide_the_opinion_that_was_pooled(run, monkeypatch):
-    monkeypatch.setattr("hivewise.lab.check.panels._TRIED", 2)
+def test_sleepers_do_not_hide_the_opinion_that_was_pooled(run):
     best, _ = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
     run.offer("d", 0.75, seconds=50)
     run.offer("f", 0.699, seconds=52)
     run.event(1, "pause", "d f")
     change(run, "c", confidence=0)
-    run.ask(100, best, consensus=pooled(best, run.offer("e", 0.698, seconds=64)))
+    run.ask(100, best, **pooled(best, run.offer("e", 0.698, seconds=64)))
     assert faults(run.check()) == {}
 
 
@@ -65,8 +63,8 @@ def test_a_dispute_must_end_with_the_opinion_behind_it(run):
     best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=600)
     change(run, "c")
     for at_s in (30.9, 31.1):
-        run.ask(at_s, best, "disputed", consensus=pooled(best, old))
-    assert faults(run.check()) == {"outdated_dispute": 1}
+        run.ask(at_s, best, "disputed", **pooled(best, old))
+    assert faults(run.check()) == {"outdated_pool": 1}
 
 
 @pytest.mark.parametrize(
@@ -88,22 +86,22 @@ def test_the_10_s_count_from_when_a_hub_surely_knew(run, expert, events, seen_s,
     if seen_s:
         run.ask(seen_s, new, path="a fog c", vouched_by="fog")
     for at_s in (due_s - 0.1, due_s + 0.1):
-        run.ask(at_s, best, consensus=pooled(best, old))
-    assert faults(run.check()) == {"outdated_consensus": 1}
+        run.ask(at_s, best, **pooled(best, old))
+    assert faults(run.check()) == {"outdated_pool": 1}
 
 
 def test_an_asker_that_was_cut_off_from_the_news_may_have_the_old_opinion(run):
     best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
     run.event(1, "partition", "c d")
     change(run, "c")
-    run.ask(40, best, consensus=pooled(best, old))
+    run.ask(40, best, **pooled(best, old))
     assert not faults(run.check())
 
 
-def test_a_consensus_that_no_offers_give_is_listed_as_unchecked(run):
+def test_a_consensus_that_no_hub_recorded_is_listed_as_unchecked(run):
     best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
     change(run, "c")
-    run.ask(40, best, consensus=replace(pooled(best, old), seconds=1.0))
+    run.ask(40, best, consensus=pooled(best, old)["consensus"])
     assert "opinions in 1 replies" in run.check()["unchecked"][0]
 
 
@@ -123,6 +121,18 @@ def test_a_nearby_answer_must_be_true_and_recent(run):
     forged = replace(old, estimate=replace(old.estimate, seconds=61))
     asked = [(11.9, old, True), (12.1, old, True), (13, forged, False)]
     for at_s, answer, disputed in [*asked, (30.9, old, False), (31.1, old, False)]:
-        run.ask(at_s, None, "unknown", nearby=(EVENING, answer, disputed))
+        made = pooled(answer, rival) if disputed else {}
+        run.ask(at_s, None, "unknown", nearby=(EVENING, answer, disputed), **made)
     found = {k: v["count"] for k, v in run.check()["promises"]["one_reply"].items() if v["count"]}
-    assert found == {"outdated_dispute": 1, "false_nearby": 1, "outdated_nearby": 1}
+    assert found == {"outdated_pool": 1, "false_nearby": 1, "outdated_nearby": 1}
+
+
+@pytest.mark.parametrize("cut_off", ["a c", "c"], ids=["with the asker", "alone"])
+def test_a_change_that_no_hub_can_have_heard_of_is_not_overdue(run, cut_off):
+    best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
+    run.event(1, "partition", cut_off)
+    change(run, "c")
+    run.event(40, "heal", cut_off)
+    for at_s in 40.3, 66.1:
+        run.ask(at_s, best, **pooled(best, old))
+    assert faults(run.check()) == {"outdated_pool": 1}

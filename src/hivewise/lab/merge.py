@@ -217,15 +217,18 @@ def _spell_slots(frame: pl.DataFrame) -> pl.DataFrame:
 def _write_statements(out: _Output, statements: pl.DataFrame) -> None:
     statements, mark = _spell_slots(statements), pl.col("mark")
     stops = {
-        name: pl.when(mark == records.STOPS).then(figure).shift(-1)
+        name: pl.when(mark == records.STOPS).then(figure).shift(-1).fill_nan(None)
         for name, figure in zip(records.STOP_COLUMNS, _FIGURES, strict=False)
     }
     offers = statements.with_columns(**stops).filter(mark == records.PUBLISHED)
     offers = offers.select("at_s", "device", "model_version", *_CONTEXT, *_FIGURES, *stops)
     out.add("offers.csv", offers)
-    claims = statements.filter(mark != records.PUBLISHED, mark != records.STOPS)
+    turns = statements.filter(mark == records.TURN).rename({"model_version": "exit"})
+    out.add("turns.csv", turns.select("at_s", "device", *_CONTEXT, "exit", *_FIGURES))
+    claims = statements.filter(~mark.is_in([records.PUBLISHED, records.STOPS, records.TURN]))
     answers = claims.filter(mark == records.ANSWER)
-    out.add("sent_answers.csv", answers.select("at_s", "device", "model_version", *_FIGURES))
+    answers = answers.select("at_s", "device", "model_version", *_FIGURES, details="segment")
+    out.add("sent_answers.csv", answers)
     confidences = claims.filter(mark != records.ANSWER).select(
         "at_s", "device", *_CONTEXT, "confidence", own=mark == records.OFFER
     )

@@ -5,8 +5,10 @@ import os
 import time
 from collections.abc import Callable, Iterable
 from functools import partial
+from math import nan
 from pathlib import Path
 from typing import Any, Final, Self
+from zlib import crc32
 
 import msgspec
 from mypy_extensions import mypyc_attr
@@ -15,7 +17,7 @@ from hivewise.lab import records
 from hivewise.lab.records import ANSWER, OFFER, PUBLISHED, STATEMENT, VISIT, Tapes, Write
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.context import Context, context_of, split
-from hivewise.model.estimate import Estimate, Published
+from hivewise.model.estimate import Estimate, Figures, Published
 from hivewise.routing import greetings, messages
 from hivewise.routing.interface import Answer, Observer, Status
 
@@ -168,7 +170,8 @@ class Recorder(Observer):
         may_be_own = node == self._device or (self.has_aliases and node.startswith(ALIAS_MARK))
         if not (may_be_own and self._is_new(answer)):
             return b""
-        return _statement(self._clock(), answer.version, 0, answer.estimate, ANSWER)
+        details = context_of(_details(answer.estimate), 0)
+        return _statement(self._clock(), answer.version, details, answer.estimate, ANSWER)
 
     def _confidence(self, context: Context, confidence: float) -> bytes:
         if not self._is_new((context, confidence)):
@@ -225,12 +228,22 @@ class Recorder(Observer):
 
 def _published(now: float, version: int, context: Context, said: Estimate) -> bytes:
     statement = _statement(now, version, context, said, PUBLISHED)
-    if said.stops is None:
-        return statement
-    figures = msgspec.structs.astuple(said.stops)
-    return statement + STATEMENT.pack(now, version, *split(context), *figures, 0, 0, records.STOPS)
+    if details := _details(said):
+        stops = (nan,) * 5 if said.stops is None else msgspec.structs.astuple(said.stops)
+        statement += STATEMENT.pack(
+            now, version, *split(context), *stops, said.jam, details, records.STOPS
+        )
+        for turn in said.turns:
+            statement += _statement(now, turn.exit, context, turn.own or _WITHDRAWN, records.TURN)
+    return statement
 
 
-def _statement(now: float, version: int, context: Context, said: Estimate, mark: int) -> bytes:
+def _details(said: Estimate) -> int:
+    if said.stops is None and not (said.turns or said.jam):
+        return 0
+    return crc32(msgspec.msgpack.encode((said.stops, said.turns, said.jam))) or 1
+
+
+def _statement(now: float, version: int, context: Context, said: Figures, mark: int) -> bytes:
     figures = said.confidence, said.seconds, said.low_s, said.high_s, said.variance, said.entropy
     return STATEMENT.pack(now, version, *split(context), *figures, said.count, mark)

@@ -7,21 +7,20 @@ from typing import Final
 import numpy as np
 import polars as pl
 
-from hivewise.lab.check.lookup import Bools, History, search, take
+from hivewise.lab.check.lookup import Bools, History, take
 from hivewise.lab.check.offers import Offers
-from hivewise.lab.check.panels import OPINIONS, Said, can_give
 from hivewise.lab.check.receipts import Receipts
 from hivewise.lab.check.repeats import STALE_S
-from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, NEWS_S, Run
+from hivewise.lab.check.run import DEADLINE_S, NEWS_S, Run
 from hivewise.lab.check.scoring import Scores
 from hivewise.lab.check.timeline import STABLE_AFTER_S
 from hivewise.lab.world import CUTS, Floats, Ints
 from hivewise.model.choosing import MOST_POOLED
 
-NO_OFFERS: Final = "no recorded offers give them"
+NO_OFFERS: Final = "no hub recorded whose they were"
 _TELLING_S: Final = 1.0
 """What an online device may take to tell a hub "at once", with its radio's waking and a resend."""
-_AWAKE_S: Final = 60.0
+_SURELY_POOLED: Final = 4
 _CHANCES: Final = 3
 """In so many different seconds a hub must have replied without an opinion, and never with it."""
 _POOLED: Final = ("consensus_seconds", "consensus_low_s", "consensus_high_s", "consensus_experts")
@@ -33,14 +32,20 @@ class News:
         self._answers = scores.offered
         self._told_s = self._told()
         served = run.read("served.csv", {"id": str, "device": str}, {"pooled": str})
-        replies = scores.replies.select("id", "path", "node", "model_version")
-        own = pl.format("{}:{}", "node", "model_version")
+        replies = scores.replies.select("id", "path", "node", "model_version", "vouched_by")
+        shown = self._nearby.select("reply", "node", "model_version")
+        replies = replies.with_row_index("reply").update(shown, on="reply")
+        self._unserved = ~replies["id"].is_in(served["id"].implode()).fill_null(False).to_numpy()
+        own, hub = pl.format("{}:{}", "node", "model_version"), pl.col("device")
+        vouches = hub.eq_missing(pl.col("vouched_by"))
         served = (
-            served.join(replies.with_row_index("reply"), on="id", maintain_order="left")
+            served.join(replies, on="id", maintain_order="left")
             .with_columns(pl.col("pooled", "path").str.split(" "))
-            .filter(own.is_in("pooled"), pl.col("device").is_in("path"))
+            .filter(own.is_in("pooled"), hub.is_in("path"))
+            .filter(pl.col("pooled").is_not_null())
+            .filter(vouches | ~vouches.any().over("reply"))
         )
-        # Where two hubs gave the same answer, nothing says whose reply the app got.
+        # Where two hubs gave the same labelled answer, nothing says whose reply the app got.
         self._served = served.unique(["reply", "device"], keep="last").unique("reply", keep="none")
         """Each `reply` whose hub, the `device`, has recorded what it `pooled`."""
         last = scores.replies["path"].str.extract(r"(\S+)$")
@@ -159,7 +164,9 @@ class News:
         each = self._served.explode("pooled").select("reply", words).unnest("pooled")
         replies, devices = each["reply"].to_numpy().astype(np.int64), self._run.devices(each["1"])
         versions = each["2"].cast(pl.Int64, strict=False).fill_null(-1).to_numpy()
-        when = scores.asked.context[replies], scores.column("replied_s")[replies]
+        contexts = scores.asked.context.copy()
+        contexts[self._nearby["reply"].to_numpy()] = self._nearby["context"].to_numpy()
+        when = contexts[replies], scores.column("replied_s")[replies]
         twice = each.select("reply", "1").is_duplicated().to_numpy()
         return replies, self._offers.row_of(devices, versions, *when), twice
 
@@ -168,15 +175,9 @@ class News:
         stale, deposited = np.flatnonzero(scores.stale), np.flatnonzero(scores.deposited)
         others = np.flatnonzero(scores.answered & (scores.node != scores.asked.asker))
         pooling, in_pool, twice = self._pools()
-        said = scores.replies.select(*_POOLED, disputed=scores.disputed).with_row_index("reply")
-        said = said.with_columns(offer=self._answers).join(self._served, on="reply", how="anti")
-        pooled = said.filter(pl.col("disputed") | (pl.col("consensus_experts") > 1))
-        nearby = self._nearby()
-        replies, offered = nearby["reply"].to_numpy(), nearby["offer"].to_numpy()
-        outvoted = self._on_old_opinions(
-            pl.concat([pooled, nearby.filter("disputed")], how="diagonal_relaxed")
-        )
-        is_disputed = scores.disputed[outvoted] | ~scores.answered[outvoted]
+        replies, offered = self._nearby["reply"].to_numpy(), self._nearby["offer"].to_numpy()
+        if unknown := int((self._unserved & (scores.column("consensus_experts") > 1)).sum()):
+            self._run.unchecked.append(f"the opinions in {unknown:,} replies: {NO_OFFERS}")
         showing = np.concatenate([others, pooling, replies])
         shown = np.concatenate([self._answers[others], in_pool, offered])
         found = {
@@ -186,8 +187,6 @@ class News:
             "pooled_twice": pooling[twice],
             "revived": showing[self._is_revived(showing, shown)],
             "outdated_stale": stale[self._is_overdue(stale, self._answers[stale])],
-            "outdated_consensus": outvoted[~is_disputed],
-            "outdated_dispute": outvoted[is_disputed],
             "false_nearby": replies[offered < 0],
             "outdated_nearby": replies[self._is_overdue(replies, offered)],
         }
@@ -226,37 +225,19 @@ class News:
         is_due &= devices != scores.node[replies]
         is_due &= timeline.reach.throughout(askers[replies], devices, *[due_s[replies]] * 2)
         pairs = pl.DataFrame({"reply": replies, "offer": rows, "by": offers.confidence[rows]})
-        is_best = pl.col("by").rank("max", descending=True).over("reply") <= 1 + OPINIONS
+        is_best = pl.col("by").rank("max", descending=True).over("reply") <= _SURELY_POOLED
         return pairs.filter(is_best & pl.Series(is_due)).drop("by")
 
     def _may_pool(self, reply: int, offer: int) -> bool:
-        if (devices := self._pooled_devices.get(reply)) is not None:
-            return len(devices) >= MOST_POOLED or self._offers.device[offer] in devices
-        answer, scores = int(self._answers[reply]), self._scores
-        pooled = tuple(scores.replies[column][reply] for column in _POOLED)
-        rows = self._others(answer, reply)
-        rows = rows[scores.asked.due_s[reply] <= self._told_s[rows] + NEWS_S]
-        estimate = self._offers.estimate
-        road = self._run.road(self._offers.context[answer])
-        return self._gives(Said(road, estimate(answer), pooled, False, estimate(offer)), rows)
+        pool = self._pooled_devices.get(reply)
+        return pool is None or len(pool) >= MOST_POOLED or self._offers.device[offer] in pool
 
-    def _others(self, offer: int, reply: int) -> Ints:
-        """All that other devices had offered for that context by the time of that reply."""
-        offers = self._offers
-        first, end = (
-            search(offers.context, offers.context[[offer]], side)[0] for side in ("left", "right")
-        )
-        rows = np.arange(first, end)
-        is_other = offers.device[rows] != offers.device[offer]
-        by_then = offers.at_s[rows] <= self._scores.column("replied_s")[reply] + CLOCK_ERROR_S
-        others: Ints = rows[is_other & by_then & (offers.confidence[rows] > 0)]
-        return others
-
+    @cached_property
     def _nearby(self) -> pl.DataFrame:
-        """Each `reply` that has a nearby answer, its `offer`, and whether it is `disputed`."""
+        """Each `reply` that has a nearby answer, with its `context` and `offer`."""
         run, scores, file = self._run, self._scores, "nearby.csv"
         run.needs(file, "nearby answers")
-        columns = {"question": int, "hour": int, "weather": str, "days": str, "disputed": str}
+        columns = {"question": int, "hour": int, "weather": str, "days": str}
         columns |= {"node": str, "model_version": int, "replied_s": float, "confidence": float}
         rows = run.read(file, columns | dict.fromkeys(("seconds", "low_s", "high_s"), float))
         asked = scores.replies.select("question", "replied_s").with_row_index("reply")
@@ -267,50 +248,4 @@ class News:
         offered = self._offers.named_by(
             run.devices(rows["node"]), contexts, rows.with_columns(**unsaid)
         )
-        return rows.select("reply", disputed=pl.col("disputed") == "true", offer=offered)
-
-    def _on_old_opinions(self, said: pl.DataFrame) -> Ints:
-        """The replies whose consensus or dispute comes out only with an overdue offer."""
-        offers, scores = self._offers, self._scores
-        said = said.filter(pl.col("offer") >= 0)
-        replies, contexts = said["reply"].to_numpy(), offers.context[said["offer"].to_numpy()]
-        by_s = scores.column("replied_s")[replies] + CLOCK_ERROR_S
-        ended = History(offers.context, self._told_s + NEWS_S)
-        said = said.with_columns(
-            begun=History(offers.context, offers.at_s).count(contexts, by_s),
-            ended=ended.count(contexts, scores.asked.due_s[replies]),
-        ).filter(pl.col("ended") > 0)
-        outdated: list[int] = []
-        unknown = 0
-        alike = said.group_by(pl.exclude("reply")).agg("reply")
-        for offer, is_disputed, its, *pooled in alike.select(
-            "offer", "disputed", "reply", *_POOLED
-        ).iter_rows():
-            rows = self._others(offer, its[0])
-            reply = Said(
-                self._run.road(offers.context[offer]),
-                offers.estimate(offer),
-                None if pooled[0] is None else tuple(pooled),
-                is_disputed,
-            )
-            due_s = scores.asked.due_s[its[0]]
-            lawful = rows[due_s <= self._told_s[rows] + NEWS_S]
-            # Where most phones sleep, those that were heard may be far from the most confident.
-            lately = (np.full(len(lawful), at_s) for at_s in (due_s - _AWAKE_S, due_s + DEADLINE_S))
-            awake = lawful[self._run.timeline.running.meets(offers.device[lawful], *lately)]
-            if self._gives(reply, awake) or self._gives(reply, lawful):
-                continue
-            if not self._gives(reply, rows):
-                unknown += len(its)
-                continue
-            for one in its:  # some of their askers may have been cut off from the news
-                if not self._gives(reply, rows[~self._is_overdue(np.full(len(rows), one), rows)]):
-                    outdated.append(one)
-        if unknown:
-            self._run.unchecked.append(
-                f"the age of the opinions in {unknown:,} replies: {NO_OFFERS}"
-            )
-        return np.array(outdated, np.int64)
-
-    def _gives(self, reply: Said, rows: Ints) -> bool:
-        return can_give(reply, map(self._offers.estimate, rows.tolist()))
+        return rows.select("reply", "node", "model_version", context=contexts, offer=offered)

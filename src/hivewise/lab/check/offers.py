@@ -1,7 +1,7 @@
 """What each node offered, and when: the truth that answers are judged against."""
 
 from collections.abc import Callable, Iterable, Mapping
-from functools import cache, cached_property
+from functools import cached_property
 from math import inf
 from typing import Any, Final, NamedTuple, TypeAlias
 
@@ -11,9 +11,7 @@ from numpy.typing import NDArray
 
 from hivewise.lab.check.lookup import Bools, History, continues, position, ranges, search, take
 from hivewise.lab.check.run import CLOCK_ERROR_S, CONTEXT_COLUMNS, DEADLINE_S, Run
-from hivewise.lab.records import STOP_COLUMNS
 from hivewise.lab.world import Floats, Ints
-from hivewise.model.estimate import Estimate, Stops
 
 FIGURES: Final = ("confidence", "seconds", "low_s", "high_s")
 _MARGIN: Final = 0.04
@@ -63,7 +61,7 @@ class Offers:
         self.names = run.names
         optional = {
             "model_version": int,
-            **dict.fromkeys((*FIGURES[1:], *_SPREADS, "count", *STOP_COLUMNS), float),
+            **dict.fromkeys((*FIGURES[1:], *_SPREADS, "count", "details"), float),
         }
         frame = read_statements(run, "offers.csv", optional).with_row_index("turn")
         frame = frame.sort("holding", maintain_order=True)
@@ -75,8 +73,8 @@ class Offers:
         self.count: Floats = frame["count"].to_numpy()
         self.figures: dict[str, Floats] = {name: frame[name].to_numpy() for name in FIGURES}
         self.spreads: dict[str, Floats] = {name: frame[name].to_numpy() for name in _SPREADS}
-        self._stops = frame.select(STOP_COLUMNS)
-        self.estimate = cache(self._estimate)
+        self.details: Floats = frame["details"].fill_null(0).to_numpy()
+        """A checksum of its stops, turns and jam, or 0 if it has none."""
         self.confidence = self.figures["confidence"]
         self.replaces = continues(self.holding)
         replaced_s = np.where(np.roll(self.replaces, -1), np.roll(self.at_s, -1), inf)
@@ -88,13 +86,6 @@ class Offers:
         self._versions = np.unique(self.version)
         self._models = History(self.models(self.device, self.version), self._turn)
         self._rank()
-
-    def _estimate(self, row: int) -> Estimate:
-        said: dict[str, Any] = {
-            name: float(its[row]) for name, its in (self.figures | self.spreads).items()
-        }
-        stops, count = self._stops.row(row), int(np.nan_to_num(self.count[row]))
-        return Estimate(**said, count=count, stops=None if None in stops else Stops(*stops))
 
     def _repeats(self, columns: Iterable[NDArray[Any]]) -> Bools:
         """The rows that follow on from one with the same values in these columns."""

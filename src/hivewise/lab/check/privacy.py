@@ -40,6 +40,7 @@ def check(run: Run, offers: Offers, observed: Observed, clocks: Clocks) -> Findi
     fading = continues(holdings) & continues(held) & ~(counts > np.roll(counts, 1))
     small = _small_steps(chains, held, least, fading)
     findings = {"too_few": found(held < ENOUGH, describe), "small_step": found(small, describe)}
+    findings["lone_turn"] = _lone_turns(run, observed)
     if steps := int((undone & continues(holdings)).sum()):
         run.unchecked.append(
             f"privacy of {steps:,} steps after an erase or a restore, which may be of one trip"
@@ -65,9 +66,27 @@ def _distinct_versions(offers: Offers) -> Ints:
     """The rows that say something new. A restart repeats old ones."""
     rows = np.flatnonzero(offers.confidence > 0)
     same = continues(offers.holding[rows])
-    for values in (*offers.figures.values(), offers.count):
+    for values in (*offers.figures.values(), offers.count, offers.details):
         same &= continues(np.nan_to_num(values[rows]))
     return rows[~same]
+
+
+def _lone_turns(run: Run, observed: Observed) -> Finding:
+    """Each exit that is named needs `ENOUGH` trips, and its own figures as many again beside them.
+
+    Otherwise the figures of all trips, less those of one turn, would show the one or two left.
+    """
+    turns = read_statements(run, "turns.csv", {"count": float, "exit": int})
+    turns = turns.unique(["holding", "at_s", "exit"], maintain_order=True)
+    named, own = pl.col("count").clip(ENOUGH).sum(), pl.col("count").max()
+    each = turns.group_by("holding", "at_s", "device", "context", maintain_order=True)
+    holdings, at_s, devices, contexts, needed = (
+        column.to_numpy() for column in each.agg(pl.max_horizontal(named, own + ENOUGH))
+    )
+    return found(
+        observed.at_most(holdings, at_s) < needed,
+        lambda row: run.describe(devices[row], contexts[row], at_s[row]),
+    )
 
 
 def _after_losses(run: Run, offers: Offers, observed: Observed, rows: Ints) -> Bools:
@@ -123,8 +142,10 @@ def _unpublished_answers(run: Run, offers: Offers) -> Finding:
     sent = run.read(
         file,
         {"at_s": float, "device": str, **dict.fromkeys(figures, float)},
-        {"model_version": int},
+        {"model_version": int, "details": float},
     )
+    if sent["details"].is_not_null().any():
+        figures["details"] = offers.details
     published = pl.DataFrame(
         {"by": offers.device, "published_s": offers.at_s, "model_version": offers.version} | figures
     )

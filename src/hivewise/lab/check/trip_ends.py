@@ -9,10 +9,10 @@ from typing import Final
 import numpy as np
 import polars as pl
 
-from hivewise.lab.check.findings import Findings, found, listed
+from hivewise.lab.check.findings import Finding, Findings, found, listed
 from hivewise.lab.check.held_back import LATEST_S, OFFER_WITHIN_S, STOP_S
 from hivewise.lab.check.lookup import Bools, continues, position, take
-from hivewise.lab.check.offers import Offers
+from hivewise.lab.check.offers import Offers, read_statements
 from hivewise.lab.check.run import Run
 from hivewise.lab.world import Floats, Ints, Observations
 from hivewise.model.context import SLOTS
@@ -144,7 +144,19 @@ class TripEnds:
         is_narrow = len(close) >= _ENOUGH_ENDS and len(beside) > _MOSTLY * len(close)
         narrow = [f"the next road is on offer at {len(beside)} of {len(close)} ends"] * is_narrow
         leaked = np.isin(np.arange(len(offers.at_s)), on_offer("end")["offer"].to_numpy())
-        return {"end_shown": found(leaked, describe), "end_barely_hidden": listed(narrow)}
+        findings = {"end_shown": found(leaked, describe), "end_barely_hidden": listed(narrow)}
+        return findings | {"turn_into_an_end": self._turns_into(ends)}
+
+    def _turns_into(self, ends: pl.DataFrame) -> Finding:
+        """An exit shows a road as surely as an answer for it does."""
+        run, roads = self._run, np.sort([road.segment for road in self._run.world.segments])
+        turns = read_statements(run, "turns.csv", {"exit": int})
+        end = pl.Series(position(roads, turns["exit"].to_numpy()))
+        turns = turns.with_columns(end=end, disk=pl.col("holding") % run.timeline.most_disks)
+        named = turns.join(ends, on=["device", "disk", "end"], maintain_order="left")
+        named = named.filter(pl.col("at_s").is_between("hidden_s", "erased_s"))
+        rows = named.select("device", "context", "at_s").unique(maintain_order=True).rows()
+        return listed([run.describe(*row) for row in rows])
 
     def _sure_ends(self) -> pl.DataFrame:
         """The outer leg of three, with no other near it, and by when its device must hide it."""
