@@ -21,6 +21,7 @@ from hivewise.maps import publishing
 from hivewise.maps.sources import import_map, open_edition, open_map
 from hivewise.model.aliases import ALIAS_MARK, alias
 from hivewise.model.calendar import DAY_NAMES
+from hivewise.model.citymap import ZONES
 from hivewise.node.config import load_config
 from hivewise.node.editions.following import held_edition
 from hivewise.node.runtime.kept import read_bulletin
@@ -51,6 +52,7 @@ app = typer.Typer(help="Create an authority, enrol, renew and revoke devices, an
 AuthorityFolder = Annotated[Path, typer.Argument(help="The authority's folder.")]
 Name = Annotated[str, typer.Argument(help="The device's name: up to 64 bytes, with no spaces.")]
 _ROLE_HELP: Final = "fog for a fog box; relay for a phone that may serve as a hub."
+_SECTOR_HELP: Final = "a name for boxes that may fail together, such as a district or a power feed."
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 MapDecimal = Annotated[
     DecimalMark | None,
@@ -122,12 +124,14 @@ def enrol(
     out: Annotated[Path, typer.Argument(help="A folder for the files that go back to it.")],
     name: Annotated[str | None, typer.Option(help="Instead of the name that it asks for.")] = None,
     role: Annotated[Role, typer.Option(help=_ROLE_HELP)] = "phone",
+    sector: Annotated[str | None, typer.Option(help=f"For a box: {_SECTOR_HELP}")] = None,
     days: Days = ca.DEVICE_DAYS,
 ) -> None:
     """Sign a device's request. A fog box joins the list of hubs."""
     with _authority(authority) as signer:
         ca.refuse_existing(out, *ca.HANDED_OVER)
-        certificate = signer.enrol(request.read_bytes(), name=name, days=days, role=role)
+        asked = request.read_bytes()
+        certificate = signer.enrol(asked, name=name, days=days, role=role, sector=sector)
         signer.hand_over(certificate, out)
     typer.echo(f"Enrolled {_term(certificate)}.")
     typer.echo(f"Put {', '.join(ca.HANDED_OVER)} from {out} beside its {KEY_FILE}.")
@@ -208,12 +212,46 @@ def retire(
 
 
 @app.command()
+def sector(
+    authority: AuthorityFolder,
+    sector: Annotated[str, typer.Argument(help=f"'' for none, or {_SECTOR_HELP}")],
+    names: Annotated[list[str], typer.Argument(help="Boxes that are already listed.")],
+) -> None:
+    """Put boxes in a sector. Each zone's keepers are spread over the sectors."""
+    with _authority(authority) as signer:
+        signer.set_sector(sector, *names)
+    typer.echo(f"Put {' '.join(names)} in {f'the sector {sector}' if sector else 'no sector'}.")
+    _say_how_to_spread(authority)
+
+
+@app.command()
+def lost(
+    authority: AuthorityFolder,
+    zones: Annotated[
+        list[int] | None,
+        typer.Argument(min=0, max=ZONES - 1, help="As `hivewise status` names them on a box."),
+    ] = None,
+    every_zone: Annotated[bool, typer.Option("--all", help="Say it of every zone.")] = False,
+) -> None:
+    """End the labels of zones whose keepers' disks are lost. What those disks held is given up
+    until each phone next runs. No keeper deletes anything."""
+    with _authority(authority) as signer:
+        if bool(zones) == every_zone:
+            raise BadRequest("give either the zones that `hivewise status` names, or --all")
+        signer.declare_lost(*zones or ())
+    which = f"zone{'s' * (len(zones) > 1)} {' '.join(map(str, zones))}" if zones else "every zone"
+    typer.echo(f"Gave up the lost deposits of {which}.")
+    _say_how_to_spread(authority)
+
+
+@app.command()
 def hubs(authority: AuthorityFolder, as_json: AsJson = False) -> None:
     """Show the list of hubs, and the retired boxes that still count on earlier lists."""
     with _authority(authority) as signer:
         contents = signer.hubs().contents
     rows = [
         {"seat": seat, "state": "retired" if entry.removed else "hub", "name": entry.name}
+        | ({"sector": entry.sector} if entry.sector else {})
         for seat, entry in enumerate(contents.seats)
         if entry
     ]
@@ -221,7 +259,9 @@ def hubs(authority: AuthorityFolder, as_json: AsJson = False) -> None:
         return typer.echo(json.dumps({"number": contents.number, "seats": rows}, indent=2))
     typer.echo(f"List number {contents.number}" if rows else "No hub is listed.")
     for row in rows:
-        typer.echo("{seat:4}  {state:7}  {name}".format_map(row))
+        typer.echo(
+            "{seat:4}  {state:7}  {name}  {sector}".format_map({"sector": ""} | row).rstrip()
+        )
 
 
 @app.command()

@@ -178,18 +178,22 @@ class Authority:
         name: str | None = None,
         days: int = DEVICE_DAYS,
         role: Role = "phone",
+        sector: str | None = None,
     ) -> bytes:
         """Sign a device's request, under `name` if given and otherwise the name that it asks for.
 
         A name belongs to one key until it is revoked, and a revoked key is never signed again.
         The role is the operator's choice alone: nothing in a request can ask for one.
-        A fog box joins the list of hubs, which `revocations()` then holds.
+        A fog box joins the list of hubs, which `revocations()` then holds. Boxes that may fail
+        together should have the same `sector`, so that each zone's keepers lie in different ones.
         """
         asked, key = _read_request(request)
         name = check_name(asked if name is None else name)
         with self._open() as ledger:
             certificate = self._issue(ledger, name, key, days, role)
             Seating(ledger).admit(name, role)
+            if sector is not None:
+                Seating(ledger).place([name], sector)
             return certificate
 
     def hand_over(self, certificate: bytes, folder: Path) -> None:
@@ -199,11 +203,13 @@ class Authority:
         write_new(folder / AUTHORITY_FILE, self.certificate)
         write_new(folder / REVOKED_FILE, self.revocations(read_identities(certificate)[0].role))
 
-    def provision(self, name: str, folder: Path, *, role: Role = "phone") -> None:
+    def provision(
+        self, name: str, folder: Path, *, role: Role = "phone", sector: str | None = None
+    ) -> None:
         """Make a whole credentials folder, key included, for a device on this same machine."""
         refuse_existing(folder, KEY_FILE, *HANDED_OVER)
         key = new_key()
-        self.hand_over(self.enrol(make_request(key, name), role=role), folder)
+        self.hand_over(self.enrol(make_request(key, name), role=role, sector=sector), folder)
         write_new(folder / KEY_FILE, key, secret=True)
 
     def renew(
@@ -289,6 +295,17 @@ class Authority:
         with self._open() as ledger:
             Seating(ledger).retire(names, switched_off)
         return self.hubs()
+
+    def set_sector(self, sector: str, *names: str) -> None:
+        """For boxes that are already listed. An empty sector is none."""
+        with self._open() as ledger:
+            Seating(ledger).place(names, sector)
+
+    def declare_lost(self, *zones: int) -> None:
+        """Give up the deposits that these zones' keepers lack, so that their labels end. With no
+        zone it is said of all."""
+        with self._open() as ledger:
+            Seating(ledger).declare_lost(zones)
 
     def recover(self, *bulletins: Bulletin) -> None:
         """After a restore: take up what hubs hold. With nothing, the folder was only moved."""

@@ -3,18 +3,22 @@
 Nodes can hold different lists at once: across a cut, or on a phone that has been switched off.
 So a list also tells who was on each earlier one that may still be in use, and the label rule
 counts its quorums on all of them. journal/list.md has the reasons.
+
+It also carries the operator's word that some zones' disks are lost, since it reaches every hub.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import Annotated, Final, TypeAlias
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
 MAX_SEATS: Final = 8192
 _DAY_S: Final = 86_400
 IN_USE_S: Final = 31 * _DAY_S
 """How long a node may go on with a list that has been replaced."""
+_LOSSES_KEPT: Final = 16
 SERVED_DAYS: Final = 32
 Served: TypeAlias = tuple[tuple[int, int], ...]
 """Days on which a hub last served a phone by a list that has since been replaced, each with the
@@ -29,6 +33,16 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The number of the first list that no longer did, or 0 while it is a hub."""
     gaps: tuple[int, ...] = ()
     """For each time that it was retired and enrolled again, the numbers of those two lists."""
+    sector: str = ""
+    """Boxes that may fail together have the same one. A box with none is taken to fail alone."""
+
+
+class Loss(msgspec.Struct, frozen=True, array_like=True):
+    """The operator's word that the receipts given before this list no longer hold."""
+
+    number: int
+    zones: tuple[int, ...]
+    """With none, it is of every zone."""
 
 
 class Contents(msgspec.Struct, frozen=True, array_like=True):
@@ -41,6 +55,7 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
     seats: Annotated[tuple[Entry | None, ...], Meta(max_length=MAX_SEATS)] = ()
     of_relays: bool | None = None
     """Whether the hubs are all phones, or all boxes. A list from before 0.6.0 does not say."""
+    losses: tuple[Loss, ...] = ()
 
     def adding(self, names: Iterable[str], number: int) -> "Contents":
         """Each takes the lowest free seat. A name that has one keeps it, even if it was retired."""
@@ -51,12 +66,23 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
             if name in held:
                 seat, entry = held[name]
                 gap = (entry.removed, number) if entry.removed else ()
-                seats[seat] = Entry(name, entry.added, 0, entry.gaps + gap)
+                seats[seat] = replace(entry, removed=0, gaps=entry.gaps + gap)
             elif free:
                 seats[free.pop()] = Entry(name, number)
             else:
                 seats.append(Entry(name, number))
-        return Contents(number, self.oldest, tuple(seats), self.of_relays)
+        return replace(self, number=number, seats=tuple(seats))
+
+    def placing(self, sectors: Mapping[str, str]) -> "Contents":
+        """Puts these boxes in these sectors."""
+        seats = [
+            replace(e, sector=sectors[e.name]) if e and e.name in sectors else e for e in self.seats
+        ]
+        return replace(self, seats=tuple(seats))
+
+    def losing(self, zones: Iterable[int], number: int) -> "Contents":
+        loss = Loss(number, tuple(sorted(set(zones))))
+        return replace(self, number=number, losses=(*self.losses, loss)[-_LOSSES_KEPT:])
 
     def retiring(self, name: str, number: int, switched_off: bool = False) -> "Contents":
         """A box that may still run, cut off with an old list, must count as missing from those
@@ -65,15 +91,13 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
         for seat, entry in enumerate(seats):
             if entry and entry.name == name:
                 removed = entry.removed or number
-                seats[seat] = (
-                    None if switched_off else Entry(name, entry.added, removed, entry.gaps)
-                )
-        return Contents(number, self.oldest, tuple(seats), self.of_relays)
+                seats[seat] = None if switched_off else replace(entry, removed=removed)
+        return replace(self, number=number, seats=tuple(seats))
 
     def forgetting(self, oldest: int) -> "Contents":
         """Frees the seats of boxes that were only on lists which nobody uses any more."""
         seats = [None if entry and 0 < entry.removed <= oldest else entry for entry in self.seats]
-        return Contents(self.number, max(self.oldest, oldest), tuple(seats), self.of_relays)
+        return replace(self, oldest=max(self.oldest, oldest), seats=tuple(seats))
 
     def oldest_at(self, unix_s: float) -> int:
         """What `oldest` has become by then. A number is no earlier than the time of its signing."""
@@ -96,13 +120,20 @@ class HubList:
             for number in filter(None, (entry.added, *entry.gaps, entry.removed)):
                 at = max(number, contents.oldest)
                 flips[at] = flips.get(at, 0) ^ 1 << seat
-        members, versions = 0, []
+        members = 0
+        self.versions: list[tuple[int, int]] = []
+        """Each number at which the members changed, with who they then were. The oldest is first."""
         for number in sorted(flips):
             members ^= flips[number]
-            versions.append(members)
+            self.versions.append((number, members))
         self.members = members
-        self.in_use = [hubs for hubs in dict.fromkeys(versions) if hubs]
+        self.in_use = self.since(0)
         """The members of each list that a node may still hold, this one included."""
+
+    def since(self, number: int) -> list[int]:
+        """The members of the list with that number, and of each later one."""
+        first = max(sum(at <= number for at, _ in self.versions) - 1, 0)
+        return [hubs for hubs in dict.fromkeys(hubs for _, hubs in self.versions[first:]) if hubs]
 
     def aged(self, unix_s: float, served: Served = ()) -> "HubList":
         """Without the lists that have gone out of use since it was signed."""

@@ -13,6 +13,7 @@ from hivewise.pki.roles import Role
 
 LISTED_RELAYS: Final = 15
 """A network with no fog box has this many phones as its hubs."""
+_SECTOR_BYTES: Final = 64
 
 
 class Seating:
@@ -71,6 +72,20 @@ class Seating:
         for name in relays.difference(boxes):
             contents = contents.retiring(name, self._number)
         self._sign(replace(contents, of_relays=False).adding(boxes, self._number))
+
+    def place(self, boxes: Sequence[str], sector: str) -> None:
+        """`North` and ` north` are one sector. An empty one takes the boxes out of theirs."""
+        sector = " ".join(sector.split()).casefold()
+        if len(sector.encode()) > _SECTOR_BYTES or not sector.isprintable():
+            raise CertificateError(f"a sector's name is up to {_SECTOR_BYTES} bytes of plain text")
+        if strangers := sorted(set(boxes) - _members(self._ledger.hubs)):
+            raise CertificateError(f"only a listed hub has a sector, and not {' '.join(strangers)}")
+        self._sign(self._ledger.hubs.placing(dict.fromkeys(boxes, sector)))
+
+    def declare_lost(self, zones: Sequence[int]) -> None:
+        if not _members(self._ledger.hubs):
+            raise CertificateError("no hub is listed, so no zone has keepers")
+        self._sign(self._ledger.hubs.losing(zones, self._number), anyway=True)
 
     def check_role(self, name: str, role: Role) -> None:
         """A hub may have got its role since the backup, so that only the list tells of it."""
@@ -140,16 +155,16 @@ class Seating:
         return self._warn_of_retired(hubs) or self._warn_of_growth(hubs)
 
     def _warn_of_growth(self, hubs: HubList) -> list[str]:
-        """If the loss of one hub or a quarter, which should cost nothing, could label all."""
+        """If the loss of one hub or a third, which should cost nothing, could label all."""
         count = hubs.members.bit_count()
-        spare = max(count // 4, count > 1)
+        spare = max(count // 3, count > 1)
         for members in hubs.in_use:
             needed = members & hubs.members
-            if needed.bit_count() - members.bit_count() // 4 <= spare:
+            if needed.bit_count() - members.bit_count() // 3 <= spare:
                 names = [name for seat, name in hubs.names.items() if needed >> seat & 1]
                 return [
                     f"a phone may know only {' '.join(names[:8])}{' ...' * (len(names) > 8)}, so "
-                    "all answers are labelled unless over a quarter of those hubs are up. That "
+                    "all answers are labelled unless over a third of those hubs are up. That "
                     f"ends {IN_USE_S // DAY_S} days after the others were enrolled. Once they run, "
                     "and every phone has been online since, end it with "
                     "`hivewise ca publish CA --phones-know`"
@@ -159,13 +174,13 @@ class Seating:
     def _warn_of_retired(self, hubs: HubList) -> list[str]:
         gone, least = 0, 1.0
         for members in hubs.in_use:
-            if (left := (members & hubs.members).bit_count() / members.bit_count()) < 3 / 4:
+            if (left := (members & hubs.members).bit_count() / members.bit_count()) < 2 / 3:
                 gone, least = gone | members & ~hubs.members, min(least, left)
         if not gone:
             return []
         seats = enumerate(hubs.contents.seats)
         names = " ".join(entry.name for seat, entry in seats if entry and gone >> seat & 1)
-        effect = "answers will be labelled and " * (least <= 1 / 4) + "idle phones will stay awake"
+        effect = "answers will be labelled and " * (least <= 1 / 3) + "receipts may stop"
         return [
             f"{effect}, since only {least:.0%} of a recent list are still hubs, and the rest may "
             "be serving phones that are cut off. Once they are off for good, run "
