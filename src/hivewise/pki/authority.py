@@ -8,7 +8,7 @@ certificate = Authority(folder).enrol(request)  # on the operator's machine or b
 import os
 import secrets
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import lru_cache
 from pathlib import Path
@@ -193,7 +193,7 @@ class Authority:
             certificate = self._issue(ledger, name, key, days, role)
             Seating(ledger).admit(name, role)
             if sector is not None:
-                Seating(ledger).place([name], sector)
+                Seating(ledger).place({name: sector})
             return certificate
 
     def hand_over(self, certificate: bytes, folder: Path) -> None:
@@ -284,10 +284,12 @@ class Authority:
         with self._open() as ledger:
             return HubList(ledger.hubs, ledger.signed_hubs).aged(ledger.now)
 
-    def list_hubs(self, names: Iterable[str]) -> HubList:
+    def list_hubs(self, names: Iterable[str], sectors: Mapping[str, str] | None = None) -> HubList:
         """Seat many boxes at once, before they are enrolled. Each is then handed the whole list."""
         with self._open() as ledger:
             Seating(ledger).add([check_name(name) for name in names])
+            if sectors:
+                Seating(ledger).place(sectors)
         return self.hubs()
 
     def retire(self, *names: str, switched_off: bool = False) -> HubList:
@@ -299,7 +301,7 @@ class Authority:
     def set_sector(self, sector: str, *names: str) -> None:
         """For boxes that are already listed. An empty sector is none."""
         with self._open() as ledger:
-            Seating(ledger).place(names, sector)
+            Seating(ledger).place(dict.fromkeys(names, sector))
 
     def declare_lost(self, *zones: int) -> None:
         """Give up the deposits that these zones' keepers lack, so that their labels end. With no

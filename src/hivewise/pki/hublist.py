@@ -122,7 +122,7 @@ class HubList:
                 flips[at] = flips.get(at, 0) ^ 1 << seat
         members = 0
         self.versions: list[tuple[int, int]] = []
-        """Each number at which the members changed, with who they then were. The oldest is first."""
+        """Each number at which the members changed, with who they then were, oldest first."""
         for number in sorted(flips):
             members ^= flips[number]
             self.versions.append((number, members))

@@ -1,6 +1,6 @@
 """The authority's rules for the list of hubs. journal/enrolment.md has the reasons."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from math import inf
 from typing import Final
 
@@ -9,11 +9,10 @@ from msgspec.structs import replace
 from hivewise.pki.hublist import IN_USE_S, MAX_SEATS, Contents, HubList
 from hivewise.pki.identity import DAY_S, CertificateError
 from hivewise.pki.ledger import Ledger
-from hivewise.pki.roles import Role
+from hivewise.pki.roles import Role, sector_name
 
 LISTED_RELAYS: Final = 15
 """A network with no fog box has this many phones as its hubs."""
-_SECTOR_BYTES: Final = 64
 
 
 class Seating:
@@ -73,14 +72,15 @@ class Seating:
             contents = contents.retiring(name, self._number)
         self._sign(replace(contents, of_relays=False).adding(boxes, self._number))
 
-    def place(self, boxes: Sequence[str], sector: str) -> None:
-        """`North` and ` north` are one sector. An empty one takes the boxes out of theirs."""
-        sector = " ".join(sector.split()).casefold()
-        if len(sector.encode()) > _SECTOR_BYTES or not sector.isprintable():
-            raise CertificateError(f"a sector's name is up to {_SECTOR_BYTES} bytes of plain text")
-        if strangers := sorted(set(boxes) - _members(self._ledger.hubs)):
+    def place(self, sectors: Mapping[str, str]) -> None:
+        """Gives each of these boxes its sector. An empty one is none."""
+        if strangers := sorted(sectors.keys() - _members(self._ledger.hubs)):
             raise CertificateError(f"only a listed hub has a sector, and not {' '.join(strangers)}")
-        self._sign(self._ledger.hubs.placing(dict.fromkeys(boxes, sector)))
+        try:
+            named = {box: sector_name(sector) for box, sector in sectors.items()}
+        except ValueError as error:
+            raise CertificateError(str(error)) from None
+        self._sign(self._ledger.hubs.placing(named))
 
     def declare_lost(self, zones: Sequence[int]) -> None:
         if not _members(self._ledger.hubs):
@@ -180,7 +180,7 @@ class Seating:
             return []
         seats = enumerate(hubs.contents.seats)
         names = " ".join(entry.name for seat, entry in seats if entry and gone >> seat & 1)
-        effect = "answers will be labelled and " * (least <= 1 / 3) + "receipts may stop"
+        effect = "answers will be labelled and " * (least <= 1 / 3) + "idle phones will stay awake"
         return [
             f"{effect}, since only {least:.0%} of a recent list are still hubs, and the rest may "
             "be serving phones that are cut off. Once they are off for good, run "

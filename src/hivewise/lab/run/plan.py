@@ -158,7 +158,8 @@ def write_plan(
         machine_of=machine_of,
     )
     authority = Authority.create(out / "authority")
-    authority.list_hubs(devices[row].name for row in cast.hubs)
+    sectors = {devices[row].name: devices[row].sector for row in cast.hubs}
+    authority.list_hubs(sectors, sectors)
     if packing and cast.late:
         # Packed devices leave no row in the ledger. To change the list as it would in a real
         # network, the authority must know of the phones on it, and that there are phones at all.

@@ -16,6 +16,8 @@ class Authority:
 
     def __init__(self) -> None:
         self.current = NO_HUBS
+        self.sectors: dict[str, str] = {}
+        """For the boxes that have one, from the next list on."""
         self._issued: dict[bytes, HubList] = {}
 
     def verify(self, signed: bytes) -> HubList | None:
@@ -38,5 +40,6 @@ class Authority:
         self._issue(self.current.contents.retiring(name, self.current.number + 1, switched_off))
 
     def _issue(self, contents: Contents) -> None:
+        contents = contents.placing(self.sectors)
         signed = msgpack.encode(contents) + _SIGNATURE
         self.current = self._issued[signed] = HubList(contents, signed)

@@ -87,6 +87,7 @@ class City:
         """Those that can be dialled come first, and among them the fog boxes."""
         self.seeds = [device for device in self.present[:SEEDS] if device.nat is None]
         addresses += (device.address for device in self.seeds)
+        network.authority.sectors = {d.name: d.sector for d in world.devices if d.sector}
         network.found([device for device in network.devices if device.name not in absent])
         self._unenrolled = {self.devices[name] for name in absent}
         self._runs_here = np.zeros(len(self.devices), bool)

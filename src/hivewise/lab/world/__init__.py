@@ -28,7 +28,7 @@ from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import DAYS, WEATHERS, Days, context_of, slot_of
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS, Observation, Sample
 from hivewise.pki.certs import MAX_NAME_BYTES
-from hivewise.pki.roles import Role
+from hivewise.pki.roles import Role, sector_name
 from hivewise.routing.interface import DEFAULT_CAPACITY, Kind
 
 Action: TypeAlias = Literal[
@@ -65,6 +65,8 @@ class Device(NamedTuple):
     """Whether a phone chooses to be asked live."""
     clock_s: float = 0.0
     """How far its wall clock is ahead."""
+    sector: str = ""
+    """What a box is enrolled with."""
 
     @property
     def role(self) -> Role:
@@ -291,6 +293,7 @@ def _read_devices(path: Path) -> list[Device]:
         dialable=choice(truth, bool, "0 or 1")._replace(optional=True),
         live=choice(truth | {"": 0}, bool, "0 or 1")._replace(optional=True),
         clock_s=Column(lambda text: _finite(text or "0"), np.float64, "a number", optional=True),
+        sector=Column(sector_name, object, "a short name", optional=True),
     )
     if not len(table["device"]):
         raise WorldError(path, None, "there are no devices")
@@ -368,8 +371,8 @@ def write_world(world: World, folder: Path) -> None:
 
     tables: dict[str, tuple[str, Iterable[Iterable[object]]]] = {
         "devices": (
-            "device,kind,capacity,dialable,live,clock_s",
-            ((*d[:3], int(d.dialable), int(d.live), d.clock_s) for d in world.devices),
+            "device,kind,capacity,dialable,live,clock_s,sector",
+            ((*d[:3], int(d.dialable), int(d.live), d.clock_s, d.sector) for d in world.devices),
         ),
         "observations": (
             "at_s,device,segment,time,weather,seconds",

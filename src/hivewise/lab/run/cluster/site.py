@@ -188,7 +188,8 @@ class Site:
 
     def enrol(self, node: Node) -> None:
         """A new hub is on a new list, which at first it alone holds."""
-        Authority(self.authority).provision(node.name, node.credentials, role=node.device.role)
+        role, sector = node.device.role, node.device.sector if node.device.kind == "fog" else None
+        Authority(self.authority).provision(node.name, node.credentials, role=role, sector=sector)
 
 
 def _strength(device: Device) -> tuple[bool, int]:

@@ -121,7 +121,8 @@ class Devices:
         listed, switch = device.listed, self._switch
         self._kill(device)
         if not device.starts and device.number in self._part.cast.late:
-            self._hand_list(device, self._authority.list_hubs([listed.name]).signed)
+            hubs = self._authority.list_hubs([listed.name], {listed.name: listed.sector})
+            self._hand_list(device, hubs.signed)
         device.starts += 1
         settings = Settings(
             listed.name,

@@ -12,6 +12,7 @@ from hivewise.lab.world.generate.habits import HISTORY_WEEKS, Habits
 from hivewise.lab.world.generate.roads import NO_ROAD, Roads, Routes
 from hivewise.lab.world.generate.traffic import DAY_SIGMA, TRIP_SIGMA, Traffic
 from hivewise.model.context import WEATHERS, Weather
+from hivewise.routing.hub.keepers import keepers_among
 from hivewise.routing.interface import DEFAULT_CAPACITY
 
 TODAY: Final = np.datetime64("2027-01-04")
@@ -71,6 +72,8 @@ class City:
         box_xy, self.watches = habits.transit_stops(roads, self.boxes, self.places, rng)
         self.xy = np.concatenate([box_xy, roads.junction_xy[self.homes]])
         """Where each device stands or lives."""
+        for box, sector in _sectors(box_xy).items():
+            self.devices[box] = self.devices[box]._replace(sector=sector)
 
         usual = Habits.join(self.commutes, other, self.watches)
         rows = usual.trips @ (usual.route != NO_ROAD).sum(axis=1)
@@ -175,6 +178,14 @@ def _calendar(rng: Generator) -> np.typing.NDArray[np.uint8]:
         weather[days[-1]] = WEATHERS.index(("clear", "fog", "clear", "snow")[week % 4])
     weather[weekends[::3]] = RAIN
     return weather
+
+
+def _sectors(xy: Floats) -> dict[int, str]:
+    """Slices of the city with equally many boxes, one for each of a zone's keepers."""
+    if len(xy) <= (count := keepers_among(len(xy))):
+        return {}
+    around = np.argsort(np.arctan2(*(xy - np.median(xy, axis=0)).T), kind="stable")
+    return {box: f"sector-{n * count // len(xy)}" for n, box in enumerate(around.tolist())}
 
 
 def _devices(boxes: int, phones: int, rng: Generator) -> list[Device]:
