@@ -12,7 +12,7 @@ from hivewise.model.citymap import CityMap, Renaming
 from hivewise.model.comparing import Comparison, Same, compare, shape_of
 from hivewise.model.revising import revise
 
-_ID_BYTES: Final = 6
+ID_BYTES: Final = 6
 """Few enough digits for a JavaScript number."""
 
 
@@ -72,7 +72,7 @@ def build_after(old: CityMap, source: CityMap, found: Comparison) -> CityMap:
     for own in sorted(source.segments.keys() - permanent.keys()):
         # Drawn by a hash, so that building again gives the same map, and any other map other ids.
         seeds = (f"{old.digest} {source.digest} {own} {turn}".encode() for turn in count())
-        draws = (int.from_bytes(blake2s(seed, digest_size=_ID_BYTES).digest()) for seed in seeds)
+        draws = (int.from_bytes(blake2s(seed, digest_size=ID_BYTES).digest()) for seed in seeds)
         permanent[own] = next(id for id in draws if id not in used)
         used.add(permanent[own])
     roads = [replace(road, segment=permanent[own]) for own, road in source.segments.items()]

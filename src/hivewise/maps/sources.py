@@ -1,10 +1,13 @@
 """Opens whatever a `map` setting or argument names: a built map, an edition, or a segments CSV."""
 
+import re
 import shutil
 import time
+import zlib
 from array import array
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from itertools import chain, pairwise
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -21,6 +24,7 @@ from hivewise.pki.disk import replacing
 from hivewise.pki.edition import Edition, signed_in, unpack_edition, verify_edition
 from hivewise.pki.identity import Roots
 
+_OSM_XML: Final = re.compile(rb"\W*(<.*)?<osm", re.DOTALL)
 _AT_ONCE: Final = 1 << 14
 """Rows to sort in one call, for which other threads must wait."""
 
@@ -30,8 +34,32 @@ def open_map(source: Path, decimal: DecimalMark | None = None, ragged: bool = Fa
     if is_built(source):
         return MapFile(source)
     if signed_in(source) is None:
+        _refuse_extract(source)
         return read_map(source, decimal, ragged)
     return _unpacked(source)
+
+
+def extract_format(source: Path) -> str | None:
+    """What pyosmium calls it, if it is from OpenStreetMap. Downloads often have no suffix."""
+    try:
+        with source.open("rb") as file:
+            start = file.read(4096)
+    except OSError as error:
+        raise FileError(source, None, error.strerror or str(error)) from None
+    if b"OSMHeader" in start[:32]:
+        return "pbf"
+    if start.startswith(b"BZh"):
+        return "osm.bz2"
+    if is_packed := start.startswith(b"\x1f\x8b"):
+        with suppress(zlib.error):
+            start = zlib.decompressobj(wbits=31).decompress(start, len(start))
+    return "osm" + ".gz" * is_packed if _OSM_XML.match(start.replace(b"\0", b"")) else None
+
+
+def _refuse_extract(source: Path) -> None:
+    if extract_format(source):
+        cause = "it is an OpenStreetMap extract; make a map of it with `hivewise map build`"
+        raise FileError(source, None, cause)
 
 
 def open_edition(source: Path, authorities: Roots) -> tuple[Edition, MapFile | None]:
@@ -57,6 +85,7 @@ def import_map(
         with source.open("rb") as original, replacing(path) as copy:
             shutil.copyfileobj(original, copy)
     elif (signed := signed_in(source)) is None:
+        _refuse_extract(source)
         _import_table(SegmentTable(source, decimal, ragged), path)
     elif (edition := unpack_edition(signed)) and edition.map:
         return install(source, edition.map, path)

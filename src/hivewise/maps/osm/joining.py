@@ -1,0 +1,100 @@
+"""Cuts ways into edges where they meet, and joins the edges that are too short to time."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import Final, NamedTuple, TypeAlias
+
+from hivewise.maps.osm.reading import Extract, Way
+from hivewise.model.context import Mode
+
+SHORT_M: Final = 30
+"""With a fix every 10 s, a shorter road is often timed a third wrong."""
+
+
+class Edge(NamedTuple):
+    """The part of a way from one of its points to another, which may be an earlier one."""
+
+    way: Way
+    start: int
+    end: int
+    length_m: float
+
+    @property
+    def is_against(self) -> bool:
+        return self.end < self.start
+
+    @property
+    def modes(self) -> tuple[tuple[Mode, ...], ...]:
+        """Who may go from its start to its end, and who back."""
+        return self.way.use.modes[::-1] if self.end < self.start else self.way.use.modes
+
+    def turned(self) -> "Edge":
+        return Edge(self.way, self.end, self.start, self.length_m)
+
+
+Street: TypeAlias = list[Edge]
+"""Edges end to end, which make one segment in each direction that is open."""
+
+
+def turned(street: Street) -> Street:
+    return [edge.turned() for edge in reversed(street)]
+
+
+def streets_of(extract: Extract) -> Iterator[Street]:
+    """Those that cars may use come first."""
+    nodes, met = extract.nodes, _met(extract)
+    driven: set[int] = set()
+    for is_driven in (True, False):
+        leaving: dict[int, list[Edge]] = {}
+        for way in extract.ways:
+            if way.use.is_driven == is_driven:
+                inner = [at for at in range(way.first + 1, way.last) if nodes[at] in met]
+                for start, end in pairwise((way.first, *inner, way.last)):
+                    length_m = extract.along_m[end] - extract.along_m[start]
+                    leaving.setdefault(nodes[start], []).append(Edge(way, start, end, length_m))
+                    leaving.setdefault(nodes[end], []).append(Edge(way, end, start, length_m))
+        for chain in _chains(extract, leaving, driven):
+            yield from _grouped(chain)
+        driven = set(leaving)
+
+
+def _met(extract: Extract) -> set[int]:
+    return {node for node, count in Counter(extract.nodes).items() if count > 1}
+
+
+def _chains(extract: Extract, leaving: dict[int, list[Edge]], ends: set[int]) -> Iterator[Street]:
+    """Each edge once, in runs that offer no turn and let the same modes through all along."""
+    passed = {
+        node
+        for node, (one, *others) in leaving.items()
+        if len(others) == 1 and node not in ends and _continues(one, others[0])
+    }
+    taken = bytearray(len(extract.nodes))
+    # What is left after the true junctions is rings that meet nothing.
+    for node in (*sorted(leaving.keys() - passed), *sorted(passed)):
+        for edge in leaving[node]:
+            chain = []
+            while not taken[first := min(edge.start, edge.end)]:
+                taken[first] = True
+                chain.append(edge)
+                if (reached := extract.nodes[edge.end]) in passed:
+                    one, other = leaving[reached]
+                    edge = other if min(one.start, one.end) == first else one
+            if chain:
+                yield chain
+
+
+def _continues(one: Edge, other: Edge) -> bool:
+    return one.modes == other.modes[::-1] and one.way.use.is_ferry == other.way.use.is_ferry
+
+
+def _grouped(chain: Street) -> Iterator[Street]:
+    """Cuts it wherever that leaves no short street on either side."""
+    first, behind_m, ahead_m = 0, 0.0, sum([edge.length_m for edge in chain])
+    for count, edge in enumerate(chain, 1):
+        behind_m, ahead_m = behind_m + edge.length_m, ahead_m - edge.length_m
+        if behind_m >= SHORT_M <= ahead_m:
+            yield chain[first:count]
+            first, behind_m = count, 0.0
+    yield chain[first:]

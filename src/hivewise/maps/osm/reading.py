@@ -1,0 +1,145 @@
+"""Reads the usable ways of an extract, with pyosmium."""
+
+from array import array
+from collections.abc import Callable, Iterable, Iterator
+from itertools import groupby
+from math import cos, hypot, radians, remainder
+from pathlib import Path
+from typing import Any, Final, NamedTuple, TypeAlias
+
+import osmium
+
+from hivewise.files.table import FileError
+from hivewise.maps.osm.tags import KEYS, Use, use_of
+from hivewise.maps.sources import extract_format
+from hivewise.model.citymap import MAX_LATITUDE
+from hivewise.model.context import Mode
+from hivewise.model.lines import DEGREE_M, STEPS
+
+Progress: TypeAlias = Callable[[str], object]
+_Node: TypeAlias = tuple[int, int, int]
+"""Its id, longitude and latitude."""
+
+_STOPS: Final = ("highway", "traffic_signals"), ("railway", "level_crossing")
+_FACING: Final = {"forward": 1, "backward": -1}
+_HISTORY: Final = (
+    "it holds changes or several versions of the map. Give an extract of one date, such as"
+    " `osmium time-filter` makes"
+)
+
+
+class Way(NamedTuple):
+    """A way, or one unbroken part of a way that leaves the extract and comes back."""
+
+    id: int
+    use: Use
+    first: int
+    last: int
+    """Its ends, as places in the arrays of its `Extract`."""
+
+
+class Extract:
+    """The points of all ways lie end to end in four arrays, at 24 bytes each."""
+
+    def __init__(self) -> None:
+        self.ways: list[Way] = []
+        self.nodes, self.lons, self.lats = array("q"), array("i"), array("i")
+        self.along_m = array("d")
+        """From the start of the point's way."""
+        self.signals: dict[int, int] = {}
+        """By node: 1 if they stop only traffic along the way, -1 if against it, or else 0."""
+        self.crossings: set[int] = set()
+
+    def add(self, id: int, use: Use, nodes: Iterable[_Node], is_whole: bool) -> None:
+        first, metres, before = len(self.nodes), 0.0, None
+        for node in nodes:
+            if node == before:
+                continue
+            ref, lon, lat = node
+            if before:
+                east = remainder(lon - before[1], 360 * STEPS)
+                east *= cos(radians(lat + before[2]) / (2 * STEPS))
+                metres += hypot(east, lat - before[2]) * (DEGREE_M / STEPS)
+            self.nodes.append(ref)
+            self.lons.append(lon)
+            self.lats.append(lat)
+            self.along_m.append(metres)
+            before = node
+        if use.crossing_s and is_whole and metres:
+            use = use._replace(kmh=(3.6 * metres / use.crossing_s,) * 2)
+        if len(self.nodes) - first > 1:
+            self.ways.append(Way(id, use, first, len(self.nodes) - 1))
+
+
+def read_ways(path: Path, modes: frozenset[Mode], progress: Progress) -> Extract:
+    """Raises `FileError`."""
+    if (format := extract_format(path)) is None:
+        raise FileError(path, None, "it is not an OpenStreetMap extract in PBF or XML")
+    # With a relative name such as http:x, libosmium would run curl.
+    file = osmium.io.File(str(path.absolute()), format)
+    try:
+        extract = _read(file, modes, progress)
+    except _SeveralVersions:
+        raise FileError(path, None, _HISTORY) from None
+    except (RuntimeError, ValueError, osmium.InvalidLocationError) as error:
+        cause = f"it is damaged, cut short or no OpenStreetMap extract ({error})"
+        raise FileError(path, None, cause) from None
+    if not extract.ways:
+        cause = f"it has no road for {' or '.join(sorted(modes))}, or lacks the roads' nodes"
+        raise FileError(path, None, cause)
+    extract.ways.sort(key=lambda way: way.id)  # so that the file's order changes nothing
+    return extract
+
+
+class _SeveralVersions(Exception):
+    pass
+
+
+def _read(file: osmium.io.File, modes: frozenset[Mode], progress: Progress) -> Extract:
+    """Nodes are read in a pass of their own, since Overpass may write them after their ways."""
+    extract = Extract()
+    places = osmium.NodeLocationsForWays(osmium.index.create_map("flex_mem"))
+    places.ignore_errors()
+    for node in _objects(file, osmium.osm.NODE, places, osmium.filter.TagFilter(*_STOPS)):
+        if node.tags.get("railway") == "level_crossing":
+            extract.crossings.add(node.id)
+        if node.tags.get("highway") == "traffic_signals":
+            extract.signals[node.id] = _FACING.get(node.tags.get("traffic_signals:direction"), 0)
+    versions: dict[int, int] = {}
+    drawn: dict[int, _Node] | None = None
+    for way in _objects(file, osmium.osm.WAY, osmium.filter.KeyFilter("highway", "route"), places):
+        if (id := way.id) in versions:  # as where two extracts that overlap were put together
+            if versions[id] != way.version:
+                raise _SeveralVersions
+            continue
+        versions[id] = way.version
+        if not len(versions) % 10_000:
+            progress(f"{len(versions):,} ways read")
+        if (use := use_of(tuple(map(way.tags.get, KEYS)), modes)) is None:
+            continue
+        nodes = [(node.ref, node.x, node.y) for node in way.nodes]
+        if min(nodes, default=(0,))[0] < 0:
+            drawn = _drawn(file) if drawn is None else drawn
+            nodes = [drawn.get(node[0], node) for node in nodes]
+        parts = [list(part) for is_placed, part in groupby(nodes, _is_placed) if is_placed]
+        for part in parts:
+            extract.add(id, use, part, len(part) == len(nodes))
+    return extract
+
+
+def _objects(file: osmium.io.File, kind: Any, *steps: Any) -> Iterator[Any]:
+    with osmium.io.Reader(file, kind) as reader:
+        if reader.header().has_multiple_object_versions:
+            raise _SeveralVersions
+        yield from osmium.OsmFileIterator(reader, *steps)
+
+
+def _drawn(file: osmium.io.File) -> dict[int, _Node]:
+    """An editor gives new nodes negative ids, for which pyosmium's index has no room."""
+    nodes = _objects(file, osmium.osm.NODE)
+    return {n.id: (n.id, n.location.x, n.location.y) for n in nodes if n.id < 0}
+
+
+def _is_placed(node: _Node) -> bool:
+    """A node that the file lacks has a latitude of over 200 degrees."""
+    return abs(node[2]) <= MAX_LATITUDE * STEPS and abs(node[1]) <= 180 * STEPS
