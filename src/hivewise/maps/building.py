@@ -7,6 +7,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from hivewise.maps.overlaying import overlay
 from hivewise.model.carrying import STAYS
 from hivewise.model.citymap import CityMap, Renaming
 from hivewise.model.comparing import Comparison, Same, compare, shape_of
@@ -20,7 +21,8 @@ def match_roads(
     old: CityMap, source: CityMap, same: Same | None, decided: Mapping[int, int | None]
 ) -> Comparison:
     """`decided` is the operator's word: the source's id for a road, or None to retire it."""
-    found = _compared(old, source, same)
+    by_lines = old.lines and source.lines and not same
+    found = overlay(old, source) if by_lines else _compared(old, source, same)
     given = set(decided.values())
     kept = {id: now for id, now in found.kept.items() if id not in decided and now not in given}
     kept |= {id: now for id, now in decided.items() if now is not None}

@@ -1,0 +1,169 @@
+"""Compares two maps that have lines, by laying one over the other.
+
+An old road and a new one share a stretch where each is the other's nearest that runs the same way.
+So a service road that is closed leaves nothing to the main road beside it.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from itertools import pairwise
+from math import cos, hypot, radians, remainder
+from typing import Final, NamedTuple
+
+from hivewise.model.carrying import RESURVEY_M, as_long
+from hivewise.model.citymap import CityMap, Segment, Successor
+from hivewise.model.comparing import Comparison
+from hivewise.model.lines import DEGREE_M, Point, offset_m
+
+_NEAR_M: Final = 10
+"""A road that keeps one of its OpenStreetMap ways may move as far as `RESURVEY_M`."""
+_STEP_M: Final = 4
+_LEAST_STEPS: Final = 8
+_ALIGNED: Final = cos(radians(50))
+_ENOUGH: Final = 2 / 3
+"""With less of it left, a road's times say too little about that part."""
+_ALL: Final = 0.9
+_CELL_M: Final = 2 * RESURVEY_M
+_PIECE_M: Final = 100
+
+
+class _Road(NamedTuple):
+    id: int
+    length_m: float
+    kinds: frozenset[str]
+    ways: frozenset[int]
+    points: list[Point]
+
+
+class _Piece(NamedTuple):
+    """A straight part of a line. `east` and `north` are the heading, as a unit vector."""
+
+    start: Point
+    end: Point
+    east: float
+    north: float
+    length_m: float
+
+    def at(self, metres: float) -> Point:
+        (lon, lat), part = self.start, metres / self.length_m
+        lon += part * remainder(self.end[0] - lon, 360)
+        return remainder(lon, 360), lat + part * (self.end[1] - lat)
+
+
+def overlay(old: CityMap, new: CityMap) -> Comparison:
+    """It leaves no road in doubt."""
+    with_line = {line: id for id, line in new.lines.items()}
+    lines = (pair for zone in old.zones for pair in old.lines_in(zone))
+    kept = {road.segment: with_line.pop(line) for road, line in lines if line in with_line}
+    before = _roads(old, set(old.segments) - kept.keys())
+    after = _roads(new, set(new.segments) - set(kept.values()))
+    forth, back = _lying_on(before, after), _lying_on(after, before)
+    shared = {
+        was: {now: min(m, back[now][was]) for now, m in forth[was].items() if was in back[now]}
+        for was in before
+    }
+    # Where two roads meet end to end, a step or two of one may fall on the other.
+    for was, some in shared.items():
+        shorter_m = {now: min(before[was].length_m, after[now].length_m) for now in some}
+        shared[was] = {n: m for n, m in some.items() if m > min(_NEAR_M, shorter_m[n] / 2)}
+    inherited = Counter(now for some in shared.values() for now in some)
+    successors = {}
+    for was, some in shared.items():
+        length_m, found_m = before[was].length_m, sum(some.values())
+        if found_m < _ENOUGH * length_m:
+            continue
+        now = next(iter(some))
+        is_alone = len(some) == inherited[now] == 1 and found_m >= _ALL * length_m
+        if is_alone and as_long(length_m, after[now].length_m):
+            kept[was] = now
+        else:
+            successors[was] = tuple(_successor(before[was], after[n], m) for n, m in some.items())
+    return Comparison(kept, successors, {})
+
+
+def _successor(was: _Road, now: _Road, shared_m: float) -> Successor:
+    """Steps measure it only roughly, so nearly all of the shorter road counts as all of it."""
+    shorter_m = min(was.length_m, now.length_m)
+    if shared_m >= min(_ALL * shorter_m, shorter_m - 2 * _STEP_M):
+        shared_m = shorter_m
+    return Successor(now.id, round(shared_m / was.length_m, 6), round(shared_m / now.length_m, 6))
+
+
+def _roads(city: CityMap, ids: set[int]) -> dict[int, _Road]:
+    roads = {}
+    for id in sorted(ids):
+        road, line = city.segments[id], city.lines[id]
+        roads[id] = _Road(id, road.length_m, _kinds(road), frozenset(line.ways()), line.points())
+    return roads
+
+
+def _kinds(road: Segment) -> frozenset[str]:
+    """A street and the pavement beside it must have none in common."""
+    return frozenset(("ferry",) if road.ferry else ("car",) if "car" in road.modes else road.modes)
+
+
+def _lying_on(roads: dict[int, _Road], others: dict[int, _Road]) -> dict[int, dict[int, float]]:
+    """For each road, in its order, the metres of it that are nearest to each of the others."""
+    grid = _Grid(others.values())
+    found: dict[int, dict[int, float]] = {}
+    for road in roads.values():
+        step_m = road.length_m / max(road.length_m // _STEP_M, _LEAST_STEPS)
+        metres, along_m = found.setdefault(road.id, {}), step_m / 2
+        for piece in _pieces(road.points):
+            while along_m < piece.length_m:
+                if (other := grid.nearest(road, piece, piece.at(along_m))) is not None:
+                    metres[other] = metres.get(other, 0) + step_m
+                along_m += step_m
+            along_m -= piece.length_m
+    return found
+
+
+def _pieces(points: list[Point]) -> Iterator[_Piece]:
+    """None is long, so each is in few cells, and the Earth is flat round it."""
+    for start, end in pairwise(points):
+        east, north = offset_m(start, end)
+        if length_m := hypot(east, north):
+            piece = _Piece(start, end, east / length_m, north / length_m, length_m)
+            if length_m <= _PIECE_M:
+                yield piece
+            else:
+                yield from _pieces([start, piece.at(length_m / 2), end])
+
+
+class _Grid:
+    """Each cell lists every piece that may be within reach of a point in it."""
+
+    def __init__(self, roads: Iterable[_Road]) -> None:
+        self._cells: dict[tuple[int, int], list[tuple[_Road, _Piece]]] = {}
+        tall = RESURVEY_M / DEGREE_M
+        for road in roads:
+            for piece in _pieces(road.points):
+                (lon, lat), entry = piece.start, (road, piece)
+                west, east = sorted((lon, lon + remainder(piece.end[0] - lon, 360)))
+                south, north = sorted((lat, piece.end[1]))
+                wide = tall / cos(radians(lat))
+                for column in range(_cell(west - wide), _cell(east + wide) + 1):
+                    for row in range(_cell(south - tall), _cell(north + tall) + 1):
+                        self._cells.setdefault((column % _cell(360), row), []).append(entry)
+
+    def nearest(self, road: _Road, along: _Piece, point: Point) -> int | None:
+        (lon, lat), best, least_m = point, None, float(_NEAR_M)
+        degree_east_m = DEGREE_M * cos(radians(lat))
+        entries = self._cells.get((_cell(lon) % _cell(360), _cell(lat)), ())
+        for other, (start, _, east, north, length_m) in entries:
+            if east * along.east + north * along.north < _ALIGNED:
+                continue
+            x, y = remainder(lon - start[0], 360) * degree_east_m, (lat - start[1]) * DEGREE_M
+            on_m = x * east + y * north
+            off_m = hypot(x * north - y * east, max(-on_m, on_m - length_m, 0))
+            if not road.ways.isdisjoint(other.ways):
+                off_m *= _NEAR_M / RESURVEY_M
+            elif road.kinds.isdisjoint(other.kinds):
+                continue
+            if off_m < least_m:
+                best, least_m = other.id, off_m
+        return best
+
+
+def _cell(degrees: float) -> int:
+    return int(degrees * (DEGREE_M // _CELL_M) // 1)
