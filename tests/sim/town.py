@@ -8,10 +8,14 @@ import pytest
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOT_BITS
 from hivewise.model.revising import revise
+from hivewise.routing.hub.role import Hub
+from hivewise.routing.interface import LONGEST_LEASE_S
 from hivewise.routing.peer import Peer
 
 any_seed = pytest.mark.parametrize("seed", range(1, 1 + int(os.environ.get("HIVEWISE_SEEDS", 1))))
 """A story must hold on any seed. HIVEWISE_SEEDS=20 tells it with twenty."""
+
+both_ways = pytest.mark.parametrize("deposit_s", [LONGEST_LEASE_S, 0], ids=["deposits", "live"])
 
 SPARE = Story.context(100)
 """A context that nobody in the town knows."""
@@ -22,8 +26,8 @@ def road(phone):
     return Story.context(int(phone[1:]) * 37 % 256)
 
 
-def town(fog=4, phones=16, *, seed=1, links="city", **settings):
-    story = Story(Peer, seed=seed, links=links)
+def town(fog=4, phones=16, *, seed=1, links="city", deposit_s=LONGEST_LEASE_S, **settings):
+    story = Story(Peer, seed=seed, links=links, deposit_s=deposit_s)
     for n in range(fog):
         story.fog(f"f{n}", **settings)
         story.run(0.5 if n < 4 else 0.01)
@@ -56,14 +60,21 @@ def visit_share(asked, name):
 def keepers(story, context):
     """The running hubs that keep a context's zone."""
     zone = story.network.city.zone_of[context >> SLOT_BITS]
-    hubs = ((name, d.router.hub) for name, d in story.devices.items() if d.state != "down")
-    return [name for name, hub in hubs if hub is not None and zone in hub.keeper.zones]
+    roles = ((name, d.router.role) for name, d in story.devices.items() if d.state != "down")
+    return [name for name, role in roles if isinstance(role, Hub) and role.tables.kept(zone)]
 
 
-def agent_of(story, phone):
-    """The home that holds a phone's summary."""
-    homes = story.devices[phone].router.homes.all
-    return next(home.link.name for home in homes if home.sent and not home.relieved)
+def links_of(story, name):
+    return story.devices[name].router.parts.links.all
+
+
+def mesh_of(story, hub):
+    return story.devices[hub].router.role.mesh
+
+
+def entry_of(story, phone):
+    """The home that a phone's questions and deposits go to."""
+    return story.devices[phone].router.role.homes.usable()[0].link.name
 
 
 def vouched_for(asked):
@@ -83,7 +94,7 @@ def tell(story, sender, receiver, *messages):
 
     def send(router):
         for message in messages:
-            router.links.all[receiver].send(message)
+            router.parts.links.all[receiver].send(message)
 
     story.network.call(story.devices[sender], send)
 

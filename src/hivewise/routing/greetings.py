@@ -1,5 +1,8 @@
 """How linked nodes greet each other, how hubs learn who is there, and the types of all fields.
 
+`GREETINGS` and `Roster` reach phones, so they are frozen, and may grow only as messages.py says.
+A heartbeat passes only between hubs of one protocol, and may change with it.
+
 Confidences are whole thousandths. Times are durations, since no two clocks agree.
 """
 
@@ -9,7 +12,7 @@ import msgspec
 from msgspec import Meta
 
 from hivewise.model.citymap import ZONES
-from hivewise.pki.hublist import MAX_SEATS, SERVED_DAYS
+from hivewise.pki.hublist import MAX_SEATS
 
 SEATS: Final = MAX_SEATS + 64
 MAX_STANDBYS: Final = 4
@@ -25,10 +28,14 @@ Day: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 20)]
 Percent: TypeAlias = Annotated[int, Meta(ge=0, le=255)]
 Zone: TypeAlias = Annotated[int, Meta(ge=0, le=ZONES)]
 Seat: TypeAlias = Annotated[int, Meta(ge=0, lt=SEATS)]
+AnySeat: TypeAlias = Annotated[int, Meta(ge=0, lt=1 << 20)]
+"""A phone must go on working when a later release allows a longer list."""
 Seats: TypeAlias = Annotated[bytes, Meta(max_length=SEATS // 8)]
 """A bit for each seat."""
 Folded: TypeAlias = Annotated[bytes, Meta(max_length=8)]
 """A bit for each seat modulo 64, so that a heartbeat's size is fixed. It errs toward labels."""
+Marks: TypeAlias = Annotated[bytes, Meta(max_length=20)]
+"""Some seats, as a Bloom filter."""
 Salt: TypeAlias = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 """The bits in which a query's id differs from its app's, under which visits are recorded."""
 Key: TypeAlias = Annotated[bytes, Meta(max_length=32)]
@@ -66,14 +73,14 @@ class MapName(Part, frozen=True):
 
     register: Register
     revision: Count
-    lineage: Annotated[list[Count], Meta(max_length=MAX_LINEAGE)]
+    lineage: list[Count]
     """Checksums of this map and of those that it was built after, the latest first."""
 
 
 class Member(Part, frozen=True):
     """Where a hub is. Every hub holds the latest record of every other."""
 
-    seat: Seat
+    seat: AnySeat
     term: Count
     """Of two volunteers in one seat the later term stays, and then the later name."""
     name: str
@@ -82,7 +89,7 @@ class Member(Part, frozen=True):
     capacity: Count
     alias_key: Key
     """Empty for a fog box, which goes by its name."""
-    standbys: Annotated[tuple[tuple[Count, Dialable], ...], Meta(max_length=MAX_STANDBYS)] = ()
+    standbys: tuple[tuple[Count, Dialable], ...] = ()
     """Its strongest phones that are willing to be hubs, each after its capacity."""
 
 
@@ -94,19 +101,21 @@ class Epoch(Part, frozen=True):
     hubs: Seats
     oldest_list: Count
     newest_list: Count
-    owed: Annotated[bytes, Meta(max_length=20)] = b""
-    """Keepers for which some hub holds offers that are overdue, as a Bloom filter."""
+    owed: Marks = b""
+    """Keepers for which some hub holds offers that are overdue."""
     troubled: Folded = b""
-    """Hubs that keep phones out, or are behind with offers for any keeper."""
+    """Hubs that have had a table that is not whole for over a grace."""
     other_maps: bool = False
-    """Whether two hubs that are linked are foreign to each other."""
-    oldest_revision: Count = 0
+    """Whether some hub has met a listed one with a foreign map, or another protocol."""
+    passed_over: Marks = b""
+    """Keepers that some hub is giving receipts without."""
+    first_list: Count = 0
 
 
 class Roster(Part, frozen=True):
     """Where a phone that has lost its homes can look for others."""
 
-    hubs: list[tuple[Seat, Dialable]] = []
+    hubs: list[tuple[AnySeat, Dialable]] = []
     standbys: list[Dialable] = []
     complete: bool = False
     """Whether it is drawn from so many hubs that any side with a quorum has one of them."""
@@ -166,20 +175,23 @@ class Heartbeat(Message, tag=15):
     """The hubs to which it has working links, where the list is short enough for that to fit."""
     spares_bridges: bool = True
     """Whether its links to its own neighbours do all that a link to another hub could."""
+    founding: bool = False
+    """Whether `init` has been called, and the hubs have yet to link up."""
 
 
 class Sync(Message, tag=17):
     """Asks for a newer list, the records that the sender lacks, and the rows that differ."""
 
     list_number: Count
-    known: Seats = b""
-    digests: Annotated[list[Count], Meta(max_length=SEATS // 64)] = []
+    known: bytes = b""
+    digests: list[Count] = []
 
 
 class Members(Message, tag=16):
     members: list[Member]
     signed_list: bytes = b""
-    served: Annotated[tuple[tuple[Day, Count], ...], Meta(max_length=SERVED_DAYS)] = ()
+    served: tuple[tuple[Day, Count], ...] = ()
 
 
+GREETINGS: Final[tuple[type[Message], ...]] = Hello, Goodbye, Revoked, Sync, Members
 encode: Final = msgspec.msgpack.Encoder().encode

@@ -10,11 +10,7 @@ from hivewise.model.aliases import alias
 from hivewise.routing.greetings import Hello, Member
 
 UNUSABLE: Final = 10.0
-UNTRUSTED: Final = 0.3
-"""An answer that must be labelled counts as this much less confident."""
 _RETEST_S: Final = 2.0
-_PACED_S: Final = 5.0
-"""A share holds for this long after the latest reply."""
 _JITTER_S: Final = 0.02
 _FORGIVING: Final = 0.7
 _FORGIVEN: Final = 0.005
@@ -27,10 +23,9 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 
 class Neighbour(Link):
     __slots__ = (
-        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "deputy", "fault",
-        "foreign", "gap_s", "hello", "late", "leaving", "linked", "load", "load_at", "member",
-        "phones", "retest_at", "seat", "spares", "steady", "trusted", "turn_at",
-        "unconfirmed_register", "usual_rtt_s",
+        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "fault", "foreign",
+        "hello", "late", "leaving", "linked", "load", "load_at", "member", "phones", "retest_at",
+        "seat", "spares", "steady", "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -40,21 +35,15 @@ class Neighbour(Link):
         self.hello: Hello | None = None
         self.foreign = False
         """Whether its greeting has shown that its ids may name other roads."""
-        self.unconfirmed_register = ""
-        """This node's own, unless that greeting has shown otherwise. Queries carry it."""
         self.member: Member | None = None
         """Set if it says that it is a hub, and its certificate allows that."""
         # Written by the node's role
         self.seat = -1
         """Set on a hub, if the directory bears that out."""
-        self.trusted = False
-        """Whether its replies need no label, as of the owner's last look at the contact."""
         self.linked = b""
         """The hubs to which it says that it has links."""
         self.late = False
         """Whether other hubs have lately not heard it either."""
-        self.deputy = False
-        """Set on a hub, if it has accepted the duty."""
         self.leaving = False
         """Whether it is to be closed once it has no calls."""
         self.steady, self.spares, self.phones, self.beat_at = False, False, 0, -inf
@@ -65,8 +54,6 @@ class Neighbour(Link):
         """Queries sent to it that await their replies."""
         self.load = 0
         self.load_at = -inf
-        self.gap_s, self.turn_at = 0.0, -inf
-        """The time that it wants between this phone's questions, and when the next may go."""
         self.fault = 0.0
         """The share of recent calls to it that drew no reply."""
         self.usual_rtt_s, self.retest_at = self.rtt_s, -inf
@@ -75,30 +62,12 @@ class Neighbour(Link):
     def usable(self) -> bool:
         return self.open and self.suspect_since is None
 
-    @property
-    def revision(self) -> int:
-        """Of its map, once it has greeted."""
-        return 0 if self.hello is None else self.hello.map.revision
-
     def may_reach(self, seat: int) -> bool:
         linked, byte, bit = self.linked, seat // 8, seat % 8
         return not linked or (byte < len(linked) and bool(linked[byte] >> bit & 1))
 
     def told_load(self, percent: int) -> None:
         self.load, self.load_at = percent, self._endpoint.agenda.now
-
-    @property
-    def is_paced(self) -> bool:
-        return self.gap_s > 0 and self._endpoint.agenda.now < self.load_at + _PACED_S
-
-    def take_turn(self) -> bool:
-        """Whether one more question is within this phone's share. It may be a turn early."""
-        now = self._endpoint.agenda.now
-        if self.is_paced:
-            if now < self.turn_at - self.gap_s:
-                return False
-            self.turn_at = max(self.turn_at, now) + self.gap_s
-        return True
 
     def public(self, zone: int) -> str:
         return public_name(self.name, self.alias_key, zone)
@@ -117,5 +86,5 @@ class Neighbour(Link):
         """What an estimate through it is discounted by. A second's delay costs all of it."""
         if not self.open:
             return UNUSABLE
-        cost = 3 * self.fault + self.rtt_s + (0.0 if self.trusted else UNTRUSTED) + self.late
+        cost = 3 * self.fault + self.rtt_s + self.late
         return cost if self.suspect_since is None and not self.leaving else cost + UNUSABLE / 2

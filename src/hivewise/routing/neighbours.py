@@ -123,7 +123,6 @@ class Links:
             link.rtt_s, link.fault = old.rtt_s, old.fault  # a new link makes no slow peer fast
         link.twice = phones == 2  # a resend there would take a third of the deadline
         link.window = link.window if phones else _FOG_WINDOW
-        link.unconfirmed_register = self._host.city.register
         link.send(self._hello())
         self.role.linked(link)
 
@@ -145,7 +144,6 @@ class Links:
         own = member is not None and (member.name, member.alias_key) == (link.name, link.alias_key)
         news = link.hello is not None and link.hello.revocations != hello.revocations
         link.foreign = is_foreign(self._host.city, hello.map)
-        link.unconfirmed_register = self._host.city.register if link.foreign else ""
         if link.foreign and member is not None and member.seat < FIRST_LISTED:
             member = None  # all hubs would label, and no operator can update a rider's phone
         link.hello, link.member = hello, member if own and role != "phone" else None

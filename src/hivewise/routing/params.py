@@ -24,6 +24,8 @@ OPINION_S: Final = GRACE_S - 2.0
 
 KEEPERS: Final = 4
 """For each zone. Fewer leave more zones with nobody to catch up from; more enlarge each table."""
+BESIDE: Final = 7
+"""On a long list a hub links to so many on each side of it on the ring: its fellow keepers."""
 LIVE_KEEPERS: Final = 2
 """Stand-ins make up this many. With more, each loss of boxes would move more offers."""
 ENOUGH_HUBS: Final = 15

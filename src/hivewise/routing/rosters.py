@@ -7,16 +7,13 @@ from msgspec import MsgspecError, msgpack
 from msgspec.structs import replace
 
 from hivewise.links.wire import Address
-from hivewise.routing.greetings import MAX_STANDBYS, Roster, encode
+from hivewise.routing.greetings import Roster, encode
 from hivewise.routing.params import ROSTER_HUBS
 from hivewise.routing.ring import FIRST_LISTED
 
-_STANDBY_BITS: Final = (2 * MAX_STANDBYS).bit_length()
-_DIGEST_BITS: Final = 16 + _STANDBY_BITS
 _HUBS_A_LIST: Final = 256
 """A roster of an earlier list comes later only if it has so many more hubs."""
-_EDITIONS: Final = 1 << 62
-"""As many as a message can hold. A list's number is a time in seconds, which leaves enough."""
+STANDBYS: Final = 32
 _MOST_HUBS: Final = 2 * ROSTER_HUBS + FIRST_LISTED
 """Two rosters' worth. A phone with no home pings them all."""
 
@@ -25,23 +22,15 @@ _MOST_HUBS: Final = 2 * ROSTER_HUBS + FIRST_LISTED
 def roster_of(encoded: bytes) -> Roster:
     """A phone looks at its own at most ticks, and checking a hundred addresses is slow."""
     try:
-        return msgpack.decode(encoded, type=Roster)
+        roster = msgpack.decode(encoded, type=Roster)
     except MsgspecError:
         return Roster()
+    return replace(roster, hubs=roster.hubs[:_MOST_HUBS], standbys=roster.standbys[-STANDBYS:])
 
 
-def edition_of(list_number: int, hubs: int, addresses: int, standbys: int) -> int:
-    """A later list has the higher one, and then a roster that has more of its hubs. `addresses` is
-    a digest of theirs.
-    """
-    order = list_number * _HUBS_A_LIST + hubs
-    digest = (addresses << _STANDBY_BITS | standbys) % (1 << _DIGEST_BITS)
-    return (order << _DIGEST_BITS | digest) % _EDITIONS
-
-
-def same_hubs(edition: int, other: int) -> bool:
-    """Whether two rosters differ at most in their standbys."""
-    return edition >> _STANDBY_BITS == other >> _STANDBY_BITS
+def edition_of(list_number: int, hubs: int) -> int:
+    """A later list has the higher one, and then a roster that has more of its hubs."""
+    return list_number * _HUBS_A_LIST + hubs
 
 
 def better_roster(new: bytes, old: bytes, unheard: int = 0) -> bytes:
@@ -53,7 +42,7 @@ def better_roster(new: bytes, old: bytes, unheard: int = 0) -> bytes:
     first, second = roster_of(new), roster_of(old)
     if (first.complete, first.quorate) < (second.complete, second.quorate):
         return _with(old, first.hubs, first.edition)
-    if first.edition >> _DIGEST_BITS < second.edition >> _DIGEST_BITS:
+    if first.edition < second.edition:
         return _with(new, second.hubs, second.edition)
     return _with(new, [hub for hub in second.hubs if unheard >> hub[0] & 1], 0)
 

@@ -34,7 +34,7 @@ class Advice:
         for zone in wanted:
             if len(seats) < HOMES and (fit := self._fit(zone, seats)):
                 seats.append(max(fit, key=partial(self._draw, luck)))
-        seats.sort(key=lambda seat: not self._is_steady(seat))
+        seats.sort(key=self._doubt)
         members = self._mesh.directory.members
         return [(seat, members[seat].address) for seat in seats[:MOST_HOMES] or [self._mesh.seat]]
 
@@ -56,14 +56,12 @@ class Advice:
         for seat in seats:
             link = self._ways.link_to(seat)
             load = mesh.load if seat == mesh.seat else 0 if link is None else load_of(link, now)
-            if self._is_steady(seat) and load < FILLING:
+            if not self._doubt(seat) and load < FILLING:
                 choice.append(seat)
         return choice or seats
 
-    def _is_steady(self, seat: int) -> bool:
-        """To a hub that is young itself every other is new, so it goes by their own word."""
-        link = self._ways.link_to(seat)
-        return self._ways.may_vouch(seat) or (link is not None and link.steady)
+    def _doubt(self, seat: int) -> int:
+        return 2 if self._mesh.is_flapping(seat) else int(self._mesh.is_young(seat))
 
     def _reach(self, zones: list[int], seat: int) -> int:
         """How many of these it keeps, from the first on."""

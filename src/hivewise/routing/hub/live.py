@@ -11,7 +11,7 @@ from hivewise.routing.calls import Calls, refusal
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import Carried
 from hivewise.routing.hub.query import Query
-from hivewise.routing.hub.table import Offer
+from hivewise.routing.hub.table import Held, Offer
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Ask, Reply
@@ -47,7 +47,7 @@ class Live:
     def fetch(self, offer: Offer, context: Context, query: Query | None) -> Fetching | None:
         """With a `query`, every node on the way is one of its hops. None if there is no way."""
         now, (segment, slot) = self._agenda.now, split(context)
-        via = self._way(offer, [] if query is None else query.seats)
+        via = self._way(offer.held, [] if query is None else query.seats)
         if via is None:
             return None
         ask, deadline = Ask(self._random.getrandbits(63), 0, segment, slot), now + _PATIENCE_S
@@ -63,18 +63,27 @@ class Live:
         self._carry(offer.node, ask, via, deadline, partial(self._answered, offer, fetching))
         return fetching
 
+    def carry(
+        self, held: Held, ask: Ask, deadline: float, done: Callable[[Reply | None], None]
+    ) -> bool:
+        """Takes an ask that is part of no query to a record's device. False if there is no way."""
+        via = self._way(held, [])
+        if via is not None:
+            self._carry(held.record.node, ask, via, deadline, done)
+        return via is not None
+
     def _is_hub(self, offer: Offer, via: list[int]) -> bool:
         """Whether the last of those hubs is the expert itself, and a box."""
         return bool(via) and self._mesh.directory.seating.names.get(via[-1]) == offer.node
 
-    def _way(self, offer: Offer, visited: list[int]) -> list[int] | None:
+    def _way(self, held: Held, visited: list[int]) -> list[int] | None:
         """The hubs between this one and the expert, its home last."""
-        mesh, ways, link = self._mesh, self._ways, self.phones.get(offer.node)
+        mesh, ways, link = self._mesh, self._ways, self.phones.get(held.record.node)
         if link is not None and link.usable:
             return []
-        homes = [s for s in offer.held.record.homes if s != mesh.seat and s not in visited]
+        homes = [s for s in held.record.homes if s != mesh.seat and s not in visited]
         homes = [seat for seat in homes if not mesh.is_late(seat)]
-        first = offer.held.failures % len(homes) if homes else 0  # one home may have lost it
+        first = held.failures % len(homes) if homes else 0  # one home may have lost it
         homes = [*homes[first:], *homes[:first]]
         for home in homes:
             if ways.link_to(home) is not None:

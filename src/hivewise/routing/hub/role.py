@@ -21,19 +21,18 @@ from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.live import Live
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
-from hivewise.routing.hub.membership.presence import marks_of
+from hivewise.routing.hub.membership.versions import Versions, hubs_before_upgrade
 from hivewise.routing.hub.merging import Merging
 from hivewise.routing.hub.riders import Riders
 from hivewise.routing.hub.serving import Serving
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, HEARTBEAT_S, PRESENT_S
+from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, PRESENT_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.pressure import Door
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rosters import better_roster
-from hivewise.routing.rule import Hearing, has_a_third, has_two_thirds
 from hivewise.routing.saved import Memory
 
 _SWEEP_S: Final = 5.0
@@ -48,9 +47,9 @@ class Hub:
         host, links, now = parts.host, parts.links, parts.host.agenda.now
         self._parts, self._agenda, self._step_down = parts, host.agenda, step_down
         links.member = own
-        directory = Directory(host, links, own, memory.members)
-        self.mesh = mesh = Mesh(host, links, directory, strangers, memory.initialised)
-        self.hearing = hearing = Hearing(now)
+        directory = Directory(host, links, own, memory.members or hubs_before_upgrade(host.memory))
+        self.mesh = mesh = Mesh(host, links, directory, strangers, memory)
+        self.hearing = hearing = mesh.hearing
         keepers = Keepers(host, mesh)
         self.tables = tables = Tables(host, mesh, keepers, hearing, shelved)
         self._ways = ways = Ways(host, links, mesh, keepers, hearing)
@@ -61,13 +60,13 @@ class Hub:
         consulting = Consulting(host, hearing, tables, live, expert)
         self._serving = Serving(host, mesh, tables, ways, calls, visits, consulting, expert)
         self._riders = Riders(host, links, mesh, keepers, hearing, tables, ways, intake, live)
-        self._door, self._marks = Door(host.agenda, host.wire), marks_of(1 << own.seat)
-        ways.deliver = self._deliver
-        self._speaks: dict[Neighbour, h.Speaks] = {}
+        self._door = Door(host.agenda, host.wire)
+        ways.deliver, mesh.on_presence = self._deliver, self._presence_changed
+        self._versions = Versions(host, directory, parts.protocol)
         self._direct: set[Neighbour] = set()
-        self._memory, self._saved = memory, (-1, False)
-        self._placed_for, self._shut = -1, False
-        self._seen_at = self._review_at = self._sweep_at = self._report_at = -inf
+        self._memory, self._saved = memory, (-1, False, False)
+        self._placed_for = -1
+        self._review_at = self._sweep_at = self._report_at = -inf
         self._alone_at, self._sure_at, self._retire_at = now, now, inf
         self._needy: list[int] = []
         self._timer: Timer = host.agenda.at(now, self._tick)
@@ -100,7 +99,7 @@ class Hub:
         }
 
     def ask(self, question: m.Question, deadline: float, done: Callable[[m.Reply], None]) -> None:
-        self._catch_up_with_clock()
+        self.mesh.catch_up_with_clock()
         self._serving.ask(question, deadline, done)
 
     def adopt_list(self) -> None:
@@ -136,7 +135,8 @@ class Hub:
         roster = better_roster(self._riders.roster(""), kept) if members else kept
         homes = [(one.seat, one.address) for one in members if mesh.link_to(one.seat)][:2]
         # It has not watched its side as an asker must, in case it next runs as a mere phone.
-        return Memory(True, False, mesh.age.initialised, homes, roster, members)
+        age = mesh.age
+        return Memory(True, False, age.initialised, homes, roster, members, founding=age.founding)
 
     @property
     def joined(self) -> bool:
@@ -152,7 +152,8 @@ class Hub:
     def settled(self) -> bool:
         mesh, now = self.mesh, self._agenda.now
         known = not mesh.present & mesh.directory.seating.listed & ~mesh.directory.known
-        caught_up = not (self._shut or (self.hearing.is_steady(now) and self.tables.unsure))
+        unsure = self.hearing.is_steady(now) and self.tables.unsure
+        caught_up = not (mesh.listening.shut or unsure)
         return mesh.linking.complete and mesh.present == mesh.ring.present and known and caught_up
 
     def report(self, gauges: dict[str, float], counters: dict[str, int]) -> None:
@@ -165,7 +166,7 @@ class Hub:
         gauges["contexts_kept"] = sum([len(table.rows) for table in tables])
         gauges["records_kept"] = sum([len(table.held) for table in tables])
         gauges["direct_links"] = len(self._ways.direct)
-        gauges["other_protocols"] = len(self._of_other_protocols())
+        gauges["other_protocols"] = self._versions.others()
         counters["forwards"] = self._serving.forwards
 
     # What the links report
@@ -177,20 +178,13 @@ class Hub:
             link.send(h.Speaks(self._parts.protocol, link in self._direct))
 
     def _on_speaks(self, link: Neighbour, speaks: h.Speaks) -> None:
-        self._speaks[link] = speaks
+        self._versions.spoken[link] = speaks.protocol
         if speaks.direct:
             self._direct.add(link)
         self.greeted(link)
 
     def _is_fellow_hub(self, link: Neighbour) -> bool:
-        speaks = self._speaks.get(link)
-        agrees = speaks is not None and speaks.protocol == self._parts.protocol
-        return agrees and link.member is not None
-
-    def _of_other_protocols(self) -> list[Neighbour]:
-        listed, own = self.mesh.directory.seating.seat_of, self._parts.protocol
-        others = [link for link, speaks in self._speaks.items() if speaks.protocol != own]
-        return [link for link in others if link.name in listed]
+        return link.member is not None and self._versions.agrees(link)
 
     def greeted(self, link: Neighbour) -> None:
         member = link.member
@@ -200,7 +194,7 @@ class Hub:
             self._ways.direct[self.mesh.directory.seating.seat_of[link.name]] = link
 
     def parted(self, link: Neighbour) -> None:
-        self._speaks.pop(link, None)
+        self._versions.spoken.pop(link, None)
         if link in self._direct:
             self._direct.remove(link)
             direct = self._ways.direct
@@ -218,7 +212,7 @@ class Hub:
     # Messages
 
     def _timely(self, handler: Callable[[Neighbour, Any], None], link: Neighbour, one: Any) -> None:
-        self._catch_up_with_clock()
+        self.mesh.catch_up_with_clock()
         handler(link, one)
 
     def _from_hub(
@@ -257,37 +251,17 @@ class Hub:
 
     # The tick
 
-    def _catch_up_with_clock(self) -> None:
-        """After a pause, messages may be read before the tick is run."""
-        if self._agenda.now > self._seen_at + HEARTBEAT_S:
-            self.mesh.catch_up_with_clock()
-            self._see()
-
-    def _see(self) -> None:
-        """Tells the rule whom this hub hears."""
-        now, mesh, hearing = self._agenda.now, self.mesh, self.hearing
-        seating, presence = mesh.directory.seating, mesh.presence
-        self._seen_at, hearing.born_at = now, mesh.trust.born_at
-        third_at = presence.heard_at(lambda hubs: has_a_third(hubs, seating.lists))
-        most_at = presence.heard_at(lambda hubs: has_two_thirds(hubs, seating.lists))
-        epochs = presence.since(now - PRESENT_S)
-        if any(epoch.newest_list > seating.number for epoch in epochs):
-            third_at = most_at = -inf
-        if any(epoch.oldest_list < seating.number for epoch in presence.since(most_at)):
-            most_at = -inf
-        owed = any(epoch.owed & self._marks == self._marks for epoch in epochs)
-        were, self._shut = hearing.present, owed or self._door.is_shut() or mesh.other_maps
-        hearing.see(now, mesh.present, third_at, most_at, self._shut)
-        if were != mesh.present:
-            self._ways.lost(were & ~mesh.present)
-            self._parts.depositing.hubs_changed(self._needy)
+    def _presence_changed(self, lost: int) -> None:
+        self._ways.lost(lost)
+        self._parts.depositing.hubs_changed(self._needy)
 
     def _tick(self) -> None:
         now, mesh = self._agenda.now, self.mesh
         self._timer = self._agenda.at(now + TICK_S, self._tick)
         if mesh.seat >= FIRST_LISTED or not mesh.present >> FIRST_LISTED:
             self._alone_at = now  # a volunteer serves only while no listed hub is in reach
-        if now >= min(self._retire_at, self._alone_at + PRESENT_S) or mesh.directory.unseated:
+        unseated = mesh.directory.unseated or mesh.outdated
+        if unseated or now >= min(self._retire_at, self._alone_at + PRESENT_S):
             self._step_down()
             return
         load = self._parts.visits.load
@@ -296,8 +270,8 @@ class Hub:
         mesh.owed = self._intake.overdue()
         self._sure_at = self._sure_at if self.tables.lacks_own() else now
         mesh.troubled = now > self._sure_at + GRACE_S  # so that phones deposit here again
+        mesh.door_shut = self._door.is_shut()
         mesh.tick()
-        self._see()
         if mesh.ring.present != self._placed_for:
             self._placed_for = mesh.ring.present
             self.tables.place()
@@ -311,7 +285,7 @@ class Hub:
             if mesh.directory.seating.count > FULL_MESH and mesh.linking.complete:
                 self._ways.link_ahead(self._parts.host.city.zones)
             # It spreads to every hub, and they label, as they do while any has another map.
-            mesh.presence.epochs[0].other_maps |= bool(self._of_other_protocols())
+            mesh.other_protocols = bool(self._versions.others())
             self._remember()
         if now >= self._sweep_at:
             self._sweep()
@@ -327,9 +301,9 @@ class Hub:
         self._parts.depositing.on_receipts(receipts, with_most)
 
     def _remember(self) -> None:
-        state = self.mesh.directory.digest, self.mesh.age.initialised
+        state = self.mesh.directory.digest, self.mesh.age.initialised, self.mesh.age.founding
         due = self._agenda.now >= self._sweep_at or len(self._memory.members) < 2
-        if state != self._saved and (due or state[1] != self._saved[1]):
+        if state != self._saved and (due or state[1:] != self._saved[1:]):
             self._saved, self._memory = state, self.memory()
             self._parts.host.remember(encode(self._memory))
 
@@ -343,8 +317,7 @@ class Hub:
             depositing.hubs_changed(needy)
         self._riders.sweep()
         self._riders.name_standbys()
-        for link in self._of_other_protocols():
-            link.probe()  # so that labels end when it is switched off
+        self._versions.sweep()
         if now >= self._report_at:
             self._report_at = now + _REPORT_S
             self.tables.report_holdings()

@@ -1,21 +1,28 @@
-"""When `init` was called. No hub guesses that, since a wiped seed looks just like a new network."""
+"""When `init` was called. No hub guesses that, since a wiped seed looks just like a new network.
+
+An operator may call it on the first box, before the others are up. The network is then *founding*,
+and its birth moves along with the clock until the hubs have linked up.
+"""
 
 from math import inf
+from typing import Final
 
 from hivewise.links.agenda import Agenda
 from hivewise.routing.greetings import Heartbeat, in_ms
 from hivewise.routing.interface import AlreadyInitialised
-from hivewise.routing.labels import HubTrust
-from hivewise.routing.params import BREAK_S
+from hivewise.routing.rule import Hearing
+
+_DRIFT_S: Final = 7.0
+"""Times drift a little from hub to hub, so births that are closer than this are the same."""
 
 
 class NetworkAge:
     """Of two births the earlier counts, so a second `init` on a wiped box excuses nothing."""
 
-    def __init__(self, agenda: Agenda, trust: HubTrust, initialised: bool) -> None:
-        self._agenda, self._trust = agenda, trust
+    def __init__(self, agenda: Agenda, hearing: Hearing, initialised: bool, founding: bool) -> None:
+        self._agenda, self._hearing, self.founding = agenda, hearing, founding
         self._before = agenda.now if initialised else inf
-        """It was called no later than this."""
+        """The network was born no later than this."""
 
     @property
     def initialised(self) -> bool:
@@ -24,19 +31,27 @@ class NetworkAge:
     def init(self) -> None:
         if self.initialised:
             raise AlreadyInitialised
-        self._before = self._trust.born_at = self._agenda.now
+        self.founding = True
+        self.advance(False)
+
+    def advance(self, linked_up: bool) -> None:
+        if self.founding:
+            self._before = self._hearing.born_at = self._agenda.now
+            self.founding = not linked_up
 
     def hear(self, beat: Heartbeat, sent_at: float) -> None:
-        """Times drift a little from hub to hub, so only a clear difference changes anything."""
+        if beat.founding and not self.initialised:
+            self.init()
         if beat.network_age_ms is None:
             return
-        at, trust = sent_at - beat.network_age_ms / 1000, self._trust
-        if at < self._before - BREAK_S:
-            self._before, trust.born_at = at, -inf if beat.at_least else at
-        elif trust.born_at == -inf and not beat.at_least and at < self._before:
-            self._before = trust.born_at = at
+        at, hearing = sent_at - beat.network_age_ms / 1000, self._hearing
+        if at < self._before - _DRIFT_S or (self.founding and beat.at_least):
+            self._before, hearing.born_at, self.founding = at, -inf if beat.at_least else at, False
+        elif hearing.born_at == -inf and not beat.at_least and at < self._before:
+            self._before = hearing.born_at = at
 
-    def told(self) -> tuple[int | None, bool]:
-        if not self.initialised:
-            return None, False
-        return in_ms(self._agenda.now - self._before), self._trust.born_at == -inf
+    def tell(self, beat: Heartbeat) -> None:
+        beat.founding = self.founding
+        if self.initialised and not self.founding:
+            beat.network_age_ms = in_ms(self._agenda.now - self._before)
+            beat.at_least = self._hearing.born_at == -inf

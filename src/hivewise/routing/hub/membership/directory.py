@@ -12,6 +12,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from hivewise.pki.hublist import SERVED_DAYS
 from hivewise.routing import greetings as m
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
@@ -37,8 +38,8 @@ def _shared(member: m.Member) -> tuple[m.Member, int]:
     return member, _digest_of(m.encode(member))
 
 
-def can_follow(member: m.Member) -> bool:
-    return max(member.term, member.version) < _MOST
+def _is_sane(member: m.Member) -> bool:
+    return max(member.term, member.version) < _MOST and len(member.standbys) <= m.MAX_STANDBYS
 
 
 def _rank(member: m.Member) -> tuple[int, str, int, int]:
@@ -51,7 +52,7 @@ class Directory:
         self.seating = seating_of(host.hubs.current)
         self.own = own
         self.members: dict[int, m.Member] = {}
-        self.known = self._digest = self._standbys = self._addresses = 0
+        self.known = self._digest = 0
         self.unseated = False
         """Whether this hub's seat has gone to another, or off the list."""
         self.on_change: Callable[[m.Member | None, m.Member], None] = lambda old, new: None
@@ -66,10 +67,7 @@ class Directory:
 
     @property
     def edition(self) -> int:
-        """Changes when a phone's roster should. Only the first few standbys are worth that."""
-        hubs = (self.known & self.seating.listed).bit_count()
-        standbys = min(self._standbys, 2 * m.MAX_STANDBYS)
-        return edition_of(self.seating.number, hubs, self._addresses, standbys)
+        return edition_of(self.seating.number, (self.known & self.seating.listed).bit_count())
 
     def adopt_list(self) -> None:
         self.seating = seating = seating_of(self._hubs.current)
@@ -94,7 +92,7 @@ class Directory:
             old = self.members.get(seat)
             if old is not None and _rank(member) <= _rank(old):
                 continue
-            if not can_follow(member):
+            if not _is_sane(member):
                 continue
             if seat != self.own.seat:
                 self._keep(member)
@@ -117,7 +115,7 @@ class Directory:
             return
         theirs = m.unpack_seats(sync.known)
         wanted = self.known & ~theirs if link.member is not None else 0
-        for row, digest in enumerate(sync.digests):
+        for row, digest in enumerate(sync.digests[: len(self._digests)]):
             seats = self.known & _ROW << row * GRID
             if digest != self._digests[row] and seats == theirs & _ROW << row * GRID:
                 wanted |= seats
@@ -135,7 +133,7 @@ class Directory:
             self._hubs.accept(message.signed_list)
         if link.member is not None:
             self._sync_at = min(self._sync_at, self._agenda.now + EPOCH_S / 2)
-            self._hubs.hear(message.served)
+            self._hubs.hear(message.served[:SERVED_DAYS])
             self.learn(message.members)
 
     def _publish(self, own: m.Member) -> None:
@@ -158,7 +156,4 @@ class Directory:
         self._digests[member.seat // GRID] ^= digest
         self._digest ^= digest
         self.known ^= 1 << member.seat
-        if member.seat >= FIRST_LISTED:
-            self._addresses ^= _digest_of(f"{member.seat} {member.address}".encode())
-        self._standbys += len(member.standbys) * (1 if self.known >> member.seat & 1 else -1)
         return member

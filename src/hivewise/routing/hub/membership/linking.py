@@ -101,7 +101,7 @@ class Linking:
     def spares_bridges(self) -> bool:
         return self.complete and bool(self._linked & self.wanted)
 
-    def tick(self, present: int, supermajority: bool) -> None:
+    def tick(self, present: int, with_most: bool) -> None:
         now = self._agenda.now
         self._present = present
         if now >= self._listed_at + HEARTBEAT_S:
@@ -109,12 +109,12 @@ class Linking:
             self._list_dials()
             if self._shortcuts:
                 self._shortcuts = {seat: at for seat, at in self._shortcuts.items() if at > now}
-            for link in self._true_bridges() if supermajority else ():
+            for link in self._true_bridges() if with_most else ():
                 if now > link.opened_at + GRACE_S / 2 and self.spares_bridges and link.spares:
                     self._links.close(link)
         self._dial_answered()
         self._dial_next()
-        self._pinging.tick(present, supermajority, self.wanted, self.by_seat)
+        self._pinging.tick(present, with_most, self.wanted, self.by_seat)
 
     def _true_bridges(self) -> list[Neighbour]:
         return [link for link in self._bridges if link.seat not in self._shortcuts]

@@ -1,4 +1,4 @@
-"""A hub among hubs: its heartbeats, who is present, and so who keeps each zone."""
+"""A hub among hubs: its heartbeats, who is present, and what the rule is told of that."""
 
 from collections import deque
 from collections.abc import Callable
@@ -9,81 +9,63 @@ from hivewise.links.link import DEAD_S
 from hivewise.links.wire import Address
 from hivewise.routing import greetings as m
 from hivewise.routing.hub.membership.age import NetworkAge
+from hivewise.routing.hub.membership.comings import Comings
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.linking import Linking
-from hivewise.routing.hub.membership.presence import EVERY_MARK, Epoch, Presence, marks_of
+from hivewise.routing.hub.membership.listening import Listening
+from hivewise.routing.hub.membership.presence import Epoch, Presence, marks_of
 from hivewise.routing.interface import Host
-from hivewise.routing.labels import HubTrust, is_quorum, is_supermajority, is_troubled
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import (
-    BREAK_S,
     EPOCH_S,
     FULL_MESH,
-    GRACE_S,
     HEARTBEAT_S,
     HEARTBEATS_A_SECOND,
-    OVERDUE_S,
     PRESENT_S,
-    REFRESH_S,
-    SPREAD_S,
-    UNAIDED_S,
 )
-from hivewise.routing.revisions import NewRoads, revision_of
-from hivewise.routing.ring import FIRST_LISTED, IN_CHARGE, VOLUNTEERS, Ring, seats_in
+from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, Ring
+from hivewise.routing.saved import Memory
 
 TICK_S: Final = HEARTBEAT_S / 4
 _LATELY_S: Final = 1.75 * EPOCH_S
-_REPORTED_S: Final = REFRESH_S + SPREAD_S
-"""An agent that still has an expert has reported it again by then."""
+_PRESUMED_S: Final = 7.0
+"""A hub that is behind moves no zone from one that it has heard this lately."""
 
 
 class Mesh:
     def __init__(
         self, host: Host, links: Links, directory: Directory, strangers: list[Address],
-        initialised: bool,
+        memory: Memory,
     ) -> None:  # fmt: skip
-        self._agenda, self._links, self._host = host.agenda, links, host
+        self._agenda, self._links = host.agenda, links
         now = self._judged_at = self._beat_at = self._retest_at = host.agenda.now
-        self._behind_at = self._recount_at = -inf
-        self._listed_at = inf
-        """Since when it has known that there is a newer list."""
+        self._behind_at = -inf
         self.directory, self.seat = directory, directory.own.seat
         self.linking = Linking(host, links, directory, strangers)
-        self.trust = HubTrust(now)
-        self.age = NetworkAge(host.agenda, self.trust, initialised)
+        self.presence = Presence(self.seat, self._enter)
+        self.listening = Listening(directory, self.presence, now)
+        self.hearing, self._comings = self.listening.hearing, Comings()
+        self.age = NetworkAge(host.agenda, self.hearing, memory.initialised, memory.founding)
         self.present = self._lately = 1 << self.seat
-        self._marks = marks_of(self.present)
         # Unless it has already looked for them in vain, listed hubs are given time to be heard.
         presumed = 0 if strangers else directory.seating.listed
         self.ring = Ring(host.city, directory.seating, self.present | presumed)
         self._placed_at = now + (0.0 if strangers else PRESENT_S)
         self.peers: deque[Neighbour] = deque()
         """The links to hubs, in the order of their next heartbeats."""
-        self.agreed_list = 0
-        """Every hub in contact has this list or a later one."""
-        self.new_roads = NewRoads()
-        self.common_revision = self.oldest_revision = revision_of(host.city)
-        """The oldest map that a hub in contact has, and the oldest that one has lately had."""
-        self.other_maps = self.in_charge = False
         self.outdated = False
         """Whether this volunteer has found the listed hubs again, and lacks their map."""
-        self.prompt = True
-        """Whether news of offers is reaching this hub in good time."""
-        self.load = self.phones = self.owed = 0
-        self.troubled = False
-        """These four are this hub's own, for its heartbeats."""
-        self.restarted_at: dict[int, float] = {}
-        """When each hub last said that it had restarted, and so forgotten its phones."""
+        # The hub sets these before each tick.
+        self.load = self.phones = self.owed = self.passed_over = self.first_list = 0
+        self.troubled = self.door_shut = self.other_protocols = False
         self.changes = 0
-        """Rises whenever the ways toward some zone may have changed."""
-        self.on_keepers: Callable[[list[tuple[int, int]]], None] = lambda gained: None
-        self.on_return: Callable[[int], None] = lambda hubs: None
-        """Is given hubs that may have missed something, or restarted."""
-        self._unbroken, self._credit = 0, 0.0
+        """Rises whenever its links to hubs may have changed."""
+        self.on_presence: Callable[[int], None] = lambda lost: None
+        """Is called when hubs come or go, with those that went."""
+        self._credit = 0.0
         self._linked, self._linked_as_of, self._spares = b"", -1, False
         self._count_neighbours()
-        self.presence = Presence(self.seat, self._enter)
         self.presence.list_number = directory.seating.number
         self.presence.advance(now)
         directory.on_change = self._member_changed
@@ -108,22 +90,20 @@ class Mesh:
         """A hub that has missed one whole epoch is steered around, well before anything moves."""
         return not self._lately >> seat & 1
 
-    def is_doubted(self, seat: int) -> bool:
-        link = self.linking.by_seat.get(seat)
-        return self.is_late(seat) if link is None else not link.usable or link.late
+    def is_young(self, seat: int) -> bool:
+        """Whether it has started or come back so lately that a question there would be labelled."""
+        now, link = self._agenda.now, self.linking.by_seat.get(seat)
+        if seat == self.seat:
+            return not self.hearing.is_steady(now)
+        says_so = link is not None and not link.steady
+        return says_so or self._comings.came_back(seat, self._watching_since(), now)
 
-    def seat_of(self, name: str) -> int:
-        """-1 if no hub of that name is present."""
-        directory = self.directory
-        seat = directory.seating.seat_of.get(name, -1)
-        for volunteer in seats_in(self.present & directory.known & VOLUNTEERS) if seat < 0 else ():
-            if directory.members[volunteer].name == name:
-                return volunteer
-        return seat if self.is_present(seat) or seat in self.linking.by_seat else -1
+    def is_flapping(self, seat: int) -> bool:
+        return self._comings.is_flapping(seat, self._watching_since(), self._agenda.now)
 
-    def is_new(self, segment: int) -> bool:
-        """Whether some hub has lately lacked this road, and so may have dropped offers for it."""
-        return segment in self.new_roads.after(self.oldest_revision, self._host.city)
+    def _watching_since(self) -> float:
+        """To a hub that was itself away, every other seems to have left and come back."""
+        return max(self.hearing.spell.began_at + PRESENT_S, self.hearing.born_at + EPOCH_S)
 
     @property
     def missing(self) -> int:
@@ -143,8 +123,8 @@ class Mesh:
             self.directory.learn([] if link.member is None else [link.member])
         self.linking.reseat()
         self._count_neighbours()
-        self._unbroken = -1
         self._place(self.ring.present)
+        self.changes += 1
         self._links.greet_all()
 
     def greeted(self, link: Neighbour) -> None:
@@ -163,19 +143,11 @@ class Mesh:
             link.send(m.Members([held]))
         if link in self.peers:
             return
-        if link.foreign and self._is_among_volunteers():
+        if link.foreign and self.seat < FIRST_LISTED:
             self.outdated = True  # if it joined them, they would label for minutes
             return
         self.peers.append(link)
         self._beat(link)
-        self.on_return(1 << member.seat)
-
-    def _is_among_volunteers(self) -> bool:
-        """Whether it hears no listed hub, and has not just been recruited by one."""
-        if self.present >> FIRST_LISTED:
-            return False
-        alike = [link.member for link in self._links.all.values() if not link.foreign]
-        return all(member is None or member.seat < FIRST_LISTED for member in alike)
 
     def parted(self, link: Neighbour) -> None:
         self.linking.parted(link)
@@ -184,12 +156,9 @@ class Mesh:
             self.changes += 1
 
     def _member_changed(self, old: m.Member | None, member: m.Member) -> None:
-        if old is not None and old.name != member.name:
-            self.trust.contacts.replaced(1 << member.seat, self._agenda.now)
         if member.seat < FIRST_LISTED and (old is None or old.name != member.name):
             self.linking.reseat()
             self.changes += 1
-            self.on_return(1 << member.seat)
 
     def on_heartbeat(self, link: Neighbour, beat: m.Heartbeat) -> None:
         if link.member is None or link.hello is None or (self.outdated and link not in self.peers):
@@ -209,7 +178,6 @@ class Mesh:
             self.presence.epochs[0].other_maps |= link.foreign
         elif heard_s > overdue_s + EPOCH_S and not self._agenda.behind:
             link.probe()  # it is heard, but may not hear
-        self._trust(link)
         self.directory.compare(link, beat.digest, link.hello.list_number)
         if not self._is_due(link) and now >= link.beat_at + 0.8 * EPOCH_S:
             self._beat(link)
@@ -219,71 +187,32 @@ class Mesh:
     def tick(self) -> None:
         self._judge()
         self._send_heartbeats()
-        self.linking.tick(self.present, self.trust.has_supermajority)
+        self.linking.tick(self.present, self._agenda.now <= self.listening.most_at + PRESENT_S)
 
     def _enter(self, epoch: Epoch) -> None:
-        if self.in_charge:
-            epoch.hubs |= 1 << self.seat + IN_CHARGE
-        # A hub that is far behind, or has an old list, cannot tell which keepers it is failing.
-        lost = max(self._agenda.chores_late_s, self._agenda.now - self._listed_at) > OVERDUE_S
-        epoch.owed = EVERY_MARK if lost else marks_of(self.owed)
-        # A hub that puts a move off may be leaving a stand-in without its offers.
-        if self.troubled or self._agenda.now > self._placed_at + OVERDUE_S:
-            epoch.troubled = 1 << self.seat % 64
-        epoch.oldest_revision = revision_of(self._host.city)
-        epoch.other_maps = any(link.foreign for link in self.peers)
+        epoch.owed, epoch.passed_over = marks_of(self.owed), marks_of(self.passed_over)
+        epoch.first_list = self.first_list
+        epoch.troubled = int(self.troubled) << self.seat % 64
+        epoch.other_maps = self.other_protocols or any(link.foreign for link in self.peers)
 
     def _judge(self) -> None:
-        now, presence, trust = self._agenda.now, self.presence, self.trust
-        seating, was_steady = self.directory.seating, trust.steady
-        last_at, self._judged_at = self._judged_at, now
+        now, presence, were = self._agenda.now, self.presence, self.present
+        self._judged_at = now
         presence.advance(now)
-        present = presence.heard_since(now - PRESENT_S)
-        troubled = newest = 0
-        is_owed, self.common_revision = False, revision_of(self._host.city)
-        self.agreed_list, self.other_maps = seating.number, False
-        for epoch in presence.since(now - 2 * EPOCH_S):
-            is_owed |= epoch.owed & self._marks == self._marks
-            troubled |= epoch.troubled
-            newest = max(newest, epoch.newest_list)
-            self.agreed_list = min(self.agreed_list, epoch.oldest_list)
-            self.other_maps |= epoch.other_maps
-            self.common_revision = min(self.common_revision, epoch.oldest_revision)
-        self.new_roads.note(self.common_revision, now + UNAIDED_S)
-        self.oldest_revision = self.new_roads.oldest(now)
-        old_list = newest > seating.number
-        trouble = is_troubled(
-            is_owed, troubled.bit_count(), seating.count, old_list, self.other_maps
-        )
-        self.prompt = not trouble
-        self._listed_at = min(self._listed_at, now) if old_list else inf
-        quorum_at = presence.heard_at(lambda hubs: is_quorum(hubs, seating.lists))
-        majority_at = presence.heard_at(lambda hubs: is_supermajority(hubs, seating.lists))
-        trust.judge(now, present, quorum_at, majority_at, trouble, seating.count)
-        back, changed, self.present = present & ~self.present, present != self.present, present
+        present = self.present = presence.heard_since(now - PRESENT_S)
         lately = presence.heard_since(now - _LATELY_S)
-        if changed or lately != self._lately:
+        if present != were or lately != self._lately:
             self.changes, self._lately = self.changes + 1, lately
             self._count_neighbours()
             for seat, link in self.linking.by_seat.items():
                 link.late = not lately >> seat & 1 and link.heard_at < now - _LATELY_S / 2
         self._place(self._presumed(present))
-        if back:
-            self.on_return(back)
-        # A city has hundreds of returns as it forms, so the older ones are gone over less often.
-        if self._unbroken < 0 or now >= self._recount_at:
-            self._recount_at = now + HEARTBEAT_S * (seating.count > FULL_MESH)
-            unbroken = trust.contacts.unbroken(now, trust.born_at)
-        else:
-            unbroken = self._unbroken & trust.contacts.unbroken(now, trust.born_at, last_at)
-        if unbroken != self._unbroken or trust.steady != was_steady:
-            self._unbroken = unbroken
-            for link in self.peers:
-                self._trust(link)
-        if self.seat < FIRST_LISTED and not self.in_charge:
-            # Until it can vouch it must not relieve a hub that can.
-            self.in_charge = trust.steady or not any(link.steady for link in self.peers)
-            self.in_charge &= bool(self.peers) or not seating.count or trust.steady
+        self.listening.hear(now, present, self.door_shut)
+        linked_up = present == self.ring.present and now > self.hearing.spell.began_at + EPOCH_S
+        self.age.advance(linked_up)
+        if present != were:
+            self._comings.see(were, present, now)
+            self.on_presence(were & ~present)
 
     def _presumed(self, present: int) -> int:
         """The hubs whose zones stay where they are. Where hubs are behind, word of them is slow,
@@ -295,53 +224,15 @@ class Mesh:
         if now < self._placed_at or agenda.listened_s(-inf) < PRESENT_S / 2:
             presumed = self.ring.present | present
         elif now < self._behind_at + EPOCH_S:
-            presumed = self.ring.present & self.presence.heard_since(now - BREAK_S) | present
+            presumed = self.ring.present & self.presence.heard_since(now - _PRESUMED_S) | present
         else:
             presumed = present
         if presumed == present:
             self._placed_at = max(self._placed_at, now)
         return presumed
 
-    def _trust(self, link: Neighbour) -> None:
-        link.trusted = link.steady and self.has_unbroken_contact(link.seat)
-
-    def would_tell(self, agent: int, told_at: float, asked_at: float) -> bool:
-        """Whether an agent would have told of any change since that report and that ask."""
-        lately = self._agenda.now < told_at + _REPORTED_S
-        same_run = told_at > self.restarted_at.get(agent, -inf)
-        if agent == self.seat and self._agenda.now < self.trust.lost_track_at + GRACE_S:
-            return False  # it was away, and has yet to find out which of its phones have gone
-        if agent < 0 or not (self.prompt and lately and same_run):
-            return False
-        return self.has_unbroken_contact(agent) or bool(
-            self._back_before(told_at, asked_at) >> agent & 1
-        )
-
-    def telling(self) -> int:
-        """The agents of which that holds for every recent report."""
-        since = self._agenda.now - _REPORTED_S
-        new = sum([1 << seat for seat, at in self.restarted_at.items() if at > since])
-        in_touch = max(self._unbroken, 0) | self._back_before(since, -inf)
-        return in_touch & ~new if self.prompt else 0
-
-    def _back_before(self, told_at: float, asked_at: float) -> int:
-        """The agents whose latest absence can hide no change since such a report and ask.
-
-        An ask shows what changed in a cut, if the phones have had a grace to find their homes. An
-        earlier one will do once the agent has had the time to report or give up every expert.
-        """
-        now = self._agenda.now
-        since = min(told_at, max(asked_at, now - _REPORTED_S) - GRACE_S)
-        return self.trust.contacts.unbroken(now, self.trust.born_at, since)
-
-    def has_unbroken_contact(self, seat: int) -> bool:
-        return seat >= 0 and self._unbroken > 0 and bool(self._unbroken >> seat & 1)
-
     def _place(self, present: int) -> None:
-        ring, seating = self.ring, self.directory.seating
-        if present != ring.present or seating is not ring.seating:
-            self.changes += 1
-            self.on_keepers(ring.update(seating, present))
+        self.ring.seating, self.ring.present = self.directory.seating, present
 
     def _count_neighbours(self) -> None:
         self._neighbours = (self.linking.wanted & (self.present | ~VOLUNTEERS)).bit_count()
@@ -381,10 +272,9 @@ class Mesh:
 
     def _beat(self, link: Neighbour, epochs: list[m.Epoch] | None = None) -> None:
         now = link.beat_at = self._agenda.now
-        link.cast(
-            m.Heartbeat(
-                int((now - link.heard_at) * 1000), self.load, self.phones, self.trust.steady,
-                self.directory.digest, epochs or self.presence.message(now), *self.age.told(),
-                self._linked, self._spares,
-            )
-        )  # fmt: skip
+        heard_ms, steady = int((now - link.heard_at) * 1000), self.hearing.is_steady(now)
+        epochs = epochs or self.presence.message(now)
+        beat = m.Heartbeat(heard_ms, self.load, self.phones, steady, self.directory.digest, epochs)
+        beat.linked, beat.spares_bridges = self._linked, self._spares
+        self.age.tell(beat)
+        link.cast(beat)

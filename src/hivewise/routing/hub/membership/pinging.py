@@ -1,7 +1,8 @@
 """A hub's search for the hubs that are missing. `linking.py` dials those that answer.
 
 Any one pair of hubs may be all that joins two groups, and must be found within the grace. Dead
-boxes would make that search endless for the large group, so the group that is cut off does it.
+boxes would make that search endless for the large group, so only a group with under two thirds
+of the list does it.
 """
 
 from collections import deque
@@ -11,11 +12,11 @@ from typing import Final
 from hivewise.links.wire import Address
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.interface import Host
-from hivewise.routing.labels import is_supermajority
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PING_S, SWEEP_S, TRUST_S
 from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, seats_in
+from hivewise.routing.rule import has_two_thirds
 
 PINGS_A_SECOND: Final = 24
 """To its missing neighbours and seeds, and to a few other hubs."""
@@ -42,20 +43,20 @@ class Pinging:
         self._no_hub_until[address] = self._agenda.now + TRUST_S
 
     def tick(
-        self, present: int, supermajority: bool, wanted: int, by_seat: dict[int, Neighbour]
+        self, present: int, with_most: bool, wanted: int, by_seat: dict[int, Neighbour]
     ) -> None:
         now = self._agenda.now
-        absent = self._directory.known & ~present & ~(VOLUNTEERS if supermajority else 0)
+        absent = self._directory.known & ~present & ~(VOLUNTEERS if with_most else 0)
         if not self._pings and now >= self._round_at:
-            self._round_at = now + (PING_S if supermajority else EPOCH_S)
-            missing = self._missing(absent, supermajority, wanted, by_seat)
-            self._pings = deque([*self._unmet_seeds(present, supermajority), *missing])
+            self._round_at = now + (PING_S if with_most else EPOCH_S)
+            missing = self._missing(absent, with_most, wanted, by_seat)
+            self._pings = deque([*self._unmet_seeds(present, with_most), *missing])
         due = int(min(now - self._pinged_at, HEARTBEAT_S) * PINGS_A_SECOND)
         for _ in range(min(due, len(self._pings))):
             self._pinged_at = now
             self._links.ping(self._pings.popleft())
         # Hubs that answer are being dialled, or are too busy to take calls. Pings help neither.
-        if supermajority or self._agenda.behind or now < self.answered_at + SWEEP_S:
+        if with_most or self._agenda.behind or now < self.answered_at + SWEEP_S:
             self._lonely_at = now
         if self._agenda.listened_s(self._lonely_at) > HEARTBEAT_S:
             self._sweep(absent & ~wanted & ~VOLUNTEERS)
@@ -75,13 +76,13 @@ class Pinging:
                 self._links.ping(directory.members[seat].address)
 
     def _missing(
-        self, absent: int, supermajority: bool, wanted: int, by_seat: dict[int, Neighbour]
+        self, absent: int, with_most: bool, wanted: int, by_seat: dict[int, Neighbour]
     ) -> list[Address]:
         members = self._directory.members
         silent = [s for s, link in by_seat.items() if not link.usable and wanted >> s & 1]
         seats = [*{*[s for s in seats_in(absent & wanted) if s not in by_seat], *silent}]
         others = [*seats_in(absent & ~wanted)]
-        most = PINGS_A_SECOND // 4 if supermajority and by_seat else PINGS_A_SECOND
+        most = PINGS_A_SECOND // 4 if with_most and by_seat else PINGS_A_SECOND
         seats += self._random.sample(others, min(len(others), most))
         hubs = [members[seat] for seat in seats if seat in members]
         addresses = [
@@ -90,17 +91,17 @@ class Pinging:
         self._random.shuffle(addresses)
         return addresses
 
-    def _unmet_seeds(self, present: int, supermajority: bool) -> list[Address]:
+    def _unmet_seeds(self, present: int, with_most: bool) -> list[Address]:
         """A seed that was wiped knows nobody, and one with a new list is a hub unheard of."""
         directory = self._directory
-        # A new hub is taken to have a supermajority for a moment, whoever it has met.
-        met = self._strangers and supermajority and directory.seating.count
-        if met and is_supermajority(directory.known, directory.seating.lists):
+        # A new hub is taken to hear most hubs for a moment, whoever it has met.
+        met = self._strangers and with_most and directory.seating.count
+        if met and has_two_thirds(directory.known, directory.seating.lists):
             self._strangers = []
         seeds = {*self._seeds, *self._strangers}
         if (directory.digest, seeds) != self._looked_up:
             self._looked_up, members = (directory.digest, seeds), directory.members
             self._seat_at = {h.address: s for s, h in members.items() if h.address in seeds}
         seats = self._seat_at
-        seeds = {to for to in seeds if not supermajority or self._may_be_hub(to)}
+        seeds = {to for to in seeds if not with_most or self._may_be_hub(to)}
         return sorted([to for to in seeds if to not in seats or not present >> seats[to] & 1])

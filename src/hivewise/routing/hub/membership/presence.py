@@ -15,9 +15,8 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S
 from hivewise.routing.ring import seats_in
 
-_BYTES: Final = 1119
+_BYTES: Final = 1118
 """Of epochs in one heartbeat, which then fits a packet. That is two of a city's."""
-EVERY_MARK: Final = (1 << 160) - 1
 _LEAP: Final = 1 << 40
 """No honest count of epochs is further ahead. One at the end of its range could not go on."""
 
@@ -35,14 +34,14 @@ def marks_of(hubs: int) -> int:
 
 class Epoch:
     __slots__ = (
-        "began_at", "hubs", "newest_list", "number", "oldest_list", "oldest_revision", "other_maps",
-        "owed", "sources", "troubled",
+        "began_at", "first_list", "hubs", "newest_list", "number", "oldest_list", "other_maps",
+        "owed", "passed_over", "sources", "troubled",
     )  # fmt: skip
 
     def __init__(self, number: int, began_at: float, list_number: int) -> None:
         self.number, self.began_at = number, began_at
         self.oldest_list = self.newest_list = list_number
-        self.hubs = self.owed = self.troubled = self.oldest_revision = 0
+        self.hubs = self.owed = self.passed_over = self.troubled = self.first_list = 0
         self.other_maps = False
         self.sources: list[tuple[Neighbour, int]] = []
         """Each neighbour that told of new hubs, with all that were known after that. Followed from
@@ -88,9 +87,10 @@ class Presence:
                     epoch.sources.append((link, merged))
                 epoch.oldest_list = min(epoch.oldest_list, theirs.oldest_list)
                 epoch.newest_list = max(epoch.newest_list, theirs.newest_list)
-                epoch.oldest_revision = min(epoch.oldest_revision, theirs.oldest_revision)
                 epoch.other_maps |= theirs.other_maps
-                if theirs.owed or theirs.troubled:
+                epoch.first_list = min(epoch.first_list, theirs.first_list)
+                if theirs.owed or theirs.passed_over or theirs.troubled:
+                    epoch.passed_over |= m.unpack_seats(theirs.passed_over)
                     epoch.owed |= m.unpack_seats(theirs.owed)
                     epoch.troubled |= m.unpack_seats(theirs.troubled)
                 return
@@ -136,10 +136,11 @@ class Presence:
         for e in self.epochs[: m.MAX_EPOCHS]:
             if told and room < e.hubs.bit_length() // 8:
                 break
-            hubs, owed, troubled = [m.pack_seats(bits) for bits in (e.hubs, e.owed, e.troubled)]
-            age_ms, lists = m.in_ms(now - e.began_at), (e.oldest_list, e.newest_list)
-            maps = e.other_maps, e.oldest_revision
-            epoch = m.Epoch(e.number, age_ms, hubs, *lists, owed, troubled, *maps)
+            epoch = m.Epoch(
+                e.number, m.in_ms(now - e.began_at), m.pack_seats(e.hubs), e.oldest_list,
+                e.newest_list, m.pack_seats(e.owed), m.pack_seats(e.troubled), e.other_maps,
+                m.pack_seats(e.passed_over), e.first_list,
+            )  # fmt: skip
             room -= len(m.encode(epoch))
             if room < 0 and told:
                 break

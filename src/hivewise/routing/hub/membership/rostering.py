@@ -1,15 +1,13 @@
 """The rosters that a hub gives its phones."""
 
-from typing import Final
 from zlib import crc32
 
 from hivewise.routing.greetings import Roster, encode
 from hivewise.routing.hub.membership.mesh import Mesh
-from hivewise.routing.labels import is_quorum, is_supermajority
 from hivewise.routing.params import ROSTER_HUBS
 from hivewise.routing.ring import VOLUNTEERS, draw, seats_in
-
-_STANDBYS: Final = 32
+from hivewise.routing.rosters import STANDBYS
+from hivewise.routing.rule import has_a_third, has_two_thirds
 
 
 class Rostering:
@@ -33,10 +31,10 @@ class Rostering:
             self._rosters[part] = encode(
                 Roster(
                     [(seat, members[seat].address) for seat in drawn],
-                    [address for _, address in standbys[-_STANDBYS:]],
-                    is_supermajority(directory.known, directory.seating.lists),
+                    [address for _, address in standbys[-STANDBYS:]],
+                    has_two_thirds(directory.known, directory.seating.lists),
                     directory.edition,
-                    is_quorum(directory.known, directory.seating.lists[:1]),
+                    has_a_third(directory.known, directory.seating.lists[:1]),
                 )
             )
         return self._rosters[part]

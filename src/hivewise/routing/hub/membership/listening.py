@@ -1,0 +1,31 @@
+"""Tells the rule whom a hub hears, and whether changes may be failing to reach it."""
+
+from math import inf
+
+from hivewise.routing.hub.membership.directory import Directory
+from hivewise.routing.hub.membership.presence import Presence, marks_of
+from hivewise.routing.params import PRESENT_S
+from hivewise.routing.rule import Hearing, has_a_third, has_two_thirds
+
+
+class Listening:
+    def __init__(self, directory: Directory, presence: Presence, now: float) -> None:
+        self._directory, self._presence = directory, presence
+        self._marks = marks_of(1 << directory.own.seat)
+        self.hearing, self.shut = Hearing(now), False
+        self.most_at = now
+        """When it last heard two thirds, whatever their lists. Without that it searches for the
+        missing hubs, so a new hub is given a moment."""
+
+    def hear(self, now: float, present: int, door_shut: bool) -> None:
+        seating, presence = self._directory.seating, self._presence
+        third_at = presence.heard_at(lambda hubs: has_a_third(hubs, seating.lists))
+        most_at = presence.heard_at(lambda hubs: has_two_thirds(hubs, seating.lists))
+        self.most_at, self.shut = max(self.most_at, most_at), door_shut
+        for epoch in presence.since(now - PRESENT_S):
+            self.shut |= epoch.other_maps or epoch.owed & self._marks == self._marks
+            if epoch.newest_list > seating.number:
+                third_at = most_at = -inf
+        if any(epoch.oldest_list < seating.number for epoch in presence.since(most_at)):
+            most_at = -inf
+        self.hearing.see(now, present, third_at, most_at, self.shut)

@@ -1,0 +1,63 @@
+"""Listed hubs that run a release which this one cannot work with.
+
+Their phones' answers never reach this half of the network, so it labels while any is running.
+"""
+
+from typing import Final
+
+from msgspec import Raw
+
+from hivewise.routing import saved
+from hivewise.routing.greetings import Member, Part
+from hivewise.routing.hub.membership.directory import Directory
+from hivewise.routing.interface import Host
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.ring import FIRST_LISTED
+
+_GONE_S: Final = 15.0
+"""A hub pings each missing neighbour and seed more often than this."""
+
+
+class _FormerMemory(Part, frozen=True):
+    """What 0.6.0 kept on its disk."""
+
+    partitioned: Raw
+    initialised: Raw
+    oldest_list: int
+    homes: Raw
+    roster: Raw
+    members: list[Member]
+
+
+def hubs_before_upgrade(memory: bytes) -> list[Member]:
+    """A hub of 0.6.0 cannot link to this one, so only the disk says where to look for it."""
+    former = saved.read(memory, _FormerMemory)
+    return [] if former is None else [one for one in former.members if one.seat >= FIRST_LISTED]
+
+
+class Versions:
+    def __init__(self, host: Host, directory: Directory, protocol: int) -> None:
+        self._host, self._directory, self._protocol = host, directory, protocol
+        self.spoken: dict[Neighbour, int] = {}
+        """The protocol that each peer has named."""
+
+    def agrees(self, link: Neighbour) -> bool:
+        return self.spoken.get(link) == self._protocol
+
+    def others(self) -> int:
+        """How many have linked with another protocol, or answer pings in another wire version."""
+        return len(self._linked()) + len(self._host.wire.other_versions)
+
+    def _linked(self) -> list[Neighbour]:
+        listed = self._directory.seating.seat_of
+        others = [link for link, protocol in self.spoken.items() if protocol != self._protocol]
+        return [link for link in others if link.name in listed]
+
+    def sweep(self) -> None:
+        """So that labels end when the last of them is switched off."""
+        heard = self._host.wire.other_versions
+        for address, at in list(heard.items()):
+            if self._host.agenda.listened_s(at) > _GONE_S:
+                del heard[address]
+        for link in self._linked():
+            link.probe()
