@@ -11,7 +11,7 @@ from hivewise.pki.hublist import Contents, HubList, KnownList
 from hivewise.routing import greetings as m
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.ring import FIRST_LISTED
-from tests.sim.town import any_seed, named, town
+from tests.sim.town import any_seed, mesh_of, named, town
 
 pytestmark = pytest.mark.source  # compiled code refuses stand-ins for its classes
 
@@ -99,7 +99,7 @@ def test_every_hub_learns_where_a_box_has_moved_to_while_it_was_down(seed):
     story.move("f5")
     story.start("f5")
     story.run(10)
-    directories = [story.devices[name].router.hub.mesh.directory for name in named(story, "f")]
+    directories = [mesh_of(story, name).directory for name in named(story, "f")]
     assert {one.members[FIRST_LISTED + 5].address for one in directories} == {
         story.devices["f5"].address
     }

@@ -20,7 +20,7 @@ def test_the_runner_up_answers_in_time_for_an_expert_that_has_just_frozen(seed):
 def test_the_runner_up_is_asked_at_once_where_the_best_is_known_to_be_slow(seed):
     story = street(seed, links="city", cy=0.75)
     story.impair("ann", delay_s=0.4)
-    link = story.devices["f0"].router.links.all["ann"]
+    link = story.devices["f0"].router.parts.links.all["ann"]
     link.rtt_s = 0.8
     asked = story.ask("bob", ROAD)
     assert asked.node == "cy" and asked.wait_s < 0.3

@@ -9,7 +9,7 @@ HOME, NEXT_DOOR, WORK = Story.context(0), Story.context(1), Story.context(255)
 
 
 def ann_commutes():
-    story = Story(Peer, links="none")
+    story = Story(Peer, links="none", deposit_s=0)
     story.fog("keeper")
     story.phone("ann", dict.fromkeys([HOME, NEXT_DOOR, WORK], 0.8), relay=False)
     story.phone("reader", relay=False)
@@ -40,7 +40,7 @@ def test_a_step_ends_the_lease_in_its_own_zone_alone():
 
 @pytest.mark.long
 def test_a_path_names_no_home_of_the_expert_outside_the_zone():
-    story = Story(Peer, links="none")
+    story = Story(Peer, links="none", deposit_s=0)
     for n in range(40):
         story.fog(f"f{n}")
         story.run(0.25)

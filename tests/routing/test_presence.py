@@ -7,7 +7,7 @@ import pytest
 
 from hivewise.links.wire import MAX_PAYLOAD
 from hivewise.routing import greetings as m
-from hivewise.routing.hub.membership.presence import EVERY_MARK, Presence, marks_of
+from hivewise.routing.hub.membership.presence import Presence, marks_of
 from hivewise.routing.params import EPOCH_S, PRESENT_S
 from hivewise.routing.ring import seats_in
 from tests.sim.town import any_seed
@@ -150,7 +150,8 @@ def test_sources_lead_to_a_hub_with_no_loop(seed):
 @pytest.mark.parametrize("seats", [1, 1000, 2000, 2700, 4032, 4160, m.SEATS])
 def test_a_heartbeat_fits_a_packet_however_many_hubs_are_missing(seats):
     def enter(epoch):
-        epoch.hubs, epoch.owed = 1 << seats - 1, EVERY_MARK
+        epoch.hubs, epoch.owed = 1 << seats - 1, (1 << 160) - 1
+        epoch.passed_over, epoch.first_list = epoch.owed, 1 << 40
         epoch.troubled, epoch.other_maps = (1 << 64) - 1, True
 
     presence = Presence(0, enter)
@@ -158,6 +159,7 @@ def test_a_heartbeat_fits_a_packet_however_many_hubs_are_missing(seats):
     for second in range(1000):
         presence.advance(second * EPOCH_S)
     beat = m.Heartbeat(9999, 255, 1 << 20, True, 1 << 31, presence.message(1000.0), 1 << 39, True)
+    beat.founding = True
     assert beat.epochs and len(m.encode(beat)) + 2 <= MAX_PAYLOAD
     assert len(presence.epochs) <= 3 * m.MAX_EPOCHS
 

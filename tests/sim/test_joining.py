@@ -7,7 +7,7 @@ import pytest
 from hivewise.lab.sim.medium import NAT_EXPIRY_S
 from hivewise.lab.sim.story import Story
 from hivewise.routing.peer import Peer
-from tests.sim.town import SPARE, any_seed, named, road, survey, town
+from tests.sim.town import SPARE, any_seed, both_ways, named, road, survey, town
 
 
 def test_a_node_started_before_its_seed_is_not_ready_and_then_joins_unaided():
@@ -22,8 +22,9 @@ def test_a_node_started_before_its_seed_is_not_ready_and_then_joins_unaided():
     assert story.ask("early", SPARE).node == "seed"
 
 
-def test_a_node_whose_seeds_are_all_gone_rejoins_through_the_peers_that_it_saved():
-    story = town(fog=6)
+@both_ways
+def test_a_node_whose_seeds_are_all_gone_rejoins_through_the_peers_that_it_saved(deposit_s):
+    story = town(fog=6, deposit_s=deposit_s)
     story.kill("f0", "f1", "f2")
     story.run(20)
     story.start("p5")
@@ -44,8 +45,9 @@ def test_a_node_whose_seeds_are_all_gone_rejoins_through_the_peers_that_it_saved
     ],
 )
 @pytest.mark.long
-def test_sides_merge_within_15_s_of_a_partition_in_which_they_forgot_each_other(inside):
-    story, inside = town(), inside.split()
+@both_ways
+def test_sides_merge_within_15_s_of_a_partition_in_which_they_forgot_each_other(inside, deposit_s):
+    story, inside = town(deposit_s=deposit_s), inside.split()
     heal = story.partition(*inside)
     story.run(220)  # until links, offers and trust have all run out
     heal()
@@ -56,8 +58,9 @@ def test_sides_merge_within_15_s_of_a_partition_in_which_they_forgot_each_other(
     assert survey(story, askers=without, experts=within) >= 0.98
 
 
-def test_a_newcomer_at_an_old_address_is_not_taken_for_the_node_that_moved():
-    story = town()
+@both_ways
+def test_a_newcomer_at_an_old_address_is_not_taken_for_the_node_that_moved(deposit_s):
+    story = town(deposit_s=deposit_s)
     old_address = story.devices["f3"].address
     story.kill("f3")
     story.move("f3")
@@ -72,8 +75,9 @@ def test_a_newcomer_at_an_old_address_is_not_taken_for_the_node_that_moved():
     assert survey(story) >= 0.98
 
 
-def test_a_newcomer_at_an_expert_s_old_address_inherits_none_of_its_offers():
-    story = town()
+@both_ways
+def test_a_newcomer_at_an_expert_s_old_address_inherits_none_of_its_offers(deposit_s):
+    story = town(deposit_s=deposit_s)
     old_address = story.devices["p3"].address
     story.move("p3")
     story.phone("newcomer", start=False)
@@ -83,11 +87,13 @@ def test_a_newcomer_at_an_expert_s_old_address_inherits_none_of_its_offers():
     asked = story.load(["p0", "p1", "p2"], [road("p3")], 20, 3)
     assert {one.node for one in asked} == {"p3"}
     assert not any("newcomer" in one.visits for one in asked)
-    assert not any("newcomer" in story.devices[f].router.entries().values() for f in story.devices)
+    entries = [one for device in story.devices.values() for one in device.router.entries().items()]
+    assert "newcomer" not in [story.resolve(node, context) for context, node in entries]
 
 
-def test_an_expert_behind_a_nat_is_reached_after_any_idle_time():
-    story = town(relay=False)
+@both_ways
+def test_an_expert_behind_a_nat_is_reached_after_any_idle_time(deposit_s):
+    story = town(relay=False, deposit_s=deposit_s)
     assert story.devices["p2"].nat is not None
     for idle_s in (NAT_EXPIRY_S - 1, NAT_EXPIRY_S + 1, 10 * NAT_EXPIRY_S):
         story.run(idle_s)
@@ -104,14 +110,15 @@ def test_a_listed_box_that_finds_no_other_is_a_hub_and_knows_what_it_is_missing(
     assert (status.role, status.gauges["hubs"], status.gauges["hubs_missing"]) == ("fog", 2, 1)
 
 
-def test_a_phone_that_finds_no_hub_becomes_one():
+def test_a_phone_that_finds_no_hub_becomes_one_for_another():
     """It changes roles in the middle of a tick, which the compiled build once could not."""
-    story = town(fog=15, phones=1)
+    story = town(fog=15, phones=2)
     story.run(30)
     assert story.status("p0").role == "leaf"
-    story.partition("p0")
-    story.run(40)
-    assert story.status("p0").role == "volunteer"
+    story.partition("p0", "p1")
+    story.load(["p0", "p1"], [SPARE], 1, 40)
+    assert "volunteer" in [story.status(name).role for name in ("p0", "p1")]
+    assert survey(story) >= 0.98
 
 
 @any_seed

@@ -1,11 +1,10 @@
-"""An expert that misses an ask is asked again in time, and meanwhile hides nobody else."""
+"""A live expert that misses an ask is asked again in time, and meanwhile hides nobody else."""
 
 import pytest
-from hivewise.routing.hub.keeper.offers import EXPERTS
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing.params import ACTIVE_S, GRACE_S, REST_S, TRUST_S
+from hivewise.routing.params import ACTIVE_S, GRACE_S, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers
 
@@ -15,7 +14,7 @@ ROAD = Story.context(7)
 
 def outvoted(seed, boxes=1, links="none", **settings):
     """`ann` and `bob` agree against `bike`, the most confident."""
-    story = Story(Peer, seed=seed, links=links)
+    story = Story(Peer, deposit_s=0, seed=seed, links=links)
     story.boxes([f"f{n}" for n in range(boxes)], **settings)
     for name, confidence, seconds in ("bike", 0.9, 120), ("ann", 0.7, 60), ("bob", 0.6, 61):
         story.phone(name, {ROAD: confidence}, seconds=seconds, dialable=False)
@@ -63,7 +62,7 @@ def test_a_disputed_answer_is_repeated_for_no_longer_than_the_lease(seed):
 
 @pytest.mark.parametrize("how", ["leave", "kill"])
 def test_a_lost_expert_hides_no_other_s_nearby_answer(seed, how):
-    story = Story(Peer, seed=seed, links="none")
+    story = Story(Peer, deposit_s=0, seed=seed, links="none")
     story.fog("f0")
     story.phone("ann", {Story.context(7, hour=9): 0.8}, dialable=False)
     story.phone("bob", {Story.context(7, hour=11): 0.8}, dialable=False, seconds=90)
@@ -77,7 +76,7 @@ def test_a_lost_expert_hides_no_other_s_nearby_answer(seed, how):
 
 
 def test_an_answer_that_its_asker_labels_has_the_best_confidence(seed):
-    story = Story(Peer, seed=seed, links="none")
+    story = Story(Peer, deposit_s=0, seed=seed, links="none")
     story.fog("f0", {ROAD: 0.8})
     story.phone("ann", {ROAD: 0.3}, dialable=False)
     story.settle()
@@ -94,7 +93,7 @@ def test_an_answer_that_its_asker_labels_has_the_best_confidence(seed):
 
 @pytest.mark.parametrize("links", ["none", "city"])
 def test_what_a_full_expert_cannot_take_is_refused_and_not_answered_poorly(seed, links):
-    story, roads = Story(Peer, seed=seed, links=links), [Story.context(n) for n in range(256)]
+    story, roads = Story(Peer, deposit_s=0, seed=seed, links=links), [Story.context(n) for n in range(256)]
     for n in range(4):
         story.fog(f"f{n}", dict.fromkeys(roads[n::4], 0.3))
     story.phone("van", dict.fromkeys(roads, 0.9), dialable=False, capacity=20)
@@ -108,22 +107,20 @@ def test_what_a_full_expert_cannot_take_is_refused_and_not_answered_poorly(seed,
 
 
 def test_a_resting_phone_is_asked_soon_after_all_the_road_s_experts_have_left(seed):
-    story, vans = Story(Peer, seed=seed), [f"van{n}" for n in range(EXPERTS)]
+    story, vans = Story(Peer, deposit_s=0, seed=seed), [f"van{n}" for n in range(6)]
     story.boxes(["f0", "f1"])
     for name in vans:
         story.phone(name, {ROAD: 0.95}, dialable=False)
     story.phone("rider", {ROAD: 0.8}, dialable=False)
     story.settle()
-    story.run(REST_S)
-    story.run_until(lambda: story.status("rider").neighbours, REST_S)
-    story.run_until(lambda: not story.status("rider").neighbours, REST_S)
+    story.run(TRUST_S)
     story.leave(*vans)
     story.run(15)
     assert story.ask("f0", ROAD).node == "rider"
 
 
 def test_a_full_expert_costs_a_phone_no_answer_about_other_roads(seed):
-    story, roads = Story(Peer, seed=seed, links="none"), [Story.context(n) for n in range(256)]
+    story, roads = Story(Peer, deposit_s=0, seed=seed, links="none"), [Story.context(n) for n in range(256)]
     story.fog("f0", {roads[0]: 0.8})
     story.phone("van", dict.fromkeys(roads[4:], 0.9), dialable=False, capacity=5)
     story.phone("ann", dialable=False)
@@ -139,7 +136,7 @@ def test_a_full_expert_costs_a_phone_no_answer_about_other_roads(seed):
 
 @pytest.mark.parametrize("how", ["leave", "kill", "erase"])
 def test_a_refusal_has_a_nearby_answer_once_the_context_s_last_expert_is_gone(seed, how):
-    story, riders = Story(Peer, seed=seed), ["ann", "bob", "cy"]
+    story, riders = Story(Peer, deposit_s=0, seed=seed), ["ann", "bob", "cy"]
     story.boxes(["f0", "f1"])
     story.publish("f1", {Story.context(ROAD >> SLOT_BITS, hour=9): 0.7})
     for name in riders:

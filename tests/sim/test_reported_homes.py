@@ -2,41 +2,39 @@
 
 import pytest
 
-from hivewise.routing.params import PROBE_S
-from tests.sim.poor_answers import ROAD, ask_for, town
+from hivewise.lab.sim.story import Story
+from hivewise.routing.peer import Peer
+from tests.sim.poor_answers import ROAD, ask_for
 from tests.sim.town import named
+
+
+def live_expert(seed):
+    story = Story(Peer, seed=seed, deposit_s=0)
+    story.boxes(f"f{n}" for n in range(8))
+    for name, confidence in ("low", 0.5), ("ann", 0.9):
+        story.phone(name, {ROAD: confidence}, dialable=False)
+    story.settle()
+    story.run(72)
+    return story
 
 
 @pytest.mark.parametrize("seed", [1, 2])
 def test_an_expert_that_has_found_a_new_home_does_not_name_its_dead_ones_again(seed):
-    story = town(seed, boxes=8)
-    story.publish("ann", {ROAD: 0.9})
-    story.run(60)
-    homes = story.devices["ann"].router.homes
-    dead = [home.link.name for home in homes.all]
+    story = live_expert(seed)
+    dead = story.status("ann").neighbours
     asker = next(box for box in named(story, "f") if box not in dead)
     story.kill(*dead)
     story.run(6)
     story.ask("ann", story.context(9))
-    story.run_until(lambda: any(h.settled and h.link.name not in dead for h in homes.all), 10)
+    story.run_until(lambda: story.ask(asker, ROAD).node == "ann", 10)
     assert {one.node for one in ask_for(story, asker, 5)} == {"ann"}
 
 
-def test_an_expert_that_is_back_with_its_agent_corrects_the_homes_that_it_reported():
-    story = town(1, boxes=8)
-    story.publish("ann", {ROAD: 0.9})
-    story.run(60)
+def test_an_expert_that_is_back_from_a_cut_reports_the_homes_that_it_has_now():
+    story = live_expert(1)
     heal = story.partition("ann")
     ask_for(story, "ann", 5)
     heal()
     ask_for(story, "ann", 3)
-    homes = story.devices["ann"].router.homes
-    other = next(box for box in named(story, "f") if box not in homes.placement.names())
-
-    def report_a_box_that_it_has_left(_):
-        homes._summary.homes = [other]
-        homes.published([])
-
-    story.network.call(story.devices["ann"], report_a_box_that_it_has_left)
-    story.run(PROBE_S + 1)
-    assert set(homes._summary.homes) & {home.link.name for home in homes.all}
+    story.run(4)
+    assert {story.ask(box, ROAD).node for box in named(story, "f")} == {"ann"}

@@ -1,20 +1,21 @@
 """A phone that could have been told of a new or moved box finds it when no other is in reach."""
 
 import pytest
-from hivewise.routing.hub.keeper.offers import EXPERTS
-
-from hivewise.lab.sim.story import Story
-from hivewise.routing.greetings import Advice, Advise, Roster, encode
-from hivewise.routing.params import GRACE_S, KEEP_ALIVE_S, REST_S
+from hivewise.routing.greetings import Roster, encode
+from hivewise.routing.messages import View
+from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rosters import better_roster, edition_of, roster_of
 from tests.sim.poor_answers import ROAD, ask_for, town
 from tests.sim.town import any_seed, listen, named, vouched_for
 
+CHECK_IN_S = 60
+"""An idle phone that deposits hears nothing for this long."""
+
 
 def knows_of(story, phone, box):
-    hubs = story.devices[phone].router.homes.search.known().hubs
+    hubs = roster_of(story.devices[phone].router.role.memory().roster).hubs
     return story.devices[box].address in [address for _, address in hubs]
 
 
@@ -48,7 +49,7 @@ def test_an_idle_phone_learns_that_a_box_has_moved(seed):
     moved = next(box for box in named(story, "f")[::-1] if box not in homes)
     story.move(moved)
     story.start(moved)
-    story.run(KEEP_ALIVE_S + GRACE_S)
+    story.run(CHECK_IN_S + GRACE_S)
     story.sever(["ann"], [box for box in named(story, "f") if box != moved])
     story.publish("ann", {ROAD: 0.9})
     story.run(GRACE_S)
@@ -62,7 +63,7 @@ def test_a_phone_learns_of_a_box_though_most_of_the_new_ones_are_not_yet_running
         story.add_box(name)
         story.kill(name)
     story.add_box("new")
-    story.run(KEEP_ALIVE_S + GRACE_S)
+    story.run(CHECK_IN_S + GRACE_S)
     assert knows_of(story, "ann", "new")
 
 
@@ -81,20 +82,17 @@ def test_a_box_with_an_older_list_makes_no_phone_forget_the_new_ones(seed):
 
 
 @any_seed
-def test_a_phone_that_only_checks_in_learns_of_a_box_from_a_hub_that_gives_no_advice(seed):
+def test_a_phone_that_only_checks_in_learns_of_a_box(seed):
     story = Story(Peer, seed=seed)
     story.boxes(["f0", "f1"])
-    for n in range(EXPERTS):
+    for n in range(6):
         story.phone(f"van{n}", {ROAD: 0.95}, dialable=False)
     story.phone("rider", {ROAD: 0.3}, dialable=False)
     story.settle()
-    story.run(2 * REST_S)
-    for box in "f0", "f1":  # as when it is behind
-        story.devices[box].router.links.endpoint.handlers[Advise] = lambda link, advise: None
+    story.run(260)
     story.add_box("new")
-    story.run(REST_S + GRACE_S)
+    story.run(130 + GRACE_S)
     assert knows_of(story, "rider", "new")
-    story.run_until(lambda: not story.status("rider").neighbours, GRACE_S)
 
 
 @any_seed
@@ -104,7 +102,7 @@ def test_a_new_roster_is_sent_to_each_phone_once(seed):
     said = listen(story)
     story.add_box("new")
     story.load(["ann"], [ROAD], 1, 6 * GRACE_S)
-    rosters = [one.roster for _, to, one in said if to == "ann" and isinstance(one, Advice)]
+    rosters = [one.roster for _, to, one in said if to == "ann" and isinstance(one, View)]
     assert 0 < len([one for one in rosters if one]) == len(set(rosters) - {b""})
 
 
@@ -129,7 +127,7 @@ def test_a_phone_finds_a_former_home_that_has_moved_and_is_cut_off_from_the_othe
 
 def test_an_address_is_forgotten_only_on_the_word_of_a_hub_that_hears_that_box():
     def roster(host):
-        return encode(Roster([(FIRST_LISTED, (host, 1))], [], True, edition_of(1, 1, 0, 0), True))
+        return encode(Roster([(FIRST_LISTED, (host, 1))], [], True, edition_of(1, 1), True))
 
     stale, moved = roster("10.0.0.1"), roster("10.0.0.2")
     both = better_roster(stale, moved, unheard=1 << FIRST_LISTED)

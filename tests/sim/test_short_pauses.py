@@ -2,13 +2,14 @@
 
 import pytest
 
-from tests.sim.town import town
+from tests.sim.town import both_ways, town
 
 
 @pytest.mark.parametrize("seed", [1, 17, 20])
-def test_after_a_short_pause_phones_keep_their_home_and_are_served_at_once(seed):
+@both_ways
+def test_after_a_short_pause_phones_keep_their_home_and_are_served_at_once(seed, deposit_s):
     """On these seeds the hub is absent for a moment, or has swallowed a phone's whole trip."""
-    story = town(fog=2, phones=8, seed=seed, links="none", lease_s=0)
+    story = town(fog=2, phones=8, seed=seed, links="none", lease_s=0, deposit_s=deposit_s)
     story.run(story.random.random() * 2)
     linked = story.status("f0").neighbours
 

@@ -11,7 +11,7 @@ pytestmark = any_seed
 
 
 def two_experts(seed, boxes):
-    story = Story(Peer, seed=seed)
+    story = Story(Peer, seed=seed, deposit_s=0)
     story.boxes(f"f{n}" for n in range(boxes))
     for name, confidence in ("ann", 0.8), ("low", 0.4):
         story.phone(name, {SPARE: confidence}, dialable=False)

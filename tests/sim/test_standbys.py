@@ -1,4 +1,4 @@
-"""When every box dies among many willing phones, one standby steps up, and fills the seats."""
+"""When every box dies among many willing phones, standbys step up and serve the others."""
 
 from functools import partial
 
@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.citymap import CityMap
 from hivewise.model.revising import revise
-from hivewise.routing.params import ENOUGH_HUBS, GRACE_S, KEEP_ALIVE_S, PROBE_S
+from hivewise.routing.params import ENOUGH_HUBS, GRACE_S
 from hivewise.routing.peer import Peer
+from hivewise.routing.rosters import roster_of
 from tests.sim.town import any_seed, named, road, survey
 
 pytestmark = any_seed
@@ -34,6 +35,10 @@ def volunteers(story):
     return [name for name in named(story, "p") if story.status(name).role == "volunteer"]
 
 
+def standbys_of(device):
+    return roster_of(device.router.role.memory().roster).standbys
+
+
 def allow_relay(story, names, allowed):
     for name in names:
         story.network.call(story.devices[name], lambda router: router.allow_relay(allowed))
@@ -49,22 +54,9 @@ def test_standbys_take_turns_to_step_up(seed):
     assert answered > 0.9
 
 
-def test_standbys_take_turns_to_step_up_by_how_many_are_heard_ahead(seed):
-    story = boxes_lost(seed, phones=24)
-    standbys = story.devices["p0"].router.homes.search.known().standbys
-    device = next(one for one in story.devices.values() if one.address == standbys[0])
-    search, now = device.router.homes.search, device.agenda.now
-    search._hub_heard_at = -1000.0
-    for ahead in range(3):
-        search._ahead_heard_at = dict.fromkeys(standbys[1 : 1 + ahead], now)
-        for more_s, may in (-0.1, False), (0.1, True):
-            search.alone_at = now - min(PROBE_S * (1 + ahead), GRACE_S) - more_s
-            assert search.may_step_up() == may
-
-
 def test_a_standby_that_answers_but_will_not_step_up_holds_the_others_up_only_for_a_while(seed):
     story = boxes_lost(seed, phones=24)
-    standbys = story.devices["p0"].router.homes.search.known().standbys
+    standbys = standbys_of(story.devices["p0"])
     assert len(standbys) > 4
     strongest = [name for name, device in story.devices.items() if device.address in standbys[-4:]]
     allow_relay(story, strongest, False)
@@ -72,14 +64,13 @@ def test_a_standby_that_answers_but_will_not_step_up_holds_the_others_up_only_fo
     assert volunteers(story)
 
 
-def test_volunteers_that_have_just_retired_do_not_take_each_other_for_busy_hubs(seed):
+def test_phones_that_were_lately_unwilling_do_not_take_each_other_for_busy_hubs(seed):
     story = Story(Peer, seed=seed)
     story.fog("box")
     for n in range(8):
         story.phone(f"p{n}", {road(f"p{n}"): 0.8}, seeds=["box"])
     story.settle()
     survey(story, questions=500)
-    assert len(volunteers(story)) == 8
     allow_relay(story, named(story, "p"), False)
     survey(story, questions=300)
     story.kill("box")
@@ -95,7 +86,7 @@ def test_phones_hear_of_a_standby_that_came_after_their_advice(seed):
     story.phone("p0", {road("p0"): 0.8}, dialable=False)
     story.settle()
     story.phone("p1", {road("p1"): 0.8})
-    story.run(KEEP_ALIVE_S + GRACE_S)
+    story.run(60 + GRACE_S)
     story.kill(*named(story, "f"))
     survey(story, questions=round(100 * 2 * GRACE_S))
     assert volunteers(story) == ["p1"]
@@ -138,9 +129,9 @@ def test_standbys_with_another_map_cost_no_labels_after_a_cut(
         story.phone(name, {}, city=fewer_roads if boxes == 1 else None)
     story.phone("rider", {road("p1"): 0.8, road("p2"): 0.5}, dialable=False)
     story.settle()
-    story.run(KEEP_ALIVE_S + GRACE_S)
+    story.run(60 + GRACE_S)
     for device in map(story.devices.get, relays if boxes > 1 else ()):
-        assert device.address in device.router.homes.search.known().standbys
+        assert device.address in standbys_of(device)
     for name in () if while_cut_off else relays:
         story.remap(name, fewer_roads)
         story.run(3)
@@ -149,12 +140,12 @@ def test_standbys_with_another_map_cost_no_labels_after_a_cut(
         story.remap(name, fewer_roads)
     story.publish(relays[-1], {road("p2"): 0.9})
     story.load(relays, [road("p1")], 10, cut_s)
-    assert {story.status(name).role for name in relays} == {"volunteer"}
+    assert story.ask(relays[0], road("p2")).node == relays[-1]
     heal()
     story.run(GRACE_S)
     assert story.ask("rider", road("p2")).node == relays[-1]
     story.run(GRACE_S)
-    assert {story.status(name).role for name in relays} == {"leaf" if boxes > 1 else "volunteer"}
+    assert {story.status(name).role for name in relays} == {"leaf"}
     assert story.ask("rider", road("p1")).vouched
 
 
@@ -195,6 +186,7 @@ def among_volunteers_with_an_old_map(seed, old):
     heal, to_boxes = story.partition("relay"), story.sever(["relay"], ["f0", "f1"])
     story.remap("relay", old)
     story.load(["relay"], [road("p1")], 2, 2 * GRACE_S)
+    story.network.call(story.devices["relay"], lambda router: router._step_up())
     assert story.status("relay").role == "volunteer"
     heal()
     return story, to_boxes

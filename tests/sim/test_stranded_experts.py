@@ -3,7 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
-from hivewise.routing.params import FULL_MESH, KEEP_ALIVE_S, SEARCH_S
+from hivewise.routing.params import FULL_MESH
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, named
 
@@ -11,13 +11,13 @@ EXPERTS = 300
 
 
 def idle_experts(seed):
-    story = Story(Peer, seed=seed, city=grid_city(24))
+    story = Story(Peer, seed=seed, city=grid_city(24), deposit_s=0)
     story.boxes(f"f{n}" for n in range(FULL_MESH + 2))
     story.settle()
     for n, segment in enumerate(story.random.sample(range(24 * 24), EXPERTS)):
         story.phone(f"p{n}", {Story.context(segment): 0.8}, dialable=False)
         story.run(0.02)
-    story.run(KEEP_ALIVE_S + SEARCH_S)
+    story.run(37)
     return story
 
 
@@ -34,7 +34,7 @@ def lose_half(story):
                 away_s[phone] = story.now - began
         return len(away_s) == EXPERTS
 
-    story.run_until(all_are_back, KEEP_ALIVE_S + SEARCH_S)
+    story.run_until(all_are_back, 37)
     return list(away_s.values())
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.peer import Peer
-from tests.sim.town import any_seed, named, road
+from tests.sim.town import any_seed, both_ways, named, road
 from tests.sim.upkeep import assert_under_the_ceilings, upkeep
 
 TROUBLES = {
@@ -21,8 +21,9 @@ TROUBLES = {
 )
 @any_seed
 @pytest.mark.long
-def test_upkeep_stays_under_its_ceiling(seed, trouble, count, monkeypatch):
-    story = Story(Peer, seed=seed)
+@both_ways
+def test_upkeep_stays_under_its_ceiling(seed, trouble, count, monkeypatch, deposit_s):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes(f"f{n}" for n in range(32))
     phones = [story.phone(f"p{n}", {road(f"p{n}"): 0.8}, dialable=False).name for n in range(24)]
     story.settle()

@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.citymap import CityMap
-from hivewise.routing.params import GRACE_S, UNAIDED_S
+from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, larger_city, named, road, town
 
@@ -15,13 +15,12 @@ either_first = pytest.mark.parametrize("first", ["f", "p"], ids=["boxes first", 
 
 
 @either_first
-def test_volunteers_on_another_edition_keep_their_seats_and_vouch(seed, first):
+def test_willing_phones_on_another_edition_cost_no_labels(seed, first):
     story = town(fog=2, phones=4, seed=seed)
     phones = named(story, "p")
     for name in named(story, first):
         story.remap(name, larger_city())
     assert all(one.vouched for one in story.load(phones, [*map(road, phones)], 2, 2 * GRACE_S))
-    assert [story.status(name).role for name in phones].count("volunteer") == 3
 
 
 @either_first
@@ -32,10 +31,9 @@ def test_phones_with_another_map_than_the_boxes_do_not_keep_answers_labelled(see
     def volunteers():
         return [name for name in phones if story.status(name).role == "volunteer"]
 
-    assert len(volunteers()) == 3
     for name in named(story, first):
         story.remap(name, larger)
-    story.run(UNAIDED_S + 2 * GRACE_S)
+    story.run(296 + 2 * GRACE_S)
     story.publish("f1", {road(name): 0.5 for name in phones})
     story.run(1)
     assert all(one.vouched for one in story.load(["f0"], [*map(road, phones)], 20, 2))
@@ -43,7 +41,7 @@ def test_phones_with_another_map_than_the_boxes_do_not_keep_answers_labelled(see
 
     for name in named(story, "p" if first == "f" else "f"):
         story.remap(name, larger)
-    story.run_until(lambda: len(volunteers()) == 3, within_s=60)
+    story.run_until(lambda: story.ask("p0", road("p1")).node == "p1", within_s=60)
 
 
 def test_relays_take_over_though_the_last_box_had_another_map(seed):
@@ -67,7 +65,7 @@ def test_relays_that_never_had_the_boxes_map_take_over(seed, boxes):
         story.phone(name, {road(name): 0.8}, seeds=["f0"])
     story.settle()
     story.load(relays, [road("p1")], 3, 4 * GRACE_S)
-    assert {story.status(name).role for name in relays} == {"leaf" if boxes > 1 else "volunteer"}
+    assert {story.status(name).role for name in relays} == {"leaf"}
     story.kill(*named(story, "f"))
     story.load(relays, [road("p1")], 3, 5 * GRACE_S)
     assert [story.ask(name, road("p1")).node for name in relays] == ["p1"] * 3

@@ -7,7 +7,7 @@ from hivewise.lab.sim.wire import SimWire
 WINDOW_S = 5
 CEILINGS = {"fog": (150, 2), "phone": (75, 2)}
 """Packets and dials a second, over any `WINDOW_S`, however many hubs are missing or slow.
-On a list of over 128, a hub with no supermajority also pings each missing one every 3 s."""
+On a list of over 128, a hub that hears under two thirds also pings each missing one every 3 s."""
 
 
 def upkeep(story, monkeypatch, seconds, each_window=lambda: None):
