@@ -2,7 +2,18 @@
 
 from hivewise.routing.messages import View
 from hivewise.routing.params import ACTIVE_S, GRACE_S
-from tests.sim.town import any_seed, both_ways, entry_of, links_of, listen, mesh_of, named, road, survey, town
+from tests.sim.town import (
+    any_seed,
+    both_ways,
+    entry_of,
+    links_of,
+    listen,
+    mesh_of,
+    named,
+    road,
+    survey,
+    town,
+)
 
 
 def resting_phone(seed):
@@ -56,7 +67,9 @@ def test_a_phone_leaves_a_home_that_cannot_hear_it(seed):
 @any_seed
 def test_a_rare_asker_looks_for_a_missing_box_that_was_never_its_home(seed):
     story = resting_phone(seed)
-    advised = [name for name in named(story, "f") if name in story.devices["rare"].wire_disk.names.values()]
+    advised = [
+        name for name in named(story, "f") if name in story.devices["rare"].wire_disk.names.values()
+    ]
     seeds = ("f0", "f1", "f2", "f3")
     lone = next(box for box in named(story, "f") if box not in (*advised, *seeds))
     story.sever([lone], [name for name in story.devices if name not in (lone, "rare")])

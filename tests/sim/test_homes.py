@@ -9,7 +9,18 @@ from hivewise.routing.greetings import Hello
 from hivewise.routing.messages import CheckIn, Deposit
 from hivewise.routing.params import ACTIVE_S, EPOCH_S, GRACE_S, HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.peer import Peer
-from tests.sim.town import any_seed, both_ways, entry_of, keepers, listen, mesh_of, named, road, survey, town
+from tests.sim.town import (
+    any_seed,
+    both_ways,
+    entry_of,
+    keepers,
+    listen,
+    mesh_of,
+    named,
+    road,
+    survey,
+    town,
+)
 
 MAIN_ROAD = Story.context(120)
 
@@ -79,7 +90,9 @@ def test_an_asker_that_leaves_the_hub_it_last_heard_still_watches_another(seed):
     advised = story.status("ann").neighbours
     stranger = story.devices[next(box for box in named(story, "f") if box not in advised)]
     story.ask("ann", road("p0"))
-    story.network.call(story.devices["ann"], lambda router: router.parts.links.dial(stranger.address))
+    story.network.call(
+        story.devices["ann"], lambda router: router.parts.links.dial(stranger.address)
+    )
     story.run(GRACE_S)
     assert story.ask("ann", road("p0")).vouched
 
@@ -208,11 +221,16 @@ def test_among_far_keepers_a_live_expert_s_homes_keep_its_roads(city):
 
     said = listen(city)
     city.phone("ann", {Story.context(3): 0.3, Story.context(250): 0.9}, seeds=["f198"], live=True)
-    city.phone("bob", knows([8, 70, 140, 200, 254], 0.9) | knows([33], 0.01), seeds=["f198"], live=True)
+    city.phone(
+        "bob", knows([8, 70, 140, 200, 254], 0.9) | knows([33], 0.01), seeds=["f198"], live=True
+    )
     city.run(4)
     ann, bob = (set(city.status(name).neighbours) for name in ("ann", "bob"))
     assert len(ann) == HOMES and ann & set(keepers(city, Story.context(250)))
-    assert sum(bool(bob & set(keepers(city, Story.context(s)))) for s in (8, 70, 140, 200, 254)) >= HOMES
+    assert (
+        sum(bool(bob & set(keepers(city, Story.context(s)))) for s in (8, 70, 140, 200, 254))
+        >= HOMES
+    )
     assert [len(set(sent_to(said, name, Deposit))) for name in ("ann", "bob")] == [1, 1]
 
 

@@ -93,7 +93,10 @@ def test_an_answer_that_its_asker_labels_has_the_best_confidence(seed):
 
 @pytest.mark.parametrize("links", ["none", "city"])
 def test_what_a_full_expert_cannot_take_is_refused_and_not_answered_poorly(seed, links):
-    story, roads = Story(Peer, deposit_s=0, seed=seed, links=links), [Story.context(n) for n in range(256)]
+    story, roads = (
+        Story(Peer, deposit_s=0, seed=seed, links=links),
+        [Story.context(n) for n in range(256)],
+    )
     for n in range(4):
         story.fog(f"f{n}", dict.fromkeys(roads[n::4], 0.3))
     story.phone("van", dict.fromkeys(roads, 0.9), dialable=False, capacity=20)
@@ -120,7 +123,10 @@ def test_a_resting_phone_is_asked_soon_after_all_the_road_s_experts_have_left(se
 
 
 def test_a_full_expert_costs_a_phone_no_answer_about_other_roads(seed):
-    story, roads = Story(Peer, deposit_s=0, seed=seed, links="none"), [Story.context(n) for n in range(256)]
+    story, roads = (
+        Story(Peer, deposit_s=0, seed=seed, links="none"),
+        [Story.context(n) for n in range(256)],
+    )
     story.fog("f0", {roads[0]: 0.8})
     story.phone("van", dict.fromkeys(roads[4:], 0.9), dialable=False, capacity=5)
     story.phone("ann", dialable=False)

@@ -1,6 +1,8 @@
 """A phone that could have been told of a new or moved box finds it when no other is in reach."""
 
 import pytest
+
+from hivewise.lab.sim.story import Story
 from hivewise.routing.greetings import Roster, encode
 from hivewise.routing.messages import View
 from hivewise.routing.params import GRACE_S

@@ -1,6 +1,11 @@
 """A willing phone that some hubs cannot reach is still asked, and never twice."""
 
 import pytest
+from msgspec.structs import replace
+
+from hivewise.lab.sim.story import Story, grid_city
+from hivewise.model.context import SLOT_MASK
+from hivewise.model.revising import revise
 from hivewise.routing.hub.messages import Carried
 from hivewise.routing.messages import Ask, Reply
 from hivewise.routing.params import GRACE_S

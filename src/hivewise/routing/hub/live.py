@@ -8,6 +8,7 @@ from typing import Final
 from hivewise.model.context import Context, split
 from hivewise.routing.asking import Expert, query_of, reserve_for
 from hivewise.routing.calls import Calls, refusal
+from hivewise.routing.claims import TAKEN
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import Carried
 from hivewise.routing.hub.query import Query
@@ -52,6 +53,10 @@ class Live:
             return None
         ask, deadline = Ask(self._random.getrandbits(63), 0, segment, slot), now + _PATIENCE_S
         if query is not None:
+            if not (query.may_ask_phones or self._is_hub(offer, via)):
+                query.shortfall = TAKEN
+                return None
+            ask.claim = query.claim
             if query.hops_left <= len(via) - self._is_hub(offer, via):
                 query.shortfall = "hop_limit"
                 return None
@@ -103,9 +108,9 @@ class Live:
             offer.answer, offer.asked_at, offer.held.failed_at = answer, fetching.began_at, -inf
             if fetching.starter is not None:
                 fetching.starter.reached.append(offer.node)
-        elif reply is not None and reply.reason == "busy":
+        elif reply is not None and reply.reason in ("busy", TAKEN):
             for query in fetching.waiting:
-                query.shortfall = "busy" if query is fetching.starter else query.shortfall
+                query.shortfall = reply.reason if query is fetching.starter else query.shortfall
         else:
             offer.held.failed_at, offer.held.failures = self._agenda.now, offer.held.failures + 1
         for query in fetching.waiting:
@@ -135,7 +140,7 @@ class Live:
             self._agenda.at(self._agenda.now, partial(done, None))
         else:
             request = Carried(ask.id, 0, node, ask, via[1:]) if via else ask
-            self._calls.make(link, request, deadline, done)
+            self._calls.make(link, request, deadline, done, ask.claim)
 
 
 def _pass_back(visit: Visit, reply: Reply | None) -> None:
