@@ -1,14 +1,14 @@
 """How much this node does for others, when it must say that it is busy, and how repair backs off.
 
-`Agenda.behind` is the one signal that the processor is short. A hub then gives up, in this order:
-opinions; advice and handshakes; relaying; new questions. Its capacity is shared out in that order.
+A box that is short of processor time drops new questions unread, in its short buffer. One that is
+past its capacity refuses them. Either way it tells phones how far apart to keep their questions.
 """
 
 from math import ceil, exp, inf, log
 from random import Random
 from typing import Final
 
-from hivewise.links.agenda import BEHIND_S, Agenda
+from hivewise.links.agenda import Agenda
 from hivewise.links.link import Link
 from hivewise.links.wire import Wire
 from hivewise.routing.params import EPOCH_S, OVERDUE_S, RETRY_S, SEARCH_S
@@ -19,9 +19,6 @@ _SLICE_S: Final = 0.05
 _SMOOTHING: Final = 0.15
 _WINDOW_S: Final = 0.5
 """A window times its round trip. With more, a crowd's repair fills every queue."""
-_THROTTLE_S: Final = 2.0
-_ALWAYS_SENT: Final = 3
-"""A phone judges by about this long, and sends this many in that time whatever came of them."""
 _REVIEW_S: Final = 0.1
 _LASTING_S: Final = 0.35
 """A surplus that ends sooner was a burst or a stall, and paces nobody."""
@@ -37,26 +34,15 @@ _BAD_SECONDS: Final = 3
 _SILENT_GAP_S: Final = 0.25
 """A phone keeps this gap once most of its questions have gone unanswered for so many seconds."""
 _OVERLOAD_S: Final = 10.0
-"""Hubs take about this long to come back from a surge, and questions time out meanwhile."""
-_QUEUE_S: Final = 0.015
-"""The wait that shares are steered to. A question may wait at hubs six times."""
-_GROWTH: Final = 0.5
-"""Of shares, in a second with no wait. Phones hear of a change late, so more would overshoot."""
-_LEAST: Final = 0.2
-"""Of a hub's capacity is shared out however far behind it is."""
-_SPARED_S: Final = 5.0
-"""Shares end once unneeded for this long. Phones whose questions failed hold back at first."""
-_SAMPLE: Final = 64
+"""Questions may still time out for this long after a phone last heard of a crowd."""
 MAX_WAIT_S: Final = 0.15
-"""What has waited longer for the processor is refused, since its reply would be late. Work with
+"""What has waited longer behind other requests is refused, since its reply would be late. Work with
 a reserve is refused sooner."""
 
 # The further a question has come, the more is wasted by refusing it. These shares are kept from:
 ASK: Final = 0.0
 PASSED_ON: Final = 0.02
 NEW: Final = 0.05
-RELAYED: Final = 0.12
-"""A new question that would cost another hub a visit too."""
 OPINION: Final = 0.25
 
 
@@ -98,106 +84,6 @@ class RoundTrip:
     def wait_s(self, tries: int) -> float:
         wait_s = max(RETRY_S, 2 * self._mean_s) * 1.5 ** min(max(tries - 1, 0), 8)
         return min(wait_s, OVERDUE_S) * (0.9 + self._random() / 5)
-
-
-class Throttle:
-    """Refuses at the phone what full hubs would refuse, since a refusal costs them nearly as much.
-
-    It sends about twice what has lately been served, which keeps the hubs full.
-    """
-
-    __slots__ = ("_asked", "_at", "_overloaded_at", "_served", "_turns")
-
-    def __init__(self) -> None:
-        self._asked = self._served = self._at = self._turns = 0.0
-        self._overloaded_at = -inf
-
-    def admits(self, now: float) -> bool:
-        """The limit is a rate, and no share of what is asked, which a past flood would dilute."""
-        quiet_s = max(now - self._at, 0.0)
-        # After a lull it is no part of a surge, and one failed trip must not cost the next.
-        kept = exp(-quiet_s / _THROTTLE_S) if quiet_s < _THROTTLE_S else 0.0
-        self._asked, self._served, self._at = self._asked * kept + 1, self._served * kept, now
-        allowed = 2 * self._served + _ALWAYS_SENT
-        turns = min(self._turns + allowed * quiet_s / _THROTTLE_S, allowed)
-        admitted = self._asked < allowed or turns >= 1
-        self._turns = max(turns - admitted, 0.0)
-        self._served += admitted  # until it fails, or a trip's burst of questions would be cut
-        return admitted
-
-    def is_overload(self, now: float, refused: bool, sent: bool) -> bool:
-        """Whether that is why a question has no answer."""
-        if refused or self._asked > 2 * self._served + _ALWAYS_SENT:
-            self._overloaded_at = now
-            return True
-        return sent and self.was_overloaded(now)
-
-    def was_overloaded(self, now: float) -> bool:
-        return now < self._overloaded_at + _OVERLOAD_S
-
-    @property
-    def is_modest(self) -> bool:
-        """Whether it asks too little to be part of a surge."""
-        return self._asked < 2 * _ALWAYS_SENT
-
-    def failed(self) -> None:
-        self._served = max(self._served - 1, 0.0)
-
-    def met_room(self) -> None:
-        """An answer from a hub with room counts twice, so that a phone soon asks freely again."""
-        self._served = min(self._served + 1, self._asked)
-
-
-class Shares:
-    """The pace at which a hub lets each phone ask, once their questions fill its processor.
-
-    A refusal costs nearly as much as an answer, so the surplus must not be sent at all.
-    """
-
-    def __init__(self, agenda: Agenda, capacity: int) -> None:
-        self._agenda, self._capacity = agenda, capacity
-        self._asked: dict[str, int] = {}
-        """By each phone, since questions began to wait."""
-        self._count, self._since, self._askers = 0, -inf, 1.0
-        self._span_s, self._needed_at = 0.0, -inf
-        """The mean time between questions, and when shares were last small or half used."""
-        self._rate = inf
-        """Questions a second, for all of them together."""
-
-    @property
-    def gap_ms(self) -> int:
-        """Between one phone's questions."""
-        return int(1000 * self._askers / self._rate)
-
-    def note(self, phone: str) -> None:
-        waited_s = self._agenda.waited_s
-        came_at = self._agenda.now - waited_s
-        if self._rate < inf:
-            span_s, self._since = min(came_at - self._since, 1.0), came_at
-            rate = self._rate * exp(_GROWTH * max(1 - waited_s / _QUEUE_S, -1.0) * span_s)
-            self._span_s += (span_s - self._span_s) / _SAMPLE
-            if rate < self._capacity or rate * self._span_s < 2:
-                self._rate, self._needed_at = max(rate, _LEAST * self._capacity), came_at
-            elif came_at > self._needed_at + _SPARED_S:
-                self._rate = inf
-            elif rate * self._span_s < 4:  # left at the edge, chance would keep them needed
-                self._rate = rate
-        elif waited_s > BEHIND_S:
-            self._since = self._since if self._count else came_at
-            self._asked[phone], self._count = self._asked.get(phone, 0) + 1, self._count + 1
-            if waited_s > 4 * BEHIND_S and self._count >= _SAMPLE:
-                self._begin(came_at)
-        elif self._count:
-            self._asked, self._count = {}, 0
-
-    def _begin(self, came_at: float) -> None:
-        """A few phones may ask most of the questions, so they are counted by their pairs."""
-        count, rate = self._count, self._count / max(came_at - self._since, 1e-3)
-        if rate > _LEAST * self._capacity:  # else something other than questions is the cause
-            pairs = sum([asked * (asked - 1) for asked in self._asked.values()])
-            self._askers, self._span_s = count * (count - 1) / max(pairs, 2), 1 / rate
-            self._rate, self._since = min(0.7 * rate, 0.4 * self._capacity), came_at
-        self._asked, self._count = {}, 0
 
 
 class Spacing:
@@ -333,7 +219,8 @@ class Door:
 
 class Load:
     __slots__ = (
-        "_agenda", "_asked", "_capacity", "_demand", "_ends_at", "_room", "_served", "percent",
+        "_agenda", "_asked", "_capacity", "_ends_at", "_handled_at", "_queue_at", "_room",
+        "_served", "_shed", "_starved_at", "demand", "percent",
     )  # fmt: skip
 
     def __init__(self, agenda: Agenda, capacity: int) -> None:
@@ -342,18 +229,32 @@ class Load:
         """In each recent slice, the latest last."""
         self._room = capacity
         self._asked = 0
-        self._demand = 0.0
-        self._ends_at = -inf
-        self.percent = 0
-        """Recent demand, refusals included, against capacity."""
+        self._shed = agenda.shed
+        self._ends_at = self._starved_at = self._handled_at = self._queue_at = -inf
+        """The last is since when each request has come before the one ahead of it was handled."""
+        self.demand, self.percent = 0.0, 0
+        """Recent requests a second, refusals included, and those against the capacity."""
+
+    @property
+    def is_full(self) -> bool:
+        return self.demand > (1 - NEW) * self._capacity
+
+    @property
+    def is_starved(self) -> bool:
+        """Whether it has lately been short of processor time."""
+        return self._agenda.behind or self._agenda.now < self._starved_at + _CROWDED_S
 
     def admit(self, reserve: float) -> bool:
         """`reserve` is the share of the capacity to leave for more pressing work."""
-        if self._agenda.now >= self._ends_at:
+        now, waited_s = self._agenda.now, self._agenda.waited_s
+        if now >= self._ends_at:
             self.advance()
-        self._asked += 1
-        patience_s = MAX_WAIT_S * (1 - 3.5 * reserve)
-        if self._room <= int(reserve * self._capacity) or self._agenda.waited_s > patience_s:
+        if now - waited_s >= self._handled_at:
+            self._queue_at = now
+        self._asked, self._handled_at = self._asked + 1, now
+        # What came during a stall waited for no other request, and its asker may still have time.
+        queued_s = min(waited_s, now - waited_s - self._queue_at)
+        if self._room <= int(reserve * self._capacity) or queued_s > MAX_WAIT_S * (1 - 3 * reserve):
             return False
         self._room -= 1
         return True
@@ -362,14 +263,16 @@ class Load:
         now = self._agenda.now
         if now < self._ends_at:
             return
+        if self._shed != self._agenda.shed:
+            self._shed, self._starved_at = self._agenda.shed, now
         slices = int(min((now - self._ends_at) / _SLICE_S + 1, 2 * _SLICES))
         served = self._capacity - self._room - sum(self._served)
         self._served = [*self._served, served, *[0] * (slices - 1)][1 - _SLICES :]
         self._room = self._capacity - sum(self._served)
-        self._demand += (self._asked / _SLICE_S - self._demand) * _SMOOTHING
-        self._demand *= (1 - _SMOOTHING) ** (slices - 1)
+        self.demand += (self._asked / _SLICE_S - self.demand) * _SMOOTHING
+        self.demand *= (1 - _SMOOTHING) ** (slices - 1)
         self._ends_at = (
             now + _SLICE_S if slices >= 2 * _SLICES else self._ends_at + slices * _SLICE_S
         )
         self._asked = 0
-        self.percent = min(255, int(100 * self._demand / self._capacity))
+        self.percent = min(255, int(100 * self.demand / self._capacity))

@@ -1,5 +1,6 @@
 """The requests that a node takes from others, or refuses for want of capacity."""
 
+from collections.abc import Callable
 from typing import Final
 
 from hivewise.routing.calls import refusal
@@ -7,7 +8,7 @@ from hivewise.routing.greetings import in_ms
 from hivewise.routing.interface import MAX_DEADLINE_S, Host
 from hivewise.routing.messages import Reply, Request
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.pressure import Load
+from hivewise.routing.pressure import NEW, Load, Spacing
 from hivewise.routing.recent import Recent
 
 _REMEMBERED_S: Final = 3 * MAX_DEADLINE_S
@@ -25,6 +26,7 @@ class Visit:
     def reply(self, reply: Reply) -> None:
         reply.id, reply.load = self._id, self._visits.load.percent
         reply.held_ms = in_ms(self._visits.agenda.now - self._began_at)
+        reply.gap_ms = self._visits.spacing.gap_ms if self.link.member is None else 0
         if self.link.open:
             self.sent = self.link.cast(reply)
 
@@ -35,6 +37,8 @@ class Visits:
     def __init__(self, host: Host) -> None:
         self.agenda, self._observer = host.agenda, host.observer
         self.load = Load(host.agenda, host.settings.capacity)
+        self.spacing = Spacing(host.agenda)
+        self.on_request: Callable[[Neighbour, Request], None] | None = None
         self.served = self.busy = 0
         self._recent: Recent[Visit] = Recent()
         self._turn_at = host.agenda.now
@@ -52,12 +56,18 @@ class Visits:
             self._turn_at = self.agenda.now + _REMEMBERED_S
             self._recent.turn()
         visit = self._recent.new[request.id] = Visit(self, link, request)
-        served = self.load.admit(reserve)
+        wanted = self.agenda.now < visit.deadline + link.rtt_s  # or its sender has given up
+        served = wanted and self.load.admit(reserve)
+        if reserve == NEW:
+            self.spacing.note(link.name, served or not wanted)
+        if (on_request := self.on_request) is not None:
+            on_request(link, request)
         if self._observer is not None:
             self._observer.visited(query, served)
         if served:
             self.served += 1
             return visit
         self.busy += 1
-        visit.reply(refusal("busy"))
+        if wanted:
+            visit.reply(refusal("busy"))
         return None
