@@ -350,10 +350,16 @@ class Client:
         return await self._call("POST", "erase", Erased, erasure, _WHOLE_STORE_S)
 
     async def control(
-        self, *, share: bool | None = None, relay: bool | None = None, suspended: bool | None = None
+        self,
+        *,
+        share: bool | None = None,
+        relay: bool | None = None,
+        suspended: bool | None = None,
+        live: bool | None = None,
     ) -> Controls:
-        """Changes the switches that are given, and returns all of them."""
-        return await self._call("PATCH", "controls", Controls, Switches(share, relay, suspended))
+        """Changes the switches that are given, and returns all of them. `live` ends deposits."""
+        switches = Switches(share, relay, suspended, live)
+        return await self._call("PATCH", "controls", Controls, switches)
 
     async def notify(self, event: Event) -> Status:
         """Says that the phone `woke`, `will_sleep` or that its `network_changed`.

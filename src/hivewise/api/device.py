@@ -12,14 +12,16 @@ from hivewise.routing.interface import Kind
 MAX_AREAS: Final = 100
 
 
-class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Controls(msgspec.Struct, frozen=True, omit_defaults=True):
     """The rider's switches. They outlast a restart."""
 
     share: bool
     relay: bool
     suspended: bool
-    hide_ends: bool = True
+    hide_ends: bool = msgspec.field(default_factory=lambda: True)  # so that it is always written
     """Whether the roads round the ends of trips are withheld. The config sets it."""
+    live: bool = False
+    """Whether deposits are off, so that this phone answers only while it runs."""
 
 
 class Switches(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -28,6 +30,7 @@ class Switches(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     share: bool | None = None
     relay: bool | None = None
     suspended: bool | None = None
+    live: bool | None = None
 
 
 class AreaChanges(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -101,13 +104,15 @@ class Itemized(Stored, frozen=True, omit_defaults=True):
 
 
 class Erased(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The trips no longer shape any answer."""
+    """The trips no longer shape this device's answers."""
 
     erased: int
     pending: str | None = None
     """Why they have not yet left the disk, if so. The node finishes by itself."""
     unplaced: list[int] = []
     """Segments with trips that the area may have missed, as no map ever told where they lie."""
+    shared_until: dt.datetime | None = None
+    """If the keepers have yet to confirm it: until when they may serve the old answers."""
 
 
 class Status(msgspec.Struct, frozen=True):

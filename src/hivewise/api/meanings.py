@@ -2,9 +2,9 @@
 
 from typing import Final
 
-from hivewise.api.replies import Reason, Reply, Step
+from hivewise.api.replies import Reply, Step
 
-REASONS: Final[dict[Reason, str]] = {
+REASONS: Final[dict[str, str]] = {
     "unknown": "no device offers this segment at this hour and weather",
     "hop_limit": "the hop limit ended the search",
     "busy": "the nodes on the way, or the best expert, are at capacity",
@@ -15,6 +15,7 @@ REASONS: Final[dict[Reason, str]] = {
     "disputed": "other devices contradict the answer of the most confident one",
     "stale": "the device's radio did not wake in time, so this is its earlier answer",
     "unavailable": "this device's node is down, suspended or silent",
+    "upgrade_required": "the hubs no longer serve this release, so the app must be updated",
     "not_admitted": "this device's certificate is revoked or out of date, as its status explains",
     "retired": "the road has been closed, split or joined, and the reply names any successors",
     "invalid": "the question is malformed",
@@ -32,8 +33,8 @@ REPLY_FIELDS: Final = {
     "consensus": "The pooled time of up to 16 devices. This is what to show a rider.",
     "successors": "With the reason retired: the segments that replace this one.",
     "stops": "Where some trips stop and wait: their share, the wait, and the time of the others.",
-    "age_ms": "Above 0 for a repeated answer: how long ago its device was last asked.",
-    "deposited": "Whether a hub gave the answer that a phone had left with it.",
+    "age_ms": "How long ago a repeated answer's device was asked. For a deposit, the lease.",
+    "deposited": "Whether a keeper gave the answer that a phone had left with it.",
     "nearby": "Beside a refusal: an answer for other days, another hour or other weather.",
 }
 

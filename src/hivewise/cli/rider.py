@@ -1,12 +1,13 @@
 """The rider's controls: `hivewise shared`, `private`, `erase` and `control`."""
 
+import datetime as dt
 from collections import Counter
 from typing import Annotated, Any, Final
 
 import typer
 from typer.core import TyperCommand
 
-from hivewise.api.device import Erasure, Withheld
+from hivewise.api.device import Erasure, Status, Withheld
 from hivewise.cli.connect import (
     ApiOption,
     ConfigOption,
@@ -15,7 +16,7 @@ from hivewise.cli.connect import (
     connect,
     print_json,
 )
-from hivewise.cli.status import describe_controls
+from hivewise.cli.status import describe_controls, in_utc
 from hivewise.files.numbers import integer
 from hivewise.files.times import period_edge
 from hivewise.model.areas import Area
@@ -73,6 +74,19 @@ def _reasons(withheld: list[Withheld]) -> list[str]:
     ]
 
 
+def _tell_if_unconfirmed(shared_until: dt.datetime | None) -> None:
+    if shared_until is not None and shared_until > dt.datetime.now(dt.UTC):
+        typer.echo(
+            "The keepers have yet to confirm this, so the old answers may be served until"
+            f" {in_utc(shared_until)}. While the node runs, it tells them as soon as it can."
+        )
+
+
+def _unconfirmed(status: Status) -> dt.datetime | None:
+    """Only a phone's calls wait for the keepers. A box deposits nothing."""
+    return status.shared_until if status.kind == "phone" else None
+
+
 def shared(
     withheld: Annotated[
         bool, typer.Option("--withheld", help="List only the roads that are not shared.")
@@ -115,6 +129,7 @@ def private(
             areas = client.change_private_areas(add=added, remove=removed)
         else:
             areas = client.private_areas()
+        shared_until = _unconfirmed(client.status()) if added else None
         ends = [] if as_json else [road for road in client.withheld() if road.why == "trip_end"]
     if as_json:
         return print_json(areas)
@@ -124,6 +139,7 @@ def private(
         typer.echo("No area is private.")
     for line in _reasons(ends):
         typer.echo(line)
+    _tell_if_unconfirmed(shared_until)
 
 
 def erase(
@@ -164,6 +180,7 @@ def erase(
         )
     else:
         typer.echo(f"Erased {erased.erased:,} observations.")
+    _tell_if_unconfirmed(erased.shared_until)
     if erased.unplaced:
         typer.echo(
             "There are also trips on roads that are not on the map, and may lie in that area."
@@ -180,11 +197,24 @@ def control(
     suspended: Annotated[
         bool | None, typer.Option("--suspend/--resume", help="Leave the network, or rejoin it.")
     ] = None,
+    live: Annotated[
+        bool | None,
+        typer.Option(
+            "--live/--deposit",
+            help="Turn deposits off, and answer only while running. Or let keepers answer for it.",
+        ),
+    ] = None,
     config: ConfigOption = None,
     api: ApiOption = None,
     token: TokenOption = None,
 ) -> None:
-    """Change whether this device shares, relays or is suspended. It outlasts a restart."""
+    """Change whether this device shares, relays, deposits or is suspended.
+
+    It outlasts a restart.
+    """
     with connect(config, api, token) as client:
-        controls = client.control(share=share, relay=relay, suspended=suspended)
+        controls = client.control(share=share, relay=relay, suspended=suspended, live=live)
+        takes_back = share is False or suspended or live
+        shared_until = _unconfirmed(client.status()) if takes_back else None
     typer.echo(describe_controls(controls))
+    _tell_if_unconfirmed(shared_until)

@@ -10,21 +10,23 @@ _SOURCES: Final = {"nearby": "another hour or weather", "free_flow": "the map's 
 
 
 def describe_reply(reply: Reply) -> str:
-    why = f"{reply.reason}: {REASONS[reply.reason]}" if reply.reason else ""
+    why: str = reply.reason or ""
+    why += f": {REASONS[why]}" if why in REASONS else ""
     why += "; worth a retry" if reply.worth_a_retry else ""
     if reply.seconds is None or reply.low_s is None or reply.high_s is None:
         lines = [f"Refused ({why})"]
         if reply.reason == "retired":
             lines.append(f"  {reply.detail}")
     else:
-        repeated = f", repeated after {reply.age_ms} ms" if reply.age_ms else ""
-        if reply.deposited:  # its age is only the lease
-            repeated = ", deposited with a hub"
+        is_repeat = reply.age_ms and not reply.deposited  # a deposit's age is only the lease
+        repeated = f", repeated after {reply.age_ms} ms" if is_repeat else ""
         lines = [
             _times(reply.seconds, reply.low_s, reply.high_s),
             f"  from {_who(reply.node)}, confidence {reply.confidence:.2f}, "
             f"about {reply.count} observations, model version {reply.model_version}{repeated}",
         ]
+        if reply.deposited:
+            lines.append("  a keeper answered for that phone, which had deposited this answer")
         if reply.degraded:
             lines.append(f"  degraded ({why})")
         elif reply.vouched_by:

@@ -1,5 +1,6 @@
 """`hivewise status`, `wait`, `init` and `reload`."""
 
+import datetime as dt
 import time
 from typing import Annotated, Final
 
@@ -54,8 +55,7 @@ def status(
         "certificate": f"until {now.certificate_expires}",
     }
     if now.shared_until is not None:
-        until = f"{now.shared_until:%Y-%m-%d %H:%M} UTC"
-        rows["shared until"] = f"{until}: keepers have yet to confirm a change"
+        rows["shared until"] = f"{in_utc(now.shared_until)}: keepers have yet to confirm a change"
     for name, value in rows.items():
         typer.echo(f"{name:14}{value}")
     for warning in now.warnings:
@@ -136,10 +136,15 @@ def reload(config: ConfigOption = None, api: ApiOption = None, token: TokenOptio
         raise typer.Exit(1)
 
 
+def in_utc(moment: dt.datetime) -> str:
+    return f"{moment:%Y-%m-%d %H:%M:%S} UTC"
+
+
 def describe_controls(controls: Controls) -> str:
     return (
         f"{'sharing' if controls.share else 'not sharing'}, "
         f"{'may relay' if controls.relay else 'not relaying'}"
         f"{', hiding the ends of trips' if controls.hide_ends else ''}"
+        f"{', asked live with no deposits' if controls.live else ''}"
         f"{', suspended' if controls.suspended else ''}"
     )

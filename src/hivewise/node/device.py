@@ -6,7 +6,7 @@ import logging
 import socket
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from typing import Final, TypeVar
@@ -78,6 +78,8 @@ class Device:
         self.editions = editions
         self.archive = archive
         self.driver = Driver(sock, hooks)
+        if config.kind == "fog":
+            self.driver.open_short_buffer()
         ids, calendar = editions.ids, editions.held.calendar
         self.desk = Desk(credentials.name, ids, calendar, config, self.driver, hooks.observer)
         self.peering = Peering(
@@ -86,7 +88,7 @@ class Device:
         self._store = archive.store
         self.desk.withheld = self._withheld_answer
         self.desk.own_nearby = self._own_nearby
-        editions.turn, editions.on_doubt = self.driver, self.desk.doubt
+        editions.turn, editions.on_doubt = self.driver, self._doubt
         editions.authorities = lambda: self.peering.credentials.authorities
         self._needs_restart: list[str] = []
         self._reloaded: list[str] = []
@@ -141,7 +143,9 @@ class Device:
         relay = self.config.relay if wishes.relay is None else wishes.relay
         # A restore may have undone the rider's refusal to relay.
         relay = (relay and self.peering.may_relay and not wishes.lost) or self.config.kind == "fog"
-        return Controls(wishes.share, relay, wishes.suspended, self._store.hides_ends)
+        live = self.config.live if wishes.live is None else wishes.live
+        live = (live or not self.config.deposit_s) and self.config.kind == "phone"
+        return Controls(wishes.share, relay, wishes.suspended, self._store.hides_ends, live)
 
     async def control(self, changes: Switches) -> Controls:
         if changes.relay is False and self.config.kind == "fog":
@@ -152,26 +156,36 @@ class Device:
             raise BadRequest("after a restore, a phone relays only once sharing is turned on again")
         if changes.relay:
             self.peering.check_may_relay()
+        if changes.live is False and self.config.kind == "fog":
+            raise BadRequest("a fog box is always asked live")
+        if changes.live is False and not self.config.deposit_s:
+            raise BadRequest("this phone cannot deposit, since its config has deposit_s = 0")
         async with self._away() if changes.suspended else nullcontext(), self._changing:
-            relayed = self.controls.relay
+            before = self.controls
             await self._change(partial(self._store.switch, changes))
+            if self.desk.router is not None and self.controls.live != before.live:
+                async with self._moving:  # the next router's offers replace the deposits
+                    await self.peering.leave()
             if self.desk.router is None:
                 await self._join()
-            elif self.controls.relay != relayed:
-                self.peering.allow_relay(not relayed)
+            elif self.controls.relay != before.relay:
+                self.peering.allow_relay(not before.relay)
             self._check_saved()
-            return self.controls
+            controls = self.controls
+        if changes.share is False or changes.live:
+            await self.peering.await_receipts()
+        return controls
 
     @asynccontextmanager
     async def _away(self) -> AsyncIterator[None]:
-        """Leaves at once, since the store may be busy with a long erase.
+        """Withdraws at once, since the store may be busy with a long erase.
 
         The block does not wait for that to begin, or a later control could overtake it.
         """
 
         async def leave() -> None:
             async with self._moving:
-                await self.peering.leave(withdrawing=True)
+                await self.peering.withdraw()
 
         self._suspensions += 1
         leaving = asyncio.create_task(leave())
@@ -223,10 +237,12 @@ class Device:
     async def set_private_areas(self, areas: Sequence[Area]) -> None:
         await self._change(partial(self._store.set_private_areas, areas))
         self._check_saved()
+        await self.peering.await_receipts()
 
     async def change_private_areas(self, changes: AreaChanges) -> list[Area]:
         areas = await self._change(partial(self._store.change_private_areas, changes))
         self._check_saved()
+        await self.peering.await_receipts()
         return areas
 
     async def erase_trips(self, erasure: Erasure) -> Erased:
@@ -240,7 +256,8 @@ class Device:
             await self.archive.catch_up()
             reply = await self._change(erase)
         await self.archive.finish_erasing()
-        return await self._change(reply)
+        erased = await self._change(reply)
+        return replace(erased, shared_until=await self.peering.await_receipts())
 
     async def withheld(self) -> list[Withheld]:
         return await self.archive.call(self._withheld)
@@ -423,13 +440,14 @@ class Device:
             differs_from=self.editions.rivals(),
             needs_restart=self._needs_restart,
             overruled=[name for name in self.editions.overruled() if name in self._reloaded],
-            shared_until=self.peering.shared_until(routed),
+            shared_until=self.peering.shared_until(),
         )
 
     async def _join(self) -> None:
         async with self._moving:
-            if not (self.desk.router or self._store.wishes.suspended or self._suspensions):
-                await self.peering.join(self.controls.relay)
+            has_business = not self._store.wishes.suspended or self.peering.must_withdraw
+            if has_business and not (self.desk.router or self._suspensions):
+                await self.peering.join(self.controls)
 
     async def _change(self, work: Callable[[], _Result]) -> _Result:
         try:
@@ -443,9 +461,17 @@ class Device:
                 del ids[: len(told)]
 
     def _published(self, publication: Publication) -> None:
+        self._tell_router(publication.estimates)
+
+    def _doubt(self, days: frozenset[int]) -> None:
+        """Also called once a calendar is adopted. Records say by which one they were dated."""
+        self.desk.doubt(days)
+        asyncio.get_running_loop().call_soon(self._tell_router, ())
+
+    def _tell_router(self, contexts: Iterable[Context]) -> None:
         if self.desk.router is not None:
             with self.driver:
-                self.desk.router.published(publication.estimates)
+                self.desk.router.published(contexts)
 
     async def _keep_up(self) -> None:
         wait_s, was_ready = 2.0, False

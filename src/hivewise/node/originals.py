@@ -42,6 +42,13 @@ def note_original(path: Path, label: str = "") -> None:
     sync_folder(path.parent)
 
 
+def remove_notes(path: Path) -> None:
+    """Raises OSError."""
+    for note in _notes(path):
+        note.unlink()
+    sync_folder(path.parent)
+
+
 def noted_label(path: Path) -> str | None:
     """The last that `note_original` was given here. None if any note of the file is a copy."""
     with suppress(OSError):

@@ -9,6 +9,7 @@ import msgspec
 
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address, Wire
+from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.consensus import Consensus
 from hivewise.model.context import Context
@@ -36,6 +37,7 @@ Reason: TypeAlias = Literal[
     "catching_up",  # the keeper cannot yet tell what the best is. Retry later.
     "disputed",  # the context's other experts flatly contradict the answer. Not worth a retry.
     "stale",  # the expert's earlier answer, since its radio did not wake in time. Worth a retry.
+    "upgrade_required",  # refusal: the hubs no longer serve this release. Not worth a retry.
     "unavailable",  # refusal: the app's own node is down, suspended or did not reply.
 ]
 
@@ -144,6 +146,9 @@ class Observer:
 class Shelf:
     """What a router must keep through a power loss. This one keeps nothing."""
 
+    failing: bool = False
+    """Whether the disk is refusing writes."""
+
     def read(self) -> dict[bytes, bytes]:
         """All of it. Call once, at the start."""
         return {}
@@ -179,6 +184,10 @@ class Host:
     shelf: Shelf = field(default_factory=Shelf)
     wall: Callable[[], float] = lambda: 0.0
     """Unix time by this device's clock, which may be wrong or be reset."""
+    calendar: Callable[[], Calendar] = lambda: USUAL
+    """The one in force. It is the same object until it changes."""
+    today: Callable[[], int] = lambda: 0
+    """The city's date, as an ordinal."""
 
 
 @dataclass(slots=True)

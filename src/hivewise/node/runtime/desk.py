@@ -139,7 +139,7 @@ class Desk:
         self._random = Random()
         self._pending: dict[int, _Asked] = {}
         self._vouched = 0
-        self._others: Counter[tuple[bool, Reason | None]] = Counter()
+        self._others: Counter[tuple[bool, str | None]] = Counter()
         self._minute = -1
         self._todays_slots = _SLOTS[DAYS[0]]
 
@@ -153,9 +153,9 @@ class Desk:
         return self.config.today_by(self.calendar)
 
     @property
-    def replies(self) -> Counter[tuple[bool, Reason | None]]:
+    def replies(self) -> Counter[tuple[bool, str | None]]:
         """By whether there was an answer, and by reason."""
-        vouched: Counter[tuple[bool, Reason | None]] = Counter({(True, None): self._vouched})
+        vouched: Counter[tuple[bool, str | None]] = Counter({(True, None): self._vouched})
         return vouched + self._others
 
     def is_open(self, segment: int) -> bool:
@@ -224,7 +224,7 @@ class Desk:
             refusal = "unavailable"
         elif left_s <= waited_s:
             refusal = "timeout"
-        elif waited_s > left_s / 2 and self.driver.behind_s():
+        elif waited_s > left_s / 2 and self._pending and self.driver.behind_s():
             # It would probably run out of time on the way, after taking the processor from others.
             refusal = "busy"
         elif len(self._pending) >= MAX_PENDING and not self._make_room():

@@ -5,13 +5,15 @@ import datetime as dt
 import logging
 import socket
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from math import ceil, inf
+from math import inf
 from random import Random
 from typing import Final
 
+from hivewise.api.device import Controls
 from hivewise.api.errors import BadRequest
 from hivewise.links.agenda import Agenda
 from hivewise.links.endpoint import Endpoint
@@ -20,8 +22,7 @@ from hivewise.links.secure import SecureWire
 from hivewise.links.tickets import Tickets, lock, unlock
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import Context
-from hivewise.model.estimate import Estimate
+from hivewise.model.publishing import Snapshot
 from hivewise.node.config import Config, ConfigError
 from hivewise.node.editions import choice
 from hivewise.node.editions.following import Following
@@ -52,20 +53,14 @@ _CHECK_PATHS_AFTER_S: Final = 10.0
 _CHECK_PATHS_EVERY_S: Final = 600.0
 _WAKE_EVERY_S: Final = 20.0
 """Less than a woken phone keeps its links."""
-_WITHDRAW_S: Final = 5.0
+_CONFIRM_S: Final = 2.0
+"""A rider's control waits this long for its receipts, since the app may be frozen just after."""
 _SILENT_CALLER_S: Final = 600.0
 _STATUS_EVENTS: Final = ("other_version", "cloned_key", "large_packets_lost", "refused_by_peer")
 _NO_MAP: Final = CityMap([])
+_NO_MODEL: Final = Snapshot(0, {})
 
 _log = logging.getLogger(__name__)
-
-
-class _NoModel:
-    version = 0
-    estimates: Mapping[Context, Estimate] = {}
-
-    def version_of(self, context: Context) -> int:
-        raise KeyError(context)
 
 
 class Peering:
@@ -115,7 +110,11 @@ class Peering:
             self._use_file,
         )  # fmt: skip
         self._shelf = DiskShelf(config.data / "deposits", desk.driver)
-        self._absent_since = time.time()
+        self._withdrawal: asyncio.Task[None] | None = None
+        self._give_up = asyncio.Event()
+        """Ends the withdrawal."""
+        self._out_until = -inf
+        """While it has no router: when all that keepers may hold of its own will have lapsed."""
 
     def _save_hubs(self) -> None:
         self._hubs_file.save(lambda: self._hubs.current.signed)
@@ -137,7 +136,8 @@ class Peering:
             _log.warning("running as a plain phone: %s", self._why_not_relay())
         first_run = await claim_first_run(self._config.credentials, self.credentials)
         self._newcomer = first_run and not self._memory
-        await self._open_shelf()  # a suspended phone must know whether it has deposits out
+        await self._open_shelf()
+        self._note_what_is_out()
         # So that an older file in the credentials, later on, undoes nothing.
         self._hubs.on_unsaved()
         if self.may_relay or self._revocations or len(self.credentials.authorities) > 1:
@@ -147,19 +147,35 @@ class Peering:
         if not self._shelf.is_open:
             await self._shelf.open()
 
-    def shared_until(self, routed: routing.Status) -> dt.datetime | None:
-        """While a change has no receipt: until when keepers may serve what it replaces."""
-        if routed.shared_s is not None:
-            until = time.time() + routed.shared_s
-        elif self._desk.router is None and self._has_deposits:
-            until = self._absent_since + self._config.deposit_s
-        else:
-            return None
-        return dt.datetime.fromtimestamp(ceil(until), dt.UTC)
+    def _note_what_is_out(self) -> None:
+        is_out = self._shelf.has_own and self._config.kind == "phone"
+        self._out_until = clock() + routing.LONGEST_LEASE_S if is_out else -inf
 
     @property
-    def _has_deposits(self) -> bool:
-        return self._shelf.has_own and self._config.kind == "phone" and not self._config.live
+    def must_withdraw(self) -> bool:
+        """Whether a suspended node has to join all the same."""
+        return self._driver.router is None and clock() < self._out_until
+
+    def _shared_s(self) -> float | None:
+        if (router := self._driver.router) is None:
+            return self._out_until - clock() if self.must_withdraw else None
+        with self._driver:
+            return router.status().shared_s
+
+    def shared_until(self) -> dt.datetime | None:
+        """While a change has no receipt: until when keepers may serve what it replaces."""
+        if (shared_s := self._shared_s()) is None:
+            return None
+        return dt.datetime.fromtimestamp(round(time.time() + shared_s), dt.UTC)
+
+    async def await_receipts(self) -> dt.datetime | None:
+        """Gives a phone's keepers a moment. If that was not enough, returns `shared_until`."""
+        give_up_at = clock() + _CONFIRM_S
+        while self._config.kind == "phone" and self._shared_s():
+            if clock() > give_up_at:
+                return self.shared_until()
+            await asyncio.sleep(0.02)
+        return None
 
     @property
     def address(self) -> Address | None:
@@ -176,6 +192,7 @@ class Peering:
         """Those of the wire's that belong in a status."""
         counters = {} if self.wire is None else self.wire.counters
         events = {event: counters.get(event, 0) for event in _STATUS_EVENTS}
+        events["questions_shed"] = self._driver.agenda.shed
         return events | {"map_bytes_fetched": self._editions.fetched_bytes}
 
     def warnings(self) -> list[str]:
@@ -286,12 +303,16 @@ class Peering:
 
     # Joining and leaving
 
-    async def join(self, relay: bool) -> None:
-        """Waits only a moment for names: saved peers and this device's own roads need none."""
+    async def join(self, controls: Controls) -> None:
+        """Waits only a moment for names: saved peers and this device's own roads need none.
+
+        A suspended node joins only to withdraw.
+        """
+        await self._end_withdrawal()
         await self._names.look_up()
         await self._open_shelf()
         self._hubs.age()
-        config = self._config
+        config, relay = self._config, controls.relay and not controls.suspended
         settings = routing.Settings(
             self.credentials.name,
             config.kind,
@@ -303,9 +324,9 @@ class Peering:
             self.credentials.identity.alias_key,
             newcomer=self._newcomer,
             founder=not config.seeds,
-            restored=(bool(self._memory) and self._memory_file.restored) or self._shelf.restored,
+            restored=self._is_restored(),
             deposit_s=config.deposit_s,
-            live=config.live,
+            live=controls.live,
         )
         self._newcomer = False
         agenda = Agenda(clock())
@@ -319,16 +340,15 @@ class Peering:
             tickets=self._tickets,
         )
         wire.answering = self._is_callable(relay)
-        model, observer = self._archive.model, self._hooks.observer
         host = self._host = routing.Host(
             settings,
             self._desk.ids.city,
-            model,
+            _NO_MODEL if controls.suspended else self._archive.model,
             agenda,
             wire,
             Random(),
             self._memory,
-            observer,
+            self._hooks.observer,
             self._remember,
             self._hubs,
             self._memory_file.age_s,
@@ -336,8 +356,10 @@ class Peering:
             outdated=lambda: self._desk.doubts() or self._editions.may_misfile(),
             shelf=self._shelf,
             wall=time.time,
+            calendar=lambda: self._desk.calendar,
+            today=lambda: self._desk.today.toordinal(),
         )
-        router = self._desk.router = self._make_router(host)
+        router = self._make_router(host)
         if isinstance(endpoint := wire.listener, Endpoint):
             endpoint.on_large_unheeded = wire.check_path
             endpoint.share_with(self._editions)
@@ -347,6 +369,18 @@ class Peering:
         self._driver.attach(router, agenda, wire.receive)
         self._note_standing()
         self._hooks.started(router)
+        if controls.suspended:
+            self._withdrawal = asyncio.create_task(self._leave_once_withdrawn())
+        else:
+            self._desk.router = router
+
+    def _is_restored(self) -> bool:
+        """A crash between the memory and its note looks the same, so a keeper goes by its shelf.
+
+        A hub's memory has nothing that a restore could falsify.
+        """
+        is_doubted = bool(self._memory) and self._memory_file.restored
+        return self._shelf.restored or (is_doubted and not self._shelf.has_others)
 
     async def keep_up(self) -> None:
         """May leave, in which case the caller joins again."""
@@ -355,16 +389,13 @@ class Peering:
                 await self.reload_credentials()
             except (CertificateError, ConfigError) as error:
                 _log.error("keeping the old credentials: %s", error)
-        if self.wire is None or (router := self._desk.router) is None:
+        if self.wire is None or (router := self._driver.router) is None:
             self._tickets.prune()
             return
         with self._driver:
             self._hubs.age()
             self._note_standing()
-            if (
-                isinstance(endpoint := self.wire.listener, Endpoint)
-                and router.status().role == "leaf"
-            ):
+            if isinstance(endpoint := self.wire.listener, Endpoint) and self._is_leaf():
                 endpoint.probe_callers(_SILENT_CALLER_S)  # a hub watches its own
             self._remember(router.memory())
             if clock() > self._check_paths_at and not router.status().ready:
@@ -377,7 +408,7 @@ class Peering:
 
     async def notify(self, event: routing.Event) -> None:
         """A suspended app may be killed with no warning, so it first saves what a start needs."""
-        if (router := self._desk.router) is None:
+        if (router := self._driver.router) is None:
             return
         if event == "network_changed":
             self._driver.network_changed()
@@ -399,37 +430,62 @@ class Peering:
             with self._driver:
                 router.notify("woke")
 
-    async def leave(self, *, withdrawing: bool = False) -> None:
-        """A phone that only stops leaves its deposits with the keepers."""
+    async def leave(self) -> None:
+        """A phone that only leaves, as when it stops, leaves its deposits with the keepers."""
+        self._desk.router = None
+        await self._end_withdrawal()
+        await self._part()
+
+    async def withdraw(self) -> None:
+        """It takes no more questions, offers nothing, and leaves once the keepers have heard."""
         router, self._desk.router = self._desk.router, None
         if router is not None:
-            self._absent_since = time.time()
-            if withdrawing and self._has_deposits:
-                await self._withdraw(router)
+            offered, self._host.model = self._host.model.estimates, _NO_MODEL
+            with self._driver:
+                router.published(offered)
+            self._withdrawal = asyncio.create_task(self._leave_once_withdrawn())
+            await asyncio.wait([self._withdrawal], timeout=_CONFIRM_S + 2 * GOODBYE_S)
+
+    async def _leave_once_withdrawn(self) -> None:
+        """A hub does not stay for that, since it would go on serving. It has deposited nothing."""
+        began = clock()
+        while self._shared_s() and not self._give_up.is_set():
+            if (waited_s := clock() - began) > _CONFIRM_S and not self._is_leaf():
+                break
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._give_up.wait(), min(0.02 + waited_s / 10, 1.0))
+        until = clock() + (self._shared_s() or -inf)
+        await self._part()
+        self._out_until = min(self._out_until, until)
+
+    def _is_leaf(self) -> bool:
+        with self._driver:
+            return self._driver.router is not None and self._driver.router.status().role == "leaf"
+
+    async def _end_withdrawal(self) -> None:
+        if self._withdrawal is not None:
+            self._give_up.set()
+            await asyncio.wait([self._withdrawal])
+            self._withdrawal = None
+            self._give_up.clear()
+
+    async def _part(self) -> None:
+        if (router := self._driver.router) is not None:
             with self._driver:
                 self._remember(router.memory())
                 router.leave()
             self._tickets.on_unsaved()
             await asyncio.sleep(GOODBYE_S)
             self._driver.detach()
+            self._note_what_is_out()
             self._editions.restart(self._driver.agenda)
             self.wire = None
-            self._host.city = (
-                _NO_MAP  # a router's cycles last until a full collection, which is rare
-            )
+            # A router's cycles last until a full collection, which is rare.
+            self._host.city = _NO_MAP
             self._revocations.on_change = self._hubs.on_change = lambda: None
             await self._shelf.close()
         self._names.stop()
         await self._flush()
-
-    async def _withdraw(self, router: routing.Router) -> None:
-        """If no receipt comes in time, the status says until when the deposits may be served."""
-        offered, self._host.model = self._host.model.estimates, _NoModel()
-        with self._driver:
-            router.published(offered)
-        give_up_at = clock() + _WITHDRAW_S
-        while self._shelf.has_own and clock() < give_up_at:
-            await asyncio.sleep(0.05)
 
     async def close(self) -> None:
         await self._shelf.close()

@@ -15,7 +15,7 @@ from zlib import crc32
 
 from msgspec import msgpack
 
-from hivewise.node.originals import has_note, note_original, noted_label
+from hivewise.node.originals import has_note, note_original, noted_label, remove_notes
 from hivewise.pki.disk import replacing
 
 Changes: TypeAlias = dict[bytes, bytes | None]
@@ -26,6 +26,8 @@ _HEAD: Final = struct.Struct("<II")
 """The size and checksum of a frame's index."""
 _INDEX: Final = msgpack.Decoder(tuple[str, list[_Entry]])
 _SLACK_BYTES: Final = 1 << 16
+_BLOT: Final = b"\xc1"
+"""No MessagePack begins with this byte, so a blotted row is an unreadable one."""
 
 
 class _Place(NamedTuple):
@@ -42,6 +44,7 @@ class RowFile:
         self._places: dict[bytes, _Place] = {}
         self._replaced: list[_Place] = []
         self._dropped: Changes = {}
+        self._blotted: set[_Place] = set()
         self._label, self._end, self._compact_at = "", 0, _SLACK_BYTES
 
     def load(self, outlasts_restore: Callable[[bytes], bool]) -> dict[bytes, bytes]:
@@ -59,7 +62,7 @@ class RowFile:
         rows = {
             key: value
             for key, (at, size, checksum) in self._places.items()
-            if crc32(value := data[at : at + size]) == checksum
+            if crc32(value := data[at : at + size]) == checksum or value == _BLOT * size
         }
         is_new = not data and not has_note(self.path)
         self.restored = not is_new and (self._label != noted or len(rows) < len(self._places))
@@ -82,7 +85,21 @@ class RowFile:
             values_at = _append(file, label, entries, filter(None, changes.values()))
         note_original(self.path, label)
         self._enter(label, entries, values_at)
-        self._dropped = {}
+        self._dropped, self._blotted = {}, set()
+
+    def blot(self, keys: Iterable[bytes]) -> None:
+        """Overwrites values whose deletion the disk has no room for. Raises OSError."""
+        places = {self._places[key] for key in keys if key in self._places} - self._blotted
+        if places:
+            with self._editing() as file:
+                for place in places:
+                    file.seek(place.at)
+                    file.write(_BLOT * place.size)
+            self._blotted |= places
+
+    def disown(self) -> None:
+        """Until the next write, a load takes it for an older copy. It needs no room."""
+        remove_notes(self.path)
 
     def tidy(self) -> None:
         """Overwrites what has been replaced, which takes no room. Raises OSError."""

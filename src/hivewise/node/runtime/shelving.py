@@ -12,6 +12,7 @@ from hivewise.node.runtime.kept import RETRY_S
 from hivewise.node.runtime.rowfile import Changes, RowFile
 from hivewise.node.threads import in_thread
 from hivewise.routing.interface import OWN_ROWS, Shelf
+from hivewise.routing.saved import RECORD
 
 _log = logging.getLogger(__name__)
 
@@ -24,14 +25,18 @@ def _is_own(key: bytes) -> bool:
 class DiskShelf(Shelf):
     """Serves one router from `open` to `close`. Writes that wait together share a sync.
 
-    One that the disk refuses is tried again. The router gives no receipt until it is saved.
+    One that the disk refuses is tried again, and a keeper confirms nothing until it is saved. But
+    a full disk keeps no erase from its keepers, and no withdrawn figure on the disk.
     """
 
     def __init__(self, path: Path, driver: Driver) -> None:
         self._file, self._driver = RowFile(path), driver
         self._rows: dict[bytes, bytes] = {}
         self._own: set[bytes] = set()
-        self._waiting: list[tuple[Changes, Callable[[], None]]] = []
+        self.has_others = False
+        """Whether it has had a keeper's rows since it was opened."""
+        self._unsaved: Changes = {}
+        self._waiting: list[Callable[[], None]] = []
         self._writer: asyncio.Task[None] | None = None
         self._closed = asyncio.Event()
         self._closed.set()
@@ -59,6 +64,7 @@ class DiskShelf(Shelf):
         if self.restored:
             _log.warning("%s is a copy or is damaged, so it is not relied on", self._file.path)
         self._own = set(filter(_is_own, self._rows))
+        self.has_others = len(self._rows) > len(self._own)
         self._closed.clear()
         self._start_writer()  # a crash may have left something to tidy
 
@@ -67,20 +73,22 @@ class DiskShelf(Shelf):
         self._closed.set()
         if self._writer is not None:
             await asyncio.shield(self._writer)
-        self._rows, self._waiting = {}, []
+        self._rows, self._unsaved, self._waiting = {}, {}, []
 
     def read(self) -> dict[bytes, bytes]:
         rows, self._rows = self._rows, {}
         return rows
 
     def write(self, changes: Changes, saved: Callable[[], None]) -> None:
-        self._waiting.append((changes, saved))
+        self._unsaved |= changes
+        self._waiting.append(saved)
+        self.has_others = self.has_others or not all(map(_is_own, changes))
         for key in filter(_is_own, changes):
             (self._own.discard if changes[key] is None else self._own.add)(key)
         self._start_writer()
 
     def warnings(self) -> list[str]:
-        return [f"{self._failure}; deposits wait until it can be"] if self._failure else []
+        return [f"{self._failure}; will try again"] if self._failure else []
 
     def _start_writer(self) -> None:
         if self._writer is None or self._writer.done():
@@ -95,26 +103,41 @@ class DiskShelf(Shelf):
                 failure = f"{self._file.path} cannot be written: {error.strerror}"
                 if failure != self._failure:
                     _log.warning("%s", failure)
-                self._failure = failure
+                self._failure, self.failing = failure, True
+                with suppress(OSError):
+                    await self._do_without_room()
                 if not self.is_open:
                     return
                 with suppress(TimeoutError):
                     await asyncio.wait_for(self._closed.wait(), RETRY_S)
             else:
-                self._failure = ""
+                self._failure, self.failing = "", False
                 if not self._waiting:
                     return
 
     async def _write_waiting(self) -> None:
-        if not (batch := self._waiting[:]):
-            return
-        merged = {key: value for changes, _ in batch for key, value in changes.items()}
-        await in_thread(self._file.write, merged)
-        del self._waiting[: len(batch)]
-        if self.is_open:
-            with self._driver:
-                for _, saved in batch:
-                    try:
-                        saved()
-                    except Exception as error:
-                        self._driver.fault(error)
+        count, changes, self._unsaved = len(self._waiting), self._unsaved, {}
+        if count or changes:
+            try:
+                await in_thread(self._file.write, changes)
+            except OSError:
+                self._unsaved = changes | self._unsaved
+                raise
+            self._confirm(count)
+
+    async def _do_without_room(self) -> None:
+        """A phone goes on as if it had saved, and counts as restored if it stops before it has."""
+        if self.has_others:
+            await in_thread(self._file.blot, [key for key in self._unsaved if key[:1] == RECORD])
+        else:
+            await in_thread(self._file.disown)
+            self._confirm(0 if self.has_others else len(self._waiting))
+
+    def _confirm(self, count: int) -> None:
+        waiting, self._waiting = self._waiting[:count], self._waiting[count:]
+        with self._driver:
+            for saved in waiting if self.is_open else ():
+                try:
+                    saved()
+                except Exception as error:
+                    self._driver.fault(error)

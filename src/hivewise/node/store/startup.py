@@ -197,6 +197,7 @@ def _reconciled(
         share=own.share and in_store.share,
         relay=own.relay if own.relay is not None else in_store.relay,
         suspended=own.suspended or in_store.suspended,
+        live=in_store.live or own.live,
         areas=tuple(dict.fromkeys(own.areas + in_store.areas)),
         landmarks=own.landmarks + in_store.landmarks,
     )

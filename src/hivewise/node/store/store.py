@@ -331,6 +331,7 @@ class Store:
                 share=before.share if changes.share is None else changes.share,
                 relay=before.relay if changes.relay is None else changes.relay,
                 suspended=before.suspended if changes.suspended is None else changes.suspended,
+                live=before.live if changes.live is None else changes.live,
             )
         )
         if changes.suspended is False:  # also one that was given in a former folder

@@ -98,6 +98,8 @@ class Wishes(msgspec.Struct, frozen=True):
     """With which the next erasure is sealed, for a store that is away."""
     emptied_at: int = 0
     """When everything was last erased. A store that missed that, and changed later, ran on."""
+    live: bool | None = None
+    """Whether deposits are off. With None, the config decides."""
 
     @property
     def folder(self) -> bytes:
@@ -123,6 +125,6 @@ class Stamp(msgspec.Struct, frozen=True):
 
     @staticmethod
     def of(wishes: Wishes) -> "Stamp":
-        withholds = not wishes.share or bool(wishes.areas)
+        withholds = not wishes.share or bool(wishes.areas or wishes.live)
         controls = withholds, wishes.suspended, wishes.erased_at, wishes.relay is False
         return Stamp(wishes.folder, wishes.serial, *controls, wishes.key)
