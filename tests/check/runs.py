@@ -15,8 +15,10 @@ from hivewise.lab.records import ReplyLog, RunInfo, RunLog, Tapes
 from hivewise.lab.world import Device, Event, Observations, Questions, World
 from hivewise.model.aliases import alias
 from hivewise.model.citymap import Segment, zone_at
-from hivewise.model.context import context_of, slot_of
+from hivewise.model.context import context_of, slot_of, split
 from hivewise.model.estimate import Estimate
+from hivewise.routing import messages
+from hivewise.routing.hub.messages import Post, Store
 from hivewise.routing.interface import Answer, Outcome
 
 SEGMENTS = [2**63 - 1, 8812, 0, 77]
@@ -152,3 +154,16 @@ def faults(report):
         for name, finding in findings.items()
         if finding["count"]
     }
+
+
+def deposit(road=0, thousandths=800):
+    """A phone's own offer."""
+    record = messages.Record(
+        0, "~alias", b"", 1 + road, offers=[(*split(context(road)), thousandths)]
+    )
+    return messages.Deposit(1, [(record, 1000)])
+
+
+def passed_on(road=0, thousandths=800):
+    """The same, as a hub gives it to a keeper."""
+    return Post(65, [64], Store(deposit(road, thousandths).records))

@@ -6,7 +6,7 @@ import pytest
 
 from hivewise.lab.check import CheckError, check_run, render
 from hivewise.routing import messages
-from tests.check.runs import context, faults
+from tests.check.runs import deposit, faults, passed_on
 
 MACHINES = [["fog", "a"], ["b", "c"], ["d", "e"]]
 SKEWS_S = [-0.7, -0.3, -0.055, 0.0, 0.055, 0.3, 0.7]
@@ -43,7 +43,7 @@ class Machines:
         self.run.node(name, self.reads(name, true_s)).sent("e", message)
 
     def relay(self, name, true_s, road=0):
-        self.send(name, true_s, messages.Reopen(0, messages.pack([(context(road), 800)])))
+        self.send(name, true_s, passed_on(road))
 
 
 @pytest.mark.sweep(quick_every=11)
@@ -65,11 +65,11 @@ def test_what_shares_a_clock_with_the_publisher_gets_no_allowance(run, ahead_s):
     machines = Machines(run, ahead_s)
     machines.traffic()
     for road, sent_s in enumerate((10 - 2e-6, 10)):
-        offer = messages.Summary(1, 1, [], [(0, 1, messages.pack([(context(road), 800)]))])
+        offer = deposit(road)
         run.observe("a", 3, road=road)
         answer = run.publish("a", 0.8, machines.reads("a", 10), road, seconds=60 + road)
         machines.send("a", sent_s, offer)
-        machines.send("a", sent_s, messages.Reply(1, 0, answer, None))
+        machines.send("a", sent_s, messages.Reply(1, answer=answer))
         machines.relay("fog", sent_s, road)
     assert faults(run.check()) == {"unpublished_confidence": 2, "unpublished_answer": 1}
 
@@ -140,7 +140,7 @@ def test_a_run_on_one_machine_has_one_clock_whatever_its_visits_say(run):
         run.node(to, 1 + trip_s).visited(query, True)
     run.observe("b", 3)
     run.publish("b", 0.8, at_s=10)
-    bar = messages.Reopen(0, messages.pack([(context(), 800)]))
+    bar = passed_on()
     run.node("fog", 10 - 1e-6).sent("a", bar)
     report = run.check()
     assert faults(report) == LEAK

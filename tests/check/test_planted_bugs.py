@@ -6,10 +6,6 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pytest
-from hivewise.routing.answering import Answering
-from hivewise.routing.hub.keeper import consulting
-from hivewise.routing.hub.keeper.consulting import Consulting
-from hivewise.routing.hub.relay import Serving
 
 from hivewise.lab.check import broken, check_run
 from hivewise.lab.recorder import Recorder
@@ -22,8 +18,11 @@ from hivewise.lab.world import Device, Event, Observations, Questions, World, wr
 from hivewise.model.aliases import alias
 from hivewise.model.history import trips_of
 from hivewise.routing import neighbour
+from hivewise.routing.asking import Expert
 from hivewise.routing.greetings import Message
+from hivewise.routing.hub.live import Live
 from hivewise.routing.peer import Peer
+from hivewise.routing.recent import Recent
 from tests.check.bugs import peer_that_saves_lazily
 from tests.check.runs import faults
 
@@ -71,9 +70,9 @@ def town(*events):
 
 @pytest.fixture
 def play(tmp_path):
-    def play(*events, **options):
+    def play(*events, deposit_s=0, **options):
         write_world(town(*events), tmp_path / "world")
-        simulate(tmp_path / "world", tmp_path / "run", lease_ms=0, **options)
+        simulate(tmp_path / "world", tmp_path / "run", lease_ms=0, deposit_s=deposit_s, **options)
         return check_run(tmp_path / "run")
 
     return play
@@ -99,6 +98,11 @@ def test_with_no_bug_the_same_town_keeps_every_promise(play):
     assert broken(report) == [] and report["labels"]["degraded"] > 0
 
 
+def test_with_no_bug_it_keeps_them_with_deposits_too(play):
+    report = play(CUT, PAUSE, deposit_s=3600)
+    assert broken(report) == [] and report["fleet_share"] > 0.99
+
+
 def test_one_reply_a_client_timer_with_no_margin_is_caught(play, monkeypatch):
     monkeypatch.setattr(app, "inside", lambda deadline_ms: deadline_ms / 1000 + 0.005)
     report = play(PAUSE)
@@ -114,7 +118,7 @@ def test_one_reply_a_node_that_signs_answers_as_its_own_is_caught(play):
 
 
 def test_no_loops_a_node_that_serves_a_resent_query_again_is_caught(play, monkeypatch):
-    monkeypatch.setattr(Serving, "_send", lambda serving, link, reply: link.cast(reply))
+    monkeypatch.setattr(Recent, "get", lambda recent, key: None)
     report = play()
     assert broken(report) == ["loops"] and "revisit" in faults(report)
 
@@ -161,18 +165,18 @@ def test_privacy_publishing_after_two_observations_is_caught(play, monkeypatch):
 
 
 def test_privacy_an_answer_that_carries_the_latest_trip_is_caught(play, monkeypatch):
-    own_answer = Answering.own
+    own_answer = Expert.answer
 
-    def with_latest_trip(answering, context):
-        answer = own_answer(answering, context)
-        cell = answering._host.model.cells.get(context)
+    def with_latest_trip(expert, context):
+        answer = own_answer(expert, context)
+        cell = expert._host.model.cells.get(context)
         if answer and cell and cell.waiting:
             seconds = np.e ** trips_of(cell.waiting_history)[-1][1]
             fresh = msgspec.structs.replace(answer.estimate, seconds=seconds)
             return msgspec.structs.replace(answer, estimate=fresh)
         return answer
 
-    monkeypatch.setattr(Answering, "own", with_latest_trip)
+    monkeypatch.setattr(Expert, "answer", with_latest_trip)
     assert "unpublished_answer" in faults(play(Event(0.0, "leave", ("expert", "novice"))))
 
 
@@ -195,32 +199,28 @@ def test_privacy_a_new_kind_of_message_is_caught(play):
     class Chatty(Peer):
         def published(self, contexts):
             super().published(contexts)
-            for link in self.links.all.values():
+            for link in self.parts.links.all.values():
                 link.cast(Trips([31.5]))
 
     report = play(router=Chatty)
     assert broken(report) == ["privacy"] and "opaque_message" in faults(report)
 
 
-def test_quality_a_keeper_that_never_doubts_is_caught(play, monkeypatch):
-    def vouch_for_any_answer(confidence, remembered, sure, disputed, shortfall):
-        return None if confidence else shortfall
+def test_quality_a_router_that_never_doubts_is_caught(play):
+    def vouch_for_any_answer(outcome):
+        outcome.reason, outcome.vouched_by = None, outcome.vouched_by or outcome.path[-1]
 
-    monkeypatch.setattr(consulting, "judge", vouch_for_any_answer)
-    report = play(CUT)
+    report = play(CUT, router=tampering(vouch_for_any_answer))
     assert broken(report) == ["quality"] and "missing_label" in faults(report)
 
 
 def test_quality_settling_for_the_worst_expert_is_caught_even_if_labelled(play, monkeypatch):
-    ask = Consulting._ask
+    fetch = Live.fetch
 
-    def spare_the_expert(keeper, query, holding, *more, **named):
-        if holding.expert.name == "expert":
-            return 0
-        return ask(keeper, query, holding, *more, **named)
+    def spare_the_expert(live, offer, *more):
+        return None if offer.confidence > 700 else fetch(live, offer, *more)
 
-    monkeypatch.setattr(Consulting, "_ask", spare_the_expert)
-    monkeypatch.setattr(consulting, "OPINIONS", 0)
+    monkeypatch.setattr(Live, "fetch", spare_the_expert)
     report = play()
     assert broken(report) == ["quality"] and "poor_stable_period" in faults(report)
 

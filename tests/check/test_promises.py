@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hivewise.lab.check import broken, check_run, render
 from hivewise.lab.records import Outage
 from hivewise.routing import messages
-from tests.check.runs import context, faults
+from tests.check.runs import context, deposit, faults, passed_on
 
 
 def test_a_clean_run_keeps_every_promise(run):
@@ -335,19 +335,13 @@ def test_messages_may_tell_only_what_was_published(run):
         def disclosures(self):
             yield context(0), self.confidence
 
-    class Trips(messages.Message):
+    class Trips(msgspec.Struct):
         seconds: list[float]
-
-    def offers(road, value):
-        return messages.Summary(1, 1, [], [(0, 1, messages.pack([(context(road), value)]))])
-
-    def bars(road):
-        return messages.Reopen(0, messages.pack([(context(road), 400)]))
 
     answer, node = run.offer("b", 0.8), run.node("b", 1)
     raw = replace(answer, node="~alias", estimate=replace(answer.estimate, seconds=59.3))
-    honest = offers(0, 800), bars(0), Gossip(0.8), messages.Reply(1, 0, answer, None)
-    leaky = offers(0, 801), offers(1, 800), bars(1), Gossip(0.7), messages.Reply(1, 0, raw, None)
+    honest = deposit(0, 800), passed_on(0, 400), Gossip(0.8), messages.Reply(1, answer=answer)
+    leaky = deposit(0, 801), deposit(1), passed_on(1), Gossip(0.7), messages.Reply(1, answer=raw)
     for message in (*honest, *leaky, *leaky, Trips([59.3])):
         node.sent("fog", message)
     expected = {"unpublished_confidence": 4, "unpublished_answer": 1, "opaque_message": 1}

@@ -141,3 +141,12 @@ def fresh_legs(world: World, rows: Ints) -> dict[int, Leg]:
     zones = map(world.city.zone_of.__getitem__, legs.segment.tolist())
     fields = rows.tolist(), zones, starts_s.tolist(), (starts_s + legs.seconds).tolist()
     return {leg.key: leg for leg in map(Leg, *fields)}
+
+
+def commit(rows: dict[bytes, bytes], changes: Mapping[bytes, bytes | None]) -> None:
+    """Applies one write to the rows of a router's shelf."""
+    for key, value in changes.items():
+        if value is None:
+            rows.pop(key, None)
+        else:
+            rows[key] = value

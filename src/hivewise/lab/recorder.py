@@ -14,7 +14,7 @@ import msgspec
 from mypy_extensions import mypyc_attr
 
 from hivewise.lab import records
-from hivewise.lab.records import ANSWER, OFFER, PUBLISHED, STATEMENT, VISIT, Tapes, Write
+from hivewise.lab.records import ANSWER, HEARSAY, OFFER, PUBLISHED, STATEMENT, VISIT, Tapes, Write
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.context import Context, context_of, split
 from hivewise.model.estimate import Estimate, Figures, Published
@@ -132,7 +132,7 @@ class Recorder(Observer):
             self._write(records.Keepers(self._clock(), zone, keepers))
 
     def sent(self, to: str, message: msgspec.Struct) -> None:
-        """Records, once each, what this device says of its own knowledge.
+        """Records, once each, what this device says of its own knowledge and of others'.
 
         Each message needs a method `disclosures()`, which yields pairs of a
         context and either an `Answer` or the sender's own confidence. Any other fails the check.
@@ -147,15 +147,28 @@ class Recorder(Observer):
                 self._state(claim)
             return
         claims = []
+        if kind is not messages.Deposit:
+            for record, _ in getattr(getattr(message, "body", message), "records", ()):
+                claims += self._passed_on(record)
         for context, what in self._disclosures(message):
             if isinstance(what, Answer):
                 claim = self._answer(what)
             else:
-                claim = self._confidence(context, what)
+                claim = self._confidence(context, what, True)
             if claim:
                 claims.append(claim)
         if claims:
             self._state(b"".join(claims))
+
+    def _passed_on(self, record: messages.Record) -> list[bytes]:
+        """A hub's own record is held to its model, and another's to what somebody published."""
+        if not self._is_new((record.zone, record.node, record.number)):
+            return []
+        claims = []
+        for context, what in messages.Deposit(0, [(record, 0)]).disclosures():
+            confidence = what.estimate.confidence if isinstance(what, Answer) else what
+            claims.append(self._confidence(context, confidence, record.node == self._device))
+        return claims
 
     def _disclosures(self, message: Any) -> Iterable[tuple[Context, Answer | float]]:
         if not hasattr(message, "disclosures"):
@@ -173,11 +186,11 @@ class Recorder(Observer):
         details = context_of(_details(answer.estimate), 0)
         return _statement(self._clock(), answer.version, details, answer.estimate, ANSWER)
 
-    def _confidence(self, context: Context, confidence: float) -> bytes:
-        if not self._is_new((context, confidence)):
+    def _confidence(self, context: Context, confidence: float, is_own: bool) -> bytes:
+        if not self._is_new((context, confidence) if is_own else context):
             return b""
         said = msgspec.structs.replace(_WITHDRAWN, confidence=confidence)
-        return _statement(self._clock(), 0, context, said, OFFER)
+        return _statement(self._clock(), 0, context, said, OFFER if is_own else HEARSAY)
 
     def _is_new(self, told: object) -> bool:
         if told in self._disclosed:

@@ -42,6 +42,7 @@ from hivewise.pki.identity import (
     common_name,
     date_of,
     date_text,
+    key_mark,
     load_key,
     parsing,
     public_bytes,
@@ -402,6 +403,11 @@ class Authority:
             .add_extension(x509.ExtendedKeyUsage(both_ends), critical=False)
             .sign(self._key, hashes.SHA256())
         )
+
+    def disown(self, device: Identity) -> bytes:
+        """A signed list that revokes a key which `sign` took, and which the ledger cannot know."""
+        entry = key_mark(device.alias_key), self._clock()
+        return self._signer.series(device.role != "phone", self.identity.expires_at, [entry])[0]
 
     def _issue(
         self,

@@ -137,7 +137,7 @@ def write_plan(
                 f"not {len(hosts)}"
             )
     devices, events = (recipe.boxes(), []) if recipe else read_roll(world_dir)
-    _refuse_unplayable(devices, events, is_whole=packing is None and len(hosts) == 1)
+    _refuse_unplayable(devices, events, packing is not None, len(hosts))
     try:
         cast = Cast(devices, events, len(hosts))
     except ValueError as error:
@@ -170,11 +170,16 @@ def write_plan(
     return plan
 
 
-def _refuse_unplayable(devices: Sequence[Device], events: Sequence[Event], is_whole: bool) -> None:
+def _refuse_unplayable(
+    devices: Sequence[Device], events: Sequence[Event], packed: bool, machines: int
+) -> None:
     actions = {event.action for event in events}
-    if "set_clock" in actions or any(device.clock_s for device in devices):
-        raise ClusterError("real nodes read their machine's clock: `lab simulate` plays wrong ones")
-    if not is_whole and (some := actions & {"erase", "revoke", "save", "restore"}):
+    if not packed and ("set_clock" in actions or any(device.clock_s for device in devices)):
+        raise ClusterError(
+            "real nodes read their machine's clock: `lab simulate` and --processes play wrong ones"
+        )
+    some = actions & ({"revoke", "save", "restore"} | (set() if packed else {"erase"}))
+    if some and (packed or machines > 1):
         raise ClusterError(f"{min(some)} needs a process for each device, all on one machine")
 
 

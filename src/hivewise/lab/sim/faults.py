@@ -46,6 +46,8 @@ IN_PLOTS: Final = (
     "edition",  # these take a new edition, and at the end of the fault all that can be hubs do
     "surge",  # these ask far more than the boxes can serve
 )
+_INSTANTS: Final[tuple[Action, ...]] = "erase", "save", "set_clock"
+"""Events that stop nothing. Only schedules with sleep have them, and `old_disk`."""
 _EVENTS: Final[dict[str, tuple[Action | None, Action | None]]] = {
     "add": ("start", None),
     "lost": ("kill", None),
@@ -55,6 +57,7 @@ _EVENTS: Final[dict[str, tuple[Action | None, Action | None]]] = {
     "leave": ("leave", "start"),
     "wipe": ("kill", "wipe"),
     "restore": ("kill", "start"),
+    "old_disk": ("kill", "restore"),
     "new_address": ("kill", "start"),
     "pause": ("pause", "resume"),
     "partition": ("partition", "heal"),
@@ -117,6 +120,7 @@ class Fault:
         return struck == 1 if self.kind == "partition" else self.stops and struck > 0
 
     def events(self) -> Iterator[Event]:
+        yield from (Event(self.at_s, kind, self.names) for kind in _INSTANTS if kind == self.kind)
         if self.kind not in _EVENTS:
             return
         groups = [(*self.names, ARROW, *self.others) if self.kind in _BLOCKS else self.names]

@@ -10,6 +10,7 @@ from random import Random
 from typing import Final
 
 from hivewise.lab.citylinks import Links
+from hivewise.lab.disk import commit
 from hivewise.lab.sim.authority import Authority
 from hivewise.lab.sim.device import Device as Device
 from hivewise.lab.sim.medium import Medium, Packet
@@ -55,11 +56,7 @@ class _Shelf(Shelf):
     def _commit(self, changes: dict[bytes, bytes | None], saved: Callable[[], None]) -> None:
         device = self._device
         if device.starts == self._life and device.state != "down":
-            for key, value in changes.items():
-                if value is None:
-                    device.shelf.pop(key, None)
-                else:
-                    device.shelf[key] = value
+            commit(device.shelf, changes)
             self._network.call(device, lambda _: saved())
 
 

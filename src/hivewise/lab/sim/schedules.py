@@ -410,7 +410,7 @@ def _draw_faults(random: Random, devices: list[Device], plots: int) -> list[Faul
             drawn = draw_plot(random, devices, at_s)
         else:
             drawn = [draw_fault(random, devices, at_s, _draw_among(random, faults))]
-        if fitting := [fit for fault in drawn if (fit := _without_clashes(fault, faults)).names]:
+        if fitting := [fit for fault in drawn if (fit := without_clashes(fault, faults)).names]:
             faults += fitting
             plots, singles = plots - is_plot, singles - (not is_plot)
         if drawn:
@@ -418,7 +418,7 @@ def _draw_faults(random: Random, devices: list[Device], plots: int) -> list[Faul
     return sorted(faults, key=lambda fault: fault.at_s)
 
 
-def _without_clashes(fault: Fault, earlier: Sequence[Fault]) -> Fault:
+def without_clashes(fault: Fault, earlier: Sequence[Fault]) -> Fault:
     taken = {name for other in earlier if fault.clashes(other) for name in other.names}
     return replace(fault, names=tuple(name for name in fault.names if name not in taken))
 

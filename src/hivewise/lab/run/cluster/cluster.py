@@ -4,12 +4,13 @@ import asyncio
 import signal
 import time
 from collections.abc import Collection, Coroutine, Iterable, Sequence
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Final, Self
 
 from hivewise.api.device import Status
+from hivewise.api.errors import Unavailable
 from hivewise.client import Client
 from hivewise.lab.merge import merge
 from hivewise.lab.names import Names
@@ -301,6 +302,16 @@ class Cluster:
             self._launching[name] = self._spawn(self._launch(self.nodes[name], action))
         await asyncio.gather(*(self._launching[name] for name in names))
         self._write_nodes()
+        if action == "wipe":  # so that the keepers drop what the old keys deposited
+            for hub in self.site.hand_revocations([self.nodes[name] for name in names]):
+                self._spawn(self._reload(hub))
+
+    async def _reload(self, node: Node) -> None:
+        """A node that is not running reads its files when it next starts."""
+        if node.name in self.running:
+            with suppress(Unavailable):
+                async with Client(node.api, node.token) as client:
+                    await client.reload()
 
     async def _launch(self, node: Node, action: Action) -> None:
         try:

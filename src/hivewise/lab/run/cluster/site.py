@@ -27,6 +27,7 @@ from hivewise.node.folder import Folder
 from hivewise.node.store.store import Store, StoreError
 from hivewise.pki.authority import Authority
 from hivewise.pki.certs import CERTIFICATE_FILE, read_identities
+from hivewise.pki.disk import write_over
 from hivewise.pki.identity import REVOKED_FILE
 from hivewise.routing.interface import Kind
 
@@ -178,13 +179,18 @@ class Site:
             shutil.copytree(node.folder / "saved", node.data)
 
     def revoke(self, nodes: Sequence[Node]) -> list[Node]:
-        """Returns the seeds, which are handed the new list."""
-        authority = Authority(self.authority)
-        authority.revoke(*(node.name for node in nodes if node.is_enrolled))
-        seeds = [n for n in self.nodes.values() if n.number in self.seeds and n not in nodes]
-        for seed in seeds:
-            (seed.credentials / REVOKED_FILE).write_bytes(authority.revocations())
-        return seeds
+        """Returns the hubs that are handed the new list."""
+        Authority(self.authority).revoke(*(node.name for node in nodes if node.is_enrolled))
+        return self.hand_revocations(nodes)
+
+    def hand_revocations(self, but: Sequence[Node]) -> list[Node]:
+        """To a few of this machine's hubs, the seeds first. Returns them."""
+        hubs = [n for n in self.nodes.values() if n.device.dialable and n.is_enrolled]
+        hubs.sort(key=lambda node: (node.number not in self.seeds, node.device.kind != "fog"))
+        hubs = [node for node in hubs if node not in but][: len(self.seeds)]
+        for hub in hubs:
+            write_over(hub.credentials / REVOKED_FILE, Authority(self.authority).revocations())
+        return hubs
 
     def enrol(self, node: Node) -> None:
         """A new hub is on a new list, which at first it alone holds."""

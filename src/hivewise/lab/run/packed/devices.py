@@ -12,7 +12,7 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from hivewise.lab.citylinks import Links
-from hivewise.lab.disk import Disk
+from hivewise.lab.disk import Disk, commit
 from hivewise.lab.recorder import Recorder
 from hivewise.lab.run.cuts import Cuts
 from hivewise.lab.run.packed.journal import Counting, Enrolled, Happened, Journal
@@ -31,11 +31,24 @@ from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import verify_hubs
 from hivewise.pki.certs import Credentials, Identity
 from hivewise.pki.hublist import NO_HUBS, KnownList
-from hivewise.routing.interface import Host, Router, RouterFactory, Settings, Status
+from hivewise.pki.revocations import KnownRevocations
+from hivewise.routing.interface import Host, Router, RouterFactory, Settings, Shelf, Status
 
 MANY_BOXES: Final = 100
 """With more, a phone's seeds are drawn from them all."""
 _READY_POLL_S: Final = 0.05
+
+
+class _Shelf(Shelf):
+    def __init__(self) -> None:
+        self._rows: dict[bytes, bytes] = {}
+
+    def read(self) -> dict[bytes, bytes]:
+        return dict(self._rows)
+
+    def write(self, changes: dict[bytes, bytes | None], saved: Callable[[], None]) -> None:
+        commit(self._rows, changes)
+        saved()
 
 
 class Packed(Station):
@@ -45,6 +58,8 @@ class Packed(Station):
     disk: Disk
     hubs: KnownList
     recorder: Recorder
+    revocations: KnownRevocations
+    shelf: _Shelf
     tickets: Tickets | None
 
     def __init__(self, number: int, place: int, listed: Device, links: Links) -> None:
@@ -52,11 +67,14 @@ class Packed(Station):
         self.place, self.listed = place, listed
         self.memory, self.remembered_at = b"", 0.0
         self.newcomer = self.leaving = False
-        self.starts = 0
+        self.starts, self.wall_ahead_s = 0, float(listed.clock_s)
         self.release: Timer | None = None
 
     def remember(self, memory: bytes) -> None:
         self.memory, self.remembered_at = memory, clock()
+
+    def wall(self) -> float:
+        return time.time() + self.wall_ahead_s
 
 
 class Devices:
@@ -108,7 +126,8 @@ class Devices:
         signed = self._authority.sign(listed.name, key.public_key(), listed.role, first=first)
         identity = Identity.of(signed)
         device.credentials = Credentials(key, signed, identity, self._authority.roots, ())
-        device.newcomer, device.tickets = first, None
+        device.revocations = KnownRevocations(device.credentials, time.time)
+        device.newcomer, device.tickets, device.shelf = first, None, _Shelf()
         self._journal.add(Enrolled(listed.name, identity.alias_key))
         self._hand_list(device, self._first_list if first else self._authority.hubs().signed)
 
@@ -135,6 +154,8 @@ class Devices:
             alias_key=device.credentials.identity.alias_key,
             newcomer=device.newcomer,
             founder=founds,
+            deposit_s=self._plan.deposit_s,
+            live=listed.live,
         )
         device.newcomer = False
         recorder = Recorder(listed.name, self.unix_s, *self._journal.tapes(device.place))
@@ -145,7 +166,12 @@ class Devices:
         agenda = device.agenda = Agenda(clock())
         send, most = partial(switch.send, device), ANSWERING[listed.kind]
         wire = SecureWire(
-            device.credentials, agenda, send, max_answering=most, tickets=device.tickets
+            device.credentials,
+            agenda,
+            send,
+            max_answering=most,
+            tickets=device.tickets,
+            revocations=device.revocations,
         )
         device.tickets = wire.tickets
         device.receive, device.on_packet = wire.receive, recorder.packet
@@ -161,6 +187,8 @@ class Devices:
             device.remember,
             device.hubs,
             clock() - device.remembered_at if device.memory else 0.0,
+            shelf=device.shelf,
+            wall=device.wall,
         )
         device.router = self._make_router(host)
         switch.call(device, lambda _: self._plan_release(device))  # also sets its first timer
@@ -226,6 +254,10 @@ class Devices:
                     self._switch.resume(device)
                 case "wipe":
                     self._wipe(device)
+                case "erase":
+                    self._use_disk(device, partial(_erase, device.disk))
+                case "set_clock":
+                    device.wall_ahead_s = 0.0
             if action in ("start", "wipe") and (device.router is None or device.leaving):
                 self.start(device)
                 self._watch_until_ready(device, device.starts)
@@ -255,9 +287,12 @@ class Devices:
             self._switch.at(clock() + GOODBYE_S, partial(stop, device.starts))
 
     def _wipe(self, device: Packed) -> None:
+        """It brings the revocation of its old key to the hubs itself."""
+        revocation = self._authority.disown(device.credentials.identity)
         self._kill(device)
         device.disk, device.memory = device.disk.wiped(self._random.randbytes(16)), b""
         self._enrol(device, first=False)
+        device.revocations.accept(revocation)
 
     def _watch_until_ready(self, device: Packed, life: int) -> None:
         if device.starts != life or device.router is None or device.leaving:
@@ -266,6 +301,10 @@ class Devices:
             self._record("ready", (device.listed.name,))
         else:
             self._switch.at(clock() + _READY_POLL_S, partial(self._watch_until_ready, device, life))
+
+
+def _erase(disk: Disk, now: float, recorder: Recorder, router: Router) -> None:
+    disk.erase(recorder, router)
 
 
 def _plus(ahead_s: float) -> float:
