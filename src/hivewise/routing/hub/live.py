@@ -5,39 +5,49 @@ from functools import partial
 from math import inf
 from typing import Final
 
-from hivewise.model.context import Context, split
-from hivewise.routing.asking import Expert, query_of, reserve_for
+from hivewise.model.context import Context, context_of, split
+from hivewise.routing.answering import Answering
 from hivewise.routing.calls import Calls, refusal
 from hivewise.routing.claims import TAKEN
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import Carried
 from hivewise.routing.hub.query import Query
 from hivewise.routing.hub.table import Held, Offer
+from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
-from hivewise.routing.interface import Host
+from hivewise.routing.interface import Answer, Host
 from hivewise.routing.messages import Ask, Reply
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.records import is_sound
-from hivewise.routing.visits import Visit, Visits
+from hivewise.routing.visits import Visit
 
 _PATIENCE_S: Final = 0.6
 """An ask goes on for at least this long, since later questions can use its answer."""
+_GIVE_UP_S: Final = 1.5
+"""And at most this long, so that a dead expert does not use up a long deadline."""
+_RETRIES_S: Final[tuple[float, ...]] = (1.0, 2.0, 4.0, 8.0, 16.0)
+"""An expert that has missed an ask is tried again after each of these, with no question waiting."""
+_FEW: Final = 64
+"""An expert with up to so many answers in a zone gives them all with its first opinion."""
 
 
 class Fetching:
     """An ask that is under way."""
 
-    def __init__(self, began_at: float, starter: Query | None) -> None:
-        self.began_at, self.starter = began_at, starter
+    def __init__(self, began_at: float, context: Context, starter: Query | None) -> None:
+        self.began_at, self.context, self.starter = began_at, context, starter
         self.waiting: list[Query] = []
+        self.seats = [] if starter is None else starter.seats
+        """The hubs that it may not pass, since it or its question has."""
+        self.retries = 0
 
 
 class Live:
     def __init__(
-        self, host: Host, mesh: Mesh, ways: Ways, calls: Calls, visits: Visits, expert: Expert
+        self, host: Host, mesh: Mesh, tables: Tables, ways: Ways, calls: Calls, answering: Answering
     ) -> None:
         self._agenda, self._random, self._mesh = host.agenda, host.random, mesh
-        self._ways, self._calls, self._visits, self._expert = ways, calls, visits, expert
+        self._tables, self._ways, self._calls, self._answering = tables, ways, calls, answering
         self.phones: dict[str, Neighbour] = {}
         """The live phones that are linked here, by each of their aliases."""
         self.fetching: dict[Offer, Fetching] = {}
@@ -47,26 +57,36 @@ class Live:
 
     def fetch(self, offer: Offer, context: Context, query: Query | None) -> Fetching | None:
         """With a `query`, every node on the way is one of its hops. None if there is no way."""
-        now, (segment, slot) = self._agenda.now, split(context)
-        via = self._way(offer.held, [] if query is None else query.seats)
-        if via is None:
+        fetching = Fetching(self._agenda.now, context, query)
+        if not self._send(offer, fetching):
             return None
-        ask, deadline = Ask(self._random.getrandbits(63), 0, segment, slot), now + _PATIENCE_S
+        if query is not None:
+            query.asked.append(offer)
+        self.fetching[offer] = fetching
+        return fetching
+
+    def _send(self, offer: Offer, fetching: Fetching) -> bool:
+        held, query, (segment, slot) = offer.held, fetching.starter, split(fetching.context)
+        via = self._way(held, fetching.seats)
+        if via is None:
+            return False
+        ask, patience_s = Ask(self._random.getrandbits(63), 0, segment, slot), _PATIENCE_S
         if query is not None:
             if not (query.may_ask_phones or self._is_hub(offer, via)):
                 query.shortfall = TAKEN
-                return None
-            ask.claim = query.claim
+                return False
             if query.hops_left <= len(via) - self._is_hub(offer, via):
                 query.shortfall = "hop_limit"
-                return None
+                return False
             query.hops_left -= len(via) + 1 - self._is_hub(offer, via)
-            query.seats += via
-            query.asked.append(offer)
-            ask.query, deadline = query.app_id, max(deadline, query.deadline)
-        fetching = self.fetching[offer] = Fetching(now, query)
-        self._carry(offer.node, ask, via, deadline, partial(self._answered, offer, fetching))
-        return fetching
+            ask.query, ask.claim = query.app_id, query.claim
+            patience_s = min(max(patience_s, query.deadline - fetching.began_at), _GIVE_UP_S)
+        elif offer.answer is None and 1 < len(held.contexts) <= _FEW:
+            ask.digest = 0
+        fetching.seats += via
+        done = partial(self._answered, offer, fetching)
+        self._carry(offer.node, ask, via, fetching.began_at + patience_s, done)
+        return True
 
     def carry(
         self, held: Held, ask: Ask, deadline: float, done: Callable[[Reply | None], None]
@@ -101,33 +121,64 @@ class Live:
         return None if link is None else []
 
     def _answered(self, offer: Offer, fetching: Fetching, reply: Reply | None) -> None:
+        if reply is not None and reply.reason == "no_route" and self._send(offer, fetching):
+            return  # that home had lost the phone, and another may not have
         del self.fetching[offer]
-        answer = None if reply is None else reply.answer
+        held, answer = offer.held, None if reply is None else reply.answer
         genuine = answer is None or (answer.node == offer.node and is_sound(answer))
         if reply is not None and not reply.reason and genuine:
-            offer.answer, offer.asked_at, offer.held.failed_at = answer, fetching.began_at, -inf
+            if reply.digest:
+                self._renew_zone(held, reply, fetching.began_at)
+            offer.answer, offer.asked_at, held.failed_at = answer, fetching.began_at, -inf
             if fetching.starter is not None:
                 fetching.starter.reached.append(offer.node)
         elif reply is not None and reply.reason in ("busy", TAKEN):
             for query in fetching.waiting:
                 query.shortfall = reply.reason if query is fetching.starter else query.shortfall
         else:
-            offer.held.failed_at, offer.held.failures = self._agenda.now, offer.held.failures + 1
+            if (fetching.retries or held.failed_at == -inf) and fetching.retries < len(_RETRIES_S):
+                retry = partial(self._retry, offer, fetching.context, fetching.retries + 1)
+                self._agenda.at(self._agenda.now + _RETRIES_S[fetching.retries], retry)
+            held.failed_at, held.failures = self._agenda.now, held.failures + 1
+            for query in fetching.waiting:
+                query.awaited.remove(offer)  # an earlier answer is no fresher for that wait
         for query in fetching.waiting:
             self.on_news(query)
+
+    def _renew_zone(self, held: Held, reply: Reply, asked_at: float) -> None:
+        """One reply shows whether all of that device's answers in the zone still stand."""
+        table, node = self._tables.all.get(held.record.zone), held.record.node
+        stands = reply.digest == held.record.digest
+        told = {context_of(item.segment, item.slot): item for item in reply.items}
+        if table is None or not held.logged:
+            return
+        for context in held.contexts:
+            offer, item = table.rows[context].offers[node], told.get(context)
+            if offer.deposited:
+                continue
+            if item is not None and is_sound(answer := Answer(node, item.version, item.estimate)):
+                offer.answer, offer.asked_at = answer, asked_at
+            elif offer.answer is not None:
+                offer.asked_at = max(offer.asked_at, asked_at) if stands else -inf
+
+    def _retry(self, offer: Offer, context: Context, retries: int) -> None:
+        lost = offer.held.logged and offer.held.failed_at > -inf
+        fetching = (self.fetching.get(offer) or self.fetch(offer, context, None)) if lost else None
+        if fetching is not None:
+            fetching.retries = retries
 
     # On the way
 
     def on_carried(self, link: Neighbour, carried: Carried) -> None:
         ask = carried.ask
-        visit = self._visits.admit(link, carried, query_of(ask), reserve_for(ask))
+        visit = self._answering.admit(link, carried, ask)
         if visit is None:
             return
         if carried.onward or carried.node in self.phones:
             done = partial(_pass_back, visit)
             self._carry(carried.node, ask, carried.onward, visit.deadline, done)
-        elif self._expert.goes_by(carried.node, ask.segment):
-            visit.reply(self._expert.reply_to(ask))
+        elif self._answering.goes_by(carried.node, ask.segment):
+            visit.reply(self._answering.reply_to(ask))
         else:
             visit.reply(refusal("no_route"))
 
@@ -137,7 +188,7 @@ class Live:
     ) -> None:  # fmt: skip
         link = self._ways.link_to(via[0]) if via else self.phones.get(node)
         if link is None:
-            self._agenda.at(self._agenda.now, partial(done, None))
+            self._agenda.at(self._agenda.now, partial(done, refusal("no_route")))
         else:
             request = Carried(ask.id, 0, node, ask, via[1:]) if via else ask
             self._calls.make(link, request, deadline, done, ask.claim)

@@ -13,6 +13,7 @@ from typing import Any, Final
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
 from hivewise.routing import messages as m
+from hivewise.routing.answering import Answering
 from hivewise.routing.greetings import Heartbeat, Member, Members, Sync, encode
 from hivewise.routing.hub import messages as h
 from hivewise.routing.hub.consulting import Consulting
@@ -56,7 +57,8 @@ class Hub:
         self._merging = Merging(host, mesh, keepers, hearing, tables, ways)
         self._intake = intake = Intake(host, mesh, keepers, hearing, tables, ways)
         calls, visits, expert = parts.calls, parts.visits, parts.expert
-        self._live = live = Live(host, mesh, ways, calls, visits, expert)
+        answering = Answering(host, visits, expert, parts.depositing)
+        self._live = live = Live(host, mesh, tables, ways, calls, answering)
         consulting = Consulting(host, hearing, tables, live, expert)
         self._serving = Serving(host, mesh, tables, ways, calls, visits, consulting, expert)
         self._riders = Riders(host, links, mesh, keepers, hearing, tables, ways, intake, live)

@@ -1,0 +1,43 @@
+"""A device's reply when a keeper asks it live."""
+
+from hivewise.model.context import SLOTS, context_of, split
+from hivewise.routing.asking import Expert
+from hivewise.routing.depositing import Depositing
+from hivewise.routing.interface import NO_QUERY, Host
+from hivewise.routing.messages import Ask, Item, Reply, Request
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.pressure import ASK, OPINION
+from hivewise.routing.visits import Visit, Visits
+
+
+class Answering:
+    def __init__(self, host: Host, visits: Visits, expert: Expert, depositing: Depositing) -> None:
+        self._host, self._visits, self._expert, self._depositing = host, visits, expert, depositing
+
+    def on_ask(self, link: Neighbour, ask: Ask) -> None:
+        if link.member is not None and not link.foreign:
+            visit = self.admit(link, ask, ask)
+            if visit is not None:
+                visit.reply(self.reply_to(ask))
+
+    def admit(self, link: Neighbour, request: Request, ask: Ask) -> Visit | None:
+        if ask.query is None:
+            return self._visits.admit(link, request, NO_QUERY, OPINION)
+        return self._visits.admit(link, request, ask.query, ASK)
+
+    def goes_by(self, node: str, segment: int) -> bool:
+        zone = self._host.city.zone_of.get(segment)
+        return zone is not None and node == self._expert.name_in(zone)
+
+    def reply_to(self, ask: Ask) -> Reply:
+        """The digest tells the keeper whether all that it holds from this zone still stands."""
+        reply, answer = Reply(0), self._expert.answer
+        reply.answer = answer(context_of(ask.segment, ask.slot)) if ask.slot < SLOTS else None
+        own = self._depositing.zones.get(self._host.city.zone_of.get(ask.segment, -1))
+        if own is not None and not self._host.outdated():
+            reply.digest = own.digest
+            for context in () if ask.digest in (None, own.digest) else sorted(own.contexts):
+                if (one := answer(context)) is not None:
+                    segment, slot = split(context)
+                    reply.items.append(Item(segment, slot, one.version, one.estimate))
+        return reply
