@@ -2,8 +2,10 @@
 
 from collections.abc import Iterable
 from datetime import date, datetime
+from functools import lru_cache
 from hashlib import blake2s
 from typing import Final, Self
+from zlib import crc32
 from zoneinfo import ZoneInfo
 
 import msgspec
@@ -13,6 +15,7 @@ from hivewise.model.offsets import Offsets, clock_with, offsets_of
 
 DAY_NAMES: Final = ("mon", "tue", "wed", "thu", "fri", "sat", "sun")
 
+_LAST_DAY: Final = date.max.toordinal()
 _SLOTS: Final = {w: [[slot_of(d, h, w) for h in range(24)] for d in DAYS] for w in WEATHERS}
 
 
@@ -72,6 +75,15 @@ class Calendar(msgspec.Struct, frozen=True):
             time.date() in self.holidays if self.holidays else False
         )
         return _SLOTS[weather][free][time.hour]
+
+
+@lru_cache(maxsize=16)
+def digest_until(calendar: Calendar, day: int) -> int:
+    """Equal for two calendars that sorted the trips of the year up to that ordinal alike."""
+    days = [datetime.fromordinal(n) for n in range(max(day - 365, 1), min(day, _LAST_DAY) + 1)]
+    clock = calendar.clock
+    sorting = [(calendar.days_of(one.date()), clock.utcoffset(one)) for one in days]
+    return crc32(repr(sorting).encode()) if days else 0
 
 
 USUAL: Final = Calendar()

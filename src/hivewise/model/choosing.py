@@ -4,8 +4,8 @@ from collections.abc import Sequence
 from math import pow
 from typing import Final
 
-from hivewise.model.confidence import idle_of
-from hivewise.model.estimate import Estimate, Figures
+from hivewise.model.confidence import entropy_of, idle_of
+from hivewise.model.estimate import Estimate, Figures, Turn
 from hivewise.model.posterior import HALF_LIFE_DAYS
 from hivewise.model.rounding import COUNTS, PERIOD_DAYS
 
@@ -13,6 +13,8 @@ MOST_POOLED: Final = 16
 """More would cut the error on the busiest roads by about a tenth of a point."""
 _NEWEST: Final = 4
 """Places for those who drove the road last, however few their trips: it may have changed."""
+_WITNESSES: Final = 5
+"""So many of the newest are heard apart. The three that show a change are then most of them."""
 _RIDER: Final = 0.08
 """The correlation of one rider's trips, so no expert is worth over 12.5 trips by different ones."""
 _GOLDEN: Final = 0.6180339887  # its multiples spread evenly over any run of places
@@ -60,7 +62,28 @@ def chosen(estimates: Sequence[Estimate], exit: int | None = None) -> list[int]:
     return [0, *sorted(places[: MOST_POOLED - 1])]
 
 
-def worth_keeping(estimates: Sequence[Estimate]) -> list[int]:
+def newest(estimates: Sequence[Estimate], days: Sequence[int], exit: int | None) -> list[int]:
+    """The places of those who could tell of a change, in order. With fewer trips, more are new."""
+    ranks = [
+        (-days[place], one.count, place)
+        for place, one in enumerate(estimates)
+        if exit is None or not one.turns or turned_into(one, exit) is not None
+    ]
+    return sorted([place for _, _, place in sorted(ranks)[:_WITNESSES]])
+
+
+def worth_hearing(estimates: Sequence[Estimate], days: Sequence[int], exit: int | None) -> set[int]:
+    return {*chosen(estimates, exit), *newest(estimates, days, exit)}
+
+
+def worth_keeping(estimates: Sequence[Estimate], days: Sequence[int] = ()) -> list[int]:
     """The places of all who are heard for some question, whichever exit it names."""
-    exits = {turn.exit for estimate in estimates for turn in estimate.turns}
-    return sorted({place for exit in (None, *exits) for place in chosen(estimates, exit)})
+    exits = {None, *[turn.exit for estimate in estimates for turn in estimate.turns]}
+    days = days or [0] * len(estimates)
+    return sorted({place for exit in exits for place in worth_hearing(estimates, days, exit)})
+
+
+def outline(count: int, idle: int, exits: Sequence[int]) -> Estimate:
+    """Stands in for an estimate that has yet to be asked for. It has only what the choice reads."""
+    entropy = entropy_of(0.0, min(max(count, 1), COUNTS[-1]), idle)
+    return Estimate(0.0, 0.0, 0.0, 0.0, count, 0.0, entropy, None, tuple(map(Turn, exits)))

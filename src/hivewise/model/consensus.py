@@ -47,7 +47,7 @@ def weigh(
     disputed. The reply is the first, unless half of all, and two at least, agree against it by
     more than chance explains: then it is the most confident of those.
     """
-    opinions, other_turn = _heard(estimates, exit)
+    opinions, other_turn = heard(estimates, exit)
     if len(opinions) == 1:
         consensus, reply, disputed = pooled(opinions, road), 0, False
     else:
@@ -70,7 +70,7 @@ def interval(estimate: Estimate, consensus: Consensus | None) -> tuple[float, fl
     return min(round(low_s / more, 2), low_s), max(round(high_s * more, 2), high_s)
 
 
-def _heard(estimates: Sequence[Estimate], exit: int | None) -> tuple[list[Opinion], bool]:
+def heard(estimates: Sequence[Estimate], exit: int | None) -> tuple[list[Opinion], bool]:
     """Those whose times may be of this turn, and whether all are known to have taken another."""
     took: list[Opinion] = []
     untold: list[Opinion] = []
@@ -130,7 +130,7 @@ def _voted(opinions: list[Opinion], road: Segment | None) -> tuple[Consensus, in
         middle = fsum([opinion.time for opinion in left]) / len(left)
         left.remove(max(outvoted, key=lambda opinion: abs(opinion.time - middle)))
     reply = rivals[0].place if rivals and disputed else 0
-    if len(left) == 1 or (len(left) == 2 and _side(left[0], left[1], ONE_AGAINST)):
+    if len(left) == 1 or (len(left) == 2 and side(left[0], left[1], ONE_AGAINST)):
         # Nothing tells which of two is right, and a time between them would be wrong either way.
         low, high = min([o.low for o in left]), max([o.high for o in left])
         consensus = consensus_of(left, left[0].time, low, high, left[0].stops)
@@ -142,7 +142,7 @@ def _voted(opinions: list[Opinion], road: Segment | None) -> tuple[Consensus, in
     return consensus, reply, disputed or (is_split and consensus.stops is None)
 
 
-def _side(one: Opinion, other: Opinion, limits: tuple[float, ...]) -> int:
+def side(one: Opinion, other: Opinion, limits: tuple[float, ...]) -> int:
     """1 if `other` says that `one` is far too slow, -1 if far too quick, and otherwise 0."""
     gap = one.time - other.time
     if abs(gap) <= limits[1] or abs(gap) <= limits[0] * sqrt(one.doubt + other.own_doubt):
@@ -160,19 +160,19 @@ def _quorum(opinions: list[Opinion]) -> int:
 
 def _outvoted(one: Opinion, opinions: list[Opinion]) -> bool:
     """Whether enough others contradict it from the same side."""
-    return abs(sum([_side(one, other, TWO_AGAINST) for other in opinions])) >= _quorum(opinions)
+    return abs(sum([side(one, other, TWO_AGAINST) for other in opinions])) >= _quorum(opinions)
 
 
 def _agreed_against(one: Opinion, opinions: list[Opinion]) -> list[Opinion]:
     """If they are enough, those that contradict it and agree with another on the same side."""
-    against = [other for other in opinions if _side(one, other, TWO_AGAINST)]
+    against = [other for other in opinions if side(one, other, TWO_AGAINST)]
     rivals = [
         rival
         for rival in against
         if any(
             ally is not rival
             and (ally.time > one.time) == (rival.time > one.time)
-            and not _side(rival, ally, TWO_AGAINST)
+            and not side(rival, ally, TWO_AGAINST)
             for ally in against
         )
     ]
@@ -198,13 +198,13 @@ def _outdated(one: Opinion, opinions: list[Opinion]) -> bool:
     together. Newcomers have few trips each, so none of them may be sure enough alone.
     """
     later = [other for other in opinions if other.idle < one.idle]
-    sides = [_side(one, other, TWO_AGAINST) for other in later if _is_much_newer(other, one)]
+    sides = [side(one, other, TWO_AGAINST) for other in later if _is_much_newer(other, one)]
     if 2 * (len(sides) - sides.count(0)) > len(sides):
         return True
     if len(later) < STEP:
         return False
     errors, least = TWO_AGAINST
-    against = abs(sum([_side(one, other, (0.0, least)) for other in later]))
+    against = abs(sum([side(one, other, (0.0, least)) for other in later]))
     doubt = 1 / fsum([1 / other.own_doubt for other in later])
     doubt += max(one.doubt - DRIFT**2 * one.idle, 0.0)  # its age is what is in question
     gap = abs(one.time - median(sorted([other.time for other in later])))

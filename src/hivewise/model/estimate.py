@@ -1,6 +1,6 @@
 """What a device publishes about a context. It is all that other devices ever learn of it."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Annotated, Final, Protocol
 
 import msgspec
@@ -76,6 +76,13 @@ class Published(Protocol):
 
     def version_of(self, context: Context) -> int:
         """The tag of a published context's answers. Below 2**53, so JSON readers keep it exact."""
+
+    def day_of(self, context: Context) -> int:
+        """How new its knowledge is, as a date's ordinal, or 0. Keepers are told, and no rider."""
+
+    @property
+    def coming(self) -> Sequence[tuple[float, "Published"]]:
+        """Midnights, in Unix time, each with the answers that will change then."""
 
     @property
     def estimates(self) -> Mapping[Context, Estimate]: ...

@@ -12,8 +12,8 @@ No method but `apply` changes a model: the others return a
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Mapping
-from datetime import date
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from datetime import date, timedelta
 from hashlib import blake2b
 from itertools import pairwise
 from math import log
@@ -22,7 +22,15 @@ from typing import Any, Final, Self, TypeAlias, TypeVar
 import msgspec
 from msgspec import msgpack
 
-from hivewise.model.cells import EMPTY, Newcomer, after, shown, still_waiting, with_none_waiting
+from hivewise.model.cells import (
+    EMPTY,
+    Newcomer,
+    after,
+    day_known,
+    shown,
+    still_waiting,
+    with_none_waiting,
+)
 from hivewise.model.cells import Cell as Cell
 from hivewise.model.cells import too_like as too_like
 from hivewise.model.citymap import Segment
@@ -33,6 +41,7 @@ from hivewise.model.history import CARRIED, TOLD, last_day, trips_of
 from hivewise.model.jams import jammed
 from hivewise.model.observation import Observation
 from hivewise.model.posterior import STEP, Evidence
+from hivewise.model.rounding import PERIOD_DAYS
 from hivewise.model.turns import turns_of
 
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
@@ -65,7 +74,7 @@ class Publication(msgspec.Struct, frozen=True):
 class Snapshot:
     """What a model has published, and nothing else. Implements `Published`."""
 
-    __slots__ = ("estimates", "secret", "version")
+    __slots__ = ("coming", "days", "estimates", "secret", "version")
 
     def __init__(
         self, version: int, estimates: dict[Context, Estimate], secret: bytes = b""
@@ -74,6 +83,11 @@ class Snapshot:
         """Up to 64 random bytes that stay on the device and outlast a restart."""
         self.version = version
         self.estimates = estimates
+        self.days: dict[Context, int] = {}
+        self.coming: Sequence[tuple[float, Snapshot]] = ()
+
+    def day_of(self, context: Context) -> int:
+        return self.days.get(context, 0)
 
     def version_of(self, context: Context) -> int:
         """A keyed hash of a published context's figures: it tells of nothing else, nor of time."""
@@ -84,6 +98,9 @@ class Snapshot:
     def apply(self, publication: Publication) -> None:
         self.version = publication.version
         _update(self.estimates, publication.estimates)
+        for _, later in self.coming:
+            for context in publication.estimates:
+                later.estimates.pop(context, None)
 
 
 def nowhere(segment: int) -> bool:
@@ -216,6 +233,11 @@ class Model(Snapshot):
     def apply(self, publication: Publication) -> None:
         super().apply(publication)
         _update(self.cells, publication.cells)
+        for context, said in publication.estimates.items():
+            if said is None:
+                self.days.pop(context, None)
+            elif (cell := self.cells.get(context)) is not None:
+                self.days[context] = day_known(cell)
         went_back = publication.today < self.today
         self.today, self.prior = publication.today, publication.prior
         self.private = publication.private
@@ -223,7 +245,26 @@ class Model(Snapshot):
             self._ahead = self._dated_ahead(self.cells)
 
     def snapshot(self) -> Snapshot:
-        return Snapshot(self.version, dict(self.estimates), self.secret)
+        copy = Snapshot(self.version, dict(self.estimates), self.secret)
+        copy.days = self.days  # shared, since a day that is read a moment early does no harm
+        return copy
+
+    def at_midnights(self, nights: int) -> list[tuple[date, Snapshot]]:
+        """The days on which its answers will change if it learns nothing more, and those answers.
+
+        The prior is renewed on the first, and ages move only when a period begins.
+        """
+        found: list[tuple[date, Snapshot]] = []
+        before = self.estimates
+        for night in range(1, nights + 1):
+            day = self.today + timedelta(night)
+            if night == 1 or not day.toordinal() % PERIOD_DAYS:
+                then = dict(self.estimates)
+                _update(then, self.review(day, 0).estimates)
+                if changed := {c: said for c, said in then.items() if said != before.get(c, said)}:
+                    found.append((day, Snapshot(0, changed, self.secret)))
+                before = then
+        return found
 
     def keep_learning(self, contexts: Collection[Context]) -> None:
         """Frees most of the memory of a model that will only `learn`, and only of these."""

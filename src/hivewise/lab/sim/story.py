@@ -32,7 +32,7 @@ from hivewise.links.wire import Address
 from hivewise.model.aliases import alias
 from hivewise.model.citymap import ZONE_M, CityMap, Segment
 from hivewise.model.context import SLOT_BITS, Context, Weather, context_of, slot_of
-from hivewise.model.estimate import Estimate
+from hivewise.model.estimate import Estimate, Published
 from hivewise.routing.interface import (
     DEFAULT_CAPACITY,
     LONGEST_LEASE_S,
@@ -61,9 +61,14 @@ class GivenModel:
     estimates: dict[Context, Estimate] = field(default_factory=dict)
     seconds: float = 60.0
     """The time that it gives for whatever it publishes next."""
+    day: int = 0
+    coming: Sequence[tuple[float, Published]] = ()
 
     def version_of(self, context: Context) -> int:
         return self.version
+
+    def day_of(self, context: Context) -> int:
+        return self.day
 
     def publish(self, confidences: Mapping[Context, float]) -> None:
         """A confidence of 0 withdraws the context."""

@@ -1,6 +1,7 @@
 """The store as the event loop sees it: every call runs on one worker thread, in order."""
 
 import asyncio
+import datetime as dt
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
@@ -30,6 +31,10 @@ CONTEXTS_A_TURN: Final = 4000
 """Routing hears of changes to a larger model in parts, and serves questions between them."""
 IMPORT_PUBLISHES_S: Final = 1.0
 """While further batches wait, routing hears of steps only this often: it is a third of the work."""
+NIGHTS_AHEAD: Final = 3
+"""As many as a deposit can last."""
+MOST_AHEAD: Final = 10_000
+"""A model with more contexts is not worked out ahead, which would hold up the store for seconds."""
 
 _IN_DOUBT: Final = (
     "on an earlier map its segment's id named another road; say which map's ids the file has, with"
@@ -54,6 +59,7 @@ class Archive:
         self._unpublished: _ByZone = {}
         self._latest: Publication | None = None
         self._published_at = 0.0
+        self._looked_ahead: tuple[int, dt.date, Calendar] | None = None
         self._waiting: deque[_Waiting] = deque()
         self._committing: asyncio.Task[None] | None = None
         self._may_be_busy = asyncio.Event()
@@ -153,6 +159,22 @@ class Archive:
             if zones:
                 await asyncio.sleep(0)
         self._published_at = time.monotonic()
+
+    async def look_ahead(self, calendar: Calendar) -> set[Context]:
+        """Works out what the model will say after the next midnights, should the phone sleep on.
+
+        Returns the contexts of which that may have changed.
+        """
+        model, state = self.model, (self.model.version, self.store.today, calendar)
+        if state == self._looked_ahead or self.store.is_busy or self._waiting:
+            return set()
+        nights = NIGHTS_AHEAD if len(model.estimates) <= MOST_AHEAD else 0
+        days = await self.call(partial(self.store.at_midnights, nights))
+        if model.version != state[0] or self._arriving or self._unpublished:
+            return set()  # it has moved on meanwhile
+        before, self._looked_ahead = model.coming, state
+        model.coming = [(calendar.unix_s(dt.datetime.combine(d, dt.time())), m) for d, m in days]
+        return {context for _, later in [*before, *model.coming] for context in later.estimates}
 
     async def follow(self, ids: AppIds, calendar: Calendar) -> None:
         """Observations that came before it are stored first, as their ids are the last map's."""
