@@ -5,9 +5,11 @@ from dataclasses import replace
 
 import pytest
 
+from hivewise.lab.sim.story import Story, grid_city
 from hivewise.pki.identity import key_mark
+from hivewise.routing.peer import Peer
 from hivewise.routing.records import LIVE_S
-from tests.deposits.town import LEASE_S, ROAD, Town
+from tests.deposits.town import LEASE_S, ROAD, SPARE, Town
 
 ANNS_FIGURE = struct.pack(">d", 0.8)
 
@@ -117,3 +119,58 @@ def test_a_rider_who_turns_deposits_off_takes_them_back_for_their_whole_lease():
     town.run(10)
     assert (town.says("f0"), town.says("f3")[0]) == (("bob", None), "bob")
     assert ANNS_FIGURE not in town.disks()
+
+
+@pytest.mark.parametrize("how", ["restore", "lose its data"])
+def test_a_phone_takes_back_deposits_in_zones_that_its_disk_does_not_remember(how):
+    town = Town()
+    backup = town.backup("ann")
+    town.publish("ann", {SPARE: 0.9})
+    town.until_receipt("ann")
+    town.kill("ann")
+    town.models["ann"].publish({SPARE: 0})
+    if how == "restore":
+        town.restore("ann", backup)
+    else:
+        town.devices["ann"].shelf.clear()
+        town.start("ann", memory=b"")
+    town.until_receipt("ann")
+    assert town.says("cat", SPARE) == (None, "unknown")
+
+
+def test_in_a_city_too_large_for_that_she_is_told_how_long_they_may_be_served():
+    story = Story(Peer, city=grid_city(48))
+    story.fog("box")
+    story.phone("ann", {ROAD: 0.8}, dialable=False)
+    story.settle()
+    story.restore("ann", story.backup("ann"))
+    story.run(30)
+    story.start("ann")
+    story.run(30)
+    assert story.status("ann").shared_s == pytest.approx(LEASE_S - 60, abs=1)
+
+
+@pytest.mark.long
+def test_a_short_live_record_does_not_cut_short_the_withdrawal_before_it():
+    town = Town(4)
+    town.kill("f3")
+    erase(town)
+    ann = town.devices["ann"]
+    ann.settings = replace(ann.settings, live=True)
+    town.start("ann")
+    town.publish("ann", {ROAD: 0.1})
+    town.until_receipt("ann")
+    town.kill("ann")
+    town.run(LIVE_S)
+    town.start("f3")
+    town.run(10)
+    assert town.says("f3")[0] == "bob" and ANNS_FIGURE not in town.disks()
+
+
+def test_offline_a_rider_who_turns_deposits_off_is_told_how_long_they_stand():
+    town = Town(2)
+    town.partition("ann")
+    ann = town.devices["ann"]
+    ann.settings = replace(ann.settings, live=True)
+    town.start("ann")
+    assert town.status("ann").shared_s > 0.75 * LEASE_S

@@ -506,10 +506,19 @@ class Device:
             began = time.monotonic()
             try:
                 await self._change(partial(self._store.tend, self.desk.today))
+                await self._look_ahead()
             except Exception:
                 _log.exception("the store's upkeep failed")
             tended_at = time.monotonic()
             retry_s = max(RETRY_S, 10 * (tended_at - began))
+
+    async def _look_ahead(self) -> None:
+        """A phone may be asleep at midnight, so its deposits say what will change then."""
+        if self.config.kind == "phone" and self.config.today is None:
+            contexts = await self.archive.look_ahead(self.desk.calendar)
+            if contexts and self.desk.router is not None:
+                with self.driver:
+                    self.desk.router.published(contexts)
 
     def _tend_again_s(self, retry_s: float) -> float:
         if self._store.delay or self._store.unsaved:

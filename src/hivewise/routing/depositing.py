@@ -1,9 +1,11 @@
 """A device's own records: when each is sent, and what has a receipt. Boxes have them too.
 
 A zone is noted on the shelf before anything new is sent for it. So after a crash the device still
-knows every zone from which it may have to withdraw.
+knows every zone from which it may have to withdraw. After a restore it does not, so it withdraws
+from all the zones around those that it knows.
 """
 
+from bisect import bisect_left
 from collections.abc import Callable, Iterable
 from functools import partial
 from hashlib import blake2s
@@ -12,14 +14,17 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from hivewise.model.calendar import digest_until
+from hivewise.model.confidence import idle_of
 from hivewise.model.context import SLOT_BITS, Context, split
+from hivewise.model.estimate import Published
 from hivewise.pki.identity import key_mark
 from hivewise.routing import saved
 from hivewise.routing.asking import Expert
 from hivewise.routing.clock import AGREED_S
 from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Item, Leased, Receipt, Record
+from hivewise.routing.messages import Item, Leased, Offered, Receipt, Record
 from hivewise.routing.records import HELD_S, LIVE_S, seal_of
 
 _SOONEST_S: Final = 1.0
@@ -34,6 +39,8 @@ _LONGEST_WAIT_S: Final = 3600.0
 _TRIES_KEPT: Final = 6
 _BATCH_ITEMS: Final = 1000
 """Sent at once, so that a long history neither stalls the node nor fills a link."""
+_MOST_SWEPT: Final = 500
+"""The zones from which a restored device withdraws unasked. Each costs its keepers a record."""
 
 
 class Own:
@@ -43,6 +50,10 @@ class Own:
         secret = int.from_bytes(blake2s(b"lease %d" % zone, key=key, digest_size=8).digest())
         # Numbers and expiries are on keepers' disks. If they agreed, they would join the aliases.
         self.shift, self.share = secret >> 24, 0.8 + 0.15 * (secret & 0xFFFFFF) / 0xFFFFFF
+        self.renewal = 0.26 + 0.12 * (secret & 0xFFF) / 0xFFF
+        """The share of the lease after which it is renewed, so that records fall out of step."""
+        self.dating = 0, 0
+        """The day on which it was last sent, and the digest of the calendar until then."""
         self.contexts: set[Context] = set()
         self.digest = -1
         self.number = 0
@@ -79,19 +90,48 @@ class Depositing:
         """The longest lease that this device agrees to. Hubs may set a shorter one."""
         self._ahead_s, self._news_at = 0.0, -inf
         self._terms: tuple[float, list[int]] | None = None
+        self._went_by = host.calendar(), host.outdated()
+        self._unswept_until = -inf
         for key, data in shelved.items():
-            if key[:1] == saved.OWN and (sent := saved.read(data, saved.Sent)) is not None:
+            sent = saved.read(data, saved.Sent) if key[:1] == saved.OWN else None
+            if sent is not None and key == saved.OWN:
+                self._note_unswept(min(sent.at - host.wall(), 0.0) + sent.lease_s)
+            elif sent is not None:
                 own = self._own(saved.zone_in(key))
                 own.number, own.shared_until = sent.number, host.agenda.now + sent.lease_s
-                if not host.settings.restored:
-                    own.digest, own.earlier, own.changed = sent.digest, sent, False
+                if not settings.restored:
+                    own.digest, own.dating, own.earlier = sent.digest, sent.dating, sent
+                    own.changed = sent.lease_s > max(self.longest_s, LIVE_S)  # it has turned live
+        if settings.restored or not (settings.newcomer or host.memory or shelved):
+            self._sweep()
         self._review({*self.zones, *self._file(host.model.estimates)})
         self.unsettled.update(self.zones)
+
+    def _sweep(self) -> None:
+        """Its disk has lost some of its past, in which it may have deposited anywhere."""
+        zones = self._host.city.zones
+        known = sorted([bisect_left(zones, zone) for zone in self.zones]) or [0]
+        for place in sorted(range(len(zones)), key=partial(_distance, known))[:_MOST_SWEPT]:
+            self._own(zones[place])
+        for own in self.zones.values():
+            own.shared_until = max(own.shared_until, self._agenda.now + self._most_s(own))
+        if len(zones) > _MOST_SWEPT and self.longest_s:
+            self._note_unswept(self.longest_s)
+
+    def _note_unswept(self, left_s: float) -> None:
+        self._unswept_until = self._agenda.now + left_s
+        note = encode(saved.Sent(0, left_s, at=self._host.wall())) if left_s > 0 else None
+        self._host.shelf.write({saved.OWN: note}, lambda: None)
+
+    def _most_s(self, own: Own) -> float:
+        return own.share * max(self.longest_s, LIVE_S)
 
     # The model's changes
 
     def published(self, contexts: Iterable[Context]) -> None:
-        self._review(self._file(contexts))
+        zones, goes_by = self._file(contexts), (self._host.calendar(), self._host.outdated())
+        self._review(zones if goes_by == self._went_by else set(self.zones))
+        self._went_by = goes_by
 
     def follow_map(self) -> None:
         """Roads may have been retired or added."""
@@ -116,26 +156,26 @@ class Depositing:
                 zones.add(zone)
         return zones
 
-    def _items(self, own: Own) -> list[Item]:
-        model, items = self._host.model, []
-        for context in sorted(own.contexts):
-            if (estimate := model.estimates.get(context)) is not None:
-                segment, slot = split(context)
-                items.append(Item(segment, slot, model.version_of(context), estimate))
-        return items
+    def _coming(self, own: Own) -> list[tuple[float, list[Item]]]:
+        """A device that is asked live speaks for itself."""
+        coming = self._host.model.coming if self.longest_s else ()
+        return [(at, items) for at, model in coming if (items := _items(model, own))]
 
     def _review(self, zones: set[int]) -> None:
         host, changed = self._host, []
         notes: dict[bytes, bytes | None] = {}
         for zone in sorted(zones):
             own = self.zones[zone]
-            said = encode((host.city.register, self._items(own)))
+            items = _items(host.model, own)
+            said = encode((host.city.register, items, self._coming(own), host.outdated()))
             digest = blake2s(said, key=host.settings.alias_key, digest_size=7).digest()
-            if int.from_bytes(digest) != own.digest:
+            day, calendar = own.dating
+            redated = calendar != digest_until(host.calendar(), day)
+            if int.from_bytes(digest) != own.digest or redated:
                 own.digest, own.tries, own.earlier = int.from_bytes(digest), {}, None
                 own.changed, own.unshelved = True, own.unshelved + 1
                 self._unsettle(zone, own)
-                lease_s = max(own.shared_until - self._agenda.now, self.longest_s, LIVE_S)
+                lease_s = max(own.shared_until - self._agenda.now, self._most_s(own))
                 notes[saved.key_of(saved.OWN, zone)] = encode(saved.Sent(own.number, lease_s))
                 changed.append(own)
         if changed:
@@ -182,15 +222,16 @@ class Depositing:
     def _recall(self, zone: int, own: Own, lease_s: float) -> None:
         """A cold start sends nothing whose receipt still has long to last."""
         earlier, own.earlier = own.earlier, None
-        if earlier is not None and lease_s and earlier.lease_s == own.share * lease_s:
+        if earlier is not None and lease_s and abs(earlier.lease_s - own.share * lease_s) < 0.01:
             sent_at = earlier.at - self._ahead_s
-            if sent_at - AGREED_S <= self._agenda.now < sent_at + lease_s / 3:
-                own.sent_at, own.due_at, own.wanted_at = sent_at, sent_at + lease_s / 3, inf
+            due_at = sent_at + own.renewal * lease_s
+            if sent_at - AGREED_S <= self._agenda.now < due_at:
+                own.sent_at, own.due_at, own.wanted_at = sent_at, due_at, inf
                 own.shared_until, own.spread, own.safe = sent_at + earlier.lease_s, True, True
                 self.unsettled.discard(zone)
 
     def _record(self, zone: int, own: Own, lease_s: float, homes: list[int]) -> Leased:
-        now, items = self._agenda.now, self._items(own)
+        host, now, items = self._host, self._agenda.now, _items(self._host.model, own)
         # The clock puts it above the records of a later life than this disk remembers.
         number = own.number = max(own.number + 1, int((now + self._ahead_s) * 1000) + own.shift)
         lasts_s = own.share * (lease_s or LIVE_S)
@@ -204,11 +245,20 @@ class Depositing:
             self._host.observer.deposited(zone)
         node = self._expert.name_in(zone)
         seal = seal_of(key_mark(self._host.settings.alias_key), zone)
-        edition, after_ms = self._host.city.edition, in_ms(own.shared_until - now - lasts_s)
-        record = Record(zone, node, seal, number, items, edition=edition, after_ms=after_ms)
-        if items and not lease_s:
-            offers = [(i.segment, i.slot, round(i.estimate.confidence * 1000)) for i in items]
-            record = replace(record, items=[], offers=offers, homes=homes, digest=own.digest)
+        after_ms = in_ms(own.shared_until - now - lasts_s)
+        record = Record(zone, node, seal, number, after_ms=after_ms)
+        if items and lease_s:
+            day, calendar = own.dating = host.today(), digest_until(host.calendar(), host.today())
+            coming = [
+                (in_ms(lasts_s - at + host.wall()) + after_ms, later)
+                for at, later in self._coming(own)
+                if 0 < at - host.wall() < lasts_s
+            ]
+            record = replace(record, day=day, calendar=calendar, outdated=host.outdated())
+            record = replace(record, items=items, coming=coming)
+        elif items:
+            offers = [_offered(item) for item in items]
+            record = replace(record, offers=offers, homes=homes, digest=own.digest)
         return record, in_ms(lasts_s) + after_ms
 
     def entry_changed(self) -> None:
@@ -276,11 +326,13 @@ class Depositing:
         if not own.contexts:
             del self.zones[zone]
             return None
-        wait_s = lease_s / 3 if lease_s and receipt.whole else min(lease_s / 3 or inf, _REFRESH_S)
+        wait_s = own.renewal * lease_s or _REFRESH_S
+        wait_s = wait_s if receipt.whole else min(wait_s, _REFRESH_S)
         if receipt.number == own.number:
             own.due_at = sent_at + wait_s
         self.due_at = min(self.due_at, own.due_at)
-        return encode(saved.Sent(own.number, lasts_s, own.digest, sent_at + self._ahead_s))
+        shared_s, at = own.shared_until - own.sent_at, sent_at + self._ahead_s
+        return encode(saved.Sent(own.number, shared_s, own.digest, at, own.dating))
 
     # For the node's status
 
@@ -291,9 +343,31 @@ class Depositing:
     def shared_s(self) -> float | None:
         """While a change has no receipt: how much longer what it replaces may be served."""
         ends = [own.shared_until for own in self.zones.values() if own.changed]
+        ends += [self._unswept_until] * (self._unswept_until > self._agenda.now)
         return max(max(ends) - self._agenda.now, 0.0) if ends else None
 
     def best_known(self) -> list[int]:
         """Ties fall differently for each device, or all would gather at the same hubs."""
         ranks = [(-len(own.contexts), own.shift, zone) for zone, own in self.zones.items()]
         return [zone for _, _, zone in sorted(ranks)]
+
+
+def _items(model: Published, own: Own) -> list[Item]:
+    items = []
+    for context in sorted(own.contexts):
+        if (estimate := model.estimates.get(context)) is not None:
+            (segment, slot), version = split(context), model.version_of(context)
+            items.append(Item(segment, slot, version, estimate, model.day_of(context)))
+    return items
+
+
+def _offered(item: Item) -> Offered:
+    said = item.estimate
+    confidence, exits = round(said.confidence * 1000), tuple([turn.exit for turn in said.turns])
+    return Offered(item.segment, item.slot, confidence, said.count, idle_of(said), item.day, exits)
+
+
+def _distance(places: list[int], place: int) -> int:
+    """To the nearest of some sorted places. Zones that are near in the map's order lie near."""
+    after = bisect_left(places, place)
+    return min([abs(other - place) for other in places[max(after - 1, 0) : after + 1]])

@@ -102,6 +102,20 @@ class Item(Part, frozen=True):
     slot: Count
     version: int
     estimate: Estimate
+    day: Count = 0
+    """How new its knowledge is: see `Published.day_of`."""
+
+
+class Offered(Part, frozen=True):
+    """An answer that must be asked for. It says only what a keeper needs to choose whom to ask."""
+
+    segment: int
+    slot: Count
+    confidence: Thousandths
+    count: Count = 0
+    idle: Count = 0
+    day: Count = 0
+    exits: tuple[int, ...] = ()
 
 
 class Record(Part, frozen=True):
@@ -115,16 +129,18 @@ class Record(Part, frozen=True):
     number: Count
     """The higher wins."""
     items: list[Item] = []
-    offers: list[tuple[int, Count, Thousandths]] = []
-    """Segment, slot and confidence of answers that are not deposited, and must be asked for."""
+    offers: list[Offered] = []
     homes: list[Seat] = []
-    """The hubs that can ask for those."""
+    """The hubs that can ask for the offers. With none, they are items that a keeper sifted out."""
     digest: Count = 0
     """It changes whenever any of those answers does."""
     coming: list[tuple[Milliseconds, list[Item]]] = []
     """Items that take over at coming midnights, each when so much of its time is left."""
-    edition: Count = 0
-    """Whose calendar dated the device's trips."""
+    day: Count = 0
+    calendar: Count = 0
+    """`digest_until` that day, of the calendar that sorted the device's trips."""
+    outdated: bool = False
+    """Whether the device itself doubts that calendar."""
     after_ms: Milliseconds = 0
     """For this last part of its time it is only a withdrawal. It must outlast all it replaces."""
 
@@ -142,8 +158,8 @@ class Deposit(Message, tag=66):
             for one in record.items:
                 answer = Answer(record.node, one.version, one.estimate)
                 yield context_of(one.segment, one.slot), answer
-            for segment, slot, confidence in record.offers:
-                yield context_of(segment, slot), confidence / 1000
+            for offer in record.offers:
+                yield context_of(offer.segment, offer.slot), offer.confidence / 1000
 
 
 class Receipt(Part, frozen=True):

@@ -59,6 +59,8 @@ class Sent(Part, frozen=True):
     """Of the answers that have a receipt, or -1 if others may have been sent since."""
     at: float = 0.0
     """When those were sent, by the hubs' common clock."""
+    dating: tuple[int, int] = (0, 0)
+    """The day on which they were sent, and `digest_until` that day."""
 
 
 def key_of(kind: bytes, zone: int, node: str = "") -> bytes:

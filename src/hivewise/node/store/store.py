@@ -242,6 +242,9 @@ class Store:
     def snapshot(self) -> Snapshot:
         return self._stored.model.snapshot()
 
+    def at_midnights(self, nights: int) -> list[tuple[date, Snapshot]]:
+        return self._stored.model.at_midnights(nights)
+
     def withheld(self) -> list[Withheld]:
         stored, private, known = self._stored, self._private, Counter[int]()
         for context in stored.model.cells:

@@ -5,15 +5,21 @@ and its answer may then be repeated for a second. After that it still serves as 
 consensus, until the expert's record says that something has changed.
 """
 
+from datetime import date
 from functools import cache, partial
 from math import inf
 from typing import Final
 
 from hivewise.links.agenda import cancel
-from hivewise.model.choosing import chosen
-from hivewise.model.consensus import weigh
-from hivewise.model.context import SLOT_MASK, slot_distance, slots_like
-from hivewise.model.estimate import Consensus
+from hivewise.model.context import (
+    SLOT_BITS,
+    SLOT_MASK,
+    Context,
+    describe_slot,
+    slot_distance,
+    slots_like,
+)
+from hivewise.model.news import Verdict, judge
 from hivewise.routing.asking import Expert
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.live import Live
@@ -26,8 +32,9 @@ from hivewise.routing.params import LEASE_S, OPINION_S
 from hivewise.routing.records import confidence_of, is_near
 from hivewise.routing.rule import Hearing
 
-_OPINIONS: Final = 6
-"""So many of the most confident live experts are asked, for the consensus."""
+_MOST_EXITS: Final = 16
+"""A row remembers its verdicts for so many. An asker may name any road as its exit."""
+_LAST_DAY: Final = date.max.toordinal()
 _SLOW_S: Final = 0.11
 """An expert that has not answered by then has its runner-up asked too."""
 _SPARE_S: Final = 0.12
@@ -48,14 +55,27 @@ def _stand_ins(slot: int) -> list[int]:
 class Voice:
     """An answer that the keeper has for one question."""
 
-    def __init__(self, answer: Answer, offer: Offer | None, fresh: bool) -> None:
-        self.answer, self.offer, self.confidence = answer, offer, confidence_of(answer)
+    def __init__(self, answer: Answer, day: int, offer: Offer | None, fresh: bool) -> None:
+        self.answer, self.day, self.offer = answer, day, offer
+        self.confidence = confidence_of(answer)
         self.fresh = fresh
         """Whether it may be the reply, and is no mere opinion."""
 
 
 def _rank(voice: Voice) -> tuple[int, str]:
     return -voice.confidence, voice.answer.node
+
+
+def _label(reply: Reply, have: int, shortfall: str, vouches: bool) -> None:
+    """`have` is the best confidence that the keeper could reply with."""
+    if reply.reason:
+        return
+    if not is_near(have, reply.best):
+        reply.reason = shortfall
+    elif not vouches:
+        reply.reason = "catching_up"
+    elif reply.answer is None:
+        reply.reason = "unknown"
 
 
 class Consulting:
@@ -97,62 +117,81 @@ class Consulting:
 
     def _reply(self, query: Query, table: Table) -> Reply | None:
         """None while it waits."""
-        ranking = table.ranking(query.target, self._agenda.now)
-        voices, unheard = self._gather(query, table, ranking)
-        leader = next((voice for voice in voices if voice.fresh), None)
-        have = 0 if leader is None else leader.confidence
-        best = max(have, unheard[0].confidence if unheard else 0)
-        again_at = self._ask_better(query, unheard, have)
-        again_at = min(again_at, self._ask_opinions(query, table, ranking, unheard))
-        if self._waits(query, again_at):
-            return None
+        context, exit = query.target, query.question.exit
+        voices, unheard, best = self._gather(table, context, query)
+        have = voices[0].confidence if voices else 0
+        if unheard:
+            again_at = self._ask_better(query, unheard, have)
+            if self._waits(query, min(again_at, self._ask_opinions(query, table, unheard))):
+                return None
         reply = Reply(0, keeper=query.name, best=best, edition=self._host.city.edition)
-        disputed = False
-        if leader is not None:
-            others = [one for one in voices if one is not leader and not one.answer.outdated]
-            voices = [leader, *others]
-            reply.consensus, place, disputed = self._weigh(query, table, voices)
-            winner = voices[place]
-            if not winner.fresh and winner.offer is not None:
-                if self._waits(query, self._ask_better(query, [winner.offer], 0)):
-                    return None
-                winner = leader  # the best that can be had, and it is labelled
-            self._give(query, winner, voices, reply)
-        if disputed:
-            reply.reason = "disputed"
-        elif not is_near(have, best):
-            reply.reason = query.shortfall if self._agenda.now < query.deadline else "timeout"
-        elif not self._vouches(query, table):
-            reply.reason = "catching_up"
-        elif leader is None:
-            reply.reason = "unknown"
+        if voices:
+            verdict = self._judge(table, context, exit, voices)
+            winner = voices[verdict.place]
+            due = [] if winner.fresh or winner.offer is None else [winner.offer]
+            if due and self._waits(query, self._ask_better(query, due, 0)):
+                return None
+            self._give(verdict, voices, reply, query)
+            if (observer := self._host.observer) is not None:
+                behind = [voices[place].answer for place in verdict.behind]
+                observer.pooled(query.app_id, query.zone, behind)
+        shortfall = query.shortfall if self._agenda.now < query.deadline else "timeout"
+        _label(reply, have, shortfall, self._vouches(query, table))
         query.note("", have / 1000, f"replies: {reply.reason or 'vouched for'}")
         # A busy expert may stay so, and then a retry is better than a poor answer.
         return Reply(0, reason="busy", best=best) if reply.reason == "busy" else reply
 
+    def ready(
+        self, table: Table, context: Context, exit: int | None = None
+    ) -> tuple[Reply, list[Answer]]:
+        """The reply that it can give now with no ask, and the answers behind that."""
+        voices, _, best = self._gather(table, context, None)
+        name, behind = self._expert.name_in(table.zone), []
+        reply = Reply(0, keeper=name, best=best, edition=self._host.city.edition)
+        if voices:
+            verdict = self._judge(table, context, exit, voices)
+            self._give(verdict, voices, reply, None)
+            behind = [voices[place].answer for place in verdict.behind]
+        vouches = table.standing.vouches(self._hearing, self._agenda.now)
+        _label(reply, voices[0].confidence if voices else 0, "expert_lost", vouches)
+        return reply, behind
+
     def _gather(
-        self, query: Query, table: Table, ranking: list[Offer]
-    ) -> tuple[list[Voice], list[Offer]]:
-        """The answers in hand, and the live offers with no fresh one. A device's answer corrects
-        its offer.
+        self, table: Table, context: Context, query: Query | None
+    ) -> tuple[list[Voice], list[Offer], int]:
+        """The answers in hand with the best fresh one first, or none if none is fresh. Then the
+        live offers with no fresh answer, and the best confidence. An answer corrects its offer.
         """
-        own = self._expert.answer(query.target)
-        told = [*query.known] if query.target == query.context else []
-        told += [] if own is None else [own]
-        voices, unheard = [Voice(answer, None, True) for answer in told], []
-        nodes = [query.name, *[answer.node for answer in told]]
-        for offer in ranking:
-            visited = not offer.deposited and offer.node in query.path
+        host, now, row = self._host, self._agenda.now, table.rows.get(context)
+        voices, unheard = list[Voice](), list[Offer]()
+        nodes = [self._expert.name_in(table.zone) if query is None else query.name]
+        if (own := self._expert.answer(context)) is not None:
+            voices.append(Voice(own, host.model.day_of(context), None, True))
+        for answer in query.known if query is not None and context == query.context else ():
+            its = None if row is None else row.offers.get(answer.node)
+            voices.append(Voice(answer, 0 if its is None else its.day, None, True))
+            nodes.append(answer.node)
+        table.go_by(host.calendar())
+        for offer in table.ranking(context, now):
+            visited = not offer.deposited and query is not None and offer.node in query.path
             if offer.node in nodes or visited:
                 continue
             fresh = offer.deposited or self._is_fresh(query, offer)
             if not fresh:
                 unheard.append(offer)
             if offer.answer is not None and (fresh or self._stands(table, offer)):
-                voices.append(Voice(offer.answer, offer, fresh))
-        return sorted(voices, key=_rank), unheard
+                voices.append(Voice(offer.answer, offer.day, offer, fresh))
+        voices.sort(key=_rank)
+        best = max(unheard[0].confidence if unheard else 0, table.best_sifted(context))
+        for leader in voices:
+            if leader.fresh:
+                others = [one for one in voices if one is not leader and not one.answer.outdated]
+                return [leader, *others], unheard, max(best, leader.confidence)
+        return [], unheard, best
 
-    def _is_fresh(self, query: Query, offer: Offer) -> bool:
+    def _is_fresh(self, query: Query | None, offer: Offer) -> bool:
+        if query is None:
+            return self._agenda.now < offer.asked_at + self._host.settings.lease_s
         if offer in query.asked:
             return offer.node in query.reached
         lease_s = LEASE_S if offer in query.awaited else self._host.settings.lease_s
@@ -194,12 +233,9 @@ class Consulting:
                     return inf
         return again_at
 
-    def _ask_opinions(
-        self, query: Query, table: Table, ranking: list[Offer], unheard: list[Offer]
-    ) -> float:
-        now, again_at = self._agenda.now, inf
-        live = [offer for offer in ranking if not offer.deposited] if unheard else []
-        for offer in () if self._agenda.behind else live[:_OPINIONS]:
+    def _ask_opinions(self, query: Query, table: Table, unheard: list[Offer]) -> float:
+        now, again_at, row = self._agenda.now, inf, table.rows[query.target]
+        for offer in () if self._agenda.behind else row.panel(query.question.exit):
             if offer in unheard and not (self._stands(table, offer) or self._is_lost(query, offer)):
                 self._fetch_aside(query, offer)
                 if (fetching := self._live.fetching.get(offer)) is not None:
@@ -229,40 +265,52 @@ class Consulting:
 
     # The reply
 
-    def _weigh(
-        self, query: Query, table: Table, voices: list[Voice]
-    ) -> tuple[Consensus, int, bool]:
-        row, exit = table.rows.get(query.target), query.question.exit
-        answers = [voice.answer for voice in voices]
+    def _judge(
+        self, table: Table, context: Context, exit: int | None, voices: list[Voice]
+    ) -> Verdict:
+        row, answers = table.rows.get(context), [voice.answer for voice in voices]
+        if row is not None and len(row.verdicts) > _MOST_EXITS:
+            row.changed()
         if row is not None and row.weighed != answers:
             row.weighed, row.verdicts = answers, {}
         verdict = None if row is None else row.verdicts.get(exit)
         if verdict is None:
-            road = self._host.city.segments.get(query.question.segment)
-            verdict = weigh([answer.estimate for answer in answers], exit, road)
+            road = self._host.city.segments.get(context >> SLOT_BITS)
+            days = [voice.day for voice in voices]
+            verdict = judge([answer.estimate for answer in answers], days, exit, road)
             if row is not None:
                 row.verdicts[exit] = verdict
         return verdict
 
-    def _give(self, query: Query, winner: Voice, voices: list[Voice], reply: Reply) -> None:
-        host, offer = self._host, winner.offer
-        reply.answer = winner.answer
+    def _give(
+        self, verdict: Verdict, voices: list[Voice], reply: Reply, query: Query | None
+    ) -> None:
+        """If the winner cannot be had, the leader stands in for it. The reply is then disputed."""
+        winner = voices[verdict.place] if voices[verdict.place].fresh else voices[0]
+        settings, offer = self._host.settings, winner.offer
+        reply.answer, reply.consensus = winner.answer, verdict.consensus
+        reply.reason = "disputed" if verdict.disputed else ""
         if offer is not None and offer.deposited:
             # Its true age would be the same under each of the phone's aliases.
-            reply.deposited, reply.age_ms = True, in_ms(host.settings.deposit_s)
-        elif offer is not None and offer not in query.asked:
+            reply.deposited, reply.age_ms = True, in_ms(settings.deposit_s)
+        elif offer is not None and (query is None or offer not in query.asked):
             age_s = self._agenda.now - offer.asked_at
             reply.age_ms = max(in_ms(age_s), 1)
-            if 0 < _RENEW_FROM * host.settings.lease_s < age_s:
+            if query is not None and 0 < _RENEW_FROM * settings.lease_s < age_s:
                 self._fetch_aside(query, offer)
-        if host.observer is not None:
-            places = chosen([voice.answer.estimate for voice in voices], query.question.exit)
-            host.observer.pooled(query.app_id, query.zone, [voices[n].answer for n in places])
 
     def _vouches(self, query: Query, table: Table) -> bool:
         now, hearing = self._agenda.now, self._hearing
+        if not self._is_of_its_day(query.question.slot, query.question.day):
+            return False
         for seat, since_ms, until_ms in query.question.witnesses:
             if not hearing.was_with(seat, now - since_ms / 1000, now - until_ms / 1000, now):
                 return False
         relayed = all(hearing.has_been_with(seat, now) for seat in query.relays)
         return relayed and table.standing.vouches(hearing, now)
+
+    def _is_of_its_day(self, slot: int, day: int) -> bool:
+        """An asker that has just woken may not know that the date has been made a holiday."""
+        if not 0 < day <= _LAST_DAY:
+            return True
+        return self._host.calendar().days_of(date.fromordinal(day)) == describe_slot(slot)[0]

@@ -1,19 +1,32 @@
-"""One zone's table: each device's latest record, and for each context a ranking of their offers."""
+"""One zone's table: each device's latest record, and for each context a ranking of their offers.
+
+A crowded context is *sifted*: the deposits that no question would hear, even after many of the
+others were withdrawn, are cut down to their confidences. Each comes back whole with its renewal.
+"""
 
 from heapq import heappop, heappush
 from math import inf
 from typing import Final
 
-from hivewise.model.choosing import worth_keeping
+from msgspec.structs import replace
+
+from hivewise.model.calendar import Calendar, digest_until
+from hivewise.model.choosing import MOST_POOLED, outline, worth_hearing, worth_keeping
 from hivewise.model.context import SLOTS, Context, context_of
-from hivewise.model.estimate import Consensus
+from hivewise.model.estimate import Estimate
+from hivewise.model.news import Verdict
+from hivewise.routing.clock import AGREED_S
 from hivewise.routing.interface import Answer
-from hivewise.routing.messages import Record
+from hivewise.routing.messages import Item, Offered, Record
 from hivewise.routing.records import confidence_of, is_sound
 from hivewise.routing.rule import Standing
 
 _MOST_LIVE: Final = 32
-"""Of a context's live offers, only so many are looked at. Most of the best may be dead."""
+"""Of a context's live offers, so many of the most confident are ranked. Most may be dead."""
+_MOST_CONFIDENT: Final = 6
+"""So many of those are asked for their opinions, beside the pool's, as each may come to lead."""
+_SLACK: Final = 48
+"""A row is sifted whenever it has grown by this many offers."""
 
 
 class Held:
@@ -28,6 +41,7 @@ class Held:
         self.failed_at, self.failures = -inf, 0
         """When it missed an ask, unless it has answered since, and how many it has missed."""
         self.contexts: list[Context] = []
+        self.outdated = False
 
     @property
     def lapses_at(self) -> float:
@@ -37,8 +51,12 @@ class Held:
 class Offer:
     """One device's confidence in one context."""
 
-    def __init__(self, held: Held, confidence: int, deposit: Answer | None) -> None:
-        self.held, self.node, self.confidence = held, held.record.node, confidence
+    def __init__(
+        self, held: Held, confidence: int, day: int, outline: Estimate, deposit: Answer | None
+    ) -> None:
+        self.held, self.node, self.confidence, self.day = held, held.record.node, confidence, day
+        self.outline = outline
+        """What it is chosen by. For a deposit, that is its estimate."""
         self.deposited = deposit is not None
         self.answer = deposit
         self.asked_at = -inf
@@ -49,22 +67,72 @@ def _rank(offer: Offer) -> tuple[int, str]:
     return -offer.confidence, offer.node
 
 
+def _heard(ranked: list[Offer]) -> set[Offer]:
+    places = worth_keeping([one.outline for one in ranked], [one.day for one in ranked])
+    return {ranked[place] for place in places}
+
+
 def shortlist(offers: list[Offer]) -> list[Offer]:
     """The most confident first, without those that no question would hear."""
     offers = sorted(offers, key=_rank)
-    deposits = [offer for offer in offers if offer.deposited]
-    places = worth_keeping([one.answer.estimate for one in deposits if one.answer is not None])
-    live = [offer for offer in offers if not offer.deposited][:_MOST_LIVE]
-    return sorted([*[deposits[place] for place in places], *live], key=_rank)
+    if len(offers) <= MOST_POOLED:
+        return offers
+    kept, live = _heard(offers), [offer for offer in offers if not offer.deposited]
+    if live:  # they may not answer
+        kept |= {*live[:_MOST_LIVE], *_heard([offer for offer in offers if offer.deposited])}
+    return [offer for offer in offers if offer in kept]
+
+
+def _spare(deposits: list[Offer]) -> list[Offer]:
+    """Those that would not be heard even if all who now are withdrew."""
+    rest = sorted(deposits, key=_rank)
+    for _ in range(2):
+        heard = _heard(rest)
+        rest = [offer for offer in rest if offer not in heard]
+    return rest[MOST_POOLED:]
 
 
 class Row:
     def __init__(self) -> None:
         self.offers: dict[str, Offer] = {}
+        self.sift_at = 2 * _SLACK
+        self.sifted: dict[int, int] = {}
+        """How many deposits of each confidence have been sifted out."""
+        self.best_sifted = 0
         self.ranking: list[Offer] | None = None
+        self.unserved: list[Offer] = []
+        """Those that the ranking leaves out, as the keeper may have missed their withdrawal."""
+        self._panels: dict[int | None, list[Offer]] = {}
         self.weighed: list[Answer] = []
-        self.verdicts: dict[int | None, tuple[Consensus, int, bool]] = {}
+        self.verdicts: dict[int | None, Verdict] = {}
         """Of the answers that were last weighed, for each exit."""
+
+    def changed(self) -> None:
+        self.ranking, self.unserved, self._panels = None, [], {}
+        self.weighed, self.verdicts = [], {}
+
+    def count_sifted(self, confidence: int, more: int) -> None:
+        if count := self.sifted.pop(confidence, 0) + more:
+            self.sifted[confidence] = count
+            self.best_sifted = max(self.best_sifted, confidence)
+        elif confidence == self.best_sifted:
+            self.best_sifted = max(self.sifted, default=0)
+
+    def rank(self, unserved: list[Offer]) -> list[Offer]:
+        if self.ranking is None or unserved != self.unserved:
+            self.ranking = shortlist(list(set(self.offers.values()).difference(unserved)))
+            self.unserved, self._panels = unserved, {}
+        return self.ranking
+
+    def panel(self, exit: int | None) -> list[Offer]:
+        """The live offers of its ranking whose opinions a question needs."""
+        if exit not in self._panels:
+            ranked = self.ranking or []
+            heard = worth_hearing([o.outline for o in ranked], [o.day for o in ranked], exit)
+            live = [place for place, offer in enumerate(ranked) if not offer.deposited]
+            heard.update(live[:_MOST_CONFIDENT])
+            self._panels[exit] = [ranked[place] for place in live if place in heard]
+        return self._panels[exit]
 
 
 class Table:
@@ -78,12 +146,20 @@ class Table:
         self.rows: dict[Context, Row] = {}
         self.revoked: set[bytes] = set()
         """The seals of revoked keys."""
-        self._lapses: list[tuple[float, str]] = []
+        self.generation = 0
+        """It rises whenever a record's answers come, go or change."""
+        self._due: list[tuple[float, str]] = []
+        """When each record lapses, or reaches a midnight."""
+        self._crowded: list[Context] = []
+        self._resifted: dict[str, Held] = {}
+        self._calendar: Calendar | None = None
 
     def put(self, record: Record, until: float) -> Held:
         """In place of that device's earlier record. A mere renewal disturbs no row."""
         held = self.held.get(record.node)
-        if held is not None and _says_the_same(held.record, record):
+        if held is not None and held.until > until + AGREED_S:
+            record, until = _outlasting(record, round(1000 * (held.until - until))), held.until
+        if held is not None and self._says_the_same(held, record):
             if record.homes != held.record.homes:
                 held.failed_at = -inf
             held.record, held.until = record, until
@@ -92,55 +168,152 @@ class Table:
                 self.remove(held)
             held = self.held[record.node] = Held(record, until)
             self._index(held)
-        heappush(self._lapses, (held.lapses_at, record.node))
+        heappush(self._due, (held.lapses_at, record.node))
+        for left_ms, _ in record.coming:
+            heappush(self._due, (until - left_ms / 1000, record.node))
         return held
 
-    def _index(self, held: Held) -> None:
-        for item in held.record.items:
-            answer = Answer(held.record.node, item.version, item.estimate)
-            if is_sound(answer):
-                self._add(item.segment, item.slot, Offer(held, confidence_of(answer), answer))
-        for segment, slot, confidence in held.record.offers:
-            self._add(segment, slot, Offer(held, confidence, None))
+    def _says_the_same(self, held: Held, record: Record) -> bool:
+        old = held.record
+        alike = old.digest == record.digest and held.outdated == self._is_outdated(record)
+        return alike and old.offers == record.offers and old.items == record.items
 
-    def _add(self, segment: int, slot: int, offer: Offer) -> None:
-        context = context_of(segment, slot)
-        row = self.rows.get(context) or Row()
-        if slot < SLOTS and offer.node not in row.offers:
-            self.rows[context], row.offers[offer.node], row.ranking = row, offer, None
+    def _is_outdated(self, record: Record) -> bool:
+        if self._calendar is None or not record.items:
+            return record.outdated
+        return record.outdated or record.calendar != digest_until(self._calendar, record.day)
+
+    def _index(self, held: Held) -> None:
+        record = held.record
+        held.outdated = self._is_outdated(record)
+        self.generation += 1
+        for item in record.items:
+            answer = Answer(record.node, item.version, item.estimate, held.outdated)
+            if is_sound(answer):
+                self._add(item, Offer(held, confidence_of(answer), item.day, item.estimate, answer))
+        for one in record.offers:
+            if record.homes:
+                said = outline(one.count, one.idle, one.exits)
+                self._add(one, Offer(held, one.confidence, one.day, said, None))
+            else:
+                self._row(_context(one)).count_sifted(one.confidence, 1)
+
+    def _row(self, context: Context) -> Row:
+        if context not in self.rows:
+            self.rows[context] = Row()
+        return self.rows[context]
+
+    def _add(self, one: Item | Offered, offer: Offer) -> None:
+        context = _context(one)
+        if one.slot < SLOTS and offer.node not in (row := self._row(context)).offers:
+            row.offers[offer.node] = offer
+            row.changed()
             offer.held.contexts.append(context)
+            if len(row.offers) == row.sift_at:
+                self._crowded.append(context)
+
+    def _unindex(self, held: Held) -> None:
+        sifted = [] if held.record.homes else held.record.offers
+        for context in held.contexts:
+            del self.rows[context].offers[held.record.node]
+            self.rows[context].changed()
+        for one in sifted:
+            self.rows[_context(one)].count_sifted(one.confidence, -1)
+        for context in {*held.contexts, *[_context(one) for one in sifted]}:
+            if not (self.rows[context].offers or self.rows[context].sifted):
+                del self.rows[context]
+        held.contexts = []
+        self.generation += 1
 
     def remove(self, held: Held) -> None:
         del self.held[held.record.node]
-        for context in held.contexts:
-            row = self.rows[context]
-            del row.offers[held.record.node]
-            row.ranking, row.weighed, row.verdicts = None, [], {}
-            if not row.offers:
-                del self.rows[context]
+        self._resifted.pop(held.record.node, None)
+        self._unindex(held)
         # The log may point to it for a while yet, and must not keep withdrawn figures.
         held.logged, held.record = 0, Record(self.zone, held.record.node, b"", 0)
 
+    def go_by(self, calendar: Calendar) -> None:
+        """A sleeper's deposit is outdated once the city's calendar sorts its trips otherwise."""
+        if calendar is not self._calendar:
+            self._calendar = calendar
+            for held in self.held.values():
+                if held.outdated != self._is_outdated(held.record):
+                    self._unindex(held)
+                    self._index(held)
+
     def lapsed(self, now: float) -> list[Held]:
+        """Call it before each use. It also passes midnights, and sifts the rows that have grown."""
         found: dict[str, Held] = {}
-        while self._lapses and self._lapses[0][0] <= now:
-            held = self.held.get(heappop(self._lapses)[1])
+        while self._due and self._due[0][0] <= now:
+            held = self.held.get(heappop(self._due)[1])
             if held is not None and held.lapses_at <= now:
                 found[held.record.node] = held
+            elif held is not None:
+                self._pass_midnight(held, now)
+        if self._crowded:
+            self._sift(self.standing.is_whole(now))
         return list(found.values())
+
+    def _pass_midnight(self, held: Held, now: float) -> None:
+        record = held.record
+        if record.coming and held.until - record.coming[0][0] / 1000 <= now:
+            later = {_context(item): item for item in record.coming[0][1]}
+            items = [later.pop(_context(item), item) for item in record.items]
+            offers = [one for one in record.offers if _context(one) not in later]
+            self._unindex(held)
+            items += later.values()
+            held.record = replace(record, items=items, offers=offers, coming=record.coming[1:])
+            self._index(held)
+
+    def _sift(self, whole: bool) -> None:
+        """A keeper that is not whole may come to serve only what running phones have told it."""
+        losses: dict[Held, dict[Context, int]] = {}
+        for context in self._crowded:
+            if (row := self.rows.get(context)) is not None:
+                offers = [offer for offer in row.offers.values() if offer.deposited]
+                offers = [one for one in offers if not one.held.record.homes]
+                for one in _spare([o for o in offers if whole or o.held.told_at == -inf]):
+                    del row.offers[one.node]
+                    row.count_sifted(one.confidence, 1)
+                    losses.setdefault(one.held, {})[context] = one.confidence
+                row.changed()
+                row.sift_at = len(row.offers) + _SLACK
+        for held, lost in losses.items():
+            items, bare = [], list(held.record.offers)
+            for item in held.record.items:
+                if _context(item) in lost:
+                    bare.append(Offered(item.segment, item.slot, lost.pop(_context(item))))
+                else:
+                    items.append(item)
+            held.record = replace(held.record, items=items, offers=bare)
+            held.contexts = [c for c in held.contexts if held.record.node in self.rows[c].offers]
+            self._resifted[held.record.node] = held
+        self._crowded = []
+
+    def resifted(self) -> list[Held]:
+        """The records that have lost figures since it was last called, for the disk to follow."""
+        found, self._resifted = list(self._resifted.values()), {}
+        return found
+
+    def best_sifted(self, context: Context) -> int:
+        return self.rows[context].best_sifted if context in self.rows else 0
 
     def ranking(self, context: Context, now: float) -> list[Offer]:
         """The offers that may be used. A live one is checked by asking, so any will do."""
-        row = self.rows.get(context)
+        row, serves = self.rows.get(context), self.standing.serves
         if row is None:
             return []
-        if not self.standing.serves(-inf, now):
-            serves, offers = self.standing.serves, row.offers.values()
-            return shortlist([o for o in offers if not o.deposited or serves(o.held.told_at, now)])
-        if row.ranking is None:
-            row.ranking = shortlist(list(row.offers.values()))
-        return row.ranking
+        if serves(-inf, now):
+            return row.rank([])
+        offers = row.offers.values()
+        return row.rank([o for o in offers if o.deposited and not serves(o.held.told_at, now)])
 
 
-def _says_the_same(one: Record, other: Record) -> bool:
-    return one.digest == other.digest and one.offers == other.offers and one.items == other.items
+def _context(one: Item | Offered) -> Context:
+    return context_of(one.segment, one.slot)
+
+
+def _outlasting(record: Record, more_ms: int) -> Record:
+    """It stays as a withdrawal for so much longer, or an old disk could revive what it replaces."""
+    coming = [(left_ms + more_ms, items) for left_ms, items in record.coming]
+    return replace(record, after_ms=record.after_ms + more_ms, coming=coming)
