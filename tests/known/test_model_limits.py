@@ -17,7 +17,6 @@ from hivewise.model.publishing import Model
 from tests.known.issues import known_issue, should
 from tests.model.test_confidence import DAY, TODAY
 from tests.model.test_inputs import published
-from tests.sim.test_panels import replies
 
 
 @known_issue("a few steady trips may be luck, until the device knows its other roads")
@@ -29,12 +28,6 @@ def test_confidence_on_a_first_day_is_not_too_low_where_all_roads_are_steady():
     claimed = sum(one.confidence for one in said) / len(said)
     right = sum(abs(log(one.seconds) - 4) < TOLERANCE for one in said) / len(said)
     should(claimed > right - 0.2, f"it claims {claimed:.2f}, and {right:.2f} are right")
-
-
-@known_issue("their offers hold back the newer ones, and the keeper has no answer of its own")
-def test_six_who_left_a_road_are_disputed_by_three_who_drive_it():
-    said = replies(1, (6, 60, 3), (3, 150, 0))
-    should(said == {("disputed", 150)}, f"the replies are {said}")
 
 
 @pytest.mark.long

@@ -1,11 +1,12 @@
-"""An answer is repeated for a second at most, with its true age, however it got there."""
+"""A live answer is repeated for a second at most, with its true age, however it got there."""
 
 from bisect import bisect_right
 
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.greetings import Ask, AskReply
+from hivewise.model.context import context_of
+from hivewise.routing.messages import Ask, Reply
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers, listen, named, tell, town
 
@@ -14,7 +15,7 @@ ROADS = [Story.context(7, hour) for hour in range(8, 24)]
 
 
 def one_keeper(lease_s=1.0, seed=1, links="none"):
-    story = Story(Peer, seed=seed, links=links)
+    story = Story(Peer, deposit_s=0, seed=seed, links=links)
     story.fog("keeper", lease_s=lease_s)
     for name, knows in ("ann", {ROAD: 0.8}), ("bob", {ROAD: 0.4}), ("asker", {}):
         story.phone(name, knows, relay=False, dialable=False, lease_s=lease_s)
@@ -25,7 +26,7 @@ def one_keeper(lease_s=1.0, seed=1, links="none"):
 @any_seed
 def test_no_chain_of_relays_stretches_an_answer_s_age(seed):
     """Each version is published at a known time, after which no request can renew the last."""
-    story, replaced_s = town(fog=24, phones=30, relay=False, seed=seed), {}
+    story, replaced_s = town(deposit_s=0, fog=24, phones=30, relay=False, seed=seed), {}
     story.phone("ann", dict.fromkeys(ROADS, 0.8), relay=False)
     story.settle()
     asked = []
@@ -43,8 +44,8 @@ def test_no_chain_of_relays_stretches_an_answer_s_age(seed):
 
 
 @any_seed
-def test_one_ask_renews_all_of_an_expert_s_answers_and_ages_count_from_it(seed):
-    story, asked_s = one_keeper(seed=seed, links="city"), []
+def test_each_answer_is_asked_for_about_once_a_lease_and_its_age_counts_from_then(seed):
+    story, asked_s = one_keeper(seed=seed, links="city"), {road: [] for road in ROADS}
     story.publish("ann", dict.fromkeys(ROADS, 0.8))
     story.run(2)
     for context in ROADS:
@@ -52,16 +53,20 @@ def test_one_ask_renews_all_of_an_expert_s_answers_and_ages_count_from_it(seed):
 
     def note(_, to, message):
         if to == "ann" and isinstance(message, Ask):
-            asked_s.append(story.now)
+            asked_s[context_of(message.segment, message.slot)].append(story.now)
 
     story.run(2)
     story.on_sent = note
-    asked = story.load(["keeper"], ROADS, rate=200, seconds=10)
-    assert {one.node for one in asked} == {"ann"}
-    assert len(asked_s) <= 20
-    for one in asked:
+    asked = []
+    for road in story.random.choices(ROADS, k=2000):
+        asked.append((road, story.send("keeper", road)))
+        story.run(1 / 200)
+    story.run(0.4)
+    assert {one.node for _, one in asked} == {"ann"}
+    assert max(map(len, asked_s.values())) <= 20
+    for road, one in asked:
         replied_s = one.asked_s + one.wait_s
-        latest_s = asked_s[bisect_right(asked_s, replied_s) - 1]
+        latest_s = asked_s[road][bisect_right(asked_s[road], replied_s) - 1]
         assert one.outcome.age_ms <= 1000
         assert "ann" in one.visits or one.outcome.age_ms >= 1000 * (replied_s - latest_s) - 1.1
 
@@ -69,7 +74,7 @@ def test_one_ask_renews_all_of_an_expert_s_answers_and_ages_count_from_it(seed):
 @pytest.mark.parametrize("fault", [Story.kill, Story.pause, Story.partition])
 @any_seed
 def test_no_answer_is_served_over_a_second_after_its_expert_was_last_heard(seed, fault):
-    story = town(fog=12, phones=8, relay=False, seed=seed)
+    story = town(deposit_s=0, fog=12, phones=8, relay=False, seed=seed)
     story.phone("ann", dict.fromkeys(ROADS, 0.8), relay=False)
     story.settle()
     story.load(named(story, "p"), ROADS, rate=200, seconds=2)
@@ -87,8 +92,7 @@ def test_a_renewal_does_not_extend_an_answer_that_has_been_replaced():
     story.run(1)
     story.load(["keeper"], ROADS, rate=100, seconds=1)
     story.models["ann"].seconds = 70.0
-    story.models["ann"].publish({ROAD: 0.8})
-    story.devices["ann"].router.summary.published([ROAD])  # no agent hears, so only renewals tell
+    story.models["ann"].publish({ROAD: 0.8})  # no keeper hears, so only asks tell
     story.load(["keeper"], ROADS[1:], rate=100, seconds=1)
     assert story.ask("keeper", ROAD).outcome.answer.estimate.seconds == 70.0
 
@@ -119,8 +123,8 @@ def test_a_repeated_answer_has_its_label_judged_anew():
 
 
 @pytest.mark.parametrize("labelled", [True, False], ids=["labelled", "vouched for"])
-def test_a_home_repeats_a_labelled_reply_for_a_quarter_of_a_lease(labelled):
-    story = town(fog=8, phones=0, links="none")
+def test_a_label_is_kept_on_the_way_through_another_hub(labelled):
+    story = town(deposit_s=0, fog=8, phones=0, links="none")
     story.phone("ann", {ROAD: 0.8}, relay=False)
     story.phone("bob", {ROAD: 0.4}, relay=False)
     story.settle()
@@ -134,12 +138,11 @@ def test_a_home_repeats_a_labelled_reply_for_a_quarter_of_a_lease(labelled):
         asked.append(story.ask(home, ROAD))
     expected = ("bob", "expert_lost") if labelled else ("ann", None)
     assert {(one.node, one.outcome.reason) for one in asked} == {expected}
-    assert [one.visits == [home] for one in asked] == [False, True, not labelled]
 
 
 def test_an_expert_that_delivers_less_than_it_offers_is_passed_over_for_a_lease():
     story = one_keeper()
-    story.models["ann"].publish({ROAD: 0.2})  # no agent hears, so its offer stays at 0.8
+    story.models["ann"].publish({ROAD: 0.2})  # no keeper hears, so its offer stays at 0.8
     said = listen(story)
     asked = story.load(["asker"], [ROAD], rate=50, seconds=5)
     assert {(one.node, one.outcome.reason) for one in asked} == {("bob", None)}
@@ -162,7 +165,7 @@ def test_with_no_lease_every_question_reaches_the_expert():
 @pytest.mark.parametrize("seed", [1, 2, 3])
 @pytest.mark.parametrize("lease_ms", [0, 1, 80])
 def test_a_lease_under_an_ask_s_round_trip_is_kept(seed, lease_ms):
-    story = Story(Peer, seed=seed, links="city")
+    story = Story(Peer, deposit_s=0, seed=seed, links="city")
     story.boxes(["f0"], lease_s=lease_ms / 1000)
     story.phone("ann", {ROAD: 0.9}, dialable=False, capacity=1000)
     story.settle()
@@ -178,10 +181,10 @@ def test_a_reply_that_a_newer_one_has_overtaken_is_not_held():
     said, held_up = listen(story), []
 
     def drops(*_):
-        replies = [one for by, _, one in said if by == "bob" and isinstance(one, AskReply)]
+        replies = [one for by, _, one in said if by == "bob" and isinstance(one, Reply)]
         said.clear()
         held_up.extend(replies[:1] * (not held_up))
-        return any(reply.nonce == held_up[0].nonce for reply in replies)
+        return any(reply.id == held_up[0].id for reply in replies)
 
     story.network.drops = drops
     story.send("keeper", ROAD)  # bob is asked for his opinion
@@ -203,7 +206,7 @@ def test_a_hop_limit_of_0_repeats_nobody_else_s_answer():
 
 
 def test_a_keeper_asked_with_no_hops_repeats_nobody_s_answer():
-    story, context = town(fog=1, phones=0, seed=1), Story.context(7)
+    story, context = town(deposit_s=0, fog=1, phones=0, seed=1), Story.context(7)
     story.phone("ann", {context: 0.8}, relay=False)
     story.settle()
     assert story.ask("f0", context).node == "ann"
@@ -213,7 +216,7 @@ def test_a_keeper_asked_with_no_hops_repeats_nobody_s_answer():
 @pytest.mark.parametrize("lease_ms", [100, 0])
 def test_an_answer_to_an_ask_that_has_since_gone_by_a_home_is_no_repeat(lease_ms):
     roads = [Story.context(20 * n) for n in range(12)]
-    story = Story(Peer, links="none")
+    story = Story(Peer, deposit_s=0, links="none")
     story.boxes((f"f{n}" for n in range(4)), lease_s=lease_ms / 1000)
     story.phone("ann", dict.fromkeys(roads, 0.9), dialable=False)
     story.impair("ann", delay_s=0.02, reordering=0.5, straggle_s=0.02)

@@ -1,16 +1,13 @@
-"""Cut-offs keep most phones asleep, and trouble does not wake them."""
-
-from math import inf
+"""Most of a road's crowd of phones stay silent, and trouble does not wake them."""
 
 import pytest
-from hivewise.routing.hub.keeper.offers import OfferTable
-from hivewise.routing.packing import confidence_of
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.greetings import Deliver, Reopen, Report, pack, unpack
+from hivewise.routing.messages import Deposit
+from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
-from tests.sim.poor_answers import ROAD, town
-from tests.sim.town import any_seed, keepers, listen, named
+from tests.sim.test_recalls import ROAD, STABLE_S, VANS, go, held_back
+from tests.sim.town import any_seed, both_ways, keepers, listen, named
 
 ROADS = [Story.context(segment) for segment in range(0, 240, 60)]
 PHONES = 100
@@ -39,65 +36,85 @@ class Crowd:
             self.phones.append(self.join())
 
     def measure(self, seconds, each_second=lambda: None):
-        """The share of phones that have a link, and the offers that are delivered a second."""
-        story, linked, offers = self.story, 0, []
-
-        def count(by, to, message):
-            if isinstance(body := getattr(message, "body", None), Deliver):
-                offers.extend(len(unpack(zone[2])) for one in body.reports for zone in one.zones)
-                held = story.devices[by].router.hub.agent.registrations.values()
-                shown = {r.incarnation: r.shown for r in held}
-                for zone, experts in body.unchanged:  # a checksum counts as its offers
-                    offers.extend(
-                        len(unpack(shown[one][zone])) for one, _ in experts if one in shown
-                    )
-
-        story.on_sent = count
+        """The share of its phones that speak in a second, and those of them that deposit."""
+        story, phones, speaking, deposited = self.story, set(self.phones), 0, set()
         for _ in range(seconds):
             each_second()
+            said = listen(story)
             story.run(1)
-            linked += sum(bool(story.status(phone).neighbours) for phone in self.phones)
-        return linked / seconds / PHONES, sum(offers) / seconds
+            speaking += len(phones & {by for by, _, _ in said})
+            deposited |= phones & depositors(said)
+        return speaking / seconds / PHONES, deposited
+
+
+def depositors(said):
+    return {by for by, _, one in said if isinstance(one, Deposit)}
 
 
 @pytest.mark.parametrize("trouble", ["slow", "churn", "loss"])
 @any_seed
 @pytest.mark.long
-def test_trouble_does_not_open_the_cut_offs(seed, trouble):
+def test_trouble_does_not_wake_the_crowd(seed, trouble):
     crowd = Crowd(seed)
     story, boxes = crowd.story, named(crowd.story, "f")
-    linked, delivered = crowd.measure(120)
-    assert linked < 0.3
+    speaking, deposited = crowd.measure(120)
+    assert speaking < 0.05 and not deposited
     if trouble == "slow":
         story.impair(*boxes, delay_s=0.175)
     elif trouble == "loss":
         story.kill(*boxes[-2:])
     during = crowd.measure(240, crowd.churn) if trouble == "churn" else crowd.measure(150)
-    assert during[0] <= 1.25 * linked and during[1] <= 2 * delivered
+    assert during[0] < 0.05 and not during[1]
 
 
-@pytest.mark.parametrize(("names", "cut_off"), [("abcdefg", 950), ("aaaaaaa", 0)])
-def test_it_takes_several_devices_to_set_a_cut_off_and_not_runs_of_one(names, cut_off):
-    table, road = OfferTable(), ROADS[0]
-    for run, name in enumerate(names):
-        report = Report(name, run, b"", 1, [], True, 100_000, [])
-        holding = table.take(report, 0, 1, pack([(road, 950)]), now=0.0)
-        holding.told_at = holding.shared_at = 30.0
-        holding.regrade(-inf, now=31.0)
-    assert confidence_of(table.rows[road].set_cut_off(road, now=31.0)) == cut_off
+def row(seed, riders, boxes=12):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(boxes))
+    for n in range(riders):
+        story.phone(f"p{n}", {ROAD: round(0.9 - n / 100, 2)}, dialable=False, relay=False)
+    story.settle()
+    story.run(120)
+    return story
+
+
+@pytest.mark.long
+@any_seed
+def test_a_row_that_thins_out_does_not_wake_the_crowd(seed):
+    story = row(seed, 40)
+    go(story, "leave", "p0", "p3")
+    said = listen(story)
+    story.run(240)
+    assert not depositors(said) and story.ask("f0", ROAD).node == "p1"
+
+
+@pytest.mark.long
+@any_seed
+def test_keepers_that_restart_in_turn_do_not_wake_the_crowd(seed):
+    story = row(seed, 30, boxes=5)
+    story.sever(named(story, "p"), keepers(story, ROAD))  # so their entry is not restarted
+    story.run(240)
+    go(story, "leave", "p0")
+    said = listen(story)
+    for keeper in keepers(story, ROAD):
+        story.start(keeper)
+        story.run(GRACE_S)
+        story.start("p20")
+        story.run(120 + 2 * GRACE_S)
+        assert story.ask(keeper, ROAD).node == "p1"
+    assert not depositors(said)
 
 
 @any_seed
-def test_a_keeper_that_finds_all_its_experts_silent_tells_its_fellows(seed):
-    """One of them may have set the cut-off, and not be asking those experts."""
-    six = [f"e{n}" for n in range(6)]
-    story = town(seed, boxes=12, riders=six)
-    for name in six:
-        story.publish(name, {ROAD: 0.9})
-    story.run(150)
-    said, fellows = listen(story), keepers(story, ROAD)
-    story.kill(*six)
-    story.load(fellows[:1], [ROAD], 10, 5)
-    told = [one for _, _, one in said if isinstance(getattr(one, "body", None), Reopen)]
-    first, seats = told[0].origin, {story.devices[hub].router.hub.mesh.seat for hub in fellows}
-    assert {first, *[one.to for one in told if one.origin == first]} >= seats
+@both_ways
+def test_a_runner_up_answers_though_its_only_box_was_long_cut_off_as_the_experts_left(
+    seed, deposit_s
+):
+    story = held_back(seed, [0.8], boxes=6, deposit_s=deposit_s)
+    entry, *others = named(story, "f")
+    story.sever(["r0"], others)
+    story.run(70)
+    heal = story.sever([entry], others)
+    go(story, "leave", *VANS)
+    story.run(14)
+    heal()
+    assert story.load([entry, *others], [ROAD], 4, STABLE_S)[-1].node == "r0"

@@ -5,15 +5,16 @@ import pytest
 from hivewise.lab.sim.story import Story
 from hivewise.routing.params import TRUST_S
 from hivewise.routing.peer import Peer
-from tests.sim.town import any_seed, revoke
+from tests.sim.town import any_seed, both_ways, revoke
 
 ROAD = Story.context(7)
 
 
 @any_seed
+@both_ways
 @pytest.mark.parametrize("how", ["retired", "revoked"])
-def test_a_box_that_is_left_running_keeps_no_answer_labelled(seed, how):
-    story = Story(Peer, seed=seed)
+def test_a_box_that_is_left_running_keeps_no_answer_labelled(seed, deposit_s, how):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes(["f0", "f1"])
     story.phone("van", {ROAD: 0.8}, dialable=False)
     story.phone("rider", dialable=False)

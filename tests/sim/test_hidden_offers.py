@@ -1,21 +1,19 @@
 """An offer that a hub's trouble, or another map, keeps from its keepers is found or allowed for."""
 
-from copy import deepcopy
-
 import pytest
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
-from hivewise.model.aliases import alias
 from hivewise.model.citymap import ZONE_M, CityMap
 from hivewise.model.revising import revise
-from hivewise.routing.greetings import Check, Deliver, Query
-from hivewise.routing.params import GRACE_S, TRUST_S, UNAIDED_S
+from hivewise.routing.hub.messages import Store
+from hivewise.routing.params import GRACE_S, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD, assert_poor_answers_are_labelled, hubs, town
-from tests.sim.town import agent_of, any_seed, larger_city, lose, named, shares, vouched_for
+from tests.sim.town import any_seed, both_ways, larger_city, lose, named, shares, vouched_for
 
-pytestmark = any_seed
+pytestmark = [any_seed, both_ways]
+UNAIDED_S = 296
 ROADS = [Story.context(segment) for segment in range(0, 256, 5)]
 
 
@@ -32,8 +30,8 @@ MAPS = {
 }
 
 
-def test_a_hub_that_keeps_callers_out_makes_the_keepers_label(seed):
-    story = town(seed, boxes=8)
+def test_a_hub_that_keeps_callers_out_makes_the_keepers_label(seed, deposit_s):
+    story = town(seed, boxes=8, deposit_s=deposit_s)
     keepers, (door, *_) = hubs(story)
     story.devices[door].agenda.waited_s = 0.2
     story.phone("best", {ROAD: 0.9}, dialable=False, seeds=[door])
@@ -44,18 +42,15 @@ def test_a_hub_that_keeps_callers_out_makes_the_keepers_label(seed):
     assert vouched_for(story.load(keepers, [ROAD], 4, 2)) == {"best"}
 
 
-@pytest.mark.parametrize("lost", [Deliver, Check], ids=["deliveries", "checks"])
 @pytest.mark.long
-def test_a_hub_that_is_overdue_with_offers_makes_their_keepers_label(seed, lost):
-    story = town(seed, boxes=12)
+def test_a_hub_that_is_overdue_with_offers_makes_their_keepers_label(seed, deposit_s):
+    story = town(seed, boxes=12, deposit_s=deposit_s)
     keepers, others = hubs(story)
-    # One that is agent for the others would have the road's cut-offs, and need no check.
-    home = next(hub for hub in others if hub not in (agent_of(story, p) for p in ("low", "ann")))
+    home = others[0]
     story.phone("best", {story.context(200): 0.5}, dialable=False, seeds=[home])
     story.sever(["best"], [hub for hub in keepers + others if hub != home])
     story.run(3 * GRACE_S)
-    assert agent_of(story, "best") == home
-    lose(story, lost, senders=others)
+    lose(story, Store, senders=others)
     story.publish("best", {ROAD: 0.9})
     story.run(GRACE_S)
     assert_poor_answers_are_labelled(story.load(["bob", *keepers], [ROAD], 4, 20))
@@ -66,8 +61,8 @@ def test_a_hub_that_is_overdue_with_offers_makes_their_keepers_label(seed, lost)
     assert vouched_for(story.load(keepers, [ROAD], 4, 2)) == {"best"}
 
 
-def mapped_town(seed, experts_map=None):
-    story = Story(Peer, seed=seed)
+def mapped_town(seed, deposit_s, experts_map=None):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes(f"f{n}" for n in range(10))
     story.phone("best", dict.fromkeys(ROADS, 0.9), dialable=False, city=experts_map)
     story.phone("low", dict.fromkeys(ROADS, 0.5), dialable=False)
@@ -76,22 +71,22 @@ def mapped_town(seed, experts_map=None):
 
 
 @pytest.mark.parametrize("old", MAPS)
-def test_an_expert_with_another_map_is_asked(seed, old):
-    story = mapped_town(seed, MAPS[old])
+def test_an_expert_with_another_map_is_asked(seed, deposit_s, old):
+    story = mapped_town(seed, deposit_s, MAPS[old])
     asked = story.load(["low", *named(story, "f")], ROADS, 50, 4)
     assert vouched_for(asked) == {"best"} and shares(asked)["best"] >= 0.98
 
 
-def test_hubs_vouch_throughout_an_edition_that_turns_an_even_grid(seed):
-    story, boxes = mapped_town(seed), [f"f{n}" for n in range(10)]
+def test_hubs_vouch_throughout_an_edition_that_turns_an_even_grid(seed, deposit_s):
+    story, boxes = mapped_town(seed, deposit_s), [f"f{n}" for n in range(10)]
     for name in boxes:
         story.remap(name, MAPS["turned"])
         asked = story.load(boxes, ROADS, 10, 5)
         assert all(one.vouched and one.node == "best" for one in asked)
 
 
-def test_hubs_with_different_maps_label_until_all_have_had_one_for_long_enough(seed):
-    story, boxes = mapped_town(seed), [f"f{n}" for n in range(10)]
+def test_hubs_with_different_maps_label_until_all_have_had_one_for_long_enough(seed, deposit_s):
+    story, boxes = mapped_town(seed, deposit_s), [f"f{n}" for n in range(10)]
     edited = CityMap(MAPS["turned"].segments.values())  # an unpublished file, so another register
     story.remap("f9", edited)
     story.run(GRACE_S)
@@ -107,22 +102,18 @@ def test_hubs_with_different_maps_label_until_all_have_had_one_for_long_enough(s
     assert all(one.vouched and one.outcome.answer.estimate.confidence == 0.9 for one in asked)
 
 
-def test_an_asker_with_another_map_sends_no_query_back_to_a_volunteer_that_refused_it(seed):
-    """It must name that hub by the alias that the others know."""
-    story = Story(Peer, seed=seed)
+def test_an_asker_with_another_map_sends_no_query_back_to_a_volunteer_that_refused_it(
+    seed, deposit_s
+):
+    """The story itself fails any question that visits a node twice."""
+    story = Story(Peer, seed=seed, deposit_s=deposit_s)
     roads = [Story.context(segment) for segment in range(256)]
     for n in range(10):
         story.phone(f"p{n}", dict.fromkeys(roads[n::10], 0.5), capacity=20, lease_s=0)
     moved = redrawn(lambda x, y: (x + 100_000, y))
     story.phone("bob", dialable=False, city=moved)
     story.settle()
-    said = []
-    story.on_sent = lambda *sent: said.append(deepcopy(sent)) if "bob" in sent[:2] else None
     for _ in range(10):  # in bursts, so that it cannot tell from their loads which will refuse
         asked = story.load(["bob", *named(story, "p")], roads, 2000, 0.1)
         assert any(one.node for one in asked) and any(a.outcome.reason == "busy" for a in asked)
         story.run(2)
-    assert any(to == "bob" and getattr(one, "reason", "") == "busy" for _, to, one in said)
-    for query in [one for by, _, one in said if by == "bob" and isinstance(one, Query)]:
-        zone = story.network.city.zone_of[query.segment]
-        assert set(query.visited) <= {alias(d.alias_key, zone) for d in story.devices.values()}

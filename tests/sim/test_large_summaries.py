@@ -2,10 +2,11 @@
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOTS_A_MODE, context_of
-from hivewise.routing.greetings import Deliver, encode
+from hivewise.routing.greetings import encode
+from hivewise.routing.hub.messages import Store
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
-from tests.sim.town import listen
+from tests.sim.town import both_ways, listen
 
 
 def test_one_expert_s_offers_are_delivered_in_batches_of_a_bounded_size():
@@ -17,11 +18,12 @@ def test_one_expert_s_offers_are_delivered_in_batches_of_a_bounded_size():
     story.publish("f0", knows)
     story.run_until(lambda: story.status("f1").gauges["contexts_kept"] == len(knows), 5)
     bodies = [getattr(message, "body", None) for _, _, message in said]
-    assert max(len(encode(one)) for one in bodies if isinstance(one, Deliver)) < 80_000
+    assert max(len(encode(one)) for one in bodies if isinstance(one, Store)) < 80_000
 
 
-def test_nothing_is_vouched_for_past_offers_that_are_still_on_a_slow_link():
-    story = Story(Peer, links="none")
+@both_ways
+def test_nothing_is_vouched_for_past_offers_that_are_still_on_a_slow_link(deposit_s):
+    story = Story(Peer, links="none", deposit_s=deposit_s)
     story.fog("box", {(last := context_of(255, 0)): 0.3})
     story.phone("van", relay=False)
     story.settle()
@@ -33,7 +35,7 @@ def test_nothing_is_vouched_for_past_offers_that_are_still_on_a_slow_link():
     assert poor and all(one.degraded for one in poor)
 
 
-def test_a_batch_that_is_long_on_its_way_is_overtaken_by_no_probe():
+def test_a_batch_that_is_long_on_its_way_is_not_sent_again():
     story = Story(Peer, links="none", city=grid_city(4))
     story.boxes(["f0", "f1"])
     story.settle()
@@ -45,5 +47,6 @@ def test_a_batch_that_is_long_on_its_way_is_overtaken_by_no_probe():
     story.run(GRACE_S)
     assert story.status("f1").gauges["contexts_kept"] == len(knows)
     bodies = [getattr(message, "body", None) for _, _, message in said]
-    batches = [one for one in bodies if isinstance(one, Deliver)]
-    assert batches and all(one.number for one in batches)  # a probe would have it sent again
+    batches = [one for one in bodies if isinstance(one, Store)]
+    zones = [record.zone for one in batches for record, _ in one.records]
+    assert sorted(zones) == story.network.city.zones

@@ -8,12 +8,12 @@ from hivewise.model.aliases import alias
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import SLOTS_A_MODE, context_of
 from hivewise.model.revising import revise
-from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REST_S, TRUST_S, UNAIDED_S
+from hivewise.routing.params import GRACE_S, TRUST_S
 from hivewise.routing.peer import Peer
-from tests.sim.test_deputies import HOT, city, deputies, rush
-from tests.sim.town import agent_of, any_seed, keepers, named
+from tests.sim.town import any_seed, both_ways, entry_of, keepers, named
 
-pytestmark = any_seed
+pytestmark = [any_seed, both_ways]
+REST_S, UNAIDED_S = 120, 296
 OLD = grid_city()
 ROADS = list(OLD.segments.values())
 RETIRED, KEPT = Story.context(7), Story.context(8)
@@ -33,9 +33,9 @@ FOREIGN = {
 any_new_road = pytest.mark.parametrize("road", [REBUILT, FAR], ids=["old zone", "new zone"])
 
 
-def town(seed, boxes=12, hubs=None, van=None, rider=None):
+def town(seed, deposit_s, boxes=12, hubs=None, van=None, rider=None):
     """`van` knows its own ids 7 and 8, and `rider` only asks."""
-    story = Story(Peer, seed=seed)
+    story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes((f"f{n}" for n in range(boxes)), city=hubs)
     story.phone("van", {RETIRED: 0.8, KEPT: 0.8}, dialable=False, city=van)
     story.phone("rider", dialable=False, city=rider)
@@ -54,8 +54,10 @@ def remap(story, names, new=NEW):
 
 
 @pytest.mark.parametrize("boxes", [1, 12, pytest.param(140, marks=pytest.mark.long)])
-def test_an_edition_goes_out_under_load_with_no_restart_and_labels_only_new_roads(seed, boxes):
-    story, kept = town(seed, boxes), [Story.context(n) for n in range(8, 256, 5)]
+def test_an_edition_goes_out_under_load_with_no_restart_and_labels_only_new_roads(
+    seed, deposit_s, boxes
+):
+    story, kept = town(seed, deposit_s, boxes), [Story.context(n) for n in range(8, 256, 5)]
     story.publish("van", dict.fromkeys([*kept, REBUILT, FAR], 0.8))
     story.load(["rider"], kept, 2, GRACE_S)
     names, asked = story.random.sample(list(story.devices), len(story.devices)), []
@@ -64,8 +66,8 @@ def test_an_edition_goes_out_under_load_with_no_restart_and_labels_only_new_road
         asked += story.load(["rider", "f0"], kept, 20, GRACE_S / len(names))
     assert all(one.vouched and one.node == "van" for one in asked)
     story.run(GRACE_S)
-    for road in REBUILT, FAR:
-        assert replies(story, ["rider", "f0"], road) == {("van", "catching_up")}
+    for road, reason in (REBUILT, None), (FAR, "catching_up"):
+        assert replies(story, ["rider", "f0"], road) == {("van", reason)}
     assert not any(RETIRED in device.router.entries() for device in story.devices.values())
     assert {device.starts for device in story.devices.values()} == {1}
     if boxes == 1:
@@ -75,117 +77,116 @@ def test_an_edition_goes_out_under_load_with_no_restart_and_labels_only_new_road
 
 @pytest.mark.parametrize("edition", [NEW, MOVED], ids=["rebuilt", "another origin"])
 @pytest.mark.parametrize("who", ["van", "rider", "hubs"])
-def test_nodes_on_different_editions_ask_and_answer_about_a_shared_road(seed, who, edition):
-    story = town(seed, 5, **{who: edition})
+def test_nodes_on_different_editions_ask_and_answer_about_a_shared_road(
+    seed, deposit_s, who, edition
+):
+    story = town(seed, deposit_s, 5, **{who: edition})
     assert replies(story, ["rider", "f0"], KEPT) == {("van", None)}
     listed = alias(story.devices["van"].alias_key, edition.zone_of[8])
     assert story.ask("rider", KEPT).outcome.answer.node == listed
 
 
 @pytest.mark.parametrize(("who", "reason"), [("van", "unknown"), ("hubs", "no_route")])
-def test_a_retired_road_is_refused_and_never_given_its_successor_s_time(seed, who, reason):
-    story = town(seed, 5, **{who: NEW})
+def test_a_retired_road_is_refused_and_never_given_its_successor_s_time(
+    seed, deposit_s, who, reason
+):
+    story = town(seed, deposit_s, 5, **{who: NEW})
     story.publish("van" if who == "van" else "f0", {REBUILT: 0.9})
     story.run(GRACE_S)
     assert replies(story, ["rider"], RETIRED) == {(None, reason)}
 
 
-def test_a_road_that_reopens_is_offered_again(seed):
-    story = town(seed, 2)
+def test_a_road_that_reopens_is_offered_again(seed, deposit_s):
+    story = town(seed, deposit_s, 2)
     for edition in NEW, revise(NEW, ROADS, edition=2):
         remap(story, story.devices, edition)
         story.run(GRACE_S)
     assert story.ask("rider", RETIRED).node == "van"
 
 
-def test_a_phone_that_rested_through_an_edition_is_answered_on_its_first_question(seed):
-    story = town(seed, 5)
-    story.run_until(lambda: not story.status("rider").neighbours, REST_S)
+def test_a_phone_that_rested_through_an_edition_is_answered_on_its_first_question(seed, deposit_s):
+    story = town(seed, deposit_s, 5)
+    story.run(REST_S - 20)
     remap(story, named(story, "f"), MOVED)
     asked = story.ask("rider", KEPT)
     assert asked.node == "van" and asked.vouched
 
 
 @any_new_road
-@pytest.mark.parametrize(("lagging", "lag_s"), [("agent", 20), ("keeper", 20), ("keeper", 5)])
-def test_an_offer_that_an_old_hub_dropped_has_answers_labelled_and_is_then_found(
-    seed, lagging, lag_s, road
+@pytest.mark.parametrize(
+    ("lagging", "lag_s"), [("entry", 20), ("keeper", 20), ("keeper", 5), ("entry", 200)]
+)
+def test_an_offer_for_a_road_that_one_hub_lacks_is_never_vouched_past(
+    seed, deposit_s, lagging, lag_s, road
 ):
-    """A keeper lags for two lengths of time, so that one of them ends far from any refresh."""
-    story, boxes = town(seed, 4, van=NEW), [f"f{n}" for n in range(4)]
-    agent = agent_of(story, "van")
-    keeper = next(name for name in boxes if name != agent)
-    story.sever(["van"], [name for name in boxes if name != agent])
-    last = agent if lagging == "agent" else keeper
+    story, boxes = town(seed, deposit_s, 4, van=NEW), [f"f{n}" for n in range(4)]
+    entry = entry_of(story, "van")
+    keeper = next(name for name in boxes if name != entry)
+    story.sever(["van"], [name for name in boxes if name != entry])
+    last = entry if lagging == "entry" else keeper
     remap(story, updated := [name for name in boxes if name != last])
     story.publish("van", {road: 0.9, KEPT: 0})
     story.publish(updated[0], {road: 0.2})
     story.run(GRACE_S)
-    assert not any(reason is None for _, reason in replies(story, updated, road, lag_s))
+    assert all(node == "van" or reason for node, reason in replies(story, updated, road, lag_s))
     story.remap(last, NEW)
-    assert not any(reason is None for _, reason in replies(story, boxes, road, GRACE_S))
-    assert replies(story, boxes, road) == {("van", "catching_up")}
+    assert all(node == "van" or reason for node, reason in replies(story, boxes, road, GRACE_S))
+    assert {node for node, _ in replies(story, boxes, road)} == {"van"}
 
 
 @pytest.mark.long
-def test_a_keeper_that_restarts_after_an_edition_inherits_the_doubt_about_new_roads(seed):
-    story = town(seed, 5)
+def test_a_keeper_that_restarts_after_an_edition_does_not_vouch_past_an_offer_for_a_new_road(
+    seed, deposit_s
+):
+    story = town(seed, deposit_s, 5)
     story.run(GRACE_S)
     remap(story, story.devices)
+    story.publish("van", {REBUILT: 0.9})
     story.run(60)
     story.start(keeper := keepers(story, RETIRED)[0])
     story.publish(keeper, {REBUILT: 0.5, (beside := Story.context(6)): 0.5})
     story.run(TRUST_S + 2 * GRACE_S)
     assert replies(story, [keeper], beside) == {(keeper, None)}
-    assert replies(story, [keeper], REBUILT) == {(keeper, "catching_up")}
-    story.run(UNAIDED_S - TRUST_S - GRACE_S - 60)
-    assert replies(story, [keeper], REBUILT) == {(keeper, None)}
+    assert replies(story, [keeper], REBUILT) == {("van", None)}
 
 
-def test_an_offer_for_a_retired_road_reaches_the_keepers_that_still_have_it(seed):
-    story = town(seed, 4)
-    agent = agent_of(story, "van")
-    others = [name for name in named(story, "f") if name != agent]
+def test_an_offer_for_a_retired_road_reaches_the_keepers_that_still_have_it(seed, deposit_s):
+    story = town(seed, deposit_s, 4)
+    entry = entry_of(story, "van")
+    others = [name for name in named(story, "f") if name != entry]
     story.sever(["van"], others)
-    story.remap(agent, NEW)
-    story.run(OFFER_MEMORY_S + GRACE_S)
+    story.remap(entry, NEW)
+    story.run(UNAIDED_S)
     assert replies(story, others, RETIRED) == {("van", None)}
-    refused = story.ask(agent, REBUILT).outcome
+    refused = story.ask(entry, REBUILT).outcome
     assert refused.answer is None and refused.nearby is None
 
 
-@pytest.mark.parametrize("agent", ["f0", "f3"], ids=["new agent", "old agent"])
-def test_experts_on_a_road_as_it_was_hide_none_on_the_road_as_it_is(seed, agent):
+@pytest.mark.parametrize("entry", ["f0", "f3"], ids=["new entry", "old entry"])
+def test_experts_on_a_road_as_it_was_hide_none_on_the_road_as_it_is(seed, deposit_s, entry):
     """There are more of them than a row needs for a cut-off, for long enough to set one."""
-    story = Story(Peer, seed=seed)
+    story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes(f"f{n}" for n in range(4))
     for n in range(7):
         story.phone(f"old{n}", {RETIRED: 0.9 - n / 100}, dialable=False)
     story.settle()
     story.run(REST_S)
     story.remap("f0", NEW)
-    story.phone("van", {REBUILT: 0.5}, dialable=False, city=NEW, seeds=[agent])
-    story.sever(["van"], [name for name in named(story, "f") if name != agent])
+    story.phone("van", {REBUILT: 0.5}, dialable=False, city=NEW, seeds=[entry])
+    story.sever(["van"], [name for name in named(story, "f") if name != entry])
     story.run(2 * GRACE_S)
     for one in story.load(["f0"], [REBUILT], 20, 1):
         assert one.node == "van" and not any(name.startswith("old") for name in one.visits)
     assert replies(story, ["f1", "f3"], RETIRED) == {("old0", None)}
 
 
-def test_every_offer_of_a_large_summary_arrives_from_another_edition(seed):
-    story = Story(Peer, seed=seed, links="none")
+def test_every_offer_of_a_large_summary_arrives_from_another_edition(seed, deposit_s):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s, links="none")
     story.fog("f0")
     knows = {context_of(road, slot): 0.5 for road in range(64) for slot in range(SLOTS_A_MODE)}
     story.phone("van", knows, relay=False, city=MOVED)
     story.settle()
     assert story.status("f0").gauges["contexts_kept"] == len(knows)
-
-
-def test_a_phone_on_another_edition_serves_as_a_deputy(seed):
-    story = city(seed, city=MOVED)
-    asked = rush(story, 5)
-    assert deputies(story) and "unknown" not in {one.outcome.reason for one in asked}
-    assert story.load(named(story, "s"), [HOT], 1, 3)[-1].node == "expert"
 
 
 class NotToBeWalked(dict):
@@ -195,32 +196,37 @@ class NotToBeWalked(dict):
     __iter__ = items = keys = values
 
 
-def test_joining_and_a_new_edition_take_no_pass_over_the_map(seed):
+def test_joining_and_a_new_edition_take_no_pass_over_the_map(seed, deposit_s):
     old, new = grid_city(), revise(OLD, NEW.segments.values())
     for one in old, new:
         one.segments, one.zone_of = NotToBeWalked(one.segments), NotToBeWalked(one.zone_of)
-    story = town(seed, 2, old, old, old)
+    story = town(seed, deposit_s, 2, old, old, old)
     remap(story, story.devices, new)
     assert replies(story, ["rider"], KEPT, GRACE_S) == {("van", None)}
 
 
 @pytest.mark.parametrize("asker", ["rider", "f0", "van"])
-def test_an_answer_by_an_outdated_calendar_is_labelled_until_its_node_has_the_new_one(seed, asker):
-    story = town(seed, 2)
+def test_an_answer_by_an_outdated_calendar_is_labelled_until_its_node_has_the_new_one(
+    seed, deposit_s, asker
+):
+    story = town(seed, deposit_s, 2)
     assert story.ask(asker, KEPT).vouched
     for outdated, reason in (True, "catching_up"), (False, None):
         story.devices["van"].outdated = outdated
+        story.network.call(story.devices["van"], lambda router: router.published(()))
         story.run(1)
         assert replies(story, [asker], KEPT) == {("van", reason)}
 
 
-def test_an_opinion_by_an_outdated_calendar_is_not_pooled(seed):
-    story = town(seed, 2)
-    story.phone("ann", {KEPT: 0.7}, dialable=False, seconds=66).outdated = True
+def test_an_opinion_by_an_outdated_calendar_is_not_pooled(seed, deposit_s):
+    story = town(seed, deposit_s, 2)
+    story.phone("ann", {KEPT: 0.7}, dialable=False, seconds=66, start=False).outdated = True
+    story.start("ann")
     story.settle()
     asked = story.load(["f0"], [KEPT], 5, 2)[-1]
     assert asked.vouched and asked.outcome.consensus.experts == 1
     story.devices["ann"].outdated = False
+    story.network.call(story.devices["ann"], lambda router: router.published(()))
     assert story.load(["f0"], [KEPT], 2, GRACE_S)[-1].outcome.consensus.experts == 2
 
 
@@ -229,8 +235,10 @@ def test_an_opinion_by_an_outdated_calendar_is_not_pooled(seed):
 
 @pytest.mark.parametrize("other", FOREIGN)
 @pytest.mark.parametrize(("who", "reason"), [("van", "unknown"), ("rider", "no_route")])
-def test_a_foreign_phone_s_ids_are_not_used_until_it_has_the_boxes_map(seed, who, reason, other):
-    story = town(seed, 3, **{who: FOREIGN[other]})
+def test_a_foreign_phone_s_ids_are_not_used_until_it_has_the_boxes_map(
+    seed, deposit_s, who, reason, other
+):
+    story = town(seed, deposit_s, 3, **{who: FOREIGN[other]})
     assert story.status(who).ready
     for road in RETIRED, Story.context(248):
         assert replies(story, ["rider"], road) == {(None, reason)}
@@ -239,16 +247,16 @@ def test_a_foreign_phone_s_ids_are_not_used_until_it_has_the_boxes_map(seed, who
     assert replies(story, ["rider"], RETIRED) == {("van", None)}
 
 
-def test_a_foreign_phone_stays_linked_so_that_it_can_fetch_the_map(seed):
-    story = town(seed, 1, rider=FOREIGN["renumbered"])
+def test_a_foreign_phone_stays_linked_so_that_it_can_fetch_the_map(seed, deposit_s):
+    story = town(seed, deposit_s, 1, rider=FOREIGN["renumbered"])
     for _ in range(round(REST_S / GRACE_S)):
         story.run(GRACE_S)
         assert story.status("rider").gauges["other_maps"] == 1
 
 
-def test_a_question_that_overtakes_a_foreign_phone_s_greeting_is_refused(seed):
-    story = town(seed, 1)
-    story.run_until(lambda: not story.status("rider").neighbours, REST_S)
+def test_a_question_that_overtakes_a_foreign_phone_s_greeting_is_refused(seed, deposit_s):
+    story = town(seed, deposit_s, 1)
+    story.run(REST_S - 20)
     remap(story, ["f0", "van"], FOREIGN["renumbered"])
     story.run(GRACE_S)
     assert story.ask("f0", RETIRED).node == "van"
@@ -258,9 +266,11 @@ def test_a_question_that_overtakes_a_foreign_phone_s_greeting_is_refused(seed):
 
 
 @pytest.mark.parametrize("later", [False, True], ids=["same revision", "a later one"])
-def test_two_maps_that_were_built_after_a_third_share_no_new_id(seed, later):
+def test_two_maps_that_were_built_after_a_third_share_no_new_id(seed, deposit_s, later):
     fork = revise(OLD, [*ROADS, replace(ROADS[6], segment=300)])
-    story = town(seed, 2, hubs=NEW, van=revise(fork, fork.segments.values()) if later else fork)
+    story = town(
+        seed, deposit_s, 2, hubs=NEW, van=revise(fork, fork.segments.values()) if later else fork
+    )
     story.publish("van", {REBUILT: 0.9})
     story.run(GRACE_S)
     assert replies(story, ["f0"], REBUILT) == {(None, "unknown")}
@@ -269,8 +279,13 @@ def test_two_maps_that_were_built_after_a_third_share_no_new_id(seed, later):
 @pytest.mark.parametrize("boxes", [3, 0], ids=["boxes", "volunteers"])
 @pytest.mark.parametrize("other", FOREIGN)
 @pytest.mark.sweep(quick_every=5)
-def test_a_map_with_the_same_ids_for_other_roads_gives_no_other_road_s_answer(seed, other, boxes):
-    story, roads = Story(Peer, seed=seed), [Story.context(n) for n in range(1, 256, 17)]
+def test_a_map_with_the_same_ids_for_other_roads_gives_no_other_road_s_answer(
+    seed, deposit_s, other, boxes
+):
+    story, roads = (
+        Story(Peer, seed=seed, deposit_s=deposit_s),
+        [Story.context(n) for n in range(1, 256, 17)],
+    )
     story.boxes(f"f{n}" for n in range(boxes))
     for n in range(4):
         knows = dict.fromkeys(roads[n::4], 0.8)

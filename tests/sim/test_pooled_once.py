@@ -3,14 +3,18 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.model.context import SLOT_BITS
-from hivewise.routing.greetings import Report, pack
+from hivewise.model.aliases import alias
+from hivewise.model.context import SLOT_BITS, split
+from hivewise.routing.messages import Offered, Record
 from hivewise.routing.peer import Peer
-from tests.sim.poor_answers import ROAD
+from tests.sim.town import both_ways, mesh_of
+
+pytestmark = both_ways
+ROAD = Story.context(7)
 
 
-def test_a_wiped_volunteer_is_the_only_expert():
-    story = Story(Peer)
+def test_a_wiped_volunteer_is_the_only_expert(deposit_s):
+    story = Story(Peer, deposit_s=deposit_s)
     for n in range(3):
         story.phone(f"p{n}", {ROAD: 0.8} if n == 1 else {})
     story.settle()
@@ -24,8 +28,8 @@ def test_a_wiped_volunteer_is_the_only_expert():
 
 
 @pytest.mark.parametrize("wiped", ["f0", "f1"], ids=["the keeper", "another box"])
-def test_a_wiped_box_gives_up_its_place_in_the_consensus(wiped):
-    story = Story(Peer)
+def test_a_wiped_box_gives_up_its_place_in_the_consensus(deposit_s, wiped):
+    story = Story(Peer, deposit_s=deposit_s)
     for name in "f0", "f1":
         story.fog(name, {ROAD: 0.6} if name == wiped else {})
     for name, confidence in ("ann", 0.9), ("bob", 0.8), ("cy", 0.7), ("di", 0.5):
@@ -37,22 +41,27 @@ def test_a_wiped_box_gives_up_its_place_in_the_consensus(wiped):
     assert {one.outcome.consensus.experts for one in asked[1:]} == {4}
 
 
-def test_an_ask_of_a_lost_run_does_not_hide_the_opinion_of_the_present_one():
-    story = Story(Peer)
+def test_an_ask_of_a_lost_run_does_not_hide_the_opinion_of_the_present_one(deposit_s):
+    story = Story(Peer, deposit_s=deposit_s)
     story.boxes(["f0", "f1"])
     for name, confidence in ("ann", 0.9), ("bob", 0.8):
         story.phone(name, {ROAD: confidence}, dialable=False)
     story.settle()
     assert story.load(["f0"], [ROAD], 4, 2)[-1].outcome.consensus.experts == 2
-    offers = [(story.network.city.zone_of[ROAD >> SLOT_BITS], 1, pack([(ROAD, 800)]))]
-    lost_run = Report("bob", 1, b"old key!" * 4, 1, ["f1"], True, 100_000, offers)
-    story.network.call(story.devices["f0"], lambda router: router.hub.keeper.take([lost_run]))
+    zone, offers = story.network.city.zone_of[ROAD >> SLOT_BITS], [Offered(*split(ROAD), 800)]
+    lost = Record(
+        zone, alias(b"old key!" * 4, zone), b"", 1, [], offers, [mesh_of(story, "f1").seat]
+    )
+    tables = story.devices["f0"].router.role.tables
+    story.network.call(story.devices["f0"], lambda _: tables.take(tables.kept(zone), lost, 100))
     assert story.ask("f0", ROAD, deadline_ms=150).outcome.consensus.experts == 2
 
 
 @pytest.mark.parametrize("gap_s", [10, 25])
-def test_a_new_offer_joins_the_consensus_of_rare_questions_after_another_phone_restarts(gap_s):
-    story = Story(Peer)
+def test_a_new_offer_joins_the_consensus_of_rare_questions_after_another_phone_restarts(
+    deposit_s, gap_s
+):
+    story = Story(Peer, deposit_s=deposit_s)
     story.boxes(f"f{n}" for n in range(4))
     for name, knows in ("ann", {ROAD: 0.9}), ("bob", {}), ("cy", {}):
         story.phone(name, knows, dialable=False)

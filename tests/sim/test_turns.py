@@ -1,29 +1,37 @@
-"""No repeat, merge or deputy gives one turn's consensus for another."""
+"""Each exit has its own pool, and no reply gives one turn's consensus for another."""
 
 import pytest
-from hivewise.routing.hub.keeper import consulting
-from msgspec.structs import replace
 
-from hivewise.model.consensus import weigh
-from tests.sim.test_deputies import ROAD, RUSH, city, deputies
-from tests.sim.town import any_seed, named
+from hivewise.model.estimate import Turn
+from tests.deposits.crowds import ROAD, crowd
+from tests.sim.town import any_seed, both_ways, named
+
+pytestmark = [any_seed, both_ways]
+LEFT, AHEAD = 23, 8
 
 
-@any_seed
-@pytest.mark.source
-def test_each_reply_in_a_rush_is_pooled_for_its_own_exit(seed, monkeypatch):
-    def marked(estimates, exit, road):
-        pooled, *rest = weigh(estimates, exit, road)
-        return replace(pooled, trips=exit or 0), *rest
+def junction(seed, deposit_s, turners):
+    left = {"seconds": 180, "confidence": 0.8, "count": 24, "turns": (Turn(LEFT),)}
+    ahead = {"seconds": 120, "confidence": 0.3, "count": 3, "turns": (Turn(AHEAD),)}
+    return crowd([left] * turners + [ahead] * 2, seed=seed, deposit_s=deposit_s, boxes=5)
 
-    monkeypatch.setattr(consulting, "weigh", marked)
-    story, asked = city(seed), []
-    askers, draw = named(story, "p") + named(story, "s"), story.random.choice
-    for _ in range(8 * RUSH):
-        exit = draw([None, 8, 23])
-        asked.append((exit, story.send(draw(askers), draw(ROAD[:16]), exit=exit)))
-        story.run(1 / RUSH)
+
+@pytest.mark.parametrize("turners", [18, 50])
+def test_two_who_go_straight_on_give_their_own_time_among_many_who_queue(seed, deposit_s, turners):
+    story = junction(seed, deposit_s, turners)
+    for exit, pool in (AHEAD, (120, 2)), (LEFT, (180, 16)):
+        outcome = story.ask("asker", ROAD, exit=exit).outcome
+        assert (outcome.consensus.seconds, outcome.consensus.experts) == pool
+        assert outcome.reason is None
+
+
+def test_each_reply_in_a_rush_is_pooled_for_its_own_exit(seed, deposit_s):
+    story, asked, rate = junction(seed, deposit_s, 18), [], 400
+    askers, draw = named(story, "p"), story.random.choice
+    for _ in range(8 * rate):
+        exit = draw([None, AHEAD, LEFT])
+        asked.append((exit, story.send(draw(askers), ROAD, exit=exit)))
+        story.run(1 / rate)
     story.run(0.4)
-    answered = [(exit, one.outcome) for exit, one in asked if one.outcome.answer]
-    assert deputies(story) and len(answered) > 2 * RUSH
-    assert all(outcome.consensus.trips == (exit or 0) for exit, outcome in answered)
+    times = [(exit, one.outcome.consensus.seconds) for exit, one in asked if one.outcome.consensus]
+    assert len(times) > 2 * rate and set(times) == {(None, 180), (LEFT, 180), (AHEAD, 120)}
