@@ -17,6 +17,8 @@ from hivewise.routing.tries import Budget
 
 _SUSPECT_TRIES: Final = 3
 _MOST_TRIES: Final = 6
+_BOX_WAITS_S: Final[tuple[float, ...]] = (0.11, 0.05, 0.1, 0.2, 0.4, 0.8)
+"""Between boxes few packets are lost. Silence is more often a queue, or a phone being asked."""
 _RESENT: Final = 3
 """Of the requests that wait on a silent link. More would only lengthen a stalled peer's queue."""
 _JITTER_S: Final = 0.015
@@ -36,6 +38,7 @@ class Call:
         self._calls, self._deadline = calls, deadline
         self.link, self.request, self.done = link, request, done
         self.began_at, self.tries = calls.agenda.now, 0
+        self._wired = calls.is_box and link.session.role == "fog"
         self._queued = link.calls >= _RESENT
         self.timer: Timer | None = None
 
@@ -43,7 +46,7 @@ class Call:
         agenda, link, deadline = self._calls.agenda, self.link, self._deadline
         crowded = self.tries > 0 and self._calls.pace.is_crowded(link)
         silent = self.tries > 0 and link.heard_at <= self.began_at
-        if self.tries >= _SUSPECT_TRIES and silent and not crowded:
+        if self.tries >= _SUSPECT_TRIES - self._wired and silent and not crowded:
             link.suspect()
         if agenda.now >= deadline or not link.open:
             self._calls.end(self, None)
@@ -57,7 +60,10 @@ class Call:
     def sent(self) -> None:
         agenda, deadline = self._calls.agenda, self._deadline
         self.tries += 1
-        again_at = agenda.now + self.link.resend_s if self.tries < _MOST_TRIES else deadline
+        wait_s = self.link.resend_s
+        if self._wired:
+            wait_s = max(wait_s, _BOX_WAITS_S[self.tries - 1]) + agenda.lag_s
+        again_at = agenda.now + wait_s if self.tries < _MOST_TRIES else deadline
         self.timer = agenda.at(min(again_at, deadline), self.send)
 
 
@@ -69,7 +75,7 @@ class Calls:
         self.pending: dict[tuple[Neighbour, int], Call] = {}
         self.pace = Pace(agenda, host.random)
         self.budget, self.claims = Budget(agenda), Claims(agenda)
-        self.pings = 0
+        self.is_box, self.pings = host.settings.kind == "fog", 0
 
     def make(
         self, link: Neighbour, request: Request, deadline: float,

@@ -61,8 +61,9 @@ class Tries:
     ) -> None:
         self._budget, self._agenda = budget, budget.agenda
         self.question, self.deadline = question, deadline
-        self.doubtful = False
-        """Whether the tries' entries may have been on different sides. No keeper knows of both."""
+        self.began_at = budget.agenda.now
+        self.is_doubtful: Callable[[], bool] | None = None
+        """Whether hubs of different sides have had it. No keeper knows of all the tries' relays."""
         self.again: Callable[[], None] | None = None
         """Begins the second try."""
         self.race: Race | None = None
@@ -124,7 +125,8 @@ class Tries:
             cancel(self._timer)
             if self.race is not None:
                 self.race.stop()
-            if self.doubtful and self._best.reason in ("", "unknown"):
+            doubtful = self.is_doubtful is not None and self.is_doubtful()
+            if doubtful and self._best.reason in ("", "unknown"):
                 self._best.reason = "catching_up"
             done(self._best)
 
@@ -172,6 +174,7 @@ class Race:
         if done is None:
             return
         self._lost += 1
+        self._reason = reason if self._reason == TAKEN else self._reason
         if reason == "busy":  # so the silent ones are probably busy too
             self._count, self._reason = self._sent, reason
         if is_granted(reply):

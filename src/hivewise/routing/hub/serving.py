@@ -1,12 +1,13 @@
 """A question at a hub. It is answered here if the hub keeps its zone, or else passed on."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Final
 
 from hivewise.model.context import SLOTS
 from hivewise.routing.asking import Expert
 from hivewise.routing.calls import Calls, refusal
+from hivewise.routing.claims import TAKEN
 from hivewise.routing.hub.consulting import Consulting
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import Passed
@@ -15,15 +16,21 @@ from hivewise.routing.hub.table import Table
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Question, Reply
+from hivewise.routing.messages import Claim, Question, Reply
 from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.next_hop import FULL
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.pressure import NEW, PASSED_ON
 from hivewise.routing.records import is_sound, register_of
+from hivewise.routing.tries import Race, Tries
 from hivewise.routing.visits import Visits
 
 LEAST_TO_ASK: Final = 1
 """The oldest level of phone whose questions are still served."""
+_PATIENCE_S: Final = 0.05
+"""Before the second try of a box's own question. A keeper that asks another box takes less."""
+_STEP_S: Final = 0.015
+"""A keeper that has not answered a ping by then has its fellows pinged too."""
 
 
 class Serving:
@@ -36,10 +43,44 @@ class Serving:
         self._consulting, self._expert = consulting, expert
         self._register = register_of(host.city)
         self.forwards = 0
+        calls.claims.judge_later_try = self._judge_later_try
+
+    # This hub's own questions
 
     def ask(self, question: Question, deadline: float, done: Callable[[Reply], None]) -> None:
-        """This hub's own."""
-        self._begin(Passed(question.id, 0, self._mesh.seat, question, [], []), deadline, done)
+        settings, tries = self._host.settings, Tries(self._calls.budget, question, deadline, done)
+        kept = self._tables.kept(self._host.city.zone_of.get(question.segment, -1)) is not None
+        if settings.deposit_s and settings.kind == "fog" and not kept:
+            tries.plan_second(
+                self._mesh.directory.seating.number, _PATIENCE_S + 4 * self._agenda.lag_s
+            )
+            tries.again = partial(self._ask_again, tries)
+        self._try(tries, question)
+
+    def _ask_again(self, tries: Tries) -> None:
+        if not self._agenda.behind:
+            self._try(tries, tries.add(1, self._host.settings.name))
+
+    def _try(self, tries: Tries, question: Question) -> None:
+        passed = Passed(question.id, 0, self._mesh.seat, question, [], [])
+        self.begin(passed, tries.deadline, tries.ended)
+
+    # Others' questions
+
+    def _judge_later_try(self, claim: Claim) -> str:
+        mesh, attempt = self._mesh, claim.attempt
+        seating = mesh.directory.seating
+        entry = seating.seat_of.get(attempt.first_entry, -1)
+        if attempt.first_entry == self._host.settings.name:
+            return TAKEN
+        if attempt.list_number:
+            same = attempt.list_number == seating.number and claim.zone in self._host.city.place_of
+            if not same or self._ways.reserved(claim.zone, entry) == mesh.seat:
+                return TAKEN
+        if self._agenda.behind or self._visits.load.percent >= FULL:
+            return "busy"
+        # That entry may have had the question too, and a label depends on every relay's past.
+        return "" if self._ways.was_just_with(entry) else "catching_up"
 
     def on_question(self, link: Neighbour, question: Question) -> None:
         visit = self._visits.admit(link, question, question.id ^ question.salt, NEW)
@@ -55,15 +96,15 @@ class Serving:
             passed = Passed(question.id, 0, self._mesh.seat, question, [link.public(zone)], [])
             if own is not None and own.node == passed.path[0]:
                 passed.known = [own]
-            self._begin(passed, visit.deadline, visit.reply)
+            self.begin(passed, visit.deadline, visit.reply)
 
     def on_passed(self, link: Neighbour, passed: Passed) -> None:
         question = passed.question
         visit = self._visits.admit(link, passed, question.id ^ question.salt, PASSED_ON)
         if visit is not None:
-            self._begin(passed, visit.deadline, visit.reply)
+            self.begin(passed, visit.deadline, visit.reply)
 
-    def _begin(self, passed: Passed, deadline: float, done: Callable[[Reply], None]) -> None:
+    def begin(self, passed: Passed, deadline: float, done: Callable[[Reply], None]) -> None:
         question, own = passed.question, self._mesh.seat
         zone = self._host.city.zone_of.get(question.segment)
         if zone is None or question.register != self._register or question.slot >= SLOTS:
@@ -83,16 +124,66 @@ class Serving:
         return now < standing.kept_at + GRACE_S and not standing.is_whole(now)
 
     def _pass_on(self, query: Query, to: int, otherwise: str) -> None:
+        """To that keeper, if the sender chose one and it can be had."""
+        keepers, claim = self._ways.keepers_for(query.zone, query.seats), query.claim
+        steps = self._steps(query, keepers if to in query.seats else [to, *keepers])
+        first = next(steps, None)
+        if first is None:
+            self._stop(query, otherwise if query.hops_left > 0 else "hop_limit")
+        elif claim is None or self._is_reserved(query, claim, first[0]):
+            self._forward(query, first[0], first[1])
+        else:
+            choice = [first, *steps]
+            ping = partial(self._ping, claim, query.deadline, choice)
+            step_s = max(2 * first[0].rtt_s, _STEP_S)
+            won = partial(self._won, query, choice)
+            Race(self._agenda, len(choice), step_s, ping, won).widen(1)
+
+    def _steps(self, query: Query, keepers: list[int]) -> Iterator[tuple[Neighbour, int]]:
+        """Different links, each with the keeper that it leads to."""
+        links: list[Neighbour] = []
+        for seat in keepers if query.hops_left > 0 else []:
+            link = self._ways.step(seat, query.seats)
+            if link is not None and not link.foreign and link not in links:
+                links.append(link)
+                yield link, seat
+
+    def _is_reserved(self, query: Query, claim: Claim, link: Neighbour) -> bool:
+        """Whether this is a first try at its entry, and that is the link to its reserved keeper."""
+        attempt, seating, own = claim.attempt, self._mesh.directory.seating, self._mesh.seat
+        if attempt.number or query.relays or attempt.list_number != seating.number:
+            return False
+        if not attempt.list_number or own not in seating.names:
+            return False
+        reserved = self._ways.reserved(query.zone, own)
+        if link is self._ways.link_to(reserved):
+            return True
+        if self._mesh.is_present(reserved):
+            self._ways.want_direct(reserved)
+        return False
+
+    def _ping(
+        self, claim: Claim, deadline: float, choice: list[tuple[Neighbour, int]], place: int,
+        done: Callable[[Reply | None], None],
+    ) -> None:  # fmt: skip
+        self._calls.make(choice[place][0], self._calls.ping_for(claim), deadline, done)
+
+    def _won(
+        self, query: Query, choice: list[tuple[Neighbour, int]], place: int, reason: str
+    ) -> None:
+        if place < 0:
+            self._stop(query, reason)
+        else:
+            self._forward(query, choice[place][0], choice[place][1])
+
+    def _stop(self, query: Query, reason: str) -> None:
+        if self._tables.kept(query.zone) is not None:
+            self._consulting.consult(query)
+        else:
+            query.finish(refusal(reason))
+
+    def _forward(self, query: Query, link: Neighbour, to: int) -> None:
         ways, zone = self._ways, query.zone
-        if to in query.seats:
-            to = ways.keeper_for(zone, query.seats)
-        link = None if to < 0 else ways.step(to, query.seats)
-        if link is None or link.foreign or query.hops_left < 1:
-            if self._tables.kept(zone) is not None:
-                self._consulting.consult(query)
-            else:
-                query.finish(refusal(otherwise if query.hops_left > 0 else "hop_limit"))
-            return
         ways.want_direct(to)
         self.forwards += 1
         direct = link is ways.link_to(to)

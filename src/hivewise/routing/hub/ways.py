@@ -19,12 +19,14 @@ from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.next_hop import FILLING, FULL, load_of
-from hivewise.routing.params import PRESENT_S
+from hivewise.routing.params import FULL_MESH, PRESENT_S
 from hivewise.routing.rule import Hearing
 
 _DIALS: Final = 2
 """Direct links being opened at once. The rest of the budget is for the mesh."""
 _LOOKED_AT: Final = 8
+_LINKS_A_ZONE: Final = 2
+"""A second try has no hops to spare for the grid, and one keeper may be dead or reserved."""
 _REDIAL_S: Final = 30.0
 _UNSURE_S: Final = 5.0
 """A keeper that could not vouch is passed over for this long."""
@@ -36,7 +38,6 @@ _FULL: Final = 0.5
 _LABELS: Final = 0.3
 _DETOUR: Final = 0.05
 _AFFINITY: Final = 0.02
-"""Breaks ties alike on every hub, so that a zone's questions meet at one keeper's repeats."""
 
 
 class Ways:
@@ -83,11 +84,15 @@ class Ways:
             self._links.dial(member.address, brief=True)
 
     def link_ahead(self, zones: list[int]) -> None:
-        """Looks at a few zones, and dials a keeper of one that it has no link toward."""
+        """Looks at a few zones, and dials a keeper of the one that it has fewest links toward."""
+        fewest, wanted = _LINKS_A_ZONE, -1
         for zone in self._random.choices(zones, k=_LOOKED_AT):
-            if not any(self.link_to(seat) for seat in self._keepers.listed(zone)):
-                self.want_direct(self.keeper_for(zone, [self._mesh.seat]))
-                return
+            seats = [seat for seat in self._keepers.listed(zone) if self._mesh.is_present(seat)]
+            unlinked = [seat for seat in seats if self.link_to(seat) is None]
+            if unlinked and len(seats) - len(unlinked) < fewest and self._mesh.seat not in seats:
+                fewest = len(seats) - len(unlinked)
+                wanted = min(unlinked, key=partial(self._liking, zone, self._mesh.seat))
+        self.want_direct(wanted)
 
     def dialled_direct(self, link: Neighbour) -> bool:
         at = self._dialled_at.pop(link.session.address, -inf) if link.session.dialled else -inf
@@ -125,22 +130,33 @@ class Ways:
 
     # Keepers
 
-    def keeper_for(self, zone: int, visited: list[int]) -> int:
-        """The most promising one that is present, or -1. The list gives a first estimate, and
+    def reserved(self, zone: int, entry: int) -> int:
+        """The keeper to which that entry may send a first try with no ping, or -1."""
+        return min(self._keepers.listed(zone), key=partial(self._liking, zone, entry), default=-1)
+
+    def _liking(self, zone: int, entry: int, seat: int) -> float:
+        """The lower the better. On a short list all entries agree, so that a zone's questions meet
+        at one keeper's repeats. On a long one each likes the same hubs for all their zones, and so
+        needs fewer direct links.
+        """
+        key = zone if self._mesh.directory.seating.count <= FULL_MESH else entry
+        return (crc32(b"%d %d" % (seat, key)) * 2654435761 % 65521) / 65521
+
+    def keepers_for(self, zone: int, visited: list[int]) -> list[int]:
+        """Those that are present, the most promising first. The list gives a first estimate, and
         replies teach the rest: silence, delay, load and labels.
         """
         mesh, listed = self._mesh, self._keepers.listed(zone)
-        best, lowest = -1, inf
-        for seat in self._keepers.of(zone):
-            if seat not in visited and mesh.is_present(seat):
-                cost = self._cost(seat, zone) + (0.0 if seat in listed else _STAND_IN)
-                if cost < lowest:
-                    best, lowest = seat, cost
-        return best
+        costs = [
+            (self._cost(seat, zone) + (0.0 if seat in listed else _STAND_IN), seat)
+            for seat in self._keepers.of(zone)
+            if seat not in visited and mesh.is_present(seat)
+        ]
+        return [seat for _, seat in sorted(costs)]
 
     def _cost(self, seat: int, zone: int) -> float:
         now, link = self._agenda.now, self.link_to(seat)
-        cost = _AFFINITY * (crc32(b"%d %d" % (seat, zone)) * 2654435761 % 1021) / 1021
+        cost = _AFFINITY * self._liking(zone, self._mesh.seat, seat)
         unsure = now < self._unsure_until.get(seat, -inf)
         cost += _LABELS * (unsure + (not self.may_vouch(seat)))
         if self._mesh.is_late(seat):
@@ -158,6 +174,11 @@ class Ways:
         if seat == self._mesh.seat:
             return hearing.is_steady(now)
         return hearing.has_been_with(seat, now)
+
+    def was_just_with(self, seat: int) -> bool:
+        """As `may_vouch`, but it may have gone too lately for a new offer on its side to count."""
+        now = self._agenda.now
+        return self._hearing.was_with(seat, -inf, now - PRESENT_S, now)
 
     def was_unsure(self, seat: int) -> None:
         self._unsure_until[seat] = self._agenda.now + _UNSURE_S

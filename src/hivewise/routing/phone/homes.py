@@ -4,14 +4,14 @@ A depositing phone has one home, its *entry*, and only while it has something to
 keeps three. Either also keeps a home on each other side that it can reach.
 """
 
-from math import inf
+from math import ceil, inf, log
 from typing import Final
 from zlib import crc32
 
 from hivewise.links.wire import Address
 from hivewise.routing.messages import LEVEL, CheckIn, View
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.next_hop import FULL, load_of
+from hivewise.routing.next_hop import FILLING, FULL, load_of
 from hivewise.routing.params import HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.search import ROUND_S, Search
@@ -22,11 +22,24 @@ from hivewise.routing.rule import Whereabouts
 from hivewise.routing.saved import Memory
 
 _ADVICE_S: Final = 5.0
-"""Between requests for better homes, while those that it has are lacking."""
+"""Between requests for better homes, while those that it has are lacking. It doubles while the
+advice does not help, as when every hub is young."""
 _MOVE_S: Final = 0.8
 _FAULTY: Final = 0.15
 """A home that has lately left this share of questions unanswered ranks after the others."""
-_FORMER: Final = 8
+_FORMER: Final = 24
+_FRESH_S: Final = 1.0
+_SIDE_SHARE: Final = 100
+"""In thousandths. On a long list a phone need find no smaller side, unless it had a link to it."""
+_MISSED: Final = 0.005
+"""The chance that one round of pings misses such a side."""
+
+
+def _pings_needed(missing: int) -> int:
+    """Such a side is a known share of the `missing` thousandths, so a few of them will show it."""
+    if missing < _SIDE_SHARE:
+        return 0
+    return ceil(log(_MISSED) / log(1 - 0.9 * _SIDE_SHARE / missing))  # a tenth may be lost
 
 
 def _reach(view: View) -> tuple[list[int], list[int], bool]:
@@ -56,7 +69,9 @@ class Homes:
         self.search = Search(parts.host, parts.links, memory.roster)
         self.all: dict[Neighbour, Home] = {}
         self.advised: list[tuple[int, Address]] = list(memory.homes)
-        self._moved_at = -inf
+        self.take_deposits = bool(parts.host.settings.deposit_s) and not memory.live
+        """Whether its hubs do, though this phone may have chosen to be asked live."""
+        self._moved_at, self._advice_s = -inf, _ADVICE_S
         self._no_hub_until: dict[Address, float] = {}
         self._former: dict[int, Address] = dict(memory.homes)
         self._advised_at = self._agenda.now if memory.homes else -inf
@@ -65,8 +80,30 @@ class Homes:
 
     def usable(self) -> list[Home]:
         """The best first."""
-        homes = [home for home in self.all.values() if home.link.usable]
+        homes = [home for home in self._proper() if home.link.usable]
         return sorted(homes, key=self._rank) if len(homes) > 1 else homes
+
+    def _proper(self) -> list[Home]:
+        """Leaving out the links to spares."""
+        aside = self.search.aside
+        return [home for link, home in self.all.items() if link.session.address not in aside]
+
+    def link_at(self, address: Address) -> Neighbour | None:
+        return next((link for link in self.all if link.session.address == address), None)
+
+    def resumable(self) -> Address | None:
+        """Its entry, if the phone has no link only because it has been silent."""
+        at_rest = not self._proper() and self.search.alone_at == inf
+        return self.advised[0][1] if at_rest and self.advised else None
+
+    def absent(self) -> set[int]:
+        return {seat for home in self.usable() if home.view for seat in home.view.absent}
+
+    def has_room(self) -> bool:
+        """Whether the hubs seem to have time for what is not pressing."""
+        now, pace = self._agenda.now, self._parts.calls.pace
+        loads = [load_of(home.link, now) for home in self.usable() if home.view is not None]
+        return bool(loads) and loads[0] < FILLING and not pace.overloaded
 
     def _rank(self, home: Home) -> tuple[int, bool, bool, int]:
         view, link = home.view, home.link
@@ -86,6 +123,12 @@ class Homes:
                 found.append(home)
         return found
 
+    def other_sides(self, entry: Home) -> list[Home]:
+        """A box on each side that this one cannot reach. Among phones, pings take too long."""
+        if entry.view is None or not entry.view.absent or entry.link.session.role != "fog":
+            return []
+        return [one for one in self.sides() if entry.misses(one) and one.link.session.role == "fog"]
+
     def kept(self, live: bool) -> list[Home]:
         viewed = [home for home in self.usable() if home.view is not None]
         return list(dict.fromkeys([*viewed[: len(self._wanted(live))], *self.sides()]))
@@ -104,31 +147,46 @@ class Homes:
 
     def is_moving(self) -> bool:
         """Whether it is about to have other homes. Deposits wait, or they would be sent twice."""
-        unviewed = any(home.view is None for home in self.all.values())
-        coming = unviewed or bool(self._links.endpoint.dialling)
+        unviewed = any(home.view is None for home in self._proper())
+        coming = unviewed or bool(self._links.endpoint.dialling - self.search.aside)
         return coming and self._agenda.now < self._moved_at + _MOVE_S
 
     # Upkeep
 
-    def tend(self, live: bool, period_s: float) -> float:
-        """Finds the homes that it should have, and checks in with each so often. Returns when to
-        go on.
+    def tend(self, live: bool, period_s: float, others_s: float) -> float:
+        """Finds the homes that it should have. It checks in with the best on each side so often,
+        and with the others less. Returns when to go on.
         """
-        now, usable = self._agenda.now, self.usable()
-        if not usable:
-            silent = [home.link.session.address for home in self.all.values()]
+        now = self._agenda.now
+        if not self.usable() and not self._take_a_spare():
+            silent = [
+                home.link.session.address for home in self.all.values() if not home.link.usable
+            ]
             addresses = [address for _, address in self.advised]
-            return self.search.for_a_home(sorted(addresses, key=lambda one: one in silent))
+            next_at = self.search.for_a_home(sorted(addresses, key=lambda one: one in silent))
+            if not self.usable():
+                return next_at
         self.search.end()
-        kept = self.kept(live)
-        for home in list(self.all.values()):
+        kept, sides, next_at = self.kept(live), self.sides(), inf
+        for home in self._proper():
             link = home.link
-            spare = home.view is not None and home not in kept and link.usable
-            if kept and not link.calls and (spare or link.silent_s > PRESENT_S):
+            every_s = period_s if home in sides else others_s
+            needless = home.view is not None and home not in kept and link.usable
+            if kept and not link.calls and (needless or link.silent_s > PRESENT_S):
                 self._links.close(link)
-            elif link.usable and now >= home.checked_at + period_s:
-                self.check_in(home, live)
-        return min([home.checked_at for home in self.usable()], default=now) + period_s
+            elif link.usable:
+                if now >= home.checked_at + every_s:
+                    self.check_in(home, live)
+                next_at = min(next_at, home.checked_at + every_s)
+        return min(next_at, now + period_s)
+
+    def _take_a_spare(self) -> bool:
+        """One that has just answered becomes a home."""
+        for link in self.all:
+            if link.usable and self._agenda.now < link.heard_at + _FRESH_S:
+                self.search.aside.discard(link.session.address)
+                return True
+        return False
 
     def check_in(self, home: Home, live: bool) -> None:
         now = home.checked_at = self._agenda.now
@@ -136,13 +194,17 @@ class Homes:
         zones = self._parts.depositing.zones
         if home.told != (sorted(zones), live):
             home.told, check_in.zones = (sorted(zones), live), self._parts.depositing.best_known()
-        if now >= self._advised_at + _ADVICE_S and self._wants_advice(home, live):
+        if now >= self._advised_at + self._advice_s and self._wants_advice(home, live):
+            in_vain = now < self._advised_at + 2 * self._advice_s and not live
+            self._advice_s = min(2 * self._advice_s, 8 * _ADVICE_S) if in_vain else _ADVICE_S
             self._advised_at, check_in.advise = now, True
         known = {seat for seat, _ in roster_of(self.search.roster).hubs}
         check_in.former = [seat for seat in self._former if seat not in known]
         home.link.send(check_in)
 
     def _wants_advice(self, home: Home, live: bool) -> bool:
+        if self.advised and self._parts.calls.pace.overloaded:
+            return False  # a move costs the hubs as much as ten questions
         kept = self.kept(live) or [home]
         have = {one.link.session.address for one in kept if one.view is None or one.view.steady}
         wanted = set(self._wanted(live))
@@ -160,10 +222,6 @@ class Homes:
             self.advised = view.homes[:MOST_HOMES]
             for address in self._wanted(live):
                 self._moved_at = now if self.search.dial(address) else self._moved_at
-        if old is None:
-            self._former.pop(view.seat, None)
-            former = [*self._former.items(), (view.seat, home.link.session.address)]
-            self._former = dict(former[-_FORMER:])
         self._place(home, view)
         self._parts.depositing.refresh(view.needy)
         if old is None or _reach(old) != _reach(view):
@@ -204,6 +262,11 @@ class Homes:
         hubs = [(seat, to) for seat, to in hubs if seat in seats and seat >= FIRST_LISTED]
         return [hub for hub in hubs if self._agenda.now >= self._no_hub_until.get(hub[1], -inf)]
 
+    def found_hub(self, link: Neighbour, seat: int) -> None:
+        self.all.setdefault(link, Home(link))
+        self._former.pop(seat, None)
+        self._former = dict([*self._former.items(), (seat, link.session.address)][-_FORMER:])
+
     def found_no_hub(self, link: Neighbour) -> None:
         """It may yet step up, and would then greet again."""
         self.all.pop(link, None)
@@ -212,7 +275,14 @@ class Homes:
 
     def look_around(self) -> bool:
         """Pings the hubs that its homes miss. Returns whether any of those is answering."""
-        seats = [seat for home in self.usable() if home.view for seat in home.view.absent]
-        missing = [address for _, address in self._known(seats)]
-        self.search.for_other_sides(missing)
-        return any(address in self.search.answering for address in missing)
+        views = [home.view for home in self.usable() if home.view is not None]
+        missing = self._known([seat for view in views for seat in view.absent])
+        if not missing:
+            return False
+        each = [address for seat, address in missing if seat in self._former]
+        some = [address for seat, address in missing if seat not in self._former]
+        share = max([view.missing for view in views])
+        self.search.for_other_sides(
+            each, some, len(some) if share == 1000 else _pings_needed(share)
+        )
+        return any(address in self.search.answering for _, address in missing)

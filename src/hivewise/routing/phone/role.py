@@ -16,16 +16,15 @@ from msgspec.structs import replace
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.link import RADIO_IDLE_S
 from hivewise.links.wire import Address
-from hivewise.model.context import context_of
 from hivewise.routing import messages as m
 from hivewise.routing.asking import label
-from hivewise.routing.calls import refusal
-from hivewise.routing.greetings import Sync, encode, in_ms
-from hivewise.routing.interface import Step
+from hivewise.routing.greetings import Sync, encode
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.homes import Home, Homes
+from hivewise.routing.phone.questions import Questions
+from hivewise.routing.phone.spares import Spares
 from hivewise.routing.rosters import roster_of
 from hivewise.routing.rule import Whereabouts
 from hivewise.routing.saved import Memory
@@ -45,15 +44,6 @@ _PAUSE_S: Final = 1.0
 _STEP_UP_S: Final = 4.0
 
 
-class Waiting:
-    """A question that has no link to leave by yet."""
-
-    def __init__(
-        self, question: m.Question, deadline: float, done: Callable[[m.Reply], None]
-    ) -> None:
-        self.question, self.deadline, self.done = question, deadline, done
-
-
 class Phone:
     def __init__(self, parts: Parts, memory: Memory, step_up: Callable[[], None]) -> None:
         self._parts, self._agenda, self._step_up = parts, parts.host.agenda, step_up
@@ -64,12 +54,13 @@ class Phone:
         self.homes = Homes(parts, memory, self._where)
         self._entries: list[Home] = []
         """The homes that deposits last went to."""
-        self.joined = False
+        self.joined, self._viewed_at = False, -inf
         self._memory, self._started_at = memory, now
         self._ahead_s: float | None = None
         """Of the hubs' common clock, once a steady hub has told it."""
         self._lease_s = parts.depositing.longest_s
-        self._waiting: list[Waiting] = []
+        self._spares = Spares(parts, self.homes)
+        self._questions = Questions(parts, self.homes, self._spares, self._where)
         self._timer: Timer | None = self._agenda.at(now, self._tick)
         parts.depositing.on_change = self._soon
 
@@ -86,49 +77,17 @@ class Phone:
         self._notice_pause()
         was_asking = self._agenda.now <= self._where.active_until
         self._where.asked(self._agenda.now)
-        one = Waiting(question, deadline, done)
-        if not (was_asking and self._send(one)):
-            self._waiting.append(one)
+        if not was_asking:
+            self._drop_quiet_links()
+        sent = self._questions.ask(question, deadline, partial(self._replied, done), self._live)
+        if not (was_asking and sent):
             self._tick()
 
-    def _send(self, one: Waiting) -> bool:
-        now, question = self._agenda.now, one.question
-        zone = self._parts.host.city.zone_of.get(question.segment, 0)
-        home = self.homes.entry_for(zone)
-        if home is None:
-            return False
-        for seat, (since, until) in self._where.witnesses(now).items():
-            question.witnesses.append((seat, in_ms(now - since), in_ms(now - until)))
-        if self._live:
-            question.own = self._parts.expert.answer(context_of(question.segment, question.slot))
-        done = partial(self._replied, home.link, zone, one)
-        self._parts.calls.make(home.link, question, one.deadline, done)
-        return True
-
-    def _replied(self, link: Neighbour, zone: int, one: Waiting, reply: m.Reply | None) -> None:
-        if reply is None:
-            one.done(refusal("timeout" if self._timer is not None else "unavailable"))
-            return
+    def _replied(self, done: Callable[[m.Reply], None], reply: m.Reply) -> None:
         self._notice_pause()
-        reply.reached = [link.public(zone), *reply.reached]
-        if reply.steps is not None:
-            name = self._parts.expert.name_in(zone)
-            reply.steps = [Step(name, reply.reached[0], 1.0, "is its best home"), *reply.steps]
         if self._where.is_lost(self._agenda.now):
             label(reply)
-        one.done(reply)
-
-    def _send_waiting(self) -> float:
-        """Returns when the first of those that are left must be given up."""
-        waiting, self._waiting = self._waiting, []
-        for one in waiting:
-            if self._agenda.now >= one.deadline:
-                wire = self._parts.host.wire
-                outdated = any(wire.is_outdated(address) for _, address in self.homes.advised)
-                one.done(refusal("upgrade_required" if outdated else "no_route"))
-            elif not self._send(one):
-                self._waiting.append(one)
-        return min([one.deadline for one in self._waiting], default=inf)
+        done(reply)
 
     # Deposits
 
@@ -137,7 +96,9 @@ class Phone:
         if home is None:
             return
         self._notice_pause()
-        self.joined, self._check_in_at = True, self._agenda.now + _CHECK_IN_S
+        self.joined, self._viewed_at = True, self._agenda.now
+        self._check_in_at = self._viewed_at + _CHECK_IN_S
+        self._parts.calls.pace.heard(link, view.gap_ms)
         self.homes.on_view(home, view, self._live)
         if view.steady:
             self._ahead_s = home.ahead_s
@@ -154,6 +115,7 @@ class Phone:
             self._parts.depositing.entry_changed()
         self._entries = sides
         self._lease_s = min(self._parts.depositing.longest_s, views[0].lease_ms / 1000)
+        self.homes.take_deposits = views[0].lease_ms > 0
         seats = sorted([view.seat for view in views])
         records = self._parts.depositing.due(self._lease_s, seats, sides[0].ahead_s)
         for home in sides if records else ():
@@ -203,17 +165,26 @@ class Phone:
             period_s = _LIVE_TOUCH_S if self._live and not watchful else _TOUCH_S
             if watchful and homes.look_around():
                 period_s /= 2  # so that it can tell a second side within the grace
-            next_at = homes.tend(self._live, period_s)
+            next_at = homes.tend(self._live, period_s, _LIVE_TOUCH_S)
             self._deposit()
             idle = not watchful and self._live and bool(homes.sides())
             next_at = min(next_at, max(depositing.due_at, now + _TICK_S) if idle else now + _TICK_S)
         else:
             homes.search.end()
-        next_at = min(next_at, self._send_waiting())
+        if self._lacks_spares():
+            self._spares.fetch()
+            next_at = min(next_at, now + _TICK_S)
+        next_at = min(next_at, self._questions.send_waiting())
         self._set_timer(max(next_at, now + SOONEST_S))
         self._remember()
         if self._may_step_up():
             self._step_up()
+
+    def _lacks_spares(self) -> bool:
+        """They wait until its deposits have gone, and are fetched only while its radio is on."""
+        in_touch = self._agenda.now < self._viewed_at + RADIO_IDLE_S
+        wanted = in_touch and self.homes.take_deposits and self._parts.depositing.spread
+        return wanted and bool(self._entries) and self._spares.lacking
 
     def _may_step_up(self) -> bool:
         """Whether no hub is in reach, not even a busy one, and others have turned to this phone."""
@@ -229,18 +200,19 @@ class Phone:
     def linked(self, link: Neighbour) -> None:
         if link.session.dialled:
             self.homes.all[link] = Home(link)
+            self._questions.calling.linked(link)
         else:  # the caller can find no hub, and this phone may have to become one
             self._check_in_at = self._agenda.now
         self._soon()
 
     def greeted(self, link: Neighbour) -> None:
-        host, homes = self._parts.host, self.homes.all
+        host = self._parts.host
         if link.member is None:
             self.homes.found_no_hub(link)
         elif not link.session.dialled:
             self._parts.links.close(link)
         else:
-            homes.setdefault(link, Home(link))
+            self.homes.found_hub(link, link.member.seat)
             if host.settings.kind == "fog":  # a later list may have a seat for it
                 link.send(Sync(host.hubs.current.number))
         self._soon()
@@ -265,9 +237,8 @@ class Phone:
 
     def stop(self) -> None:
         cancel(self._timer)
-        waiting, self._waiting, self._timer = self._waiting, [], None
-        for one in waiting:
-            one.done(refusal("unavailable"))
+        self._timer = None
+        self._questions.stop()
 
     def memory(self) -> Memory:
         now, where, old = self._agenda.now, self._where, self._memory
@@ -275,8 +246,9 @@ class Phone:
         homes, roster = self.homes.advised, self.homes.search.roster
         by = self._doubted_by() if doubtful else None
         return replace(
-            old, doubtful=doubtful, asking=asking, homes=homes, roster=roster, doubted_by=by
-        )
+            old, doubtful=doubtful, asking=asking, homes=homes, roster=roster, doubted_by=by,
+            live=not self.homes.take_deposits,
+        )  # fmt: skip
 
     def _doubted_by(self) -> float | None:
         """Without a date, an app that never runs for two minutes would doubt for ever."""
@@ -297,7 +269,7 @@ class Phone:
 
     @property
     def settled(self) -> bool:
-        return not self._parts.links.endpoint.dialling
+        return not (self._parts.links.endpoint.dialling or self._lacks_spares())
 
     @property
     def labelling(self) -> bool:

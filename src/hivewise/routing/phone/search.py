@@ -12,7 +12,7 @@ from hivewise.routing.neighbours import Links
 from hivewise.routing.pressure import Backoff
 from hivewise.routing.rosters import roster_of
 
-_SPARES_AFTER_S: Final = 0.17
+RESUMED_S: Final = 0.18
 """A resumption takes less, even with a radio that must wake. Then the other homes are called."""
 _PINGS_AFTER_S: Final = 0.35
 _FIRST_PINGS: Final = 8
@@ -31,6 +31,8 @@ class Search:
         self.hub_heard_at = -inf
         self.answering: dict[Address, tuple[float, float]] = {}
         """When each address first and last answered the present run of pings."""
+        self.aside: set[Address] = set()
+        """Hubs that were dialled only as spares. They become homes if they are dialled again."""
         self._called = self._dials_left = 0
         self._ping_at = -inf
         self._backoffs: dict[Address, Backoff] = {}
@@ -47,7 +49,7 @@ class Search:
         if not homes:
             seeds = list(self._host.settings.seeds)
             homes = random.sample(seeds, min(len(seeds), 1))
-        due = 1 if now < self.alone_at + _SPARES_AFTER_S else len(homes)
+        due = 1 if now < self.alone_at + RESUMED_S else len(homes)
         for address in homes[self._called : due]:
             self.dial(address)
         self._called = due
@@ -57,11 +59,13 @@ class Search:
                 addresses = random.sample(addresses, _FIRST_PINGS)
             self._ping([*homes, *addresses], _PINGS_AFTER_S if first else ROUND_S)
             self._dials_left = _DIALS
-        return self._ping_at if due == len(homes) else self.alone_at + _SPARES_AFTER_S
+        return self._ping_at if due == len(homes) else self.alone_at + RESUMED_S
 
-    def for_other_sides(self, missing: list[Address]) -> None:
-        if missing and self._agenda.now >= self._ping_at:
-            self._ping(missing, ROUND_S)
+    def for_other_sides(self, each: list[Address], some: list[Address], count: int) -> None:
+        """Pings each of the first, so many of the second, and whichever has been answering."""
+        if (each or some) and self._agenda.now >= self._ping_at:
+            drawn = some if count >= len(some) else self._host.random.sample(some, count)
+            self._ping([*each, *drawn, *[to for to in some if to in self.answering]], ROUND_S)
 
     def everyone(self) -> list[Address]:
         known = roster_of(self.roster)
@@ -80,12 +84,18 @@ class Search:
         link = next((link for link in links if link.session.address == address), None)
         if link is None and address not in roster_of(self.roster).standbys:
             self.hub_heard_at = now
-        if (link is None or not link.usable) and self._dials_left and self.dial(address):
+        if self._dials_left and self.dial(address):
             self._dials_left -= 1
+
+    def set_aside(self, address: Address) -> None:
+        """Before it is dialled as a spare."""
+        if address not in self._links.endpoint.dialling:
+            self.aside.add(address)
 
     def dial(self, address: Address) -> bool:
         """A hub that answers pings but takes no call is busy, and more calls would keep it so."""
         links = self._links
+        self.aside.discard(address)
         if address in links.endpoint.dialling or address == self._host.settings.address:
             return False
         if any(link.session.address == address and link.usable for link in links.all.values()):

@@ -4,13 +4,14 @@ import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Final
 
 import numpy as np
 from scipy.spatial import KDTree
 
 from hivewise.lab.world import Floats, Ints, Observations
-from hivewise.lab.world.generate import failures, sleep
+from hivewise.lab.world.generate import failures, losses, sleep
 from hivewise.lab.world.generate.city import CLEAR, PAST_WEEKDAYS, RAIN
 from hivewise.lab.world.generate.demand import Topics
 from hivewise.lab.world.generate.draft import START_MINUTE, STARTING_S, Draft
@@ -325,6 +326,16 @@ SCENARIOS: Final = {
         _blackout_60,
         fog=lambda devices: max(2, round(0.06 * devices)),
     ),
+    **{
+        f"lose-{percent}": Scenario(
+            f"{percent}% of 60 fog boxes die at once",
+            20_000,
+            30,
+            partial(losses.lose, percent / 100),
+            fog=lambda devices: max(2, round(0.06 * devices)),
+        )
+        for percent in (10, 30, 60)
+    },
     "fog-loss": Scenario("The fog box nearest most questions dies", 20_000, 60, _fog_loss),
     "tenth-lost": Scenario(
         "One device in six is a fog box, and a tenth of those die",
