@@ -158,7 +158,7 @@ class Ways:
         now, link = self._agenda.now, self.link_to(seat)
         cost = _AFFINITY * self._liking(zone, self._mesh.seat, seat)
         unsure = now < self._unsure_until.get(seat, -inf)
-        cost += _LABELS * (unsure + (not self.may_vouch(seat)))
+        cost += _LABELS * (unsure + self._mesh.is_young(seat) + self._mesh.is_flapping(seat))
         if self._mesh.is_late(seat):
             cost += _SILENT
         if link is None:  # a link that has failed more often means a death than a block

@@ -11,7 +11,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from hivewise.lab.world import Floats, Ints, Observations
-from hivewise.lab.world.generate import failures, losses, sleep
+from hivewise.lab.world.generate import failures, losses, sleep, surges
 from hivewise.lab.world.generate.city import CLEAR, PAST_WEEKDAYS, RAIN
 from hivewise.lab.world.generate.demand import Topics
 from hivewise.lab.world.generate.draft import START_MINUTE, STARTING_S, Draft
@@ -354,6 +354,7 @@ SCENARIOS: Final = {
     "stadium": Scenario("A crowd asks one phone, which pauses and dies", 20_000, 90, _stadium),
     "stadium-shared": Scenario("A crowd asks five equal phones", 20_000, 60, _stadium_shared),
     "overload": Scenario("Six times the rate for a quarter of the run", 2000, 40, _overload),
+    "ninefold": Scenario("Nine times as many phones wake and ask", 10, 180, surges.ninefold),
     "churn": Scenario("Half an hour of phones coming and going", 1000, 1800, _churn),
     "pockets": Scenario("Phones are awake for one minute in ten", 10, 1200, _pockets),
     "asleep": Scenario("95% of phones are frozen; a fifth wake cold", 250, 600, sleep.asleep),
