@@ -5,15 +5,14 @@ from functools import partial
 from math import isfinite
 from typing import Final, cast, get_args
 
-from hivewise.model.context import SLOT_BITS, SLOTS, Context, context_of, split
+from hivewise.model.context import SLOT_BITS, SLOTS, Context, split
 from hivewise.routing.calls import refusal
-from hivewise.routing.interface import NO_QUERY, Answer, Host, Outcome, Reason, Step
-from hivewise.routing.messages import LEVEL, Ask, Question, Reply
-from hivewise.routing.neighbour import Neighbour, public_name
+from hivewise.routing.interface import Answer, Host, Outcome, Reason, Step
+from hivewise.routing.messages import LEVEL, Question, Reply
+from hivewise.routing.neighbour import public_name
 from hivewise.routing.params import TRUST_S
-from hivewise.routing.pressure import ASK, OPINION, Pace
+from hivewise.routing.pressure import Pace
 from hivewise.routing.records import confidence_of, is_near, is_sound, register_of
-from hivewise.routing.visits import Visits
 
 _REASONS: Final[frozenset[str]] = frozenset([*get_args(Reason), "upgrade_required"])
 
@@ -27,16 +26,12 @@ def label(reply: Reply, reason: str = "catching_up") -> None:
 class Expert:
     """This node's own model, as others see it."""
 
-    def __init__(self, host: Host, visits: Visits) -> None:
-        self._host, self._visits = host, visits
+    def __init__(self, host: Host) -> None:
+        self._host = host
         self._key = b"" if host.settings.kind == "fog" else host.settings.alias_key
 
     def name_in(self, zone: int) -> str:
         return public_name(self._host.settings.name, self._key, zone)
-
-    def goes_by(self, node: str, segment: int) -> bool:
-        zone = self._host.city.zone_of.get(segment)
-        return zone is not None and node == self.name_in(zone)
 
     def answer(self, context: Context) -> Answer | None:
         model = self._host.model
@@ -47,24 +42,6 @@ class Expert:
         return Answer(
             self.name_in(zone), model.version_of(context), estimate, self._host.outdated()
         )
-
-    def on_ask(self, link: Neighbour, ask: Ask) -> None:
-        if link.member is not None and not link.foreign:
-            visit = self._visits.admit(link, ask, query_of(ask), reserve_for(ask))
-            if visit is not None:
-                visit.reply(self.reply_to(ask))
-
-    def reply_to(self, ask: Ask) -> Reply:
-        answer = self.answer(context_of(ask.segment, ask.slot)) if ask.slot < SLOTS else None
-        return Reply(0, answer=answer)
-
-
-def query_of(ask: Ask) -> int:
-    return NO_QUERY if ask.query is None else ask.query
-
-
-def reserve_for(ask: Ask) -> float:
-    return OPINION if ask.query is None else ASK
 
 
 class Asking:

@@ -16,6 +16,7 @@ from typing import Annotated, Final, TypeAlias
 import msgspec
 from msgspec import Meta
 
+from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.context import Context, context_of
 from hivewise.model.estimate import Consensus, Estimate
 from hivewise.routing.greetings import Count, Dialable, Milliseconds, Range, Salt, Thousandths, Zone
@@ -298,6 +299,9 @@ class Reply(Response, tag=69):
             yield -1, self.answer
         if self.nearby is not None:
             yield -1, self.nearby[1]
+        node = ALIAS_MARK if self.answer is None else self.answer.node
+        for one in self.items:
+            yield context_of(one.segment, one.slot), Answer(node, one.version, one.estimate)
 
 
 class Ask(Request, tag=70):

@@ -13,5 +13,5 @@ class Parts:
         self.host, self.protocol = host, protocol
         self.links = Links(host)
         self.calls, self.visits = Calls(host), Visits(host)
-        self.expert = Expert(host, self.visits)
+        self.expert = Expert(host)
         self.depositing = Depositing(host, self.expert, shelved)

@@ -17,6 +17,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context
 from hivewise.routing import messages as m
 from hivewise.routing import saved
+from hivewise.routing.answering import Answering
 from hivewise.routing.asking import Asking
 from hivewise.routing.calls import refusal
 from hivewise.routing.claims import no_objection
@@ -84,7 +85,7 @@ class Peer:
             Members: self._on_members,
             m.Reply: parts.calls.on_reply,
             m.Ping: parts.calls.claims.on_ping,
-            m.Ask: parts.expert.on_ask,
+            m.Ask: Answering(self._host, parts.visits, parts.expert, parts.depositing).on_ask,
         }
         kinds: list[type] = [*m.FROZEN, *ON_LINKS, Heartbeat, Sync]
         links.endpoint.handle({**dict.fromkeys(kinds, _ignore), **common, **role.handlers()})
