@@ -3,10 +3,11 @@
 from collections.abc import Callable
 from functools import partial
 from math import isfinite
-from typing import Final, cast, get_args
+from typing import Final, cast
 
 from hivewise.model.context import SLOT_BITS, SLOTS, Context, split
 from hivewise.routing.calls import refusal
+from hivewise.routing.claims import TAKEN
 from hivewise.routing.interface import Answer, Host, Outcome, Reason, Step
 from hivewise.routing.messages import LEVEL, Question, Reply
 from hivewise.routing.neighbour import public_name
@@ -14,7 +15,8 @@ from hivewise.routing.params import TRUST_S
 from hivewise.routing.pressure import Pace
 from hivewise.routing.records import confidence_of, is_near, is_sound, register_of
 
-_REASONS: Final[frozenset[str]] = frozenset([*get_args(Reason), "upgrade_required"])
+_REASON_CHARS: Final = 32
+"""A later hub may have new reasons, which go to the app as they came."""
 
 
 def label(reply: Reply, reason: str = "catching_up") -> None:
@@ -70,8 +72,9 @@ class Asking:
     ) -> None:
         if reply.answer is not None and not is_sound(reply.answer):
             reply = refusal("no_route")
-        if reply.reason not in _REASONS and (reply.reason or reply.answer is None):
-            reply.reason = "no_route" if reply.answer is None else "catching_up"
+        if reply.reason == TAKEN or not reply.reason.isprintable():
+            reply.reason = "no_route" if reply.answer is None else "timeout"
+        reply.reason = reply.reason[:_REASON_CHARS] or ("" if reply.answer else "no_route")
         if reply.answer is None and reply.reason in ("timeout", "no_route"):
             reply.reason = "busy" if self._pace.overloaded else reply.reason
         own = self._expert.answer(context)

@@ -14,9 +14,9 @@ from hivewise.routing.messages import Claim, Reply
 class Query:
     def __init__(
         self, passed: Passed, zone: int, name: str, seat: int, deadline: float,
-        done: Callable[[Reply], None],
+        done: Callable[[Reply], None], judged: dict[str, int],
     ) -> None:  # fmt: skip
-        """`name` and `seat` are this hub's."""
+        """`name` and `seat` are this hub's, and `judged` counts the replies that it makes."""
         question = self.question = passed.question
         self.zone, self.name, self.deadline = zone, name, deadline
         self.app_id = question.id ^ question.salt
@@ -42,6 +42,7 @@ class Query:
         self.steps: list[Step] | None = [] if question.explain else None
         self.timer: Timer | None = None
         self._done: Callable[[Reply], None] | None = done
+        self._judged = judged
 
     @property
     def is_open(self) -> bool:
@@ -57,6 +58,14 @@ class Query:
             self.steps.append(Step(self.name, chose, expected, why))
 
     def finish(self, reply: Reply) -> None:
+        if reply.answer is None:
+            quality = "judged_unknown" if reply.reason == "unknown" else "judged_failed"
+        else:
+            quality = "judged_degraded" if reply.reason else "judged_vouched"
+        self._judged[quality] += self.is_open
+        self.pass_back(reply)
+
+    def pass_back(self, reply: Reply) -> None:
         done, self._done = self._done, None
         if done is not None:
             cancel(self.timer)

@@ -43,6 +43,7 @@ class Serving:
         self._consulting, self._expert = consulting, expert
         self._register = register_of(host.city)
         self.forwards = 0
+        self.judged = {f"judged_{one}": 0 for one in ("vouched", "degraded", "unknown", "failed")}
         calls.claims.judge_later_try = self._judge_later_try
 
     # This hub's own questions
@@ -111,7 +112,7 @@ class Serving:
             done(refusal("no_route"))
             return
         passed.known = [answer for answer in passed.known if is_sound(answer)]
-        query = Query(passed, zone, self._expert.name_in(zone), own, deadline, done)
+        query = Query(passed, zone, self._expert.name_in(zone), own, deadline, done, self.judged)
         table, chosen = self._tables.kept(zone), bool(passed.seats) and passed.to == own
         if table is not None and (chosen or not self._is_filling(table)):
             self._consulting.consult(query)
@@ -208,4 +209,4 @@ class Serving:
             query.hops_left -= 1
             self._pass_on(query, self._mesh.seat, reply.reason)
         else:
-            query.finish(reply)
+            query.pass_back(reply)

@@ -73,6 +73,10 @@ class Homes:
         """Whether its hubs do, though this phone may have chosen to be asked live."""
         self._moved_at, self._advice_s = -inf, _ADVICE_S
         self._no_hub_until: dict[Address, float] = {}
+        self._roster_sum = crc32(memory.roster)
+        """Of the last that a hub sent. The phone's own may have more."""
+        self._absent_then = 0
+        """How many hubs were absent when it was last advised."""
         self._former: dict[int, Address] = dict(memory.homes)
         self._advised_at = self._agenda.now if memory.homes else -inf
 
@@ -133,6 +137,12 @@ class Homes:
         viewed = [home for home in self.usable() if home.view is not None]
         return list(dict.fromkeys([*viewed[: len(self._wanted(live))], *self.sides()]))
 
+    def seats(self, live: bool) -> list[int]:
+        """Of the homes through which it can be asked. A moment's silence changes no record."""
+        kept, wanted = self.kept(live), self._wanted(live)
+        homes = [one for one in self._proper() if one in kept or one.link.session.address in wanted]
+        return sorted([home.view.seat for home in homes if home.view is not None])
+
     def _wanted(self, live: bool) -> list[Address]:
         return [address for _, address in self.advised[: MOST_HOMES if live else 1]]
 
@@ -172,6 +182,7 @@ class Homes:
             link = home.link
             every_s = period_s if home in sides else others_s
             needless = home.view is not None and home not in kept and link.usable
+            needless &= link.session.address not in self._wanted(live)
             if kept and not link.calls and (needless or link.silent_s > PRESENT_S):
                 self._links.close(link)
             elif link.usable:
@@ -190,7 +201,7 @@ class Homes:
 
     def check_in(self, home: Home, live: bool) -> None:
         now = home.checked_at = self._agenda.now
-        check_in = CheckIn(LEVEL, int(now * 1000), None, live, False, crc32(self.search.roster))
+        check_in = CheckIn(LEVEL, int(now * 1000), None, live, False, self._roster_sum)
         zones = self._parts.depositing.zones
         if home.told != (sorted(zones), live):
             home.told, check_in.zones = (sorted(zones), live), self._parts.depositing.best_known()
@@ -208,7 +219,9 @@ class Homes:
         kept = self.kept(live) or [home]
         have = {one.link.session.address for one in kept if one.view is None or one.view.steady}
         wanted = set(self._wanted(live))
-        return home is kept[0] and (len(wanted) < (HOMES if live else 1) or bool(wanted - have))
+        outdated = home.view is not None and 2 * len(home.view.absent) < self._absent_then
+        lacking = len(wanted) < (HOMES if live else 1) or bool(wanted - have)
+        return home is kept[0] and (lacking or outdated)
 
     def on_view(self, home: Home, view: View, live: bool) -> None:
         now, sent_at, old = self._agenda.now, view.stamp / 1000, home.view
@@ -216,10 +229,11 @@ class Homes:
         if view.born_ms is not None:
             self._where.born_at = sent_at - view.born_ms / 1000
         if view.roster:
+            self._roster_sum = crc32(view.roster)
             unheard = sum([1 << seat for seat in view.absent])
             self.search.roster = better_roster(view.roster, self.search.roster, unheard)
         if view.homes:
-            self.advised = view.homes[:MOST_HOMES]
+            self.advised, self._absent_then = view.homes[:MOST_HOMES], len(view.absent)
             for address in self._wanted(live):
                 self._moved_at = now if self.search.dial(address) else self._moved_at
         self._place(home, view)

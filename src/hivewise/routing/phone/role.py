@@ -116,7 +116,7 @@ class Phone:
         self._entries = sides
         self._lease_s = min(self._parts.depositing.longest_s, views[0].lease_ms / 1000)
         self.homes.take_deposits = views[0].lease_ms > 0
-        seats = sorted([view.seat for view in views])
+        seats = self.homes.seats(self._live)
         records = self._parts.depositing.due(self._lease_s, seats, sides[0].ahead_s)
         for home in sides if records else ():
             home.link.send(m.Deposit(m.LEVEL, records))

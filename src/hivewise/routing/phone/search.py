@@ -98,8 +98,11 @@ class Search:
         self.aside.discard(address)
         if address in links.endpoint.dialling or address == self._host.settings.address:
             return False
-        if any(link.session.address == address and link.usable for link in links.all.values()):
-            return False
+        for link in links.all.values():
+            if link.session.address == address and link.usable:
+                if link.hello is not None and link.member is None:
+                    link.probe()  # it was no hub, but may have restarted as one
+                return False
         backoff = self._backoffs.setdefault(address, Backoff(-inf, ROUND_S / 2))
         allowed = backoff.allows(self._agenda.now, self._host.random)
         if allowed:
