@@ -18,7 +18,7 @@ from typing import Final
 
 from msgspec import structs
 
-from hivewise.cli.batches import OFF_S, PAUSE_S, plan_restart
+from hivewise.cli.batches import PAUSE_S, plan_restart
 from hivewise.lab.check import check_run
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.simulate import simulate
@@ -27,9 +27,9 @@ from hivewise.lab.world.generate import generate
 from hivewise.model.citymap import CityMap
 from hivewise.model.revising import revise
 from hivewise.pki.hublist import Contents, HubList
-from hivewise.routing.params import UNAIDED_S
 
 AT_S: Final = 20
+OFF_S: Final = 10.0
 BATCH_S: Final = 5.0
 """The commands of one batch reach its boxes within this time."""
 START_S: Final = 1.0, 4.0
@@ -86,10 +86,10 @@ def roll_out(
     make = partial(make, segments=max(_ROADS_A_BOX * boxes, 400))
     draft, random = make(seconds=1), Random(seed)
     names = [device.name for device in draft.devices if device.kind == "fog"]
-    batches, span_s, after_s = [names], together_s, UNAIDED_S + 40
+    batches, span_s, after_s = [names], together_s, PAUSE_S + 40
     if span_s is None:
         batches = plan_restart(draft.city, HubList(Contents().adding(names, 1))).batches
-        span_s, after_s = BATCH_S, after_s if change == "map" else PAUSE_S + 20
+        span_s = BATCH_S
     times = {
         name: AT_S + number * (span_s + off_s + START_S[1] + PAUSE_S) + random.uniform(0, span_s)
         for number, batch in enumerate(batches)

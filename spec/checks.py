@@ -2,36 +2,37 @@
 
 from typing import Any
 
-from spec import deposits
-from spec.cut_offs import CutOffs, Fallen, Rows
-from spec.deputies import Deputies
 from spec.explore import Verdict, explore
-from spec.keepers import Keepers, Moves
-from spec.lists import Lists, Rosters, StandIns
-from spec.paths import Askers, Hubs, Relays, SteppingDown
+from spec.lists import Lists, Rosters, Successions
+from spec.receipts import Clocks, Races, Tables
 from spec.shipped import WINDOW_S, Without, load
-from spec.short_cuts import Bridges, Flaps, GivingUp, Outages, Piles, Troubles
+from spec.sides import Sides
+from spec.witnesses import Witnesses
 
 Size = dict[str, Any]
 """A model's arguments, and `periods` if it runs with shorter ones than are shipped."""
+_DISKS = "restart", "wipe", "restore"
 
 
-def short(window_s: int, keep_alive_s: int = 10, refresh_s: int = 10, rest_s: int = 10) -> Size:
-    """In whole steps, so that rounding cannot make up for a period that is too short."""
-    periods = {"KEEP_ALIVE_S": keep_alive_s, "REFRESH_S": refresh_s, "REST_S": rest_s}
-    return {"periods": {"window": window_s, "SPREAD_S": 0, **periods}}
+def tables(*lists: str, hubs: int, faults: tuple[str, ...] = _DISKS, **more: Any) -> Size:
+    """Each list is given as the digits of the zone's keepers."""
+    keepers = tuple(tuple(map(int, one)) for one in lists)
+    periods = {"LAST_RESORT_S": more.pop("serve_s", 5)}
+    return {"lists": keepers, "hubs": hubs, "faults": faults, "periods": periods, **more}
 
 
-def faults(size: Size, *kinds: str) -> Size:
-    return {**size, "faults": kinds}
+def witnesses(witness: str) -> Size:
+    return {"witness": witness, "hubs": 9, "periods": {"window": 20, "ACTIVE_S": 10}}
 
 
-def hubs(keeper: int, others: int) -> dict[str, int]:
-    """The keeper's group is cut off as one, and so are the others."""
-    return {"keeper": keeper, "relay": 1, "home": 1, "others": others}
+TWO, THREE = tables("01", hubs=6, serve_s=20), tables("012", hubs=6)
+LEASE = tables("01", hubs=6, lease_s=30)
+AND_BACK = tables("0", "1", "0", hubs=6, faults=("new list",))
+SWAPPED = tables("012", "013", hubs=6, faults=("new list",))
+KEEPER, RELAY, ASKER = map(witnesses, ("keeper", "relay", "asker"))
+FEW_RESET, MOST_RESET = {"keepers": 3, "reset": 1}, {"keepers": 3, "reset": 2}
 
-
-_SPELLS_S = 3.5, 4.5, 5.5, 6.5, 8.5, 10
+DEAF = {"deaf": True}
 
 SIZES: dict[type, list[Size]] = {
     Lists: [
@@ -40,41 +41,16 @@ SIZES: dict[type, list[Size]] = {
         {"boxes": (1, 2, 3, 4, 5), "changes": 4},
     ],
     Rosters: [{"sizes": (4, 100, 101, 400)}, {"sizes": (1, 4, 100, 101, 250, 1000, 4000)}],
-    StandIns: [
-        {"boxes": 5, "volunteers": 1, "zones": 3},
-        {"boxes": 7, "volunteers": 2, "zones": 12},
-        {"boxes": 2, "volunteers": 5, "zones": 12},
+    Successions: [
+        {"boxes": 3, "changes": 1},
+        {"boxes": 3, "changes": 2},
+        {"boxes": 4, "changes": 2},
     ],
-    Hubs: [short(10), short(60)],
-    SteppingDown: [short(10), {}],
-    Relays: [short(10), short(60)],
-    Askers: [short(10), short(40)],
-    Deputies: [short(10), short(20)],
-    Keepers: [short(10), short(30, 30, 30), short(40, 20, rest_s=20)],
-    Moves: [{}],
-    CutOffs: [
-        faults(short(10)),
-        faults(short(10), "silent", "troubled", "anew"),
-        faults(short(20, refresh_s=20, rest_s=20), "anew"),
-        faults(short(20), "troubled"),
-    ],
-    Rows: [{"experts": 6, "falls_to": (0, 1)}, {"experts": 7, "falls_to": (0, 1)}],
-    Fallen: [{}],
-    Piles: [
-        {"groups": hubs(1, 5), "spells_s": (5.5,)},
-        {"groups": hubs(1, 5), "spells_s": (3.5, 5.5, 6.5), "restart": True},
-        {"groups": hubs(3, 3), "spells_s": (3.5, 5.5, 6.5), "restart": True},
-        {"groups": hubs(1, 5), "spells_s": _SPELLS_S, "gaps": True},
-        {"groups": hubs(3, 3), "spells_s": _SPELLS_S, "gaps": True},
-        {"groups": hubs(1, 400), "spells_s": _SPELLS_S},
-        {"groups": hubs(150, 250), "spells_s": _SPELLS_S},
-    ],
-    Troubles: [{}],
-    Bridges: [{}],
-    Flaps: [{}],
-    Outages: [{}],
-    GivingUp: [{"turn_s": 8.0, "longest_s": 20.0}, {"turn_s": 4.5, "longest_s": 25.0}],
-    **deposits.SIZES,
+    Tables: [TWO, THREE, SWAPPED],
+    Races: [{}, DEAF],
+    Sides: [{}],
+    Clocks: [FEW_RESET, MOST_RESET, {"keepers": 4, "reset": 1}],
+    Witnesses: [RELAY, KEEPER, ASKER],
 }
 """The quick one comes first."""
 

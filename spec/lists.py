@@ -1,11 +1,10 @@
-"""The list of hubs and what is worked out from it: quorums, rosters and each zone's keepers."""
+"""The list of hubs and what is worked out from it: quorums and rosters."""
 
 from functools import cache
-from itertools import accumulate, product
+from itertools import accumulate, combinations, product
 from typing import Any, NamedTuple
 
-from hivewise.model.citymap import ZONE_M, CityMap, Segment
-from spec.shipped import HUB_LIST, RING, Rule
+from spec.shipped import HUB_LIST, RING, RULE, Rule
 
 
 def _names(count: int, first: int = 0) -> list[str]:
@@ -20,11 +19,11 @@ class Lists:
     """The operator changes the list, and each side of a cut holds any list that is not forgotten.
 
     The claim: however the boxes are split, and with volunteers in every seat on both sides, one
-    side never has a supermajority while the other has a quorum. A complete roster is a
-    supermajority of addresses, so a phone with one, however old, knows a hub of every quorum.
+    side never has two thirds while the other has a quorum. A complete roster has
+    two thirds of the addresses, so a phone with one, however old, knows a hub of every quorum.
     """
 
-    modules = HUB_LIST, RING
+    modules = HUB_LIST, RING, RULE
 
     class State(NamedTuple):
         held: tuple = ()
@@ -92,9 +91,9 @@ class Lists:
             everyone = sum(share[-1][other] for share in shares)
             for side in product(*shares):
                 here = sum([bits[own] for bits in side]) | rule.VOLUNTEERS
-                if rule.is_supermajority(here, views[own][1]):
+                if rule.has_two_thirds(here, views[own][1]):
                     there = everyone - sum([bits[other] for bits in side]) | rule.VOLUNTEERS
-                    if rule.is_quorum(there, views[other][1]):
+                    if rule.has_a_third(there, views[other][1]):
                         return True
         return False
 
@@ -102,11 +101,10 @@ class Lists:
 class Rosters:
     """A city grows in leaps, and a phone is given a roster of its hubs.
 
-    The claim: of each list in use, the roster has all the members or half a roster's worth. And
-    phones are told to search whenever the contract holds them to reach the missing hubs.
+    The claim: of each list in use, the roster has all the members or half a roster's worth.
     """
 
-    modules = HUB_LIST, RING
+    modules = HUB_LIST, RING, RULE
 
     def __init__(self, rule: Rule, sizes: tuple[int, ...]) -> None:
         self.rule, self.sizes, self.start = rule, sizes, ()
@@ -127,70 +125,66 @@ class Rosters:
             drawn = sum(1 << seat for seat in rule.draw(seats, seating.lists))
             if any((one & drawn).bit_count() < min(one.bit_count(), 50) for one in seating.lists):
                 return True
-        least = 1 if count <= 100 else -(-count // 10)
-        return not all(rule.must_search(missing, count) for missing in range(least, count))
+        return False
 
 
-class StandIns:
-    """Boxes and volunteers come and go, volunteers take charge, and a box is added to the list.
+class Successions:
+    """Boxes are added and retired, and each list spreads only as groups of boxes meet. A group that
+    has two thirds settles its list, and tells those that it meets later.
 
-    The claim: while any hub is present each zone has a keeper that is. A hub that has seen all
-    this names the same keepers as one that has just started, was told to serve each new one, and
-    takes no zone for its own that others would not deliver to it.
+    The claim: no group has two thirds, by what it takes to be settled, while the other boxes, or
+    some of them, have a quorum by the newest list among them.
     """
 
-    modules = HUB_LIST, RING
+    modules = HUB_LIST, RING, RULE
 
     class State(NamedTuple):
-        grown: bool
-        present: int
-        known: Any
-        """What the ring has worked out so far."""
-        served: bool = True
+        lists: tuple
+        boxes: tuple
+        """For each: the number of its list, and the two parts of `Succession.told`."""
 
-    def __init__(self, rule: Rule, boxes: int, volunteers: int, zones: int) -> None:
-        self.rule, self.volunteers = rule, volunteers
-        places = [(n + 0.5) * ZONE_M for n in range(zones)]
-        self.city = CityMap(Segment(n, n, n + 1, x, 0.0, 100.0, 9.0) for n, x in enumerate(places))
-        first = _founded(rule, boxes - 1)
-        lists = first, first.adding(_names(boxes), 2)
-        self.seatings = [rule.Seating(rule.HubList(contents)) for contents in lists]
-        self.start = self.State(False, self.seatings[0].listed, ())
+    def __init__(self, rule: Rule, boxes: int, changes: int) -> None:
+        self.rule, self.changes = rule, changes
+        self.start = self.State((_founded(rule, boxes),), ((1, 1, ()),) * boxes)
+        self._seating = cache(lambda contents: rule.Seating(rule.HubList(contents)))
+        self._meet = cache(self._meet)
 
-    def _ring(self, s: State) -> Any:
-        ring = self.rule.Ring(self.city, self.seatings[s.grown], s.present)
-        ring._known = {zone: (list(keepers), deciding) for zone, keepers, deciding in s.known}
-        return ring
+    def _groups(self, s: State):
+        """Each, with what its boxes know after meeting, and whether it has a third, and two."""
+        for size in range(1, len(s.boxes) + 1):
+            for group in combinations(range(len(s.boxes)), size):
+                yield group, *self._meet(s.lists, group, frozenset(s.boxes[n] for n in group))
+
+    def _meet(self, lists: tuple, group: tuple[int, ...], known: frozenset):
+        rule, number = self.rule, max(known)[0]
+        seating, succession = self._seating(lists[number - 1]), rule.Succession()
+        for _, settled, left in known:
+            succession.hear((settled, dict(left)))
+        seats = [n + rule.FIRST_LISTED for n in group]
+        succession.hear((0, {seat: at for seat, at in seating.retired.items() if seat in seats}))
+        hubs = sum(1 << seat for seat in seats) & seating.listed
+        if most := bool(hubs) and succession.has_most(hubs, seating):
+            succession.hear((number, {}))
+        settled, left = succession.told()
+        after = number, settled, tuple(left.items())
+        return after, rule.has_a_third(hubs, seating.lists), most
 
     def after(self, s: State):
-        rule = self.rule
-        changes = [("a box is added", True, s.present)]
-        for seat in self.seatings[s.grown].names:
-            changes.append((f"box {seat} comes or goes", s.grown, s.present ^ 1 << seat))
-        for seat in range(self.volunteers):
-            bit, in_charge = 1 << seat, 1 << seat + rule.IN_CHARGE
-            changes.append(
-                (f"volunteer {seat} comes or goes", s.grown, s.present & ~in_charge ^ bit)
-            )
-            if s.present & bit:
-                changes.append((f"volunteer {seat} takes charge", s.grown, s.present | in_charge))
-        for event, grown, present in changes:
-            ring = self._ring(s)
-            were = {(zone, seat) for zone in self.city.zones for seat in ring.keepers(zone)}
-            were.update(ring.update(self.seatings[grown], present))
-            known = tuple((z, tuple(seats), by) for z, (seats, by) in sorted(ring._known.items()))
-            served = were.issuperset((zone, seat) for zone, seats, _ in known for seat in seats)
-            yield event, self.State(grown, present, known, served)
+        for group, known, _, _ in self._groups(s):
+            boxes = tuple(known if n in group else box for n, box in enumerate(s.boxes))
+            yield f"{group} meet", s._replace(boxes=boxes)
+        last, number = s.lists[-1], len(s.lists) + 1
+        for count in (1, 2) if number <= self.changes + 1 else ():
+            added = last.adding(_names(count, len(s.boxes)), number)
+            boxes = (*s.boxes, *[(number, 0, ())] * count)
+            yield f"{count} are added", self.State((*s.lists, added), boxes)
+            staying, retired = [e.name for e in last.seats if not e.removed], last
+            for name in staying[1:][-count:]:
+                retired = retired.retiring(name, number)
+            boxes = ((number, *s.boxes[0][1:]), *s.boxes[1:])
+            yield f"{count} are retired, and box 0 is told", self.State((*s.lists, retired), boxes)
 
     def broken(self, s: State) -> bool:
-        rule, ring, fresh = self.rule, self._ring(s), self._ring(s._replace(known=()))
-        hubs = list(rule.seats_in(s.present & (ring.seating.listed | rule.VOLUNTEERS)))
-        ranges = {seat: ring.range_of(seat) for seat in hubs}
-        for zone in self.city.zones:
-            keepers = fresh.keepers(zone)
-            claimants = {seat for seat in hubs if rule.holds(ranges[seat], zone)}
-            if ring.keepers(zone) != keepers or not claimants.issubset(keepers):
-                return True
-            if hubs and not set(hubs).intersection(keepers):
-                return True
-        return not s.served
+        groups = list(self._groups(s))
+        quorums = [set(group) for group, _, third, _ in groups if third]
+        return any(most and any(q.isdisjoint(g) for q in quorums) for g, _, _, most in groups)

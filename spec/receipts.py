@@ -1,4 +1,4 @@
-"""What keepers hold of the changes that had receipts, by `deposits/rule.py` and `clock.py`."""
+"""What keepers hold of the changes that had receipts, by `routing/rule.py` and `clock.py`."""
 
 from functools import cache
 from itertools import product
@@ -60,7 +60,18 @@ class Box:
         return self.standing.serves(-inf, self.now)
 
     def gives_receipt(self, listed: tuple[int, ...], saved: tuple[int, ...]) -> bool:
-        return self.hearing.may_give_receipt(list(listed), list(saved), self.now)
+        lacking = [seat for seat in listed if seat not in saved]
+        half = self.rule.are_half(set(saved), list(listed))
+        return half and self.hearing.may_give_receipt(lacking, self.now)
+
+    def pass_over(self, seat: int) -> None:
+        self.hearing.pass_over(seat, self.now)
+
+    def is_passing(self) -> bool:
+        return bool(self.hearing.passing(self.now))
+
+    def was_passed_over(self) -> None:
+        self.hearing.was_passed_over(self.now)
 
     def vouches(self, witnesses: tuple[tuple[int, float, float], ...]) -> bool:
         hearing, now = self.hearing, self.now
@@ -73,7 +84,8 @@ class Giver(Box):
         """Of another hub's stays, a receipt depends only on when the latest ended."""
         hearing = self.hearing
         ends = {seat: stays[-1][1] for seat, stays in hearing._stays.items()}
-        return ends, hearing.most_at, hearing._most_since
+        hearing.passing(self.now)
+        return ends, hearing.most_at, hearing._most_since, hearing._passed
 
 
 def shares(rule: Rule, count: int, hubs: int) -> tuple[bool, bool]:
@@ -205,7 +217,8 @@ class Tables:
 
 class Races:
     """A second at a time, a keeper comes and goes while another gives a receipt without it. Word
-    of the first takes up to two seconds to reach the giver. Either may restart.
+    of the first takes up to two seconds to reach the giver. Either may restart. If the keeper is
+    `deaf`, the giver may pass it over, and word of that is as late.
 
     The claim: a keeper that the receipt left out does not stay whole for the grace.
     """
@@ -219,8 +232,13 @@ class Races:
         in_touch: tuple[bool, ...]
         """In each of the seconds that still count toward presence, the latest first."""
         receipt_age_s: int = -1
+        passed: tuple[bool, ...] = (False,) * 4
+        """Whether the giver's heartbeats said so, in each epoch that others still carry."""
+        told: bool = False
+        """Whether the keeper will hear so if it has a quorum again before its spell ends."""
 
-    def __init__(self, rule: Rule) -> None:
+    def __init__(self, rule: Rule, deaf: bool = False) -> None:
+        self.rule, self.deaf = rule, deaf
         boxes = Box(rule, watched=False), Giver(rule)
         for box in boxes:
             box.run(2 * GRACE_S, 0b11, True, True)
@@ -235,7 +253,14 @@ class Races:
             in_touch = (here, *s.in_touch[:-1])
             present = 0b01 | any(in_touch[lag_s:]) << 1
             ran = giver.do(s.giver, "run", 1, present, True, True) if age_s < 0 else giver.start
-            after = self.State(keeper.do(s.keeper, "run", 1, 0, here, here), ran, in_touch, age_s)
+            # The giver may die as it gives the receipt, and take with it what has yet to spread.
+            passed = (age_s < 0 and giver.ask(ran, "is_passing"), *s.passed[:-1])
+            passed = passed if age_s < 0 else (False,) * len(passed)
+            told = here and (s.told or any(passed[lag_s:])) and self.rule.takes("passed over")
+            heard = keeper.do(s.keeper, "was_passed_over") if told else s.keeper
+            heard = keeper.do(heard, "run", 1, 0, here, here)
+            carried = s.told and age_s <= self.rule.PRESENT_S
+            after = self.State(heard, ran, in_touch, age_s, passed, carried)
             yield ("a second in touch" if here else "a second apart", "late by", lag_s), after
         yield "the keeper restarts", s._replace(keeper=keeper.do(s.keeper, "restart", True))
         if age_s < 0:
@@ -246,7 +271,10 @@ class Races:
                     merged = keeper.do(s.keeper, "merge", *told, 3)
                     yield f"it merges {name}", s._replace(keeper=merged)
             if giver.ask(s.giver, "gives_receipt", (0, 1), (0,)):
-                yield "a receipt is given without it", s._replace(receipt_age_s=0)
+                told = s.passed[self.LAG_S]
+                yield "a receipt is given without it", s._replace(receipt_age_s=0, told=told)
+            if self.deaf:
+                yield "it is passed over", s._replace(giver=giver.do(s.giver, "pass_over", 1))
 
     def broken(self, s: State) -> bool:
         return s.receipt_age_s >= GRACE_S and self.keeper.ask(s.keeper, "is_whole")

@@ -8,12 +8,11 @@ from pathlib import Path
 from types import CodeType, SimpleNamespace
 
 _PACKAGE = Path(__file__).parents[1] / "src" / "hivewise"
-PARAMS, LABELS = "routing.params", "routing.labels"
-HUB_LIST, RING, OFFERS = "pki.hublist", "routing.ring", "routing.hub.keeper.offers"
-RULE, CLOCK = "deposits.rule", "deposits.clock"
+PARAMS, HUB_LIST, RING = "routing.params", "pki.hublist", "routing.ring"
+RULE, CLOCK = "routing.rule", "routing.clock"
 SOURCES = {
     module: (_PACKAGE / f"{module.replace('.', '/')}.py").read_text(encoding="utf-8")
-    for module in (PARAMS, LABELS, HUB_LIST, RING, OFFERS, RULE, CLOCK)
+    for module in (PARAMS, HUB_LIST, RING, RULE, CLOCK)
 }
 
 # The promise's own figures. They are not read from the code, which is held to them.
@@ -47,8 +46,7 @@ def load(
     modules: Sequence[str], window_s: int, periods: Mapping[str, float], without: Without
 ) -> Rule:
     """Periods that the source derives from others are derived from the new ones."""
-    first = (PARAMS,) if RULE in modules else (PARAMS, LABELS)
-    sources = {module: SOURCES[module] for module in (*first, *modules)}
+    sources = {module: SOURCES[module] for module in (PARAMS, *modules)}
     if without.text:
         _once(re.escape(without.text), "", "".join(sources.values()))
         sources = {m: text.replace(without.text, without.instead) for m, text in sources.items()}

@@ -1,4 +1,4 @@
-"""What a keeper knows of the offers that have no receipt, by `deposits/rule.py`."""
+"""What a keeper knows of the offers that have no receipt, by `routing/rule.py`."""
 
 from itertools import product
 from math import inf

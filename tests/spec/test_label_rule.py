@@ -7,7 +7,7 @@ import pytest
 from hivewise.routing import params
 from spec.checks import SIZES, check
 from spec.clauses import CLAUSES, check_without
-from spec.shipped import CLOCK, GRACE_S, LABELS, RULE, SOURCES, WINDOW_S
+from spec.shipped import CLOCK, GRACE_S, RULE, SOURCES, WINDOW_S
 
 
 @pytest.mark.parametrize("model", SIZES, ids=lambda model: model.__name__)
@@ -22,7 +22,7 @@ def test_some_order_of_faults_breaks_it_without_any_one_clause(clause):
     assert check_without(clause).counterexample
 
 
-@pytest.mark.parametrize("module", [LABELS, RULE, CLOCK])
+@pytest.mark.parametrize("module", [RULE, CLOCK])
 def test_every_part_of_the_rule_has_a_clause_that_is_taken_out(module):
     texts, source = [c.without.text for c in CLAUSES.values() if c.without.text], SOURCES[module]
     parts = [n for n in ast.parse(source).body if isinstance(n, ast.FunctionDef | ast.ClassDef)]
@@ -33,7 +33,3 @@ def test_every_part_of_the_rule_has_a_clause_that_is_taken_out(module):
 def test_what_the_models_take_for_granted_of_the_periods():
     assert (params.GRACE_S, params.TRUST_S) == (GRACE_S, WINDOW_S + GRACE_S)
     assert params.ACTIVE_S >= 30  # an asker answers for 30 s after each question
-    assert params.KEEP_ALIVE_S <= params.REFRESH_S + params.REST_S  # as in every size
-    # An expert that fell asleep on a stale supermajority finds a new home within its memory.
-    waking_s = params.PRESENT_S + params.KEEP_ALIVE_S + params.SEARCH_S + 4 * params.RETRY_S
-    assert waking_s + WINDOW_S <= params.LOST_MEMORY_S

@@ -1,7 +1,8 @@
 """Which hubs an operator may restart together. journal/rollout.md has the measurements.
 
-A restarted keeper catches up from a fellow keeper that kept running. So no batch holds two keepers
-of one zone. The hubs outside a batch should also be a supermajority, or idle phones wake up.
+A restarted keeper labels for two minutes, and questions go to a fellow keeper that kept running. So
+batches part the keepers of each zone. The hubs outside a batch should also be two thirds of the
+list, or phones get no receipts meanwhile.
 
 Batches cannot help with a map that was not built after the last: all label while any two differ.
 """
@@ -13,17 +14,12 @@ from typing import Final, NamedTuple
 from hivewise.api.errors import BadRequest
 from hivewise.model.citymap import CityMap
 from hivewise.pki.hublist import HubList
-from hivewise.routing.labels import is_quorum, is_supermajority
-from hivewise.routing.params import GRACE_S, TRUST_S, UNAIDED_S
-from hivewise.routing.ring import Ring, Seating, seats_in
+from hivewise.routing.params import GRACE_S, TRUST_S
+from hivewise.routing.ring import Seating, seats_in
+from hivewise.routing.rule import has_a_third, has_two_thirds
 
-OFF_S: Final = GRACE_S
-"""How long each hub should stay stopped. A shorter absence is not counted as a break, so when many
-hubs have one together, all the others label instead."""
 PAUSE_S: Final = TRUST_S + GRACE_S
 """From when a batch is running again until it vouches, and so until the next may begin."""
-AFRESH_S: Final = UNAIDED_S + GRACE_S
-"""The same for hubs that have nobody to catch up from."""
 BATCHES: Final = 10
 """Fewer would label more answers at a time, and more would take longer."""
 MOST_BATCHES: Final = 20
@@ -35,7 +31,7 @@ class Plan(NamedTuple):
     wait_s: float
     """After each batch is running again."""
     supermajority: bool
-    """Whether the hubs that stay up are one, during every batch."""
+    """Whether the hubs that stay up are two thirds, during every batch."""
     vouches: bool
     """Whether they also go on vouching."""
 
@@ -45,7 +41,7 @@ def plan_new_map(old: CityMap, new: CityMap, hubs: HubList, down: Collection[str
     if old.digest in new.lineage:
         return restart
     everyone = sorted(name for batch in restart.batches for name in batch)
-    return Plan([everyone], AFRESH_S, supermajority=False, vouches=False)
+    return Plan([everyone], PAUSE_S, supermajority=False, vouches=False)
 
 
 def plan_restart(city: CityMap, hubs: HubList, down: Collection[str] = ()) -> Plan:
@@ -56,8 +52,9 @@ def plan_restart(city: CityMap, hubs: HubList, down: Collection[str] = ()) -> Pl
     up = seating.listed & ~sum([1 << seating.seat_of[name] for name in set(down)])
     if not up:
         raise BadRequest("no listed hub is left to restart")
-    ring, fellows = Ring(city, seating, up), defaultdict[int, int](int)
-    for keepers in map(ring.keepers, city.zones):
+    fellows = defaultdict[int, int](int)
+    for zone in city.zones:
+        keepers = seating.keepers(city.place_of[zone], seating.listed)
         for seat in keepers:
             fellows[seat] |= sum([1 << keeper for keeper in keepers])
 
@@ -67,7 +64,7 @@ def plan_restart(city: CityMap, hubs: HubList, down: Collection[str] = ()) -> Pl
             *_, best = min(
                 (
                     bool(batch & fellows[seat]),
-                    not is_supermajority(up & ~batch & ~(1 << seat), seating.lists),
+                    not has_two_thirds(up & ~batch & ~(1 << seat), seating.lists),
                     batch.bit_count(),
                     number,
                 )
@@ -77,14 +74,20 @@ def plan_restart(city: CityMap, hubs: HubList, down: Collection[str] = ()) -> Pl
         return [batch for batch in batches if batch]
 
     def plan(batches: list[int]) -> Plan:
-        quorum = all(is_quorum(up & ~batch, seating.lists) for batch in batches)
+        quorum = all(has_a_third(up & ~batch, seating.lists) for batch in batches)
         return Plan(
             [sorted(seating.names[seat] for seat in seats_in(batch)) for batch in batches],
-            PAUSE_S if quorum else AFRESH_S,
-            all(is_supermajority(up & ~batch, seating.lists) for batch in batches),
+            PAUSE_S,
+            all(has_two_thirds(up & ~batch, seating.lists) for batch in batches),
             quorum,
         )
 
-    usual = plan(deal(BATCHES))
+    def parts_keepers(batches: list[int]) -> bool:
+        return all(
+            one & fellows[seat] in (0, 1 << seat) for one in batches for seat in seats_in(one)
+        )
+
+    dealt = map(deal, range(BATCHES, MOST_BATCHES))
+    usual = plan(next((one for one in dealt if parts_keepers(one)), []) or deal(MOST_BATCHES))
     smaller = usual if usual.supermajority else plan(deal(MOST_BATCHES))
     return smaller if smaller.supermajority else usual

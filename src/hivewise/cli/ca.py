@@ -12,7 +12,7 @@ from typing import Annotated, Final
 import typer
 
 from hivewise.api.errors import BadRequest, HivewiseError, Unavailable
-from hivewise.cli.batches import OFF_S, Plan, plan_new_map, plan_restart
+from hivewise.cli.batches import Plan, plan_new_map, plan_restart
 from hivewise.cli.calendars import read_calendar
 from hivewise.cli.local import find_config
 from hivewise.files.numbers import DecimalMark
@@ -299,16 +299,11 @@ def _advice(plan: Plan) -> str:
             f"So copy it to all {hubs} hubs first, and then reload them together. Labels end "
             f"{plan.wait_s:.0f} s after the last has it, when `hivewise wait` returns."
         )
-    # Where the quorum is lost, a restart that is quick enough is no break in it.
-    start = f"{OFF_S:.0f} s later" if plan.vouches else "at once"
-    advice = (
-        f"Stop a batch, and start it {start}. Then {wait}. "
-        f"In all: {count * (OFF_S + plan.wait_s) / 60:.0f} min."
-    )
+    advice = f"Restart a batch. Then {wait}. In all: {count * plan.wait_s / 60:.0f} min."
     if not plan.vouches:
         return f"{advice}\nwarning: too few hubs stay up to vouch, so answers will be labelled"
     if not plan.supermajority:
-        return f"{advice}\nwarning: under three quarters stay up, so idle phones may be woken"
+        return f"{advice}\nwarning: under two thirds stay up, so phones will wait for receipts"
     return advice
 
 

@@ -1,10 +1,9 @@
 """Which hubs keep each zone, and which link to each other: pure functions of the list and the map.
 
-Zones and hubs lie on one ring. A zone falls to the `KEEPERS` nearest listed hubs, present or not,
-so a death moves nothing. Only where too few of those are present do the next hubs stand in.
+Zones and hubs lie on one ring. A zone falls to the nearest listed hubs, present or not, so a death
+moves nothing. It passes by a hub whose sector already has its share of them.
 
-A set of hubs is an integer with a bit for each *seat*. The first seats are for volunteers, and
-each has the same place on the ring as one of the list's first seats.
+A set of hubs is an integer with a bit for each *seat*. The first seats are for volunteers.
 """
 
 from bisect import bisect_left
@@ -16,15 +15,16 @@ from zlib import crc32
 from hivewise.model.citymap import LINE, ZONES, CityMap
 from hivewise.pki.hublist import HubList
 from hivewise.routing.greetings import Range
-from hivewise.routing.params import ENOUGH_HUBS, FULL_MESH, GRID, KEEPERS, LIVE_KEEPERS, ROSTER_HUBS
+from hivewise.routing.params import BESIDE, ENOUGH_HUBS, FULL_MESH, GRID, ROSTER_HUBS
 
 VOLUNTEERS: Final = (1 << ENOUGH_HUBS) - 1
-IN_CHARGE: Final = 16
-"""A volunteer sets the bit so far above its own once it may relieve a listed hub of its place."""
 FIRST_LISTED: Final = 32
 NOTHING: Final[Range] = (0, 0)
 EVERYTHING: Final[Range] = (0, ZONES)
-_STRIDES: Final = 1024
+_SHORT_LIST: Final = 19
+"""With six keepers, a hub of so few could hold half of the city's offers."""
+_UNEVEN: Final = 1.25
+"""To spread a zone's keepers, a small sector's boxes may keep about this many fair shares."""
 _GOLDEN: Final = 0x9E3779B9
 
 
@@ -69,22 +69,42 @@ def holds(zones: Range, zone: int) -> bool:
     return first <= zone < end if first <= end else zone >= first or zone < end
 
 
+def keepers_among(hubs: int) -> int:
+    return min(hubs, 4 if hubs <= _SHORT_LIST else 6 if hubs <= FULL_MESH else 8)
+
+
+def _quotas(sizes: dict[str, int], hubs: int) -> dict[str, int]:
+    """How many of a zone's keepers each sector may have: as few as leave enough for each zone, and
+    overload no small sector. Boxes with no sector have no quota.
+    """
+    count, quotas = keepers_among(hubs), dict.fromkeys(sorted(sizes), 1)
+    quotas[""] = count
+    able = {sector: _UNEVEN * count * sizes.get(sector, 0) / max(hubs, 1) for sector in quotas}
+    while sum([min(quotas[one], able[one], size) for one, size in sizes.items()]) < count - 1e-9:
+        room = [
+            (quotas[one], -size, one)
+            for one, size in sizes.items()
+            if quotas[one] < min(able[one], size)
+        ]
+        quotas[min(room)[2]] += 1
+    return quotas
+
+
 class Seating:
     """One list, in the form that routing uses."""
 
     def __init__(self, hubs: HubList) -> None:
         self.number, self.oldest, self.count = hubs.number, hubs.contents.oldest, len(hubs.names)
         self.listed = hubs.members << FIRST_LISTED
-        self.lists = [members << FIRST_LISTED for members in reversed(hubs.in_use)]
+        self._hubs = hubs
+        self.lists = self.lists_since(0)
         self.names = {seat + FIRST_LISTED: name for seat, name in hubs.names.items()}
         self.seat_of = {name: seat for seat, name in self.names.items()}
-        seats = {*self.names, *range(FIRST_LISTED, FIRST_LISTED + ENOUGH_HUBS)}
-        self.order = sorted(seats, key=place_of)
-        self.holders = {
-            seat: entry.name
-            for seat, entry in enumerate(hubs.contents.seats, FIRST_LISTED)
-            if entry
-        }
+        self.order = sorted(self.names, key=place_of)
+        entries = {seat: e for seat, e in enumerate(hubs.contents.seats, FIRST_LISTED) if e}
+        self.retired = {seat: entry.removed for seat, entry in entries.items() if entry.removed}
+        self.sector_of = {seat: entry.sector for seat, entry in entries.items()}
+        self.holders = {seat: entry.name for seat, entry in entries.items()}
         """With the retired boxes that are on some list in use."""
         self.counted = sum([1 << seat for seat in self.holders])
         self.shuffled = sorted(
@@ -92,6 +112,44 @@ class Seating:
         )
         """For drawing rosters."""
         self.places = [place_of(seat) for seat in self.order]
+        self._circle = sorted(self.holders, key=place_of)
+        self._sectors: dict[str, int] = {}
+        for seat, sector in self.sector_of.items():
+            self._sectors[sector] = self._sectors.get(sector, 0) | 1 << seat
+        self._quotas: dict[int, dict[str, int]] = {}
+
+    def nearest(self, place: int, members: int) -> Iterator[int]:
+        """The members of a list in use, going outward from a place on the ring."""
+        circle = self._circle
+        after = bisect_left(circle, place, key=place_of)
+        before = after - 1
+        for _ in circle:
+            left, right = circle[before % len(circle)], circle[after % len(circle)]
+            if (place - place_of(left)) % LINE <= (place_of(right) - place) % LINE:
+                seat, before = left, before - 1
+            else:
+                seat, after = right, after + 1
+            if members >> seat & 1:
+                yield seat
+
+    def keepers(self, place: int, members: int) -> list[int]:
+        """Of the zone at that place, by the list with these members. The nearest is first."""
+        hubs, found = members.bit_count(), list[int]()
+        if members not in self._quotas:
+            sizes = {name: (seats & members).bit_count() for name, seats in self._sectors.items()}
+            self._quotas[members] = _quotas(sizes, hubs)
+        quotas, sectors = self._quotas[members], list[str]()
+        for seat in self.nearest(place, members):
+            if len(found) == keepers_among(hubs):
+                break
+            if sectors.count(sector := self.sector_of[seat]) < quotas[sector]:
+                found.append(seat)
+                sectors.append(sector)
+        return found
+
+    def lists_since(self, number: int) -> list[int]:
+        """The members of that list and of each later one. The newest is first."""
+        return [members << FIRST_LISTED for members in reversed(self._hubs.since(number))]
 
     def neighbours(self, seat: int) -> int:
         """Each hub is a neighbour of its own neighbours, so no link is wanted at one end only."""
@@ -110,7 +168,9 @@ class Seating:
     def beside(self, seat: int) -> list[tuple[int, int]]:
         """Its neighbours on the ring, the nearest first, each after the steps to it."""
         order, here = self.order, bisect_left(self.places, place_of(seat))
-        steps = [side * step for step in range(1, KEEPERS + 1) for side in (1, -1)]
+        steps = (
+            [] if not order else [side * step for step in range(1, BESIDE + 1) for side in (1, -1)]
+        )
         return [(step, order[(here + step) % len(order)]) for step in steps]
 
 
@@ -120,90 +180,8 @@ def seating_of(hubs: HubList) -> Seating:
 
 
 class Ring:
-    """The keepers of each zone, as one hub sees them."""
+    """The list, the map and the hubs that are present, as one hub places zones by them."""
 
     def __init__(self, city: CityMap, seating: Seating, present: int) -> None:
         self.seating, self.present = seating, present
         self.zones, self.place_of = city.zones, city.place_of
-        self._known: dict[int, tuple[list[int], int]] = {}
-        """For each zone that was asked about: its keepers, and the seats that decided them."""
-
-    def keepers(self, zone: int) -> list[int]:
-        """The nearest first, whether or not they are present."""
-        known = self._known.get(zone)
-        if known is None:
-            known = self._known[zone] = self._work_out(zone)
-        return known[0]
-
-    def update(self, seating: Seating, present: int) -> list[tuple[int, int]]:
-        """Returns each zone that was asked about and has a new keeper, with that keeper."""
-        changed = present ^ self.present if seating is self.seating else -1
-        self.seating, self.present = seating, present
-        gained = []
-        for zone, (were, deciding) in self._known.items():
-            if deciding & changed:
-                self._known[zone] = known = self._work_out(zone)
-                gained += [(zone, seat) for seat in known[0] if seat not in were]
-        return gained
-
-    def has_place(self, seat: int) -> bool:
-        """A listed hub that a volunteer has relieved only votes."""
-        volunteer = seat - FIRST_LISTED
-        return not (self._is_open(seat) and self.present >> volunteer + IN_CHARGE & 1)
-
-    def _is_open(self, seat: int) -> bool:
-        """Whether a volunteer may serve at this listed seat. Where boxes are enough, one that is
-        left over from a cut gives way at once, or every offer would move to it and back.
-        """
-        spare = self.seating.count > ENOUGH_HUBS and self.present >> seat & 1
-        return 0 <= seat - FIRST_LISTED < ENOUGH_HUBS and not spare
-
-    def nearest(self, zone: int) -> Iterator[int]:
-        """The list's seats, going outward from a zone."""
-        order, places, place = self.seating.order, self.seating.places, self.place_of[zone]
-        after = bisect_left(places, place)
-        before = after - 1
-        for _ in range(min(len(order), FULL_MESH + ENOUGH_HUBS)):
-            before, after = before % len(order), after % len(order)
-            if (place - places[before]) % LINE <= (places[after] - place) % LINE:
-                yield order[before]
-                before -= 1
-            else:
-                yield order[after]
-                after += 1
-
-    def range_of(self, seat: int) -> Range:
-        zones = self.zones
-        after = bisect_left(zones, place_of(seat), key=self.place_of.__getitem__) % len(zones)
-        before, most = after, len(zones)
-        for step in (most // _STRIDES + 1, 1):  # a large map has too many zones to try each
-            room = most - step
-            while after - before <= room and seat in self.keepers(zones[(after + step - 1) % most]):
-                after += step
-            while after - before <= room and seat in self.keepers(zones[(before - step) % most]):
-                before -= step
-        if after - before == most:
-            return EVERYTHING
-        return NOTHING if after == before else (zones[before % most], zones[after % most])
-
-    def _work_out(self, zone: int) -> tuple[list[int], int]:
-        present, names = self.present, self.seating.names
-        keepers: list[int] = []
-        places = live = deciding = 0
-        for seat in self.nearest(zone):
-            volunteer, relieved = seat - FIRST_LISTED, False
-            deciding |= 1 << seat
-            if self._is_open(seat):
-                deciding |= (1 << IN_CHARGE | 1) << volunteer
-                if present >> volunteer & 1:
-                    keepers.append(volunteer)
-                    live += 1
-                    relieved = bool(present >> volunteer + IN_CHARGE & 1)
-            here = present >> seat & 1
-            if seat in names and not relieved and (here or places < KEEPERS):
-                keepers.append(seat)
-                live += here
-            places += relieved or seat in names
-            if places >= KEEPERS and live >= LIVE_KEEPERS:
-                break
-        return keepers, deciding

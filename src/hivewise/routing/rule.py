@@ -5,6 +5,8 @@ that hears two thirds of the listed hubs, once half of the zone's keepers and ev
 have the change on disk. Two thirds overlap anything over a third, which is a *quorum*. So while a
 keeper's *spell* of quorum lasts, it is heard, and no receipt is given without it. It needs only
 what came before the spell: from a whole fellow, or from more than half of the keepers' disks.
+A keeper that is heard, and yet takes nothing in, is *passed over*: word of that ends its spell.
+Sides that only a phone joins count as one, if each speaks of the same moment.
 
 **A running device with no receipt** keeps giving its change to every side that it can find. So a
 keeper that has been *steady* for `TRUST_S` has the offers of all who were on its side. It vouches
@@ -21,7 +23,7 @@ from math import inf
 from typing import Final
 
 from hivewise.routing.params import ACTIVE_S, EPOCH_S, LAST_RESORT_S, PRESENT_S, TRUST_S
-from hivewise.routing.ring import seats_in
+from hivewise.routing.ring import Seating, seats_in
 
 SETTLE_S: Final = PRESENT_S
 """Once a hub has heard another for this long, the other has heard it too."""
@@ -29,6 +31,11 @@ AWAITED_S: Final = PRESENT_S
 """A receipt waits for a keeper until it has been absent this long. Its spell has then ended."""
 LISTEN_S: Final = PRESENT_S + 2 * EPOCH_S
 """A hub that has heard two thirds for this long has heard every keeper whose spell lasts."""
+PASS_S: Final = PRESENT_S
+"""A keeper that has been passed over for this long has heard so, or will before it next has a
+quorum."""
+POLL_S: Final = EPOCH_S
+"""Sides that give a receipt together must all speak within this time."""
 SERVE_S: Final = LAST_RESORT_S - PRESENT_S
 """How long a keeper that can hear of no erase goes on answering for sleepers."""
 GAP_S: Final = 6.0
@@ -45,6 +52,43 @@ def has_a_third(hubs: int, lists: list[int]) -> bool:
 
 def has_two_thirds(hubs: int, lists: list[int]) -> bool:
     return bool(lists) and all(3 * (one & ~hubs).bit_count() <= one.bit_count() for one in lists)
+
+
+def are_half(saved: set[int], keepers: list[int]) -> bool:
+    return bool(keepers) and 2 * len(saved.intersection(keepers)) >= len(keepers)
+
+
+class Succession:
+    """Which lists may still have a quorum somewhere.
+
+    No spell goes on beside a hub with a newer list. So once two thirds of every earlier list hold
+    this one, it is *settled*, and two thirds need be counted on the earlier ones no more.
+    """
+
+    def __init__(self) -> None:
+        self.settled = 0
+        self._left: dict[int, int] = {}
+        """The seats of retired boxes, each with a list that the box is known to hold."""
+        self._seating: Seating | None = None
+        self._lists, self._gone = list[int](), 0
+
+    def has_most(self, hubs: int, seating: Seating) -> bool:
+        """A box that knows that it is retired adds to no quorum, wherever it is."""
+        if seating is not self._seating:
+            self._seating, self._lists = seating, seating.lists_since(self.settled)
+            retired = seating.retired.items()
+            self._gone = sum([1 << s for s, number in retired if self._left.get(s, 0) >= number])
+        return has_two_thirds(hubs | self._gone, self._lists)
+
+    def told(self) -> tuple[int, dict[int, int]]:
+        return self.settled, dict(self._left)
+
+    def hear(self, told: tuple[int, dict[int, int]]) -> None:
+        """A list that is settled, and retired boxes that have heard of later ones."""
+        settled, known = max(self.settled, told[0]), [*self._left.items(), *told[1].items()]
+        left = {seat: number for seat, number in sorted(known) if number > settled}
+        if (settled, left) != (self.settled, self._left):
+            self.settled, self._left, self._seating = settled, left, None
 
 
 def _matters(at: float, born_at: float, now: float) -> bool:
@@ -71,7 +115,9 @@ class Hearing:
         self.spell = Spell(now, -inf)
         self.born_at = self.most_at = -inf
         """When `init` was called, and when it last heard two thirds of the hubs."""
-        self.present = 0
+        self.present, self.lists = 0, Succession()
+        self._passed: dict[int, tuple[float, float]] = {}
+        """For each keeper that this hub has lately passed over, from when to when."""
         self._most_since = self._shut_at = self._seen_at = now
         self._stays: dict[int, tuple[tuple[float, float], ...]] = {}
         """For each seat, from when to when it has lately been present. The latest is last."""
@@ -92,6 +138,10 @@ class Hearing:
         self.most_at = max(self.most_at, most_at)
         if shut:
             self._shut_at = now
+
+    def was_passed_over(self, now: float) -> None:
+        """Some hub may give a receipt without this one. Call before `see`."""
+        self.spell = Spell(now, -inf)
 
     def _meet(self, present: int, now: float) -> None:
         for seat in seats_in(present ^ self.present):
@@ -115,15 +165,40 @@ class Hearing:
     def has_been_with(self, seat: int, now: float) -> bool:
         return self.was_with(seat, -inf, now, now)
 
-    def awaits(self, seat: int, now: float) -> bool:
-        return seat in self._stays and now < self._stays[seat][-1][1] + AWAITED_S
+    def pass_over(self, seat: int, now: float) -> None:
+        """This hub's heartbeats must say so for as long as `passing` does."""
+        since = self._passed[seat][0] if self.passing(now) >> seat & 1 else now
+        self._passed[seat] = since, now + PASS_S
 
-    def may_give_receipt(self, listed: list[int], saved: list[int], now: float) -> bool:
-        """`listed` are the zone's keepers by the list, and `saved` have the change on disk."""
-        most = now <= self.most_at + 2 * EPOCH_S and now >= self._most_since + LISTEN_S
-        waiting = [seat for seat in listed if seat not in saved and self.awaits(seat, now)]
-        copies = len([seat for seat in listed if seat in saved])
-        return most and not waiting and 2 * copies >= len(listed)
+    def passing(self, now: float) -> int:
+        if self._passed:
+            self._passed = {seat: at for seat, at in self._passed.items() if now <= at[1]}
+        return sum([1 << seat for seat in self._passed])
+
+    def awaits(self, seat: int, now: float, margin_s: float = 0.0) -> bool:
+        """Whether that keeper's spell may last, by what was known up to `margin_s` ago."""
+        since, until = self._passed.get(seat, (inf, inf))
+        if since + PASS_S <= now <= until:
+            return False
+        return seat in self._stays and now < self._stays[seat][-1][1] + AWAITED_S + margin_s
+
+    def has_most(self, now: float) -> bool:
+        return now <= self.most_at + 2 * EPOCH_S
+
+    def has_listened(self, now: float) -> bool:
+        return self.has_most(now) and now >= self._most_since + LISTEN_S
+
+    def company(self, now: float) -> int:
+        """The hubs that it has listened to for long enough, be they two thirds or not."""
+        stays = self._stays.items()
+        return self.present & sum([1 << s for s, at in stays if now >= at[-1][0] + LISTEN_S])
+
+    def may_give_receipt(self, lacking: list[int], now: float) -> bool:
+        """Once half of the zone's keepers have the change on disk. The `lacking` ones do not have
+        it at all.
+        """
+        waiting = [seat for seat in lacking if self.awaits(seat, now)]
+        return (self.has_listened(now) and not waiting) if lacking else self.has_most(now)
 
 
 class Standing:

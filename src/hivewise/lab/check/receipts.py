@@ -1,5 +1,6 @@
 """Deposits and receipts, as each device recorded them, and the receipts that came late."""
 
+from collections.abc import Sequence
 from math import inf
 from typing import Final
 
@@ -21,6 +22,7 @@ class Receipts:
 
     def __init__(self, run: Run, offers: Offers) -> None:
         self._run, self._offers = run, offers
+        self._changing: Sequence[tuple[float, float]] = ()
         file, columns = "receipts.csv", {"device": str, "zone": int, "sent_s": float}
         rows = run.read(file, columns, {"at_s": float, "until_s": float})
         self.in_use = bool(len(rows) or run.deposit_s.any())
@@ -55,8 +57,11 @@ class Receipts:
         first = History(self._given, self._covers_s).following(self._shelf[offered], before_s)
         return take(self._at_s, first, inf)
 
-    def late(self) -> tuple[Finding, int]:
-        """Those that were late, and how many were due."""
+    def late(self, changing: Sequence[tuple[float, float]] = ()) -> tuple[Finding, int]:
+        """Those that were late, and how many were due. While the list of hubs is `changing`, from
+        when to when, one is due only if it is by every list since the one before the change.
+        """
+        self._changing = changing
         if not (self.in_use and self._run.needs("keepers.csv", "receipts")):
             return Finding(count=0, examples=[]), 0
         run, offers = self._run, self._offers
@@ -97,10 +102,15 @@ class Receipts:
             (self._shelf[changes], offers.at_s[changes].clip(min=0) + NEWS_S),
             (shelves[kept], woke_s + NEWS_S),
         ]
-        for at_s, action, names in run.timeline.disturbances:
-            if action in CUTS or (action in ("ready", "resume") and run.is_fog[list(names)].any()):
-                before = self._is_due(first, np.full(size, at_s + NEWS_S - 2 * TICK_S))
-                parts.append((shelves[~before], np.full((~before).sum(), at_s + NEWS_S)))
+        turns_s = [
+            at_s
+            for at_s, action, names in run.timeline.disturbances
+            if action in CUTS or (action in ("ready", "resume") and run.is_fog[list(names)].any())
+        ]
+        lists = run.keepers[0].filter(pl.col("zone").is_null(), pl.col("at_s") > 0)
+        for at_s in [*turns_s, *lists["at_s"], *(to_s for _, to_s in self._changing if to_s < inf)]:
+            before = self._is_due(first, np.full(size, at_s + NEWS_S - 2 * TICK_S))
+            parts.append((shelves[~before], np.full((~before).sum(), at_s + NEWS_S)))
         keys, times_s = map(np.concatenate, zip(*parts, strict=True))
         moments = pl.DataFrame({"shelf": keys, "at_s": times_s + TICK_S})
         moments = moments.filter(pl.col("at_s").is_between(NEWS_S, run.end_s))
@@ -113,9 +123,27 @@ class Receipts:
         devices, from_s = offers.device[offered], at_s - NEWS_S
         lists, hubs = run.keepers
         since_s, zones = lists["at_s"].to_numpy(), lists["zone"]
+        first_s = from_s
+        for began_s, ended_s in self._changing:
+            first_s = np.where((began_s <= from_s) & (from_s < ended_s), began_s - TICK_S, first_s)
 
         def share_in_reach(rows: Ints, keys: Ints, wanted: Ints) -> Floats:
-            its = take(rows, History(keys, since_s[rows]).latest(wanted, from_s), -1)
+            """The least, by any list that stood in those 10 s."""
+            history = History(keys, since_s[rows])
+            # Hubs record the first list only once they have met.
+            first = history.following(wanted, np.full(len(at_s), -inf))
+            its = np.maximum(history.latest(wanted, first_s), first)
+            last, least = (
+                np.maximum(history.latest(wanted, at_s), first),
+                share_of(take(rows, its, -1)),
+            )
+            while (its < last).any():
+                following = history.following(wanted, take(since_s[rows], its, inf))
+                its = np.where((its < last) & (following >= 0), following, last)
+                least = np.minimum(least, share_of(take(rows, its, -1)))
+            return least
+
+        def share_of(its: Ints) -> Floats:
             listed, reached = np.zeros((2, len(at_s)))
             for column in hubs.T:
                 hub = take(column, its, -1)

@@ -10,6 +10,7 @@ from functools import partial
 from math import inf
 from typing import Final
 
+from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
@@ -18,21 +19,26 @@ from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Leased, Receipt, Record
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.params import EPOCH_S, PRESENT_S
 from hivewise.routing.pressure import RoundTrip
 from hivewise.routing.records import HELD_S
-from hivewise.routing.rule import Hearing
+from hivewise.routing.rule import Hearing, are_half
 
 _BATCH_ITEMS: Final = 300
 _OVERDUE_S: Final = 5.0
 """A keeper that is present, and has been owed a record for this long, is told to label."""
+_SILENT_S: Final = 0.3
+"""A keeper that is well has replied by then."""
 _UNSAVED: Final = 4096
 
 
 class Sender:
     """Gathers one deposit's receipts, so that they share a packet."""
 
-    def __init__(self, tell: Callable[[list[Receipt]], None]) -> None:
-        self.tell = tell
+    def __init__(self, tell: Callable[[list[Receipt]], None], link: Neighbour | None) -> None:
+        self.tell, self.link = tell, link
+        self.mark = -1 if link is None else key_mark(link.session.alias_key)
         self.receipts: list[Receipt] = []
 
 
@@ -40,9 +46,14 @@ class Pending:
     def __init__(self, sender: Sender, record: Record, left_s: float, now: float) -> None:
         self.sender, self.record, self.key = sender, record, (record.zone, record.node)
         self.began_at, self.until = now, now + left_s
-        self.have: list[int] = []
-        self.saved: list[int] = []
-        self.whole = self.told_spread = False
+        self.have: set[int] = set()
+        self.elsewhere: set[int] = set()
+        """The keepers that have it by their own word, and by another side's."""
+        self.saved: set[int] = set()
+        self.whole = self.told_spread = self.gathered = False
+
+    def lacks(self, seat: int) -> bool:
+        return seat not in self.have and seat not in self.elsewhere
 
 
 class Outbox:
@@ -52,6 +63,7 @@ class Outbox:
         self.since: dict[tuple[int, str], float] = {}
         """For each record's zone and node, the oldest first."""
         self.sent_at = self.due_at = -inf
+        """When the batch that is under way was first sent, and when it is next."""
         self.tries = 0
 
 
@@ -62,34 +74,44 @@ class Intake:
         self._host, self._agenda, self._mesh, self._keepers = host, host.agenda, mesh, keepers
         self._hearing, self._tables, self._ways = hearing, tables, ways
         self._round_trip = RoundTrip(host.random)
-        self._pending: dict[tuple[int, str], Pending] = {}
+        self.pending: dict[tuple[int, str], Pending] = {}
+        self.on_stuck: Callable[[list[Pending]], None] = lambda pending: None
+        self._poll_at = -inf
+        self._replied_at: dict[int, float] = {}
         self._outboxes: dict[int, Outbox] = {}
         self._unsaved: deque[tuple[int, Stored]] = deque(maxlen=_UNSAVED)
-        """What this keeper took before it could use its disk, with each entry."""
+        """What this keeper took while it could not use its disk, with each entry."""
 
     # At the entry
 
-    def take(self, records: list[Leased], tell: Callable[[list[Receipt]], None]) -> None:
-        sender = Sender(tell)
+    def take(
+        self, records: list[Leased], tell: Callable[[list[Receipt]], None],
+        link: Neighbour | None = None,
+    ) -> None:  # fmt: skip
+        sender = Sender(tell, link)
         for record, left_ms in records:
             if record.zone in self._host.city.place_of:
                 one = Pending(sender, record, left_ms / 1000, self._agenda.now)
-                self._pending[one.key] = one
+                self.pending[one.key] = one
                 self._owe(one)
         self._send_all()
 
     def tick(self) -> None:
         now, senders = self._agenda.now, list[Sender]()
-        for one in list(self._pending.values()):
+        for one in list(self.pending.values()):
             receipt = None if now > one.began_at + HELD_S else self._receipt(one)
             if now > one.began_at + HELD_S or (receipt is not None and receipt.safe):
-                del self._pending[one.key]
+                del self.pending[one.key]
             if receipt is not None:
                 senders += [] if one.sender.receipts else [one.sender]
                 one.sender.receipts.append(receipt)
         for sender in senders:
             receipts, sender.receipts = sender.receipts, []
             sender.tell(receipts)
+        if self.pending and now >= self._poll_at:
+            self._poll_at = now + EPOCH_S / 2
+            self.on_stuck(list(self.pending.values()))
+        self._mesh.passed_over = self._hearing.passing(now)
         self._send_all()
 
     def overdue(self) -> int:
@@ -100,10 +122,18 @@ class Intake:
                 seats |= 1 << seat
         return seats
 
+    def is_silent(self, seat: int) -> bool:
+        """Whether that keeper is absent, or has left a batch unanswered and none other lately."""
+        outbox, listened_s = self._outboxes.get(seat), self._agenda.listened_s
+        if outbox is None or not outbox.tries:
+            return not self._mesh.is_present(seat)
+        lately = listened_s(self._replied_at.get(seat, -inf)) < PRESENT_S
+        return listened_s(outbox.sent_at) > _SILENT_S and not lately
+
     def _owe(self, one: Pending) -> bool:
         """Returns whether any keeper that is present lacks it."""
         seats = self._keepers.of(one.record.zone)
-        lacking = [seat for seat in seats if seat not in one.have and self._mesh.is_present(seat)]
+        lacking = [seat for seat in seats if one.lacks(seat) and self._mesh.is_present(seat)]
         for seat in lacking:
             if seat not in self._outboxes:
                 self._outboxes[seat] = Outbox()
@@ -112,12 +142,27 @@ class Intake:
 
     def _receipt(self, one: Pending) -> Receipt | None:
         zone, number = one.record.zone, one.record.number
-        if self._owe(one) or not one.have:
+        now, hearing, owed = self._agenda.now, self._hearing, self._owe(one)
+        if are_half(one.saved, self._keepers.listed(zone)):
+            lacking = [seat for seat in self._keepers.of(zone) if one.lacks(seat)]
+            if one.gathered or hearing.may_give_receipt(lacking, now):
+                return Receipt(zone, number, True, one.whole)
+            # Only a whole fellow can make it whole again at once.
+            if one.whole and (hearing.has_most(now) or one.elsewhere):
+                self._pass_over(one, lacking)
+        if owed or not one.have:
             return None
-        if self._hearing.may_give_receipt(self._keepers.listed(zone), one.saved, self._agenda.now):
-            return Receipt(zone, number, True, one.whole)
         told, one.told_spread = one.told_spread, True
         return None if told else Receipt(zone, number)
+
+    def _pass_over(self, one: Pending, lacking: list[int]) -> None:
+        """Those that have been heard since the record came, and yet do not reply."""
+        now, hearing = self._agenda.now, self._hearing
+        overdue = now > one.began_at + PRESENT_S + _SILENT_S and not self._agenda.behind
+        for seat in lacking:
+            deaf = overdue and self._mesh.is_present(seat) and self.is_silent(seat)
+            if deaf or (hearing.passing(now) >> seat & 1 and self.is_silent(seat)):
+                hearing.pass_over(seat, now)
 
     def _send_all(self) -> None:
         for seat, outbox in list(self._outboxes.items()):
@@ -128,9 +173,11 @@ class Intake:
 
     def _send(self, seat: int, outbox: Outbox) -> None:
         now, room, gone, records = self._agenda.now, _BATCH_ITEMS, [], []
+        seals = self._tables.seals
         for key in outbox.since:
-            one = self._pending.get(key)
-            if one is None:
+            one = self.pending.get(key)
+            if one is None or one.sender.mark in seals.marks:
+                self.pending.pop(key, None)
                 gone.append(key)
             elif room <= 0:
                 break
@@ -140,21 +187,22 @@ class Intake:
         for key in gone:
             del outbox.since[key]
         if records:
-            outbox.sent_at, outbox.tries = now, outbox.tries + 1
+            outbox.sent_at = outbox.sent_at if outbox.tries else now
+            outbox.tries += 1
             outbox.due_at = now + self._round_trip.wait_s(outbox.tries)
-            self._ways.post(seat, Store(records))
+            self._ways.post(seat, Store(records, seals.checksum))
 
     def on_stored(self, seat: int, stored: Stored) -> None:
         outbox = self._outboxes.get(seat) or Outbox()
-        owed = len(outbox.since)
+        owed, self._replied_at[seat] = len(outbox.since), self._agenda.now
         for zone, node, number, whole in stored.held:
-            one = self._pending.get((zone, node))
+            one = self.pending.get((zone, node))
             if one is not None and number > one.record.number:
-                del self._pending[one.key]
+                del self.pending[one.key]
                 one.sender.tell([Receipt(zone, one.record.number, reason="outbid", highest=number)])
             elif one is not None and number == one.record.number:
-                one.have.append(seat)
-                one.saved += [seat] * stored.saved
+                one.have.add(seat)
+                one.saved.update([seat] * stored.saved)
                 one.whole |= whole
             outbox.since.pop((zone, node), None)  # if it is still owed, it goes to the back
         if len(outbox.since) < owed:
@@ -167,21 +215,23 @@ class Intake:
 
     def on_store(self, entry: int, store: Store) -> None:
         """It holds number 0 of a zone that it does not keep, and of a device that is revoked."""
-        now, tables = self._agenda.now, self._tables
-        stored = Stored([], tables.saving)
+        now, tables, checked_by = self._agenda.now, self._tables, store.checked_by
+        stored = Stored([], tables.saving and not tables.writing.stuck)
         for record, left_ms in store.records:
             table = tables.kept(record.zone)
-            held = None if table is None else tables.take(table, record, left_ms / 1000)
+            held = None if table is None else tables.take(table, record, left_ms / 1000, checked_by)
             number = 0 if held is None else held.record.number
             if held is not None and number == record.number:
                 held.told_at = now
             whole = table is not None and table.standing.is_whole(now)
             stored.held.append((record.zone, record.node, number, whole))
-        if not stored.saved:
+        if stored.saved:
+            tables.writing.then(partial(self._ways.post, entry, stored))
+        else:
             self._unsaved.append((entry, Stored(stored.held, True)))
-        tables.writing.then(partial(self._ways.post, entry, stored))
+            self._ways.post(entry, stored)
 
     def confirm_unsaved(self) -> None:
-        while self._unsaved and self._tables.saving:
+        while self._unsaved and self._tables.saving and not self._tables.writing.stuck:
             entry, stored = self._unsaved.popleft()
             self._tables.writing.then(partial(self._ways.post, entry, stored))

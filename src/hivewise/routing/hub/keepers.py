@@ -4,20 +4,12 @@ So a death moves nothing. Only while too few of those are present do the next hu
 """
 
 from bisect import bisect_left
-from typing import Final
+from itertools import islice
 
-from hivewise.pki.hublist import HubList
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
 from hivewise.routing.params import FULL_MESH, LIVE_KEEPERS
-from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, Ring, Seating, place_of, seats_in
-
-_SHORT_LIST: Final = 19
-"""With six keepers, a hub of so few could hold half of the city's offers."""
-
-
-def keepers_among(hubs: int) -> int:
-    return min(hubs, 4 if hubs <= _SHORT_LIST else 6 if hubs <= FULL_MESH else 8)
+from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, place_of, seats_in
 
 
 class Keepers:
@@ -33,7 +25,8 @@ class Keepers:
             self._listed, self._seating = {}, ring.seating
         found = self._listed.get(zone)
         if found is None:
-            found = self._listed[zone] = _nearest(ring, zone, keepers_among(ring.seating.count))
+            found = ring.seating.keepers(ring.place_of[zone], ring.seating.listed)
+            self._listed[zone] = found
         return found
 
     def of(self, zone: int) -> list[int]:
@@ -43,7 +36,8 @@ class Keepers:
         lacking = LIVE_KEEPERS - len([seat for seat in listed if present >> seat & 1])
         if lacking <= 0:
             return listed
-        stand_ins = [s for s in ring.nearest(zone) if present >> s & 1 and s not in listed]
+        nearest = islice(ring.seating.nearest(ring.place_of[zone], ring.seating.listed), FULL_MESH)
+        stand_ins = [s for s in nearest if present >> s & 1 and s not in listed]
         if not present >> FIRST_LISTED:
             volunteers = list(seats_in(present & VOLUNTEERS))
             first = zone % len(volunteers)
@@ -67,25 +61,10 @@ class Keepers:
     def kept_since(self, zones: list[int], number: int) -> list[int]:
         """Those of these zones that this hub has kept by every list since that one.
 
-        It may not have seen them all. So it asks whether it would keep the zone even if every hub
-        that has been on any of them were listed at once.
+        It may not have seen them all, but its own list tells who was on each.
         """
-        contents, own = self._host.hubs.current.contents, self._mesh.seat
-        entry = contents.seats[own - FIRST_LISTED] if own >= FIRST_LISTED else None
-        if entry is None or max([entry.added, *entry.gaps]) > number or number < contents.oldest:
-            return []
-        gone = [one.name for one in contents.seats if one and one.removed > number]
-        stayed = [one for one in contents.seats if one and one.added <= number and not one.removed]
-        union = Seating(HubList(contents.adding(gone, contents.number)))
-        ring, count = Ring(self._host.city, union, 0), keepers_among(max(len(stayed), 4))
-        return [zone for zone in zones if own in _nearest(ring, zone, count)]
-
-
-def _nearest(ring: Ring, zone: int, count: int) -> list[int]:
-    names, found = ring.seating.names, list[int]()
-    for seat in ring.nearest(zone):
-        if len(found) == count:
-            break
-        if seat in names:
-            found.append(seat)
-    return found
+        ring, own = self._mesh.ring, self._mesh.seat
+        seating = ring.seating
+        for members in seating.lists_since(number):
+            zones = [zone for zone in zones if own in seating.keepers(ring.place_of[zone], members)]
+        return zones if own >= FIRST_LISTED else []

@@ -40,6 +40,7 @@ class Merging:
         self._run = host.random.getrandbits(48) + 1
         self._fellows: dict[int, Fellow] = {}
         self._started_at = self._gained_at = self._fetch_at = host.agenda.now
+        self._succession = hearing.lists.told()
         tables.on_gain = self._start_over
 
     def _start_over(self) -> None:
@@ -57,6 +58,8 @@ class Merging:
             tables.clock.guess(len(tables.fellows))
         hopeful = bool(tables.unsure) and self._hearing.spell.lasts(now)
         gap_s = _UNSURE_PULL_S if hopeful or not tables.clock.known else _PULL_S
+        if (succession := self._hearing.lists.told()) != self._succession:
+            self._succession, gap_s = succession, 0.0  # other hubs' receipts may wait for that
         guests = [seat for seat, fellow in self._fellows.items() if now < fellow.guest_until]
         for seat in {*tables.fellows, *guests}:
             fellow = self._fellow(seat)
@@ -67,7 +70,8 @@ class Merging:
     def _pull(self, seat: int, fellow: Fellow) -> None:
         now, tables = self._agenda.now, self._tables
         fellow.pulled_at, unsure = now, [table.zone for table in tables.unsure]
-        pull = Pull(int(now * 1000), fellow.run, fellow.cursor, unsure, self._clock())
+        stamp = int(now * 1000)
+        pull = Pull(stamp, fellow.run, fellow.cursor, unsure, self._clock(), self._succession)
         pull.handing_over = tables.handing_over
         self._ways.post(seat, pull)
 
@@ -82,10 +86,11 @@ class Merging:
     def on_pull(self, seat: int, pull: Pull) -> None:
         now, tables = self._agenda.now, self._tables
         self._hear_clock(seat, pull.clock)
+        self._hearing.lists.hear(pull.succession)
         if pull.handing_over:
             self._fellow(seat).guest_until = now + 2 * _PULL_S
         page = tables.changes(pull.cursor if pull.run == self._run else 0, _PAGE)
-        changes = Changes(pull.stamp, self._run, tables.cursor, self._clock())
+        changes = Changes(pull.stamp, self._run, tables.cursor, self._clock(), self._succession)
         changes.heads = [(h.record.zone, h.record.node, h.record.number) for h in page]
         if len(page) == _PAGE:
             changes.cursor, changes.more = page[-1].logged, True
@@ -99,6 +104,7 @@ class Merging:
 
     def on_changes(self, seat: int, changes: Changes) -> None:
         self._hear_clock(seat, changes.clock)
+        self._hearing.lists.hear(changes.succession)
         if changes.stamp / 1000 < self._gained_at - 0.001:
             return
         wanted = []
@@ -120,12 +126,12 @@ class Merging:
             held = None if table is None else table.held.get(node)
             if held is not None and held.until > now:
                 records.append((held.record, in_ms(held.until - now)))
-        self._ways.post(seat, Fetched(fetch.stamp, self._run, records))
+        self._ways.post(seat, Fetched(fetch.stamp, self._run, records, self._tables.checked_by))
 
     def on_fetched(self, seat: int, fetched: Fetched) -> None:
         for record, left_ms in fetched.records:
             if (table := self._tables.kept(record.zone)) is not None:
-                self._tables.take(table, record, left_ms / 1000)
+                self._tables.take(table, record, left_ms / 1000, fetched.checked_by)
         changes = self._fellow(seat).fetching
         if changes is not None and (changes.stamp, changes.run) == (fetched.stamp, fetched.run):
             self._fetch_at = -inf

@@ -17,6 +17,8 @@ MAX_POST_HOPS: Final = 16
 Seats: TypeAlias = Annotated[list[Seat], Meta(max_length=MAX_POST_HOPS)]
 ClockReading: TypeAlias = tuple[Reading, Count, bool]
 """The common clock, its era, and whether it is more than a guess."""
+Settled: TypeAlias = tuple[Count, dict[Seat, Count]]
+"""What `rule.Succession` knows."""
 
 
 class Speaks(Message, tag=96):
@@ -59,6 +61,8 @@ class Carried(Request, tag=98):
 
 class Store(Message, tag=99):
     records: list[Leased]
+    checked_by: Count
+    """A checksum of the revocations that they have been checked against."""
 
 
 class Stored(Message, tag=100):
@@ -78,6 +82,7 @@ class Pull(Message, tag=101):
     unsure: list[Zone]
     """The sender's zones that are not whole."""
     clock: ClockReading
+    succession: Settled
     handing_over: bool = False
     """Whether the sender has tables that it no longer keeps, and should be pulled from."""
 
@@ -87,6 +92,7 @@ class Changes(Message, tag=102):
     run: Count
     cursor: Count
     clock: ClockReading
+    succession: Settled
     heads: list[tuple[Zone, str, Count]] = []
     more: bool = False
     list_number: Count = 0
@@ -106,6 +112,7 @@ class Fetched(Message, tag=104):
     stamp: Reading
     run: Count
     records: list[Leased]
+    checked_by: Count
 
 
 Letter: TypeAlias = Store | Stored | Pull | Changes | Fetch | Fetched
@@ -116,6 +123,45 @@ class Post(Message, tag=105):
     seats: Annotated[Seats, Meta(min_length=1)]
     """The hubs that it has left, its origin first."""
     body: Letter
+
+
+# Inside a `Carry`, which a phone takes from one side to another.
+
+
+class Poll(Message, tag=120):
+    number: Count
+    records: list[tuple[Zone, Count]]
+    """The zone and number of each of the phone's records that has no receipt."""
+
+
+class Word(Message, tag=121):
+    number: Count
+    company: bytes
+    """The hubs of the sender's side, packed."""
+    held: list[tuple[Count, list[Seat], list[Seat], bool, bool]]
+    """A record's place in the poll, the keepers that have it, those that have saved it, whether any
+    of them is whole, and whether this side waits for another."""
+
+
+class Note(Message):
+    protocol: Count
+    list_number: Count
+    body: Poll | Word
+
+
+class Annals(Message):
+    """On a keeper's disk."""
+
+    registers: list[str]
+    """All that it has had. The rest is of the last."""
+    intact: bool
+    """Whether the disk has every record that this box ever saved, and still keeps."""
+    first_list: Count
+    """The list under which the network first took a deposit. With 0 it cannot tell."""
+    quorum_list: Count = 0
+    """The last under which it had a quorum, with this disk."""
+    succession: Settled = (0, {})
+    checked_by: Count = 0
 
 
 ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, Passed, Carried, Post

@@ -7,6 +7,7 @@ from zlib import crc32
 from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import MAX_STANDBYS, in_ms
 from hivewise.routing.hub.advice import Advice
+from hivewise.routing.hub.gathering import Gathering
 from hivewise.routing.hub.intake import Intake
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.live import Live
@@ -18,7 +19,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.messages import LEVEL, CheckIn, Deposit, Receipt, Receipts, View
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import FULL_MESH, PRESENT_S, TRUST_S
+from hivewise.routing.params import FULL_MESH, PRESENT_S, ROSTER_HUBS, TRUST_S
 from hivewise.routing.records import seal_of
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rosters import roster_of
@@ -39,6 +40,7 @@ class Riders:
         self._keepers, self._hearing, self._tables = keepers, hearing, tables
         self._ways, self._intake, self._live = ways, intake, live
         self._rosters, self._advice = Rostering(mesh), Advice(host, mesh, keepers, ways)
+        self.gathering = Gathering(host, mesh, keepers, hearing, intake)
         self.zones: dict[Neighbour, list[int]] = {}
         """For each phone that has checked in, where it has records."""
 
@@ -52,6 +54,8 @@ class Riders:
             self.zones[link] = [zone for zone in check_in.zones if zone in host.city.place_of]
             for zone in self.zones[link] if check_in.live else ():
                 self._live.phones[link.public(zone)] = link
+        if link.session.role != "phone" and link.hello is not None:
+            self._note_if_retired(link.name, link.hello.list_number)
         # A phone that is a hub shows that no box is in reach, and it must hold no rider's figures.
         lease_s = host.settings.deposit_s if host.settings.kind == "fog" else 0.0
         clock_ms, zones = int((now + self._tables.clock.ahead_s) * 1000), self.zones.get(link, [])
@@ -63,9 +67,21 @@ class Riders:
         roster = self.roster(link.name)
         view.roster = b"" if crc32(roster) == check_in.roster else roster
         view.absent = self._absent(roster, check_in.former)
+        if (count := mesh.directory.seating.count) > ROSTER_HUBS:
+            view.missing = min(-(-1000 * mesh.missing.bit_count() // count), 999)
         if check_in.advise:
             view.homes = self._advice.homes(link.name, zones)
         link.send(view)
+        if view.steady:  # this list must count for as long as the phone may go by its roster
+            host.hubs.note_use()
+            if not mesh.age.initialised:
+                host.hubs.note_unknown_past()
+
+    def _note_if_retired(self, name: str, list_number: int) -> None:
+        seating = self._mesh.directory.seating
+        for seat, removed in seating.retired.items():
+            if seating.holders[seat] == name and list_number >= removed:
+                self._hearing.lists.hear((0, {seat: removed}))
 
     def _absent(self, roster: bytes, former: list[int]) -> list[int]:
         mesh = self._mesh
@@ -102,7 +118,7 @@ class Riders:
                 taken.append((record, left_ms))
         if refused:
             _tell(link, refused)
-        self._agenda.chore(partial(self._intake.take, taken, partial(_tell, link)), False)
+        self._agenda.chore(partial(self._intake.take, taken, partial(_tell, link), link), False)
 
     def parted(self, link: Neighbour) -> None:
         for zone in self.zones.pop(link, ()) if self._live.phones else ():

@@ -14,16 +14,20 @@ from hivewise.routing.clock import Clock
 from hivewise.routing.greetings import Range, encode
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.past import ANNALS, Past
+from hivewise.routing.hub.seals import Seals
 from hivewise.routing.hub.table import Held, Table
 from hivewise.routing.hub.writing import Writing
 from hivewise.routing.interface import LONGEST_LEASE_S, Host
 from hivewise.routing.messages import Record
-from hivewise.routing.records import LIVE_S, seal_of
+from hivewise.routing.records import LIVE_S
 from hivewise.routing.ring import EVERYTHING, FIRST_LISTED, NOTHING
 from hivewise.routing.rule import Hearing, Standing
 
 _HANDOVER_S: Final = 20.0
 """A hub that no longer keeps a zone holds its table this long, for the keepers to pull from."""
+_STUCK_S: Final = 30.0
+"""A table that is not whole so long into a spell needs disks that are not there."""
 _DRIFT_S: Final = 1.0
 """The disk is dated anew once a clock has moved this far against it."""
 
@@ -44,11 +48,14 @@ class Tables:
         self.range: Range = NOTHING
         self.handing_over = False
         self.on_gain: Callable[[], None] = lambda: None
-        self.writing = Writing(host.shelf)
+        self.writing = Writing(host.shelf, host.agenda)
+        self._past = Past(host, mesh, keepers, hearing, self.writing, shelved)
+        self._announced = 0, False
         self._log: list[Held] = []
         self._places: list[int] = []
-        self._marks: set[int] = set()
-        self._marks_digest = b""
+        self.seals = Seals(host)
+        self.checked_by = self.seals.checksum
+        """The revocations that the tables have been checked against."""
         self._compact_at = self.cursor = 0
         self._sound_on_disk: dict[int, int] = {}
         self._unread = {key: data for key, data in shelved.items() if key[:1] != saved.OWN}
@@ -85,18 +92,26 @@ class Tables:
             everything = len(zones) == len(self._host.city.zones)
             self.range = EVERYTHING if everything else (zones[0], zones[-1] + 1)
         if gained:
+            self._announced = 0, False
             self.on_gain()
         self.review()
 
     def _take_on(self, zone: int) -> None:
-        listed, names = self._keepers.listed(zone), self._mesh.directory.seating.names
         if zone not in self.all:
             self.all[zone] = Table(zone, Standing(self._agenda.now, False), 0)
-            self.all[zone].revoked = {seal_of(mark, zone) for mark in self._marks}
         table = self.all[zone]
-        table.left_at, table.keepers = inf, max(table.keepers, len(listed))
-        if self._host.observer is not None and self._mesh.seat in listed:
-            self._host.observer.keeps(zone, [names[seat] for seat in listed])
+        table.left_at, table.keepers = inf, max(table.keepers, len(self._keepers.listed(zone)))
+
+    def _announce(self) -> None:
+        """For the lab. A hub with no quorum may have a list that was replaced long ago."""
+        observer, seating = self._host.observer, self._mesh.directory.seating
+        state = seating.number, self._hearing.lists.settled >= seating.number
+        if observer and state != self._announced and self._hearing.spell.lasts(self._agenda.now):
+            self._announced = state
+            observer.keeps(None, list(seating.seat_of))
+            for zone in self.all:
+                if self._mesh.seat in (listed := self._keepers.listed(zone)):
+                    observer.keeps(zone, [seating.names[seat] for seat in listed])
 
     def kept(self, zone: int) -> Table | None:
         table = self.all.get(zone)
@@ -107,22 +122,28 @@ class Tables:
             self._remove(table, held)
             if old.after_ms:
                 withdrawal = Record(zone, old.node, old.seal, old.number)
-                self.take(table, withdrawal, held.until - self._agenda.now)
+                self.take(table, withdrawal, held.until - self._agenda.now, self.checked_by)
         return table
 
     # Records
 
-    def take(self, table: Table, record: Record, left_s: float) -> Held | None:
+    def take(self, table: Table, record: Record, left_s: float, checked_by: int) -> Held | None:
         """Returns what it now holds of that device, which may be a later record."""
         held = table.held.get(record.node)
-        if record.seal in table.revoked or (held and held.record.number >= record.number):
+        if (held and held.record.number >= record.number) or self.seals.is_revoked(
+            record, checked_by
+        ):
             return held
+        if record.items and not self._host.settings.deposit_s:  # the operator has ended deposits
+            record = Record(record.zone, record.node, record.seal, record.number)
         longest_s = self.lease_s + min(record.after_ms / 1000, LONGEST_LEASE_S)
         held = table.put(record, self._agenda.now + min(left_s, longest_s))
         self.cursor = held.logged = self.cursor + 1
         self._log.append(held)
         self._places.append(self.cursor)
         self._shelve(held)
+        if record.items:
+            self._past.note_deposit()
         return held
 
     def _remove(self, table: Table, held: Held) -> None:
@@ -143,6 +164,9 @@ class Tables:
 
     def review(self) -> None:
         now, hearing, own = self._agenda.now, self._hearing, self._mesh.seat
+        self._announce()
+        if self._past.has_news_of_loss():
+            self.clock.guess(0)  # the fellows whose clocks it has waited for are gone
         if self.clock.known and self._dated_by is None:
             self._load()
         self._follow_revocations()
@@ -153,6 +177,7 @@ class Tables:
                 self._hand_over(table)
             elif standing.is_whole(now):
                 table.keepers = len(self._keepers.listed(zone))
+                self._past.note_whole()
             else:
                 disk = 1 << own if self.is_sound(table) else 0
                 standing.merged(hearing, now, -inf, disk, table.keepers)
@@ -163,8 +188,24 @@ class Tables:
             self._places = [held.logged for held in self._log]
             self._compact_at = 2 * len(self._log) + 1
         if self._dated_by is not None:
+            self._past.annals.checked_by = self.checked_by
+            self._past.review(self.unsure)
             self._save_standing(self._dated_by)
+        self._past.save()
         self.writing.flush()
+
+    def warnings(self) -> list[str]:
+        now, spell = self._agenda.now, self._hearing.spell
+        stuck = [
+            t.zone for t in self.unsure if now > max(spell.began_at, t.standing.kept_at) + _STUCK_S
+        ]
+        if not (stuck and spell.lasts(now) and self.lease_s > LIVE_S):
+            return []
+        return [
+            f"answers in {len(stuck)} of this box's zones are labelled, since half of their "
+            "keepers' disks are missing. Start those boxes. If the disks are lost, wait a lease or "
+            f"run `hivewise ca lost CA {' '.join([str(zone) for zone in sorted(stuck)])}`"
+        ]
 
     def lacks_own(self) -> bool:
         """Whether some zone that the list gives this hub is not whole."""
@@ -182,14 +223,10 @@ class Tables:
         del self.all[table.zone]
 
     def _follow_revocations(self) -> None:
-        revocations = self._host.wire.revocations
-        if revocations.digest() == self._marks_digest:
-            return
-        marks, self._marks_digest = revocations.marks(), revocations.digest()
-        new, self._marks = [mark for mark in marks if mark not in self._marks], set(marks)
-        for zone, table in self.all.items():
-            table.revoked.update([seal_of(mark, zone) for mark in new])
-            for held in [one for one in table.held.values() if one.record.seal in table.revoked]:
+        self.seals.follow()
+        before, self.checked_by = self.checked_by, self.seals.checksum
+        for table in self.all.values() if before != self.checked_by else ():
+            for held in [h for h in table.held.values() if self.seals.is_revoked(h.record, before)]:
                 self._remove(table, held)
 
     def report_holdings(self) -> None:
@@ -210,7 +247,8 @@ class Tables:
         for table in list(self.all.values()):
             table.left_at = -inf
             self._hand_over(table)
-        for key in [*self._unread, *[saved.key_of(saved.SOUND, z) for z in self._sound_on_disk]]:
+        sound = [saved.key_of(saved.SOUND, zone) for zone in self._sound_on_disk]
+        for key in [*self._unread, *sound, ANNALS]:
             self.writing.put(key, None)
         self.writing.flush()
 
@@ -229,7 +267,7 @@ class Tables:
     def _load(self) -> None:
         """A zone is not sound if any of its records cannot be read."""
         reading, fresh = self._agenda.now + self.clock.ahead_s, self.changes(0, len(self._log))
-        sound: dict[int, int] = {}
+        checked_by, sound = self._past.annals.checked_by, dict[int, int]()
         spoiled: set[int] = set()
         for key, data in self._unread.items():
             zone = saved.zone_in(key)
@@ -237,10 +275,13 @@ class Tables:
                 sound[zone] = saved.read(data, int) or 0
             elif key[:1] == saved.RECORD:
                 table, one = self.kept(zone), saved.read(data, saved.Shelved)
-                held = table and one and self.take(table, one.record, one.until - reading)
+                held = (
+                    table and one and self.take(table, one.record, one.until - reading, checked_by)
+                )
                 spoiled.update([zone] * (one is None))
                 if not held:
                     self.writing.put(key, None)
+        self._past.annals.intact &= not spoiled
         zones = [zone for zone in sound if sound[zone] and self.kept(zone) and zone not in spoiled]
         for zone in self._keepers.kept_since(zones, self._header.list_number):
             table = self.all[zone]

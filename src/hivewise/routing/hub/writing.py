@@ -2,15 +2,25 @@
 
 from collections.abc import Callable
 from functools import partial
+from math import inf
+from typing import Final
 
+from hivewise.links.agenda import Agenda
 from hivewise.routing.interface import Shelf
+
+_STUCK_S: Final = 1.0
 
 
 class Writing:
-    def __init__(self, shelf: Shelf) -> None:
-        self._shelf, self._busy = shelf, False
+    def __init__(self, shelf: Shelf, agenda: Agenda) -> None:
+        self._shelf, self._agenda, self._busy_since = shelf, agenda, inf
         self._changes: dict[bytes, bytes | None] = {}
         self._waiting: list[Callable[[], None]] = []
+
+    @property
+    def stuck(self) -> bool:
+        """As on a disk that is full."""
+        return self._agenda.now > self._busy_since + _STUCK_S
 
     def put(self, key: bytes, data: bytes | None) -> None:
         self._changes[key] = data
@@ -21,17 +31,17 @@ class Writing:
         self.flush()
 
     def flush(self) -> None:
-        if self._busy or not (self._changes or self._waiting):
+        if self._busy_since < inf or not (self._changes or self._waiting):
             return
         changes, waiting = self._changes, self._waiting
-        self._changes, self._waiting, self._busy = {}, [], True
+        self._changes, self._waiting, self._busy_since = {}, [], self._agenda.now
         if changes:
             self._shelf.write(changes, partial(self._saved, waiting))
         else:
             self._saved(waiting)
 
     def _saved(self, waiting: list[Callable[[], None]]) -> None:
-        self._busy = False
+        self._busy_since = inf
         for action in waiting:
             action()
         self.flush()

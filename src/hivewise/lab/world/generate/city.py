@@ -12,8 +12,8 @@ from hivewise.lab.world.generate.habits import HISTORY_WEEKS, Habits
 from hivewise.lab.world.generate.roads import NO_ROAD, Roads, Routes
 from hivewise.lab.world.generate.traffic import DAY_SIGMA, TRIP_SIGMA, Traffic
 from hivewise.model.context import WEATHERS, Weather
-from hivewise.routing.hub.keepers import keepers_among
 from hivewise.routing.interface import DEFAULT_CAPACITY
+from hivewise.routing.ring import keepers_among
 
 TODAY: Final = np.datetime64("2027-01-04")
 """A Monday. Days are counted back from it."""

@@ -5,7 +5,7 @@ from math import inf
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.presence import Presence, marks_of
 from hivewise.routing.params import PRESENT_S
-from hivewise.routing.rule import Hearing, has_a_third, has_two_thirds
+from hivewise.routing.rule import Hearing, has_a_third
 
 
 class Listening:
@@ -20,12 +20,16 @@ class Listening:
     def hear(self, now: float, present: int, door_shut: bool) -> None:
         seating, presence = self._directory.seating, self._presence
         third_at = presence.heard_at(lambda hubs: has_a_third(hubs, seating.lists))
-        most_at = presence.heard_at(lambda hubs: has_two_thirds(hubs, seating.lists))
+        most_at = presence.heard_at(lambda hubs: self.hearing.lists.has_most(hubs, seating))
         self.most_at, self.shut = max(self.most_at, most_at), door_shut
         for epoch in presence.since(now - PRESENT_S):
             self.shut |= epoch.other_maps or epoch.owed & self._marks == self._marks
+            if epoch.passed_over & self._marks == self._marks:
+                self.hearing.was_passed_over(now)
             if epoch.newest_list > seating.number:
                 third_at = most_at = -inf
         if any(epoch.oldest_list < seating.number for epoch in presence.since(most_at)):
             most_at = -inf
+        if most_at > -inf and self.hearing.lists.settled < seating.number:
+            self.hearing.lists.hear((seating.number, {}))
         self.hearing.see(now, present, third_at, most_at, self.shut)

@@ -1,0 +1,121 @@
+"""A receipt from several sides, where a phone reaches hubs that cannot reach each other.
+
+The phone deposits on each side. An entry that is stuck has it carry a `Poll` to the others, and
+each replies with its `Word`. The sides then count as one, if they all spoke within `POLL_S`.
+"""
+
+from typing import Final
+
+from hivewise.routing import saved
+from hivewise.routing.greetings import encode, pack_seats, unpack_seats
+from hivewise.routing.hub.intake import Intake, Pending
+from hivewise.routing.hub.keepers import Keepers
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.messages import PROTOCOL, Note, Poll, Word
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Carry
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.params import EPOCH_S
+from hivewise.routing.ring import FIRST_LISTED
+from hivewise.routing.rule import POLL_S, Hearing, are_half
+
+_STUCK_S: Final = 1.0
+"""A sound network has given the receipt by then."""
+_NAMED: Final = 4
+"""Of the keepers that an entry cannot get to, the phone tries so many at a time."""
+
+
+class Round:
+    """One poll."""
+
+    def __init__(self, now: float, asked: list[Pending], company: int) -> None:
+        self.began_at, self.asked = now, asked
+        self.hubs = [company] * len(asked)
+        """For each record, the hubs of the sides that wait for no keeper."""
+
+
+class Gathering:
+    def __init__(
+        self, host: Host, mesh: Mesh, keepers: Keepers, hearing: Hearing, intake: Intake
+    ) -> None:
+        self._host, self._agenda, self._mesh = host, host.agenda, mesh
+        self._keepers, self._hearing, self._intake = keepers, hearing, intake
+        self._rounds: dict[int, Round] = {}
+        intake.on_stuck = self._poll_all
+
+    def _poll_all(self, pending: list[Pending]) -> None:
+        now, stuck = self._agenda.now, dict[Neighbour, list[Pending]]()
+        self._rounds = {n: one for n, one in self._rounds.items() if now <= one.began_at + POLL_S}
+        for one in () if self._agenda.behind or self._mesh.seat < FIRST_LISTED else pending:
+            link, listed = one.sender.link, self._keepers.listed(one.record.zone)
+            can_alone = (
+                self._hearing.has_listened(now) and are_half(one.saved, listed) and one.whole
+            )
+            if link is not None and link.usable and now > one.began_at + _STUCK_S and not can_alone:
+                stuck.setdefault(link, []).append(one)
+        company = self._company() if stuck else 0
+        for link, asked in stuck.items():
+            self._poll(link, Round(now, asked, company))
+
+    def _poll(self, link: Neighbour, round: Round) -> None:
+        random, members = self._host.random, self._mesh.directory.members
+        number, silent = random.getrandbits(48), set[int]()
+        self._rounds[number] = round
+        for place, one in enumerate(round.asked):
+            lacking = [seat for seat in self._keepers.listed(one.record.zone) if one.lacks(seat)]
+            silent.update([s for s in lacking if s in members and self._intake.is_silent(s)])
+            if self._waits(one):
+                round.hubs[place] = 0
+        named = random.sample(sorted(silent), min(len(silent), _NAMED))
+        poll = Poll(number, [(one.record.zone, one.record.number) for one in round.asked])
+        link.send(Carry(self._note(poll), [members[seat].address for seat in named]))
+
+    def _company(self) -> int:
+        now = self._agenda.now
+        return self._hearing.company(now) & self._mesh.presence.heard_since(now - 2 * EPOCH_S)
+
+    def _waits(self, one: Pending) -> bool:
+        lacking = [seat for seat in self._keepers.of(one.record.zone) if one.lacks(seat)]
+        return any(self._hearing.awaits(seat, self._agenda.now, POLL_S) for seat in lacking)
+
+    def _note(self, body: Poll | Word) -> bytes:
+        return encode(Note(PROTOCOL, self._list_number(), body))
+
+    def _list_number(self) -> int:
+        """0 unless all of this side has the same list."""
+        number = self._mesh.directory.seating.number
+        epochs = self._mesh.presence.since(self._agenda.now - 2 * EPOCH_S)
+        return number if all(e.oldest_list == number == e.newest_list for e in epochs) else 0
+
+    def on_carry(self, link: Neighbour, carry: Carry) -> None:
+        """A note bears only on its carrier's own records, so a forged one harms nobody else."""
+        note, own = saved.read(carry.note, Note), self._list_number()
+        if note is None or not own or (note.protocol, note.list_number) != (PROTOCOL, own):
+            return
+        if isinstance(note.body, Poll):
+            self._on_poll(link, note.body)
+        else:
+            self._on_word(link, note.body)
+
+    def _on_poll(self, link: Neighbour, poll: Poll) -> None:
+        word = Word(poll.number, pack_seats(self._company()), [])
+        for place, (zone, number) in enumerate(poll.records):
+            one = self._intake.pending.get((zone, link.public(zone)))
+            if one is not None and one.record.number == number:
+                word.held.append(
+                    (place, sorted(one.have), sorted(one.saved), one.whole, self._waits(one))
+                )
+        link.send(Carry(self._note(word)))
+
+    def _on_word(self, link: Neighbour, word: Word) -> None:
+        round, seating = self._rounds.get(word.number), self._mesh.directory.seating
+        if round is None or self._agenda.now > round.began_at + POLL_S:
+            return
+        for place, have, on_disk, whole, waits in word.held:
+            if place < len(round.asked) and (one := round.asked[place]).sender.link is link:
+                one.elsewhere.update(have)
+                one.saved.update(on_disk)
+                one.whole |= whole
+                round.hubs[place] |= 0 if waits else unpack_seats(word.company)
+                half = are_half(one.saved, self._keepers.listed(one.record.zone))
+                one.gathered |= half and self._hearing.lists.has_most(round.hubs[place], seating)
