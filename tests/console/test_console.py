@@ -5,7 +5,10 @@ import gc
 import re
 import shutil
 from collections import Counter
+from contextlib import suppress
 from dataclasses import replace
+from itertools import pairwise
+from unittest.mock import AsyncMock
 
 import aiohttp
 import msgspec
@@ -18,6 +21,7 @@ from hivewise.api.replies import Reply, Step
 from hivewise.cli.show import describe_reply
 from hivewise.lab.console import serve
 from hivewise.lab.console import show as show_module
+from hivewise.lab.console.commutes import route_through
 from hivewise.lab.console.journey import describe, hops_of
 from hivewise.lab.console.layout import Layout
 from hivewise.lab.console.narration import about_labels
@@ -27,11 +31,13 @@ from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.options import Options
 from hivewise.lab.world import write_world
 from hivewise.lab.world.generate import generate
+from hivewise.model.context import slot_of
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 OFFLINE = ["--disable-background-networking", "--disable-component-update", "--disable-sync"]
+LAPTOP = {"viewport": {"width": 1366, "height": 650}}
 MARKUP = "<b>phone</b>"
 DESKTOP = {"viewport": {"width": 1280, "height": 800}}
 PHONE = {"viewport": {"width": 390, "height": 720}, "has_touch": True, "is_mobile": True}
@@ -255,9 +261,8 @@ async def test_the_figures_and_the_words_are_explained(page):
     ("reason", "since_s", "ending"),
     [
         ("catching_up", None, "may be on the other side."),
-        ("catching_up", 40, "usually ends within 100 s, at worst 266 s."),
-        ("catching_up", 206, "to catch up from. That should end within 100 s."),
-        ("catching_up", 400, f"{REASONS['catching_up']}."),
+        ("catching_up", 40, "usually ends within 100 s."),
+        ("catching_up", 140, f"{REASONS['catching_up']}."),
         ("disputed", 40, f"{REASONS['disputed']}."),
     ],
 )
@@ -397,6 +402,103 @@ async def test_a_frozen_city_looks_frozen_and_another_run_replaces_it(page):
         await page.route("**/api/state", as_another_run, times=1)
     await expect(page.locator("#summary")).to_contain_text("8 devices running")
     await expect(page.locator("#problem")).to_be_empty()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("page", [LAPTOP], ids=["1366x650"], indirect=True)
+async def test_on_a_small_laptop_a_long_path_and_the_buttons_are_in_view(page):
+    names = ["phone-1", "fog-0", "fog-1", "fog-2", "fog-3"]
+    steps = [Step(one, other, 0.9, "leads to a keeper") for one, other in pairwise(names)]
+    told = {"seconds": 60.0, "low_s": 50.0, "high_s": 70.0, "confidence": 0.5, "count": 9}
+    reply = Reply(1, "answer", names, "catching_up", node="fog-3", steps=steps, **told)
+    body = describe(reply, "phone-1", str) | {"question": QUESTION, "wait_ms": 40, "best": 0.5}
+    await page.route("**/api/ask", lambda route: route.fulfill(body=msgspec.json.encode(body)))
+    await page.click("#ask")
+    for part in ("#ask", "#gist", "#path", "[data-button=heal]", "#load"):
+        await expect(page.locator(part)).to_be_in_viewport(ratio=0.99)
+
+
+@pytest.mark.long
+async def test_the_hours_show_where_there_is_data_and_a_click_goes_there(page):
+    hours = page.locator("#hours button")
+    await expect(hours.nth(8)).to_have_attribute("title", re.compile(r"8:00: [1-9]\S* roads known"))
+    await expect(hours.nth(3)).to_have_attribute("title", "3:00: 0 roads known")
+    await hours.nth(17).click()
+    await expect(page.locator("#moment")).to_have_text("at 17:30, clear")
+    await expect(hours.nth(17)).to_have_attribute("aria-pressed", "true")
+
+
+async def test_a_route_is_joined_up_and_passes_through_the_chosen_road():
+    world = generate("rush-hour", 8)
+    roads = [world.city.segments[id] for id in route_through(world, 8812, 8)]
+    assert len(roads) == len(set(roads)) > 3 and world.city.segments[8812] in roads
+    assert all(one.to_node == other.from_node for one, other in pairwise(roads))
+
+
+@pytest.mark.long
+async def test_a_route_is_shown_with_its_time(page):
+    async with asyncio.timeout(120):  # a busy machine may miss the route's deadline
+        while not (await page.text_content("#asked")).startswith("A route through 8812"):
+            await page.click("#route")
+            await expect(page.locator("#reply")).to_be_visible()
+    await expect(page.locator("#headline")).to_have_text(re.compile(r"[\d.]+ (s|min) to drive"))
+
+
+@pytest.mark.long
+async def test_a_keeper_answers_for_a_phone_that_sleeps(console, page):
+    cluster, url = console
+    await page.click("text=Phones sleep")
+    try:
+        await expect(page.locator("#summary")).to_contain_text("4 devices running, 4 asleep")
+        assert MARKUP not in cluster.running
+        async with asyncio.timeout(60):
+            while (told := (await post(f"{url}/api/ask", json=QUESTION))[1])[
+                "answered_by"
+            ] != MARKUP:
+                await asyncio.sleep(0.1)
+        assert told["reply"]["deposited"]
+        assert any(f"what {MARKUP} left" in stop["did"] for stop in told["stops"])
+    finally:
+        await page.click("text=Phones wake")
+        await expect(page.locator("#summary")).to_contain_text("8 devices running")
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("cause", "words"), [(None, "has ended"), (OSError, "not replying")])
+async def test_a_clean_stop_is_told_from_a_failure(console, browser, cause, words):
+    page = await browser.new_page()
+    with suppress(OSError):
+        async with serve(console[0]) as url:
+            await page.goto(url)
+            await expect(page.locator("#good")).to_contain_text(re.compile(r"good \d+%"))
+            if cause:
+                raise cause
+    await expect(page.locator("#problem")).to_contain_text(words)
+    await page.close()
+
+
+@pytest.mark.long
+async def test_a_refusal_names_the_cut_only_if_that_may_be_its_cause(console):
+    cluster, _ = console
+    survey = Survey(cluster)
+    show = Show(cluster, Layout(cluster.world), survey)
+    async with asyncio.timeout(60):
+        while len(survey.statuses) < len(cluster.nodes):
+            await survey.refresh_all()
+    show._an_asker = lambda: "phone-1"
+
+    async def cause(west, reason, time="08:10"):
+        show._parted, show._west = bool(west), west
+        survey.clients["phone-1"].ask = AsyncMock(return_value=Reply(1, "refusal", [], reason))
+        return (await show.ask("8812", time, "rain")).get("cause")
+
+    alone, with_a_hub = {"phone-1"}, {"phone-1", "fog-0"}
+    survey.offers[slot_of(cluster.world.days, 8, "rain")][8812] = {MARKUP: 0.5}
+    assert "phone-1 in the west, and every hub is on the other" in await cause(alone, "no_route")
+    assert "every device that knows this road is on" in await cause(with_a_hub, "catching_up")
+    assert await cause(with_a_hub, "unknown", "03:00") is None
+    assert await cause(set(), "timeout") is None
+    await survey.close()
 
 
 async def test_a_reader_watches_the_city_and_makes_trouble(console, page):

@@ -9,9 +9,9 @@ from hivewise.api.replies import Reply, Step
 Resolve = Callable[[str], str]
 
 _PLAINER: Final = {
-    "is the most promising home": "is the most promising of its hubs",
+    "is its best home": "is the most promising of its hubs",
     "keeps the zone": "looks after this part of the map",
-    "leads toward the zone's keepers": "is linked to a hub for this part of the map",
+    "leads to a keeper": "is linked to a hub for this part of the map",
     "is the best left": "knows the road best of those in reach",
     "replies: vouched for": "replies, and vouches for the answer",
 }
@@ -32,6 +32,8 @@ def stops_of(reply: Reply, asker: str, resolve: Resolve) -> list[dict[str, str]]
     def did(step: Step) -> str:
         words = step_in_words(step, reply)
         words = _PLAINER.get(words, words)
+        if reply.deposited and reply.node:
+            words = words.replace("replies", f"replies with what {resolve(reply.node)} left", 1)
         return f"asks {resolve(step.chose)}, which {words}" if step.chose else words
 
     stops = []
@@ -54,6 +56,6 @@ def describe(reply: Reply, asker: str, resolve: Resolve) -> dict[str, Any]:
         "vouched_by": reply.vouched_by and resolve(reply.vouched_by),
         "stops": stops_of(reply, asker, resolve),
         "hops": hops_of(reply, resolve),
-        "meaning": reply.reason and REASONS[reply.reason],
+        "meaning": reply.reason and REASONS.get(reply.reason, reply.reason),
         "worth_a_retry": reply.worth_a_retry,
     }

@@ -1,13 +1,20 @@
 """Where to draw things. A world gives only the midpoints of roads, and no device's position."""
 
-from typing import Any
+from math import dist
+from typing import Any, Final
 
 import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.linalg import lsqr
 
+from hivewise.lab.console.commutes import first_road
 from hivewise.lab.world import Floats, World
 from hivewise.lab.world.generate.roads import Roads
+from hivewise.model.citymap import project
+from hivewise.model.lines import Line
+
+_FINEST: Final = 8
+"""Points that are closer, in the map's units, are not worth drawing."""
 
 
 class Layout:
@@ -18,9 +25,15 @@ class Layout:
 
     def drawing(self) -> dict[str, Any]:
         """Segment ids go as text, since JavaScript would round a long one."""
-        world, roads, junctions = self._world, self._roads, self._place_junctions()
-        lines = np.hstack([junctions[roads.tail], junctions[roads.head]]).round().tolist()
+        world, roads, real = self._world, self._roads, self._world.city.lines
+        if real:
+            lines = [_thinned(real[segment.segment]) for segment in world.segments]
+        else:
+            junctions = self._place_junctions()
+            lines = np.hstack([junctions[roads.tail], junctions[roads.head]]).round().tolist()
         return {
+            "from_osm": bool(real),
+            "first": str(first_road(world)),
             "roads": [
                 {"id": str(segment.segment), "line": line}
                 for segment, line in zip(world.segments, lines, strict=True)
@@ -49,3 +62,13 @@ class Layout:
         devices, first = np.unique(seen.device, return_index=True)
         road[devices] = roads.numbered(seen.segment[first])
         return np.asarray(roads.xy[road] + rng.normal(0, 15, (len(road), 2)))
+
+
+def _thinned(line: Line) -> list[float]:
+    """Each point's x and y in turn. Both directions of a street get the same points."""
+    first, *inner, last = (project(*point) for point in Line(line.packed).points())
+    points = [first]
+    for point in inner:
+        if dist(point, points[-1]) >= _FINEST:
+            points.append(point)
+    return [axis for point in [*points, last][:: -1 if line.backward else 1] for axis in point]

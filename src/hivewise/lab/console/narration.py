@@ -6,30 +6,38 @@ from math import ceil
 from typing import Final
 
 from hivewise.api.meanings import REASONS
-from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, TRUST_S, UNAIDED_S
+from hivewise.routing.params import GRACE_S, TRUST_S
 
 _NOTICEABLE: Final = 0.03
 _MANY_REFUSED: Final = 0.25
 """Some roads are known to nobody, so a calm city refuses a few questions too."""
-_WAITS: Final[dict[str, list[tuple[float, str]]]] = {
-    "catching_up": [
-        (TRUST_S, "whoever was out of touch may have missed a surer device"),
-        (UNAIDED_S, "some hubs had no other to catch up from"),
-    ],
-    "expert_lost": [(OFFER_MEMORY_S, "a surer device has gone silent, and is still remembered")],
-}
-"""How long after the trouble each label can last, and why. The usual case comes first."""
 
 
-def about_trouble(killed: Sequence[str], cut_off: int, healed: bool, raining: bool) -> str:
+def about_trouble(
+    killed: Sequence[str], cut_off: int, healed: bool, raining: bool, asleep: int
+) -> str:
     said = ["The cut has healed."] if healed else []
     if killed:
         said.append(f"You killed {', '.join(killed)}, so questions must go another way.")
     if cut_off:
-        said.append(f"{cut_off} western devices are cut off, and each side answers on its own.")
+        said.append(f"{cut_off} western devices are cut off, and each side is on its own.")
+    if asleep:
+        said.append(f"{asleep} phones are asleep, and keepers give the answers that they left.")
     if raining:
         said.append("It is raining, and phones are learning the wet roads.")
     return " ".join(said) or "Every device is in reach. Phones keep asking about random roads."
+
+
+def about_the_cut(asker: str, is_west: bool, hubs: int, here: int, beyond: int) -> str:
+    """For a refusal. It counts the hubs on the asker's side, and the road's experts on each."""
+    opening = f"The cut keeps {asker} in the {'west' if is_west else 'east'}"
+    if not hubs:
+        return f"{opening}, and every hub is on the other side."
+    if here:
+        return f"{opening}, and no keeper that it reached there has this answer."
+    if beyond:
+        return f"{opening}, and every device that knows this road is on the other side."
+    return f"{opening}, so it cannot tell whether a device on the other side knows this road."
 
 
 def about_labels(
@@ -51,11 +59,10 @@ def _about_labels(labels: Counter[str], replies: int, since_s: float | None) -> 
     opening = f"{share:.0%} of replies are marked degraded:"
     if since_s is None:
         return f"{opening} a surer device may be on the other side."
-    waits = [(ceil(lasts_s + GRACE_S - since_s), why) for lasts_s, why in _WAITS.get(reason, [])]
-    match [(left_s, why) for left_s, why in waits if left_s > 0]:
-        case [(left_s, why), (worst_s, _)]:
-            return f"{opening} {why}. That usually ends within {left_s} s, at worst {worst_s} s."
-        case [(left_s, why)]:
-            return f"{opening} {why}. That should end within {left_s} s."
+    if reason == "catching_up" and since_s < TRUST_S + GRACE_S:
+        return (
+            f"{opening} whoever was out of touch may have missed a surer device."
+            f" That usually ends within {ceil(TRUST_S + GRACE_S - since_s)} s."
+        )
     meaning = next((text for name, text in REASONS.items() if name == reason), reason)
     return f"{opening} {meaning}."

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -48,14 +49,24 @@ async def serve(cluster: Cluster, port: int = 0) -> AsyncIterator[str]:
     layout, survey = Layout(cluster.world), Survey(cluster)
     show = Show(cluster, layout, survey)
     drawing = msgspec.Raw(msgspec.json.encode(layout.drawing() | {"run": show.run_id}))
-    runner = web.AppRunner(_application(drawing, show), access_log=None, shutdown_timeout=1)
+    pages: set[web.WebSocketResponse] = set()
+    runner = web.AppRunner(_application(drawing, show, pages), access_log=None, shutdown_timeout=1)
     async with AsyncExitStack() as stack:
         stack.push_async_callback(survey.close)
         stack.push_async_callback(_end, asyncio.create_task(show.run()))
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
+        stack.push_async_exit(partial(_say_it_ended, pages))
         await web.TCPSite(runner, LOOPBACK, port).start()
         yield f"http://{LOOPBACK}:{runner.addresses[0][1]}"
+
+
+async def _say_it_ended(
+    pages: set[web.WebSocketResponse], _: object, error: BaseException | None, __: object
+) -> None:
+    """A page cannot tell a clean stop from a crash. Ctrl-C raises no `Exception`, so is clean."""
+    if not isinstance(error, Exception):
+        await asyncio.gather(*(page.close(message=b"ended") for page in pages))
 
 
 async def _end(task: asyncio.Task[None]) -> None:
@@ -64,7 +75,9 @@ async def _end(task: asyncio.Task[None]) -> None:
         await task
 
 
-def _application(drawing: msgspec.Raw, show: Show) -> web.Application:
+def _application(
+    drawing: msgspec.Raw, show: Show, pages: set[web.WebSocketResponse]
+) -> web.Application:
     async def page(_: web.Request) -> web.FileResponse:
         return web.FileResponse(_STATIC / "index.html")
 
@@ -79,6 +92,19 @@ def _application(drawing: msgspec.Raw, show: Show) -> web.Application:
         question = msgspec.json.decode(await request.read(), type=_Question)
         return _json(await show.ask(question.segment, question.time, question.weather))
 
+    async def route(request: web.Request) -> web.Response:
+        question = msgspec.json.decode(await request.read(), type=_Question)
+        return _json(await show.route(question.segment, question.time, question.weather))
+
+    async def ending(request: web.Request) -> web.WebSocketResponse:
+        await (socket := web.WebSocketResponse(timeout=1)).prepare(request)
+        pages.add(socket)
+        try:
+            await socket.receive()
+        finally:
+            pages.discard(socket)
+        return socket
+
     async def press(request: web.Request) -> web.Response:
         pressed = msgspec.json.decode(await request.read(), type=_Press)
         await show.press(pressed.button, pressed.seen)
@@ -88,8 +114,9 @@ def _application(drawing: msgspec.Raw, show: Show) -> web.Application:
     application.add_routes(
         [
             web.get("/", page),
+            web.get("/api/ending", ending),
             web.static("/static", _STATIC),
-            *(web.post(f"/api/{call.__name__}", call) for call in (city, state, ask, press)),
+            *(web.post(f"/api/{call.__name__}", call) for call in (city, state, ask, route, press)),
         ]
     )
     return application
@@ -101,9 +128,8 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
     own = f"http://{request.host}"
     if request.host.partition(":")[0] not in (LOOPBACK, "localhost"):
         return _json({"error": f"open the console as {LOOPBACK} or localhost"}, 403)
-    if request.method == "POST" and (
-        request.headers.get("Origin", own) != own or request.content_type != "application/json"
-    ):
+    is_json = request.method != "POST" or request.content_type == "application/json"
+    if request.headers.get("Origin", own) != own or not is_json:
         return _json({"error": "the console takes only JSON, and only from its own page"}, 403)
     try:
         response = await handler(request)

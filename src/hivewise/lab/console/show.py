@@ -18,15 +18,17 @@ import numpy as np
 from hivewise.api.errors import BadRequest, HivewiseError
 from hivewise.api.questions import DEADLINE_MS, time_of_day
 from hivewise.api.replies import Reply
+from hivewise.lab.console.commutes import route_through
 from hivewise.lab.console.journey import describe, hops_of
 from hivewise.lab.console.layout import Layout
-from hivewise.lab.console.narration import about_labels, about_trouble
+from hivewise.lab.console.narration import about_labels, about_the_cut, about_trouble
 from hivewise.lab.console.survey import Survey
 from hivewise.lab.run.cluster.cluster import Cluster
+from hivewise.lab.world import leases_s
 from hivewise.model.context import WEATHERS, Context, Weather, context_of, slot_of, split
 from hivewise.model.posterior import STEP
 
-Button: TypeAlias = Literal["rain", "kill", "restart", "partition", "heal"]
+Button: TypeAlias = Literal["rain", "sleep", "kill", "restart", "partition", "heal"]
 
 HISTORY_S: Final = 90
 WATCHED_S: Final = 5.0
@@ -37,6 +39,9 @@ _TICKS_A_SECOND: Final = 20
 _RATE_A_DEVICE: Final = 5
 _MAX_RATE: Final = 500
 _CUT_SHARE: Final = 0.3
+_ASLEEP_SHARE: Final = 0.8
+_CALLS_S: Final = 5
+_ROUTE_MS: Final = 2000
 _TOLD_S: Final = 3
 """The page's words cover this many seconds, so that they do not flicker."""
 
@@ -69,6 +74,7 @@ class Show:
         self._west = {self._world.devices[device].name for device in west}
         self._raining = self._parted = False
         self._killed: list[str] = []
+        self._asleep: set[str] = set()
         self._trouble: tuple[Button | None, float] = None, -inf
         """The button that last broke or mended something, and when."""
         self._tally = _Tally()
@@ -100,21 +106,23 @@ class Show:
         self._watched.set()
         world, survey, running = self._world, self._survey, self._cluster.running
         index_of, hubs = world.index_of, survey.hubs()
+        present = running | self._asleep
+        roles = dict.fromkeys(present, "asleep") | dict.fromkeys(running, "leaf")
         links = {
             tuple(sorted((index_of[name], index_of[other])))
-            for name in running & survey.statuses.keys()
+            for name in present & survey.statuses.keys()
             for other in survey.statuses[name].neighbours
             if other in running
         }
         return {
             "seen": Seen(self.run_id, time.time()),
             "devices": [
-                "hub" if d.name in hubs else "leaf" if d.name in running else "down"
-                for d in world.devices
+                "hub" if d.name in hubs else roles.get(d.name, "down") for d in world.devices
             ],
             "links": list(links),
             "cut": [index_of[name] for name in self._west] if self._parted else [],
             "known": self._known(clock, weather),
+            "hours": [len(survey.offers[slot_of(world.days, h, weather)]) for h in range(24)],
             "raining": self._raining,
             "killed": self._killed,
             "story": self._story(),
@@ -128,7 +136,9 @@ class Show:
         refused = sum(tally.refused for tally in self._latest)
         (button, at), cut_off = self._trouble, len(self._west) * self._parted
         return [
-            about_trouble(self._killed, cut_off, button == "heal", self._raining),
+            about_trouble(
+                self._killed, cut_off, button == "heal", self._raining, len(self._asleep)
+            ),
             about_labels(labels, replies, None if cut_off else time.monotonic() - at, refused),
         ]
 
@@ -138,30 +148,59 @@ class Show:
             slot = slot_of(self._world.days, time_of_day(clock.strip()).hour, weather)
         except BadRequest:
             return None
-        best, running = self._survey.best, self._cluster.running
-        return [best(context_of(s.segment, slot), running) for s in self._world.segments]
+        survey, present = self._survey, self._cluster.running | self._asleep
+        best = {id: survey.best(context_of(id, slot), present) for id in survey.offers[slot]}
+        return [best.get(road.segment, 0) for road in self._world.segments]
 
     async def ask(self, typed: str, clock: str, weather: Weather) -> dict[str, Any]:
         """Asks from a random phone, and scores the reply as the background load's are."""
-        try:
-            segment = self._world.city.segments[int(typed)].segment
-        except (ValueError, KeyError):
-            raise BadRequest(f"segment {typed.strip()!r} is not on the map") from None
-        when = time_of_day(clock := clock.strip())
-        if not (askers := self._askers()):
-            raise BadRequest("no device is running")
-        asker, started = askers[self._rng.integers(len(askers))], time.monotonic()
-        best = self._best(asker, self._context(segment, when.hour, weather))
+        segment, when = self._segment(typed), time_of_day(clock := clock.strip())
+        asker, started = self._an_asker(), time.monotonic()
+        best = self._best(asker, context := self._context(segment, when.hour, weather))
         reply = await self._survey.clients[asker].ask(segment, clock, weather, explain=True)
         wait_ms = round((time.monotonic() - started) * 1000)
         question = {"segment": str(segment), "time": f"{when:%H:%M}", "weather": weather}
         told = describe(reply, asker, partial(self._cluster.resolve, segment=segment))
+        if self._parted and reply.outcome == "refusal" and reply.reason != "busy":
+            experts, side = self._survey.offers_for(context).keys(), self._side_of(asker)
+            if experts or reply.reason != "unknown":
+                hubs = self._survey.hubs().keys() & side
+                counts = len(hubs), len(experts & side), len(experts - side)
+                told["cause"] = about_the_cut(asker, asker in self._west, *counts)
         return told | {
             "question": question,
             "wait_ms": wait_ms,
             "best": best,
             "parted": self._parted,
         }
+
+    async def route(self, typed: str, clock: str, weather: Weather) -> dict[str, Any]:
+        """Asks a random phone about a whole route through the segment."""
+        segment, when = self._segment(typed), time_of_day(clock := clock.strip())
+        ids, asker = route_through(self._world, segment, when.hour), self._an_asker()
+        started = time.monotonic()
+        trip = await self._survey.clients[asker].trip(ids, clock, weather, deadline_ms=_ROUTE_MS)
+        roads = [self._world.city.segments[id] for id in ids]
+        return {
+            "question": {"segment": str(segment), "time": f"{when:%H:%M}", "weather": weather},
+            "asker": asker,
+            "wait_ms": round((time.monotonic() - started) * 1000),
+            "segments": list(map(str, ids)),
+            "length_m": sum(road.length_m for road in roads),
+            "free_flow_s": sum(road.free_flow_s for road in roads),
+            "trip": msgspec.structs.replace(trip, legs=[]),
+        }
+
+    def _segment(self, typed: str) -> int:
+        try:
+            return self._world.city.segments[int(typed)].segment
+        except (ValueError, KeyError):
+            raise BadRequest(f"segment {typed.strip()!r} is not on the map") from None
+
+    def _an_asker(self) -> str:
+        if not (askers := self._askers()):
+            raise BadRequest("no device is running")
+        return askers[self._rng.integers(len(askers))]
 
     async def press(self, button: Button, seen: Seen) -> None:
         """A press that waited, as in the socket of a frozen process, must not act later."""
@@ -170,7 +209,7 @@ class Show:
                 raise BadRequest("that press was ignored, since the page was out of date")
             if note := await self._act(button):
                 self._pressed.append(note)
-                if button != "rain":
+                if button not in ("rain", "sleep"):
                     self._trouble = button, time.monotonic()
 
     async def _act(self, button: Button) -> str | None:
@@ -179,6 +218,8 @@ class Show:
         if button == "rain":
             self._raining = not self._raining
             return "rain" if self._raining else "dry"
+        if button == "sleep":
+            return await self._wake() if self._asleep else await self._sleep()
         if button == "kill" and (hubs := self._survey.hubs()):
             busiest = max(hubs, key=lambda name: self._survey.loads.get(name, 0))
             await cluster.apply("kill", [busiest])
@@ -193,6 +234,22 @@ class Show:
             self._parted = not self._parted
             return button
         return None
+
+    async def _sleep(self) -> str:
+        """Freezes most phones that deposit, as a phone's system does to an app in a pocket."""
+        cluster, devices = self._cluster, self._world.devices
+        leases = zip(devices, leases_s(devices, cluster.options.deposit_s), strict=True)
+        phones = [d.name for d, lease_s in leases if lease_s and d.name in cluster.running]
+        if not (drowsy := phones[: int(_ASLEEP_SHARE * len(phones))]):
+            raise BadRequest("this city's phones are asked live, so none can answer in its sleep")
+        await cluster.apply("pause", drowsy)
+        self._asleep = set(drowsy)
+        return "sleep"
+
+    async def _wake(self) -> str:
+        await self._cluster.apply("resume", sorted(self._asleep))
+        self._asleep = set()
+        return "wake"
 
     # The background load
 
@@ -215,6 +272,8 @@ class Show:
             await asyncio.sleep(1 / _TICKS_A_SECOND)
 
     def _score(self, asker: str, context: Context, best: float, due: float, reply: Reply) -> None:
+        if asker in self._asleep:  # a real app would be frozen with its node, and wait for nothing
+            return
         tally, wait_ms = self._tally, (time.monotonic() - due) * 1000
         tally.waits_ms.append(wait_ms)
         if reply.degraded and reply.reason:
@@ -228,9 +287,7 @@ class Show:
 
     async def _keep_scoring(self) -> None:
         while (started := time.monotonic()) < self._watched_until:
-            await asyncio.gather(
-                asyncio.sleep(1), self._survey.refresh_some(), self._drive_in_rain()
-            )
+            await asyncio.gather(asyncio.sleep(1), self._call_on_devices())
             tally, self._tally = self._tally, _Tally()
             loads = [self._survey.loads.get(name, 0) for name in self._survey.hubs()]
             waits_ms = np.percentile(tally.waits_ms, [50, 99]).tolist() if tally.waits_ms else None
@@ -248,6 +305,11 @@ class Show:
                 }
             )
             self._journeys, self._pressed = tally.journeys, []
+
+    async def _call_on_devices(self) -> None:
+        with suppress(TimeoutError):  # a phone may fall asleep in the middle of a call
+            async with asyncio.timeout(_CALLS_S):
+                await asyncio.gather(self._survey.refresh_some(), self._drive_in_rain())
 
     async def _drive_in_rain(self) -> None:
         """One phone reports enough wet trips on some of its roads to change what it offers."""
@@ -275,8 +337,11 @@ class Show:
         return context_of(segment, slot_of(self._world.days, hour, weather))
 
     def _best(self, asker: str, context: Context) -> float:
-        """The best offer of a running device on the asker's side of the partition."""
-        reachable = self._cluster.running
-        if self._parted:
-            reachable = reachable & self._west if asker in self._west else reachable - self._west
-        return self._survey.best(context, reachable)
+        """The best offer on the asker's side of any partition, sleeping phones' included."""
+        return self._survey.best(context, self._side_of(asker))
+
+    def _side_of(self, asker: str) -> set[str]:
+        present = self._cluster.running | self._asleep
+        if not self._parted:
+            return present
+        return present & self._west if asker in self._west else present - self._west

@@ -10,7 +10,7 @@ from hivewise.api.device import Status
 from hivewise.api.errors import HivewiseError
 from hivewise.client import Client
 from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.model.context import Context, context_of, slot_of
+from hivewise.model.context import Context, slot_of, split
 
 _LEAVES_A_ROUND: Final = 100
 _LEAST_SPAN_S: Final = 0.5
@@ -23,19 +23,24 @@ class Survey:
         self._cluster = cluster
         self.clients = {name: Client(node.api, node.token) for name, node in cluster.nodes.items()}
         self.statuses: dict[str, Status] = {}
-        self.offers: defaultdict[Context, dict[str, float]] = defaultdict(dict)
+        self.offers: defaultdict[int, dict[int, dict[str, float]]] = defaultdict(dict)
+        """Confidences by slot, segment and device."""
         self.loads: dict[str, float] = {}
         """Queries a second that have lately arrived at each device, refused ones included."""
         self._arrived: dict[str, tuple[int, float]] = {}
-        self._offered: dict[str, list[Context]] = {}
+        self._offered: dict[str, list[tuple[int, int]]] = {}
         self._turns = deque(self.clients)
 
     def hubs(self) -> dict[str, Status]:
         running = self._cluster.running
         return {n: s for n, s in self.statuses.items() if n in running and s.role != "leaf"}
 
+    def offers_for(self, context: Context) -> dict[str, float]:
+        segment, slot = split(context)
+        return self.offers[slot].get(segment, {})
+
     def best(self, context: Context, among: set[str]) -> float:
-        offers = self.offers.get(context, {})
+        offers = self.offers_for(context)
         return max((offer for name, offer in offers.items() if name in among), default=0.0)
 
     async def refresh_all(self) -> None:
@@ -66,13 +71,15 @@ class Survey:
 
     async def _read_offers(self, name: str) -> None:
         offers = {
-            context_of(s.segment, slot_of(s.days, s.hour, s.weather)): s.confidence
+            (s.segment, slot_of(s.days, s.hour, s.weather, s.mode)): s.confidence
             for s in await self.clients[name].shared()
         }
-        for context in self._offered.get(name, ()):
-            del self.offers[context][name]
-        for context, confidence in offers.items():
-            self.offers[context][name] = confidence
+        for segment, slot in self._offered.get(name, ()):
+            del self.offers[slot][segment][name]
+            if not self.offers[slot][segment]:
+                del self.offers[slot][segment]
+        for (segment, slot), confidence in offers.items():
+            self.offers[slot].setdefault(segment, {})[name] = confidence
         self._offered[name] = list(offers)
 
     async def close(self) -> None:

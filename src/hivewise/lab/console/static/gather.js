@@ -27,7 +27,7 @@ export function gather(places, roles, links, fogs, spacing, side = Infinity) {
   spread(points, [...places.keys()].filter((n) => roles[n] === "hub" || fogs[n]), side);
   const nearest = new Map();
   for (const [phone, hub] of links.flatMap(([a, b]) => [[a, b], [b, a]])) {
-    if (roles[phone] !== "leaf" || roles[hub] !== "hub") continue;
+    if (roles[phone] === "hub" || roles[hub] !== "hub") continue;
     const gap = (n) => distance(places[phone], places[n]);
     if (!nearest.has(phone) || gap(hub) < gap(nearest.get(phone))) nearest.set(phone, hub);
   }

@@ -1,9 +1,9 @@
 // Ties the page to the server: one poll a second, and a call for each question or button.
 
 import { CityMap } from "./map.js";
-import { $, count } from "./paint.js";
+import { $, count, element } from "./paint.js";
 import { plot } from "./plot.js";
-import { showFailure, showReply } from "./reply.js";
+import { duration, showFailure, showReply, showRoute } from "./reply.js";
 
 const POLL_MS = 1000;
 const PATIENCE_MS = 2500;
@@ -24,8 +24,18 @@ async function call(name, body = {}, patience = PATIENCE_MS) {
   return result;
 }
 
+// The server closes this socket with a word when it stops cleanly. A crash leaves none.
+let ended = null;
+new WebSocket(`ws://${location.host}/api/ending`).onclose = ({ reason }) => {
+  if (reason !== "ended") return;
+  ended = new Error("This run has ended.");
+  document.body.classList.add("ended");
+  setSilent(ended);
+};
+
 // While the city is silent, what the page shows is old, and nothing on it can be used.
-function setSilent(error) {
+function setSilent(cause) {
+  const error = ended ?? cause;
   if (error || document.body.classList.contains("offline")) $("problem").textContent = error?.message ?? "";
   document.body.classList.toggle("offline", Boolean(error));
   for (const part of document.querySelectorAll("main, aside, #legend")) part.inert = Boolean(error);
@@ -110,6 +120,35 @@ async function ask() {
   showReply(told, isOpposite);
 }
 
+async function askRoute() {
+  const [segment, time, weather] = ["segment", "time", "weather"].map((id) => $(id).value);
+  const number = dropReply();
+  const told = await call("route", { segment, time, weather }, PRESS_MS).catch((error) => error);
+  if (number !== questions) return;
+  $("nearest").hidden = true;
+  if (told instanceof Error) return showFailure({ segment, time, weather }, told.message);
+  map.trace(told.segments, duration(told.trip.seconds));
+  $("fit").hidden = false;
+  showRoute(told);
+}
+
+const hours = Array.from({ length: 24 }, (_, hour) => Object.assign(element("button", hour), {
+  onclick() {
+    $("time").value = `${String(hour).padStart(2, "0")}:30`;
+    dropReply();
+    refresh().catch(setSilent);
+  },
+}));
+
+function showHours(roads, time) {
+  const most = Math.max(1, ...roads);
+  hours.forEach((one, hour) => {
+    one.style.setProperty("--share", `${roads[hour] && 10 + (90 * roads[hour]) / most}%`);
+    one.title = one.ariaLabel = `${hour}:00: ${count(roads[hour], "road")} known`;
+    one.ariaPressed = hour === parseInt(time, 10);
+  });
+}
+
 async function refresh() {
   const [time, weather] = [$("time").value, $("weather").value];
   const fresh = await call("state", { time, weather });
@@ -120,22 +159,25 @@ async function refresh() {
   map.show(state, $("gather").checked);
   plots.forEach((draw) => draw(state.seconds));
 
-  const running = state.devices.filter((role) => role !== "down");
+  const running = state.devices.filter((role) => role === "hub" || role === "leaf");
+  const asleep = state.devices.filter((role) => role === "asleep");
   const hubs = running.filter((role) => role === "hub");
   $("summary").textContent = [
-    `${count(running.length, "device")} running`,
+    `${count(running.length, "device")} running${asleep.length ? `, ${asleep.length} asleep` : ""}`,
     count(hubs.length, "hub"),
     `${count(Math.round(state.seconds.at(-1)?.rate ?? 0), "question")} a second`,
   ].join("  ·  ");
   [$("trouble").textContent, $("labels").textContent] = state.story;
+  showHours(state.hours, time);
   showButtons();
 }
 
 function showButtons() {
   const parted = state.cut.length > 0;
-  const usable = { rain: true, kill: state.devices.includes("hub"), restart: state.killed.length, partition: !parted, heal: parted };
+  const usable = { rain: true, sleep: true, kill: state.devices.includes("hub"), restart: state.killed.length, partition: !parted, heal: parted };
   for (const [name, yes] of Object.entries(usable)) button(name).disabled = pressing || !yes;
   button("rain").textContent = state.raining ? "Stop rain" : "Start rain";
+  button("sleep").textContent = state.devices.includes("asleep") ? "Phones wake" : "Phones sleep";
   button("restart").textContent = state.killed.length > 1 ? "Restart them" : "Restart it";
 }
 
@@ -158,7 +200,11 @@ async function press(name) {
   await refresh().catch(setSilent);
 }
 
-$("segment").value = (city.roads.find(({ id }) => id === "8812") ?? city.roads[0]).id;
+$("segment").value = city.first;
+$("hours").append(...hours);
+$("route").onclick = askRoute;
+$("credit").hidden = !city.from_osm;
+if (city.from_osm) askRoute();
 $("question").oninput = dropReply;
 $("question").onsubmit = (event) => {
   event.preventDefault();

@@ -8,7 +8,7 @@ const SHADES = 6;
 const REACH_PX = 14;
 const KNOWN_PX = 2; // a known road is drawn about this much wider
 const CLICK_PX = 5;
-const MAX_ZOOM = 40;
+const MAX_ZOOM = 100;
 const calm = matchMedia("(prefers-reduced-motion: reduce)").matches;
 const between = ([x, y], [u, v]) => [(x + u) / 2, (y + v) / 2];
 
@@ -20,6 +20,8 @@ export class CityMap {
   #query = null;
   #state = null;
   #road = null;
+  #route = null;
+  #lines = [];
   #gathered = true;
   #points = new Map();
   #pointed = {};
@@ -27,11 +29,7 @@ export class CityMap {
   constructor(canvas, city, listeners) {
     Object.assign(this, { canvas, city });
     this.byName = new Map(city.devices.map((device) => [device.name, device]));
-    const extent = (axis) => {
-      const values = city.roads.flatMap(({ line }) => [line[axis], line[axis + 2]]).sort((a, b) => a - b);
-      return { middle: (values[0] + values.at(-1)) / 2, size: values.at(-1) - values[0] + 1 };
-    };
-    this.extent = [extent(0), extent(1)];
+    this.extent = extentOf(city.roads);
     this.#listen(listeners);
     new ResizeObserver(() => (this.#stale = true)).observe(canvas);
     requestAnimationFrame((now) => this.#frame(now));
@@ -50,11 +48,28 @@ export class CityMap {
   follow(segment, stops, hops) {
     this.#road = this.city.roads.find((road) => road.id === segment);
     this.#query = { ...this.#flight(hops, calm ? -Infinity : performance.now()), stops: this.#named(stops) };
+    // A view that the reader chose is left alone.
+    if (this.#view.automatic) this.#bringIntoView([this.#road, ...this.#query.stops.map(({ at }) => ({ line: at }))]);
+  }
+
+  // Draws a route with its time, and brings it into view.
+  trace(segments, time) {
+    const byId = new Map(this.city.roads.map((road) => [road.id, road]));
+    this.#route = { roads: segments.map((id) => byId.get(id)), time };
+    this.#bringIntoView(this.#route.roads);
+  }
+
+  #bringIntoView(roads) {
+    const fitting = ([across, up]) => 0.94 * Math.min(this.canvas.clientWidth / across.size, this.canvas.clientHeight / up.size);
+    const [own, whole] = [extentOf(roads), this.extent];
+    const zoom = Math.min(MAX_ZOOM / 4, Math.max(1, (0.6 * fitting(own)) / fitting(whole)));
+    const [x, y] = [0, 1].map((axis) => (own[axis].middle - whole[axis].middle) * zoom * fitting(whole));
+    [this.#view, this.#stale] = [{ zoom, x: -x, y, automatic: true }, true];
   }
 
   // `confidences` are those of the question's time, which the map may not be showing yet.
   nearestKnown(segment, confidences) {
-    const middle = (road) => between(...this.#ends(road));
+    const middle = (road) => middleOf(this.#line(road));
     const { roads } = this.city;
     const from = middle(roads.find(({ id }) => id === segment));
     const known = roads.filter(({ id }, n) => confidences?.[n] && id !== segment);
@@ -62,7 +77,7 @@ export class CityMap {
   }
 
   forget() {
-    this.#query = null;
+    this.#query = this.#route = null;
   }
 
   fit() {
@@ -91,8 +106,10 @@ export class CityMap {
     ];
   }
 
-  #ends({ line }) {
-    return [this.project(line), this.project(line.slice(2))];
+  #line({ line }) {
+    const points = [];
+    for (let n = 0; n < line.length; n += 2) points.push(this.project([line[n], line[n + 1]]));
+    return points;
   }
 
   #listen({ onRoad, onHover, onMove }) {
@@ -147,7 +164,7 @@ export class CityMap {
 
   // Whether a road lies on the same line as the one that was last asked about.
   #isOpposite(road) {
-    const middle = (one) => between(...this.#ends(one));
+    const middle = (one) => middleOf(this.#line(one));
     return Boolean(this.#road) && road !== this.#road && distance(middle(road), middle(this.#road)) < 0.01;
   }
 
@@ -162,20 +179,24 @@ export class CityMap {
   // The road under the pointer, known or not. The two directions of a street lie on one line: the
   // better known comes first, then the other.
   #roadAt(point) {
-    const gaps = this.city.roads.map((road, n) => distanceToLine(point, ...this.#ends(road)) - (this.#known(n) && KNOWN_PX));
+    this.#catchUp();
+    const gaps = this.#lines.map((line, n) => distanceToLine(point, line) - (this.#known(n) && KNOWN_PX));
     const least = gaps.reduce((best, gap) => Math.min(best, gap), REACH_PX);
     const found = [...gaps.keys()].filter((n) => gaps[n] < least + 0.01);
     const roads = found.sort((a, b) => this.#known(b) - this.#known(a)).map((n) => this.city.roads[n]);
     return roads[(roads.indexOf(this.#road) + 1) % roads.length];
   }
 
+  #catchUp() {
+    if (!this.#stale) return;
+    this.#stale = false;
+    this.#measure();
+    this.#paintStill();
+    this.surface = blank(this.canvas);
+  }
+
   #frame(now) {
-    if (this.#stale) {
-      this.#stale = false;
-      this.#measure();
-      this.#paintStill();
-      this.surface = blank(this.canvas);
-    }
+    this.#catchUp();
     const { pen, width, height } = this.surface;
     pen.clearRect(0, 0, width, height);
     pen.drawImage(this.#still, 0, 0, width, height);
@@ -186,6 +207,7 @@ export class CityMap {
       if (hop) stroke(pen, [[this.#along(hop, Math.max(0, (done % 1) - 0.2)), this.#along(hop, done % 1)]], "text", 1.5, 0.6);
     }
     this.#paintPointed(pen);
+    if (this.#route) this.#paintRoute(pen);
     if (this.#query) this.#paintQuery(pen, now);
     requestAnimationFrame((next) => this.#frame(next));
   }
@@ -201,13 +223,13 @@ export class CityMap {
     if (device) {
       const own = (this.#state?.links ?? []).filter((link) => link.some((n) => devices[n] === device));
       stroke(pen, own.map((link) => link.map((n) => this.#points.get(devices[n]))), "hub", 1.5);
-    } else if (road) stroke(pen, [this.#ends(road)], "text", 4);
+    } else if (road) stroke(pen, [this.#line(road)], "text", 4);
   }
 
   #paintStill() {
     const { pen, width, height } = blank(this.#still, this.canvas);
     const { roads, devices } = this.city;
-    const lines = roads.map((road) => this.#ends(road));
+    const lines = (this.#lines = roads.map((road) => this.#line(road)));
     const weight = Math.min(2.2, Math.max(1, 60 / Math.sqrt(roads.length))) * this.#view.zoom ** 0.4;
     stroke(pen, lines, "road", weight, 0.7);
     const { known, links, cut, devices: roles } = this.#state ?? { known: [], links: [], cut: [], devices: [] };
@@ -228,7 +250,7 @@ export class CityMap {
     stroke(pen, joining(homes), "hub", 0.7, this.#gathered ? alpha / 2 : alpha);
     stroke(pen, joining(nearest), "hub", 1, 0.6);
     const parted = new Set(cut);
-    const inks = Object.fromEntries(["hub", "leaf", "cut", "down", "ground"].map((name) => [name, colour(name)]));
+    const inks = Object.fromEntries(["hub", "leaf", "asleep", "cut", "down", "ground"].map((name) => [name, colour(name)]));
     for (const n of [...devices.keys()].reverse()) {
       const large = roles[n] === "hub" || devices[n].kind === "fog";
       const ink = inks[parted.has(n) && roles[n] !== "down" ? "cut" : roles[n]];
@@ -248,10 +270,20 @@ export class CityMap {
     pen.fillText(text, ...place);
   }
 
+  #paintRoute(pen) {
+    const points = this.#route.roads.flatMap((road) => this.#line(road));
+    stroke(pen, [points], "ground", 9);
+    stroke(pen, [points], "rain", 5);
+    for (const [point, text] of [[points[0], "start"], [points.at(-1), this.#route.time]]) {
+      dot(pen, point, 6, colour("text"));
+      this.#write(pen, text, point, "text");
+    }
+  }
+
   #paintQuery(pen, now) {
-    const ends = this.#ends(this.#road);
-    dot(pen, between(...ends), 18, colour("rain"), 0.3);
-    stroke(pen, [ends], "rain", 6);
+    const line = this.#line(this.#road);
+    dot(pen, middleOf(line), 18, colour("rain"), 0.3);
+    stroke(pen, [line], "rain", 6);
 
     const { stops, hops, start } = this.#query;
     const done = Math.min(hops.length, Math.max(0, now - start) / HOP_MS);
@@ -278,7 +310,23 @@ function paintRain(pen, width, height, now) {
   stroke(pen, drops, "rain", 1, 0.35);
 }
 
-function distanceToLine([x, y], [ax, ay], [bx, by]) {
+function extentOf(roads) {
+  return [0, 1].map((axis) => {
+    const values = Float64Array.from(roads.flatMap(({ line }) => line.filter((_, n) => n % 2 === axis))).sort();
+    return { middle: (values[0] + values.at(-1)) / 2, size: values.at(-1) - values[0] + 1 };
+  });
+}
+
+// The same from either end.
+function middleOf(points) {
+  return between(points[(points.length - 1) >> 1], points[points.length >> 1]);
+}
+
+function distanceToLine(point, line) {
+  return line.reduce((least, end, n) => (n ? Math.min(least, distanceToPiece(point, line[n - 1], end)) : least), Infinity);
+}
+
+function distanceToPiece([x, y], [ax, ay], [bx, by]) {
   const [dx, dy] = [bx - ax, by - ay];
   const share = Math.min(1, Math.max(0, ((x - ax) * dx + (y - ay) * dy) / (dx * dx + dy * dy || 1)));
   return distance([x, y], [ax + share * dx, ay + share * dy]);

@@ -4,8 +4,8 @@ import { $, count, element } from "./paint.js";
 
 const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 
-function show({ segment, time, weather }, { headline, label = "", meaning, facts = {}, stops = [], turned }) {
-  $("asked").textContent = `${turned ? "The other direction: segment" : "Segment"} ${segment} at ${time}, ${weather}`;
+function show({ segment, time, weather }, { headline, label = "", meaning, facts = {}, stops = [], subject = "Segment" }) {
+  $("asked").textContent = `${subject} ${segment} at ${time}, ${weather}`;
   $("headline").textContent = headline;
   $("label").textContent = label;
   $("label").className = label.split(" ")[0];
@@ -23,7 +23,27 @@ export function showFailure(question, message) {
   show(question, { headline: "Not asked", meaning: message });
 }
 
-export function showReply({ question, reply, answered_by, vouched_by, stops, meaning, worth_a_retry, wait_ms, best, parted }, turned) {
+export const duration = (seconds) => (seconds < 120 ? `${Math.round(seconds)} s` : `${(seconds / 60).toFixed(1)} min`);
+
+export function showRoute({ question, trip, segments, length_m, free_flow_s, asker, wait_ms }) {
+  const filled = trip.from_nearby + trip.from_free_flow;
+  show(question, {
+    subject: "A route through",
+    headline: `${duration(trip.seconds)} to drive`,
+    label: trip.degraded ? "degraded" : "vouched for",
+    meaning: `It follows the roads that riders drive most. Devices answered for ${segments.length - filled} of its ${count(segments.length, "segment")}.`,
+    facts: {
+      "80% of trips": `${duration(trip.low_s)} to ${duration(trip.high_s)}`,
+      Length: `${(length_m / 1000).toFixed(1)} km`,
+      "On empty roads": duration(free_flow_s),
+      "From other hours": trip.from_nearby && count(trip.from_nearby, "segment"),
+      "From the map": trip.from_free_flow && count(trip.from_free_flow, "segment"),
+      Wait: `${wait_ms} ms, from ${asker}`,
+    },
+  });
+}
+
+export function showReply({ question, reply, answered_by, vouched_by, stops, meaning, cause, worth_a_retry, wait_ms, best, parted }, turned) {
   const answered = reply.outcome === "answer";
   const { nearby, consensus } = reply;
 
@@ -36,20 +56,20 @@ export function showReply({ question, reply, answered_by, vouched_by, stops, mea
   show(question, {
     headline: answered ? `${reply.seconds} s to drive` : "No answer",
     label: !answered ? "refused" : reply.degraded ? "degraded" : "vouched for",
-    meaning: meaning
+    meaning: cause ?? (meaning
       ? `${sentence(meaning)}${worth_a_retry ? " Worth a retry." : ""}`
-      : `${vouched_by ?? "A hub"} vouches that no device${parted ? " on its side of the cut" : ""} is much surer.`,
+      : `${vouched_by ?? "A hub"} vouches that no device${parted ? " on its side of the cut" : ""} is much surer.`),
     facts: {
       "80% of trips": answered && `${reply.low_s} to ${reply.high_s} s`,
       "Answered by": answered && `${answered_by}, from about ${count(reply.count, "trip")}`,
       Confidence: answered && `${reply.confidence} (best ${parted ? "in reach" : "on offer"}: ${Math.max(best, reply.confidence)})`,
       "Best remembered": reply.best_confidence > reply.confidence && reply.best_confidence,
       "Pooled time": consensus?.experts > 1 && `${consensus.seconds} s, from ${count(consensus.experts, "device")}`,
-      Repeated: reply.age_ms && `from ${reply.age_ms < 2000 ? `${reply.age_ms} ms` : `${Math.round(reply.age_ms / 1000)} s`} ago`,
+      Repeated: !reply.deposited && reply.age_ms && `from ${reply.age_ms < 2000 ? `${reply.age_ms} ms` : `${Math.round(reply.age_ms / 1000)} s`} ago`,
       "Nearest known": nearby && `${nearby.seconds} s at ${nearby.hour}:00, ${nearby.weather}, ${nearby.days}`,
       Wait: `${wait_ms} ms, ${count(stops.length - 1, "hop")}`,
     },
     stops: stops.map(stop),
-    turned,
+    subject: turned ? "The other direction: segment" : "Segment",
   });
 }
