@@ -28,8 +28,8 @@ _NAMED: Final = 4
 class Round:
     """One poll."""
 
-    def __init__(self, now: float, asked: list[Pending], company: int) -> None:
-        self.began_at, self.asked = now, asked
+    def __init__(self, now: float, asked: list[Pending], heard: int, company: int) -> None:
+        self.began_at, self.asked, self.heard = now, asked, heard
         self.hubs = [company] * len(asked)
         """For each record, the hubs of the sides that wait for no keeper."""
 
@@ -51,11 +51,16 @@ class Gathering:
             can_alone = (
                 self._hearing.has_listened(now) and are_half(one.saved, listed) and one.whole
             )
-            if link is not None and link.usable and now > one.began_at + _STUCK_S and not can_alone:
+            if (
+                link is not None
+                and link.usable
+                and now > one.stuck_since + _STUCK_S
+                and not can_alone
+            ):
                 stuck.setdefault(link, []).append(one)
-        company = self._company() if stuck else 0
+        heard, company = self._side() if stuck else (0, 0)
         for link, asked in stuck.items():
-            self._poll(link, Round(now, asked, company))
+            self._poll(link, Round(now, asked, heard, company))
 
     def _poll(self, link: Neighbour, round: Round) -> None:
         random, members = self._host.random, self._mesh.directory.members
@@ -70,9 +75,9 @@ class Gathering:
         poll = Poll(number, [(one.record.zone, one.record.number) for one in round.asked])
         link.send(Carry(self._note(poll), [members[seat].address for seat in named]))
 
-    def _company(self) -> int:
-        now = self._agenda.now
-        return self._hearing.company(now) & self._mesh.presence.heard_since(now - 2 * EPOCH_S)
+    def _side(self) -> tuple[int, int]:
+        heard = self._mesh.presence.heard_since(self._agenda.now - 2 * EPOCH_S)
+        return heard, heard & self._hearing.company(self._agenda.now)
 
     def _waits(self, one: Pending) -> bool:
         lacking = [seat for seat in self._keepers.of(one.record.zone) if one.lacks(seat)]
@@ -98,7 +103,8 @@ class Gathering:
             self._on_word(link, note.body)
 
     def _on_poll(self, link: Neighbour, poll: Poll) -> None:
-        word = Word(poll.number, pack_seats(self._company()), [])
+        heard, company = self._side()
+        word = Word(poll.number, pack_seats(heard), pack_seats(company), [])
         for place, (zone, number) in enumerate(poll.records):
             one = self._intake.pending.get((zone, link.public(zone)))
             if one is not None and one.record.number == number:
@@ -111,11 +117,16 @@ class Gathering:
         round, seating = self._rounds.get(word.number), self._mesh.directory.seating
         if round is None or self._agenda.now > round.began_at + POLL_S:
             return
+        round.heard |= unpack_seats(word.heard)
         for place, have, on_disk, whole, waits in word.held:
             if place < len(round.asked) and (one := round.asked[place]).sender.link is link:
                 one.elsewhere.update(have)
                 one.saved.update(on_disk)
                 one.whole |= whole
                 round.hubs[place] |= 0 if waits else unpack_seats(word.company)
-                half = are_half(one.saved, self._keepers.listed(one.record.zone))
-                one.gathered |= half and self._hearing.lists.has_most(round.hubs[place], seating)
+                zone = one.record.zone
+                lacking = any(one.lacks(seat) for seat in self._keepers.of(zone))
+                most = self._hearing.lists.has_most(
+                    round.hubs[place] if lacking else round.heard, seating
+                )
+                one.gathered |= most and are_half(one.saved, self._keepers.listed(zone))

@@ -28,8 +28,8 @@ from hivewise.routing.rule import Hearing, are_half
 _BATCH_ITEMS: Final = 300
 _OVERDUE_S: Final = 5.0
 """A keeper that is present, and has been owed a record for this long, is told to label."""
-_SILENT_S: Final = 0.3
-"""A keeper that is well has replied by then."""
+_SILENT_S: Final = 0.75
+"""A keeper that is well has replied by then, though one packet was lost."""
 _UNSAVED: Final = 4096
 
 
@@ -46,6 +46,8 @@ class Pending:
     def __init__(self, sender: Sender, record: Record, left_s: float, now: float) -> None:
         self.sender, self.record, self.key = sender, record, (record.zone, record.node)
         self.began_at, self.until = now, now + left_s
+        self.stuck_since = now
+        """When it came, or else the first of those that it replaced with no receipt."""
         self.have: set[int] = set()
         self.elsewhere: set[int] = set()
         """The keepers that have it by their own word, and by another side's."""
@@ -92,6 +94,7 @@ class Intake:
         for record, left_ms in records:
             if record.zone in self._host.city.place_of:
                 one = Pending(sender, record, left_ms / 1000, self._agenda.now)
+                one.stuck_since = self.pending.get(one.key, one).stuck_since
                 self.pending[one.key] = one
                 self._owe(one)
         self._send_all()
@@ -158,7 +161,7 @@ class Intake:
     def _pass_over(self, one: Pending, lacking: list[int]) -> None:
         """Those that have been heard since the record came, and yet do not reply."""
         now, hearing = self._agenda.now, self._hearing
-        overdue = now > one.began_at + PRESENT_S + _SILENT_S and not self._agenda.behind
+        overdue = now > one.stuck_since + PRESENT_S + _SILENT_S and not self._agenda.behind
         for seat in lacking:
             deaf = overdue and self._mesh.is_present(seat) and self.is_silent(seat)
             if deaf or (hearing.passing(now) >> seat & 1 and self.is_silent(seat)):

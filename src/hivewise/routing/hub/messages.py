@@ -136,8 +136,9 @@ class Poll(Message, tag=120):
 
 class Word(Message, tag=121):
     number: Count
+    heard: bytes
     company: bytes
-    """The hubs of the sender's side, packed."""
+    """The hubs of the sender's side, and those of them that it has listened to for long enough."""
     held: list[tuple[Count, list[Seat], list[Seat], bool, bool]]
     """A record's place in the poll, the keepers that have it, those that have saved it, whether any
     of them is whole, and whether this side waits for another."""
