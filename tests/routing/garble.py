@@ -2,20 +2,16 @@
 
 from functools import cache
 from math import inf, nan
-from typing import get_args
 
 import msgspec
 from msgspec import inspect
 
-from hivewise.model.context import SLOT_BITS
-from hivewise.routing import messages
+from hivewise.routing import greetings
+from hivewise.routing.hub.messages import ON_LINKS, Post
+from hivewise.routing.messages import FROZEN
 from hivewise.routing.ring import FIRST_LISTED
 
-KINDS = [
-    kind
-    for kind in vars(messages).values()
-    if isinstance(kind, type) and messages.Message in kind.__mro__[1:]
-]
+KINDS = [*greetings.GREETINGS, *FROZEN, greetings.Heartbeat, *ON_LINKS]
 type_info = cache(inspect.type_info)
 
 
@@ -47,11 +43,11 @@ class Garbler:
         self.ids = [0]
 
     def message(self, to=None):
-        """What hubs send only inside `Routed` mostly comes so, addressed to the seat `to`."""
-        kind = self._random.choice(KINDS)
-        if to is not None and kind in get_args(messages.Routable) and self._random.random() < 0.8:
-            return msgspec.structs.replace(self.make(messages.Routed), to=to, body=self.make(kind))
-        return self.make(kind)
+        """What hubs post is mostly addressed to the seat `to`."""
+        message = self.make(self._random.choice([*KINDS, Post, Post, Post]))
+        if to is not None and isinstance(message, Post) and self._random.random() < 0.8:
+            message.to = to
+        return message
 
     def make(self, kind):
         return self._value(type_info(kind))
@@ -97,7 +93,7 @@ class Garbler:
                 if name == "items":  # only the authority can sign one, which is not simulated
                     return b""
                 if name == "roster" and random.random() < 0.8:
-                    return messages.encode(self.make(messages.Roster))
+                    return greetings.encode(self.make(greetings.Roster))
                 if name == "signed_list" and random.random() < 0.5:
                     return self._story.network.authority.current.signed
                 return self._bytes()[: kind.max_length]
@@ -108,18 +104,13 @@ class Garbler:
         raise NotImplementedError(kind)
 
     def _bytes(self):
-        """Nothing, noise, an alias key, seats, or packed offers of which some are impossible."""
+        """Nothing, noise, an alias key or seats."""
         random, choice = self._random, self._random.choice
-        segments, slots = [*range(0, 256, 37), -1, 2**62], [32, 32, 36, 0, 191, 1023]
-        offers = [
-            (choice(segments) << SLOT_BITS | choice(slots), choice([0, 1, 700, 1000, 65535]))
-            for _ in range(choice([1, 2, 13]))
-        ]
         key = choice(list(self._story.devices.values())).alias_key
         seats = choice(
-            [b"\xff" * (messages.SEATS // 8), messages.pack_seats(random.getrandbits(40))]
+            [b"\xff" * (greetings.SEATS // 8), greetings.pack_seats(random.getrandbits(40))]
         )
-        return choice([b"", random.randbytes(13), key, seats, *[messages.pack(offers)] * 3])
+        return choice([b"", random.randbytes(13), key, seats])
 
     def _integer(self, kind):
         random, story = self._random, self._story

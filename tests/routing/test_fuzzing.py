@@ -2,7 +2,6 @@
 
 from functools import partial
 from math import inf, nan
-from typing import get_args
 
 import msgspec
 import pytest
@@ -12,12 +11,15 @@ from bench.network.churn import bytes_held
 from hivewise.lab.sim.story import Story
 from hivewise.links.stream import MAX_MESSAGE_BYTES
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing import greetings as m
+from hivewise.routing import greetings as g
+from hivewise.routing import messages as m
+from hivewise.routing.hub.messages import Post
 from hivewise.routing.interface import Observer
-from hivewise.routing.params import UNAIDED_S
+from hivewise.routing.params import TRUST_S
 from hivewise.routing.peer import Peer
+from hivewise.routing.saved import Memory
 from tests.routing.garble import KINDS, Garbler, decodes
-from tests.sim.town import agent_of, any_seed, listen, named, road, tell, town
+from tests.sim.town import any_seed, entry_of, links_of, listen, mesh_of, named, road, tell, town
 
 ROADS = [road(f"p{n}") for n in range(7)]
 
@@ -30,9 +32,8 @@ class Listener(Observer):
         self.said = []
 
     def sent(self, to, message):
-        body = getattr(message, "body", message)
-        if isinstance(body, m.Query | m.Ask | m.Check | m.Deliver):
-            self._garbler.ids.append(getattr(body, body.__struct_fields__[0]))
+        if isinstance(message, m.Request):
+            self._garbler.ids.append(message.id)
         if not self._honest:
             self.said.append((to, message))
         assert not self._honest or decodes(message), message
@@ -45,7 +46,9 @@ def town_with_a_liar(seed, fog, kind):
     for n, name in enumerate([*names, "liar"]):
         knows = {ROADS[(n + step) % 7] + 4 * (step == 4): 0.9 - 0.1 * step for step in range(5)}
         kinds = {"f": "fog", "p": "phone", "l": kind.replace("volunteer", "phone")}
-        device = story.add(name, kinds[name[0]], knows, relay=kind != "phone", start=False)
+        device = story.add(
+            name, kinds[name[0]], knows, relay=kind != "phone", live=n % 2 == 0, start=False
+        )
         device.observer = Listener(garbler, honest=name != "liar")
         story.start(name)
         story.run(0.2)
@@ -64,12 +67,12 @@ def test_no_message_in_any_state_raises_or_costs_a_reply(seed, fog, kind):
 
     def lie(router):
         """It makes messages up, and repeats its own with one field changed."""
-        links, own = router.links.all, liar.observer.said
+        links, own = router.parts.links.all, liar.observer.said
         seats = {name: link.member and link.member.seat for name, link in links.items()}
         lies = [(name, garbler.message(seat)) for name, seat in seats.items()]
         lies += [(to, garbler.altered(message)) for to, message in own if random.random() < 0.4]
         for to, message in lies:
-            if to in links and (not isinstance(message, m.Goodbye) or random.random() < 0.05):
+            if to in links and (not isinstance(message, g.Goodbye) or random.random() < 0.05):
                 random.choice([links[to].cast, links[to].send])(message)
         own.clear()
 
@@ -84,6 +87,8 @@ def test_no_message_in_any_state_raises_or_costs_a_reply(seed, fog, kind):
         router.ask(random.getrandbits(63), context, 0.4, 8, done, random.random() < 0.2)
 
     for step in range(400):
+        if kind == "volunteer" and step % 20 == 0:
+            story.network.call(liar, lambda router: router._step_up())
         story.network.call(liar, lie)
         story.network.call(story.devices[random.choice(honest)], ask)
         story.run(0.05)
@@ -109,24 +114,28 @@ def test_every_kind_of_message_is_harmless_from_each_role_to_each(seed, liar):
             device.observer = Listener(garbler, honest=name != cast[liar][0])
             story.start(name)
     story.settle()
+    for name in cast["volunteer"]:
+        story.network.call(story.devices[name], lambda router: router._step_up())
     assert all(story.status(name).role == role for role in cast for name in cast[role])
     sender = story.devices[cast[liar][0]]
     victims = [story.devices[name] for _, name in cast.values()]
 
     def hear(router, kind):
-        link = router.links.all.get(sender.name)
+        link = router.parts.links.all.get(sender.name)
         message = garbler.make(kind)
-        if router.hub is not None and kind in get_args(m.Routable) and story.random.random() < 0.8:
-            message = replace(garbler.make(m.Routed), to=router.hub.mesh.seat, body=message)
+        if kind is Post and router.parts.links.member and story.random.random() < 0.8:
+            message.to = router.parts.links.member.seat
         if link is not None:
-            link.receive(b"\x00\x91" + m.encode(message))
+            link.receive(b"\x00\x91" + g.encode(message))
             heard.add((router, kind))
 
     heard = set()
     for kind in story.random.sample(KINDS * 12, 12 * len(KINDS)):
+        for name in cast["volunteer"]:  # they retire as soon as they hear a box
+            story.network.call(story.devices[name], lambda router: router._step_up())
         for victim in victims:
-            if sender.name not in victim.router.links.all:
-                story.network.call(victim, lambda router: router.links.dial(sender.address))
+            if sender.name not in victim.router.parts.links.all:
+                story.network.call(victim, lambda router: router.parts.links.dial(sender.address))
                 story.run(0.3)
             story.network.call(victim, partial(hear, kind=kind))
         story.run(0.02)
@@ -142,7 +151,7 @@ def test_a_node_starts_whatever_its_memory_holds(seed, name):
     story = town(fog=2, phones=3, seed=seed)
     garbler = Garbler(story)
     for _ in range(30):
-        story.start(name, m.encode(garbler.make(m.Memory)))
+        story.start(name, g.encode(garbler.make(Memory)))
         story.run(0.5)
     story.start(name, story.random.randbytes(40))
     story.run(20)
@@ -151,8 +160,8 @@ def test_a_node_starts_whatever_its_memory_holds(seed, name):
 
 def unreadable(garbler, random):
     """Casts that are random, cut short or damaged, and frames that are too short."""
-    union = m.Query
-    for kind in m.ON_LINKS:
+    union = m.Question
+    for kind in KINDS:
         union |= kind
     decode = msgspec.msgpack.Decoder(list[union]).decode
 
@@ -176,9 +185,9 @@ def unreadable(garbler, random):
 
 @pytest.mark.parametrize(("victim", "sender"), [("f0", "p0"), ("p0", "f0")])
 def test_undecodable_input_changes_only_a_counter(victim, sender):
-    story = town(fog=2, phones=3, relay=False)
+    story = town(fog=2, phones=3, relay=False, deposit_s=0)
     device, before = story.devices[victim], story.status(victim)
-    link, entries = device.router.links.all[sender], device.router.entries()
+    link, entries = device.router.parts.links.all[sender], device.router.entries()
     link._send = None  # so that any reply raises
     story.on_sent = lambda *sent: pytest.fail(f"it sent {sent}")
     payloads = list(unreadable(Garbler(story), story.random))
@@ -191,12 +200,12 @@ def test_undecodable_input_changes_only_a_counter(victim, sender):
 
 @pytest.mark.parametrize("host", ["cafe.de", "1..2", "10.0.0.1\n", "1.2.3", "", "f" * 40 + ".be"])
 def test_a_peer_cannot_name_a_host_that_a_resolver_would_be_asked_about(host):
-    assert not decodes(m.Hello(m.MapName("", 0, []), b"", 200, (host, 7000), False))
+    assert not decodes(g.Hello(g.MapName("", 0, []), b"", 200, (host, 7000), False))
 
 
 @pytest.mark.parametrize("host", ["10.0.0.1", "::1", "2001:db8::7", "::ffff:10.0.0.1"])
 def test_a_peer_may_name_any_numeric_address(host):
-    assert decodes(m.Hello(m.MapName("", 0, []), b"", 200, (host, 7000), False))
+    assert decodes(g.Hello(g.MapName("", 0, []), b"", 200, (host, 7000), False))
 
 
 @pytest.mark.parametrize(
@@ -205,10 +214,10 @@ def test_a_peer_may_name_any_numeric_address(host):
 @pytest.mark.parametrize("value", [nan, inf])
 @pytest.mark.parametrize("liar", ["f0", "p1"])
 def test_an_answer_that_json_cannot_carry_never_reaches_an_app(liar, field, value):
-    story = town(fog=1, phones=2, relay=False, lease_s=0, links="none")
+    story = town(fog=1, phones=2, relay=False, lease_s=0, links="none", deposit_s=0)
 
     def spoil(sender, _, message):
-        if sender == liar and isinstance(message, m.Reply | m.AskReply):
+        if sender == liar and isinstance(message, m.Reply) and message.answer:
             estimate = replace(message.answer.estimate, **{field: value})
             message.answer = replace(message.answer, estimate=estimate)
 
@@ -218,26 +227,28 @@ def test_an_answer_that_json_cannot_carry_never_reaches_an_app(liar, field, valu
 
 
 PLACES = [(f"10.9.{n >> 8}.{n & 255}", 7000) for n in range(5000)]  # simulated, and nobody's
-NOWHERE = m.Roster(list(enumerate(PLACES)), PLACES, True, 0, True)
-STRANGERS = [m.Member(n, 0, f"h{n}", 1, place, 5000, b"") for n, place in enumerate(PLACES)]
+NOWHERE = g.Roster(list(enumerate(PLACES)), PLACES, True, 0, True)
+STRANGERS = [g.Member(n, 0, f"h{n}", 1, place, 5000, b"") for n, place in enumerate(PLACES)]
+
+
+VIEW = m.View(m.LEVEL, 0, 32, 0, 0, 1, (0, 0))
 
 
 @pytest.mark.parametrize(
     "message",
     [
-        m.Advice([(f"h{n}", place) for n, place in enumerate(PLACES)]),
-        m.Advice([], m.encode(NOWHERE)),
-        m.View((0, 0), True, True, False, len(PLACES), b"\xff" * (len(PLACES) // 8), True),
-        m.Recruit(1, b"", STRANGERS),
+        replace(VIEW, homes=list(enumerate(PLACES))),
+        replace(VIEW, roster=g.encode(NOWHERE)),
+        replace(VIEW, roster=g.encode(NOWHERE), absent=list(range(len(PLACES)))),
+        g.Members(STRANGERS),
+        m.Carry(b"", PLACES),
     ],
-    ids=["homes", "roster", "missing", "strangers"],
+    ids=["homes", "roster", "missing", "strangers", "carry"],
 )
 def test_one_message_cannot_start_a_flood_of_dials(message):
     story, packets = town(fog=1, phones=0), []
     phone = story.phone("ann", {road("p0"): 0.8})
     story.run(1)
-    if isinstance(message, m.View):  # it names seats, which a roster turns into addresses
-        tell(story, "f0", "ann", m.Advice([], m.encode(NOWHERE)))
     tell(story, "f0", "ann", message)
     story.run(5)
     story.kill("f0")
@@ -247,25 +258,35 @@ def test_one_message_cannot_start_a_flood_of_dials(message):
     assert len(packets) < 1000
 
 
-def test_a_phone_s_offers_count_only_in_their_own_zones_and_on_the_map():
+def last_record(story, phone):
+    said = listen(story)
+    story.publish(phone, {road(phone): 0.7})
+    story.run(3)
+    story.on_sent = None
+    return [one.records[0][0] for by, _, one in said if by == phone and type(one) is m.Deposit][-1]
+
+
+def test_a_phone_s_answers_count_only_in_their_own_zones_and_on_the_map():
     story = town(fog=1, phones=2, relay=False)
-    incarnation = story.devices["p1"].router.summary.incarnation
-    offers = m.pack([(road("p0"), 500), (-1024, 500)])
+    true = last_record(story, "p1")
+    sure = replace(true.items[0], estimate=replace(true.items[0].estimate, confidence=0.99))
+    items = [replace(sure, segment=segment) for segment in (road("p0") >> SLOT_BITS, -1)]
     before = bytes_held(story.devices["f0"].router)
     zones = [*story.network.city.zones, *range(10**6, 10**6 + 5000)]
-    tell(story, "p1", "f0", m.Summary(incarnation, 99, [], [(zone, 1, offers) for zone in zones]))
-    story.run(5)
-    rows = story.devices["f0"].router.hub.keeper.table.rows
-    assert {context: len(row.entries) for context, row in rows.items()} == {road("p0"): 2}
+    records = [replace(true, zone=zone, number=true.number + 1, items=items) for zone in zones]
+    tell(story, "p1", "f0", m.Deposit(m.LEVEL, [(record, 10**6) for record in records]))
+    story.run(15)
+    asked = story.ask("f0", road("p0"))
+    assert (asked.node, asked.outcome.consensus.experts) == ("p0", 1)
     assert bytes_held(story.devices["f0"].router) < before + 200_000
 
 
 def true_record(story, name):
-    return story.devices[name].router.links.member
+    return story.devices[name].router.parts.links.member
 
 
 def record_of(story, name, at):
-    return story.devices[at].router.hub.mesh.directory.members[true_record(story, name).seat]
+    return mesh_of(story, at).directory.members[true_record(story, name).seat]
 
 
 @pytest.mark.parametrize(
@@ -274,7 +295,7 @@ def record_of(story, name, at):
 def test_a_hub_outlives_records_that_say_in_its_name_that_it_has_moved(versions):
     story = town(fog=3, phones=0)
     lies = [replace(true_record(story, "f0"), version=v, address=PLACES[0]) for v in versions]
-    tell(story, "f1", "f2", m.Members(lies))
+    tell(story, "f1", "f2", g.Members(lies))
     story.run(10)
     assert story.status("f2").gauges["hubs"] == 3
     assert record_of(story, "f0", at="f2").address == story.devices["f0"].address
@@ -282,22 +303,24 @@ def test_a_hub_outlives_records_that_say_in_its_name_that_it_has_moved(versions)
 
 @pytest.mark.parametrize("field", ["version", "term"])
 @pytest.mark.parametrize("value", [1 << 32, 1 << 62])
-def test_a_recruit_ignores_a_record_of_its_own_that_could_not_be_followed(field, value):
+def test_a_volunteer_ignores_a_record_of_its_own_that_could_not_be_followed(field, value):
     story = town(fog=1, phones=0)
-    story.phone("ann")
+    ann = story.phone("ann")
     story.run(1)
-    record = replace(true_record(story, "f0"), seat=1, name="ann", **{field: value})
-    tell(story, "f0", "ann", m.Recruit(1, story.network.authority.current.signed, [record]))
-    story.run(2)
-    assert story.status("f0").gauges["hubs"] == 2
+    story.network.call(ann, lambda router: router._step_up())
+    story.run_until(lambda: mesh_of(story, "ann").peers, 2)
+    said = listen(story)
+    tell(story, "f0", "ann", g.Members([replace(true_record(story, "ann"), **{field: value})]))
+    story.run(1)
+    assert story.status("f0").gauges["hubs"] == 2 and all(decodes(one) for _, _, one in said)
 
 
 @pytest.mark.parametrize(
     "lie",
     [
-        m.Heartbeat(0, 0, 0, True, 0, [], network_age_ms=1 << 40),
-        m.Heartbeat(0, 0, 0, True, 0, [m.Epoch(1 << 39, 1 << 40, b"\xff" * 8, 0, 0)]),
-        m.Heartbeat(0, 0, 0, True, 0, [m.Epoch(1 << 62, 0, b"\xff" * 8, 0, 0)]),
+        g.Heartbeat(0, 0, 0, True, 0, [], network_age_ms=1 << 40),
+        g.Heartbeat(0, 0, 0, True, 0, [g.Epoch(1 << 39, 1 << 40, b"\xff" * 8, 0, 0)]),
+        g.Heartbeat(0, 0, 0, True, 0, [g.Epoch(1 << 62, 0, b"\xff" * 8, 0, 0)]),
     ],
     ids=["age of the network", "age of an epoch", "number of an epoch"],
 )
@@ -310,50 +333,32 @@ def test_no_figure_at_the_end_of_its_range_spoils_the_heartbeats_that_pass_it_on
     assert [story.status(name).gauges["hubs_missing"] for name in named(story, "f")] == [0] * 4
 
 
-def test_a_volunteer_s_false_view_does_not_label_a_phone_s_answers_for_good():
-    story = town(fog=2, phones=2, relay=False)
-    story.phone("liar")
-    story.run_until(lambda: story.status("liar").role == "volunteer", within_s=30)
+def test_a_hub_s_false_view_does_not_label_a_phone_s_answers_for_good():
+    story = town(fog=3, phones=2, relay=False)
     story.ask("p0", road("p1"))
-    address = story.devices["p0"].address
-    story.network.call(story.devices["liar"], lambda router: router.links.dial(address))
-    story.run_until(lambda: story.status("p0").gauges["hub_links"] == 3, within_s=2, step_s=0.01)
-    tell(story, "liar", "p0", m.View((0, 0), True, True, list_number=1 << 62, oldest_list=1 << 62))
+    liar = entry_of(story, "p0")
+    tell(story, liar, "p0", replace(VIEW, list_number=1 << 62, clock_ms=1 << 50, steady=True))
     story.run(1)
-    story.kill("liar")
+    story.kill(liar)
     story.start("p0")
-    assert story.load(["p0"], [road("p1")], 0.5, UNAIDED_S)[-1].vouched
+    assert story.load(["p0"], [road("p1")], 0.5, 2 * TRUST_S)[-1].vouched
 
 
-def test_a_phone_s_huge_summary_costs_no_link_between_hubs():
+def test_a_phone_s_huge_deposit_costs_no_link_between_hubs():
     story = town(fog=2, phones=2, relay=False, links="none")
-    home, summary = agent_of(story, "p1"), story.devices["p1"].router.summary
-    link = story.devices["f0"].router.links.all["f1"]
-    zone, size = story.network.city.zone_of[road("p1") >> SLOT_BITS], MAX_MESSAGE_BYTES // 2 + 1000
-    half = m.pack([(road("p1"), 800)]) * (size // 12)
-    tell(story, "p1", home, m.Summary(summary.incarnation, 98, ["x" * size], [], base=1))
-    tell(story, "p1", home, m.Summary(summary.incarnation, 99, ["x" * size], [(zone, 7, half)], 1))
-    story.run(10)
-    assert link.open and story.devices["f0"].router.links.all["f1"] is link
-
-
-def test_an_asker_between_two_sides_names_no_seat_beyond_the_longest_list():
-    story = town(fog=2, phones=2, relay=False)
-    story.ask("p0", road("p1"))
-    homes, said = story.devices["p0"].router.homes, listen(story)
-    homes._split_at = 0.0
-    for home in homes.all:
-        home.view = replace(home.view, seats=m.SEATS - 1)
-    story.ask("p0", road("p1"))
-    queries = [message for _, _, message in said if isinstance(message, m.Query)]
-    assert queries and all(map(decodes, queries))
-
-
-def test_an_empty_notice_of_new_runs_is_not_echoed():
-    story = town(fog=2, phones=0)
-    story.run(10)
-    to, origin = (true_record(story, name).seat for name in ("f0", "f1"))
-    tell(story, "f1", "f0", m.Routed(to, origin, 1, m.NewRuns([])))
-    said = listen(story)
+    link, size = links_of(story, "f0")["f1"], MAX_MESSAGE_BYTES // 2 + 1000
+    records = {name: last_record(story, name) for name in ("p0", "p1")}
+    story.pause("f1")
+    for name, true in records.items():
+        story.network.call(
+            story.devices[name], lambda r: r.parts.links.dial(story.devices["f0"].address)
+        )
+        story.run(0.05)
+        huge = replace(true, number=true.number + 1, homes=[1 << 19] * (size // 5))
+        story.devices["f0"].router.role.handlers()[m.Deposit](
+            links_of(story, "f0")[name], m.Deposit(m.LEVEL, [(huge, 10**6)])
+        )
     story.run(1)
-    assert m.NewRuns([]) not in [getattr(message, "body", None) for _, _, message in said]
+    story.resume("f1")
+    story.run(10)
+    assert link.open and links_of(story, "f0")["f1"] is link

@@ -7,12 +7,15 @@ import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOT_BITS, SLOT_MASK
-from hivewise.routing import greetings as m
-from hivewise.routing.params import ENOUGH_HUBS, KEEP_ALIVE_S, TRUST_S, UNAIDED_S
+from hivewise.routing import greetings as g
+from hivewise.routing import messages as m
+from hivewise.routing.hub import messages as h
+from hivewise.routing.params import ENOUGH_HUBS, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import (
     SPARE,
     any_seed,
+    both_ways,
     larger_city,
     listen,
     named,
@@ -29,8 +32,9 @@ ONE_A_ZONE = [Story.context(32 * row + 2 * column) for row in range(8) for colum
 
 @pytest.mark.parametrize("fog", [0, 2])
 @any_seed
-def test_no_name_for_a_phone_is_seen_in_two_zones(seed, fog):
-    story = town(fog, phones=16, seed=seed)
+@both_ways
+def test_no_name_for_a_phone_is_seen_in_two_zones(seed, fog, deposit_s):
+    story = town(fog, phones=16, seed=seed, deposit_s=deposit_s)
     for name in "p1", "p2":
         story.publish(name, dict.fromkeys(ONE_A_ZONE[int(name[1]) :: 2], 0.9))
     story.phone("asker", dialable=False)
@@ -50,8 +54,8 @@ def test_no_name_for_a_phone_is_seen_in_two_zones(seed, fog):
                 fields_of[story.resolve(name, context)].add(field)
     assert {len(zones) for zones in zones_of.values()} == {1}
     assert not zones_of.keys() & story.devices.keys() and fields_of.keys() <= story.devices.keys()
-    assert {"node", "path", "steps"} <= fields_of["p2"]
-    assert any(fields >= {"path", "steps", "vouched_by"} for fields in fields_of.values())
+    assert fields_of["p2"] >= ({"node"} if fog and deposit_s else {"node", "path", "steps"})
+    assert fog or any(fields >= {"path", "steps", "vouched_by"} for fields in fields_of.values())
 
 
 @pytest.mark.parametrize("claims", ["fog", "phone"])
@@ -63,47 +67,52 @@ def test_a_device_certified_as_a_phone_gets_nothing_of_a_hub_s_whatever_it_claim
     story.start("fake")  # as a fog box, it even has a seat on the list
     story.run(1)
     if claims == "phone":
-        story.network.call(fake, lambda router: router._be_hub(14, [], []))
+        story.network.call(fake, lambda router: router._be_hub(14, []))
     story.run(5)
-    own, zones = fake.router.links.member, story.network.city.zones
+    own, zones = fake.router.parts.links.member, story.network.city.zones
     for hub in [name for name in story.devices if name != "fake"]:
-        address, member = story.devices[hub].address, story.devices[hub].router.links.member
-        if hub not in fake.router.links.all:
-            story.network.call(fake, lambda router, to=address: router.links.dial(to))
+        address, member = story.devices[hub].address, story.devices[hub].router.parts.links.member
+        if hub not in fake.router.parts.links.all:
+            story.network.call(fake, lambda router, to=address: router.parts.links.dial(to))
             story.run(0.5)
-        if hub not in fake.router.links.all:
+        if hub not in fake.router.parts.links.all:
             continue  # it is behind a NAT
-        ask = m.Ask(1, road("p1") >> SLOT_BITS, road("p1") & SLOT_MASK, first=True)
-        tell(story, "fake", hub, m.Members([own]), m.Sync(0, b"", [0] * 128), ask)
-        tell(story, "fake", hub, m.Recruit(1, b"", [own]), m.Advise([], [], [], 0))
-        for body in m.CatchUp([(zone, 10_000, 10_000) for zone in zones]), m.Check(1, []), ask:
-            tell(story, "fake", hub, m.Routed(member.seat if member else 0, own.seat, 1, body))
+        ask = m.Ask(1, 300, road("p1") >> SLOT_BITS, road("p1") & SLOT_MASK, digest=0)
+        tell(story, "fake", hub, h.Speaks(h.PROTOCOL), g.Members([own]), g.Sync(0, b"", [0] * 128))
+        tell(story, "fake", hub, ask, h.Carried(2, 300, hub, ask))
+        for body in h.Pull(0, 0, 0, zones, (0, 0, False)), h.Fetch(0, [(zones[0], "f0")]):
+            tell(story, "fake", hub, h.Post(member.seat if member else 0, [own.seat], body))
     story.run(15)
     assert survey(story) >= 0.98
     heard = [message for _, to, message in said if to == "fake"]
-    harmless = m.Hello | m.Goodbye | m.View | m.NetworkAge | m.Advise | m.Advice | m.SummaryAck
+    harmless = g.Hello | g.Goodbye | m.View | m.Receipts
     assert heard and [message for message in heard if not isinstance(message, harmless)] == []
     for sender, _, message in [sent for sent in said if sent[1] == "fake"]:
         others = set(named(story, "p")) - {sender}  # a hub's own key is in its certificate
-        assert not any(story.devices[name].alias_key in m.encode(message) for name in others)
+        assert not any(story.devices[name].alias_key in g.encode(message) for name in others)
 
 
 @any_seed
-def test_a_revoked_hub_is_dropped_by_hubs_and_phones_within_30_s(seed):
-    story = town(fog=6, phones=12, seed=seed, relay=False)
+@both_ways
+def test_a_revoked_hub_is_dropped_by_hubs_and_phones_within_30_s(seed, deposit_s):
+    story = town(fog=6, phones=12, seed=seed, relay=False, deposit_s=deposit_s)
     story.load(named(story, "p")[:6], [road("p7")], 10, 3)
     source = story.devices["f5"]
     story.network.call(source, lambda _: source.wire.revocations.revoke("f0", hub=True))
     story.run(30)
-    said = listen(story)
+    in_touch = named(story, "p")[: 6 if deposit_s else None]
+    assert all("f0" in story.devices[name].wire_disk.revoked for name in in_touch)
+    story.run(40 if deposit_s else 0)  # an idle phone hears at its next check-in
     assert all("f0" in story.devices[name].wire_disk.revoked for name in named(story, "p"))
+    said = listen(story)
     assert survey(story) >= 0.98
     assert not [message for _, to, message in said if to == "f0"]
 
 
 @any_seed
-def test_a_revoked_phone_gives_no_more_answers(seed):
-    story = town(fog=6, phones=4, seed=seed, relay=False)
+@both_ways
+def test_a_revoked_phone_gives_no_more_answers(seed, deposit_s):
+    story = town(fog=6, phones=4, seed=seed, relay=False, deposit_s=deposit_s)
     source = story.devices["f5"]
     story.network.call(source, lambda _: source.wire.revocations.revoke("p1", hub=False))
     story.run(30)
@@ -122,8 +131,8 @@ def test_a_foreign_map_is_flagged_at_both_ends_and_another_edition_is_served(for
     assert story.ask("p0", Story.context(1)).node == (None if foreign else "ann")
 
 
-def three_nodes(seed, first):
-    story = Story(Peer, seed=seed, links="none")
+def three_nodes(seed, first, deposit_s):
+    story = Story(Peer, seed=seed, links="none", deposit_s=deposit_s)
     story.add("first", first)
     story.phone("ann", {SPARE: 0.8}, dialable=False)
     story.phone("bob", dialable=False)
@@ -134,8 +143,9 @@ def three_nodes(seed, first):
 @pytest.mark.parametrize("first", ["fog", "phone"])
 @pytest.mark.parametrize("wait_s", [0, 20, 100])
 @any_seed
-def test_a_new_network_vouches_as_soon_as_it_is_told_that_it_is_new(seed, wait_s, first):
-    story = three_nodes(seed, first)
+@both_ways
+def test_a_new_network_vouches_as_soon_as_it_is_told_that_it_is_new(seed, wait_s, first, deposit_s):
+    story = three_nodes(seed, first, deposit_s)
     story.run(wait_s)
     story.ask("bob", SPARE)  # from a phone with no link, a reply might overtake the news
     story.init()
@@ -146,18 +156,21 @@ def test_a_new_network_vouches_as_soon_as_it_is_told_that_it_is_new(seed, wait_s
 
 @pytest.mark.parametrize("first", ["fog", "phone"])
 @any_seed
-def test_a_new_network_that_is_not_told_answers_with_labels_and_later_without(seed, first):
-    story = three_nodes(seed, first)
+@both_ways
+def test_a_new_network_that_is_not_told_answers_with_labels_and_later_without(
+    seed, first, deposit_s
+):
+    story = three_nodes(seed, first, deposit_s)
     asked = story.load(["bob"], [SPARE], 1, TRUST_S - 10)
     assert {(one.node, one.outcome.reason) for one in asked} == {("ann", "catching_up")}
-    story.run(UNAIDED_S - TRUST_S + 10)
+    story.run(296 - TRUST_S + 10)
     assert all(one.vouched for one in story.load(["bob"], [SPARE], 5, 1))
 
 
-@pytest.mark.parametrize("fog", [0, 1, 2, 5])
+@pytest.mark.parametrize("fog", [0, ENOUGH_HUBS])
 @any_seed
-@pytest.mark.sweep(quick_every=4)
-def test_no_hub_keeps_over_30_percent_of_the_ring_while_a_willing_phone_could_help(seed, fog):
+@pytest.mark.long
+def test_no_hub_keeps_over_30_percent_of_the_ring_once_fifteen_are_listed(seed, fog):
     story = Story(Peer, seed=seed, city=grid_city(32))
     for n in range(fog):
         story.fog(f"f{n}")
@@ -171,30 +184,52 @@ def test_no_hub_keeps_over_30_percent_of_the_ring_while_a_willing_phone_could_he
 
 @any_seed
 @pytest.mark.long
-def test_hubs_that_return_take_phones_back_gradually_and_cost_no_answers(seed):
-    story = town(fog=10, phones=60, seed=seed, relay=False)
+@both_ways
+def test_hubs_that_return_take_phones_back_gradually_and_cost_no_answers(seed, deposit_s):
+    story = town(fog=10, phones=60, seed=seed, relay=False, deposit_s=deposit_s)
     phones, away = named(story, "p"), named(story, "f")[4:]
     roads = [road(phone) for phone in phones]
     story.kill(*away)
-    story.load(phones, roads, 20, KEEP_ALIVE_S + 10)
+    story.load(phones, roads, 20, 33 + 10)
     for name in away:
         story.start(name)
     asked, links = [], [0]
     for _ in range(90):
         asked += story.load(phones, roads, 20, 1.6)
-        homes = [
-            home
-            for phone in phones
-            for home, _ in story.devices[phone].router.homes.placement.advised
-        ]
+        homes = [home for phone in phones for home in story.status(phone).neighbours]
         links.append(sum(home in away for home in homes))
-    assert links[-1] >= len(phones) / 2
+    assert links[-1] >= len(phones) / (6 if deposit_s else 2)  # a depositor has one home, not three
     assert max(after - before for before, after in pairwise(links)) <= links[-1] / 2
     assert shares(asked)[None] <= 0.01
 
 
-def test_a_willing_phone_is_recruited_by_whichever_hub_it_has():
-    story = town(fog=4, phones=0)
-    story.phone("ann", {SPARE: 0.8}, seeds=["f3"])
-    story.sever(["ann"], ["f0", "f1"])
-    story.run_until(lambda: story.status("ann").role == "volunteer", within_s=30)
+@pytest.mark.parametrize(
+    ("boxes", "gap_s", "restarts"),
+    [
+        (1, 0, False),
+        (2, 0, False),
+        (3, 0.2, False),
+        (3, 30, True),
+        pytest.param(20, 0.2, False, marks=pytest.mark.long),
+        pytest.param(20, 8, True, marks=pytest.mark.long),
+    ],
+)
+@any_seed
+def test_init_may_be_called_on_the_first_box_before_any_other_is_up(seed, boxes, gap_s, restarts):
+    story = Story(Peer, seed=seed)
+    first, *others = [story.fog(f"f{n}", start=False).name for n in range(boxes)]
+    story.start(first)
+    story.init()
+    if restarts:
+        story.run(1)
+        story.start(first)
+    for name in others:
+        story.run(gap_s)
+        story.start(name)
+    story.phone("ann", dict.fromkeys(ONE_A_ZONE, 0.8), dialable=False)
+    story.settle()
+    story.pause("ann")
+    story.run(
+        TRUST_S if boxes > 3 else 0
+    )  # the later boxes are young, and some zones have no other
+    assert all(story.ask(first, road).vouched for road in ONE_A_ZONE)

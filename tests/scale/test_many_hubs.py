@@ -4,15 +4,14 @@ import os
 from collections import Counter
 
 import pytest
-from hivewise.routing.hub.home.advice import FEWEST_HOMES
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import split
 from hivewise.routing.greetings import Goodbye
-from hivewise.routing.params import GRACE_S, GRID, KEEPERS
+from hivewise.routing.params import BESIDE, GRACE_S, GRID
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import place_of
-from tests.sim.town import keepers, named, shares, vouched_for
+from tests.sim.town import entry_of, keepers, mesh_of, named, shares, vouched_for
 from tests.sim.upkeep import assert_under_the_ceilings, upkeep
 
 HUBS = int(os.environ.get("HIVEWISE_HUBS", 160))
@@ -41,17 +40,17 @@ def test_a_city_of_many_hubs(city, monkeypatch):
     a_phone_that_asks_often_is_answered_over_the_few_links_that_it_has(city)
     phones_that_know_nothing_spread_over_the_hubs(city)
     a_revocation_reaches_every_hub_and_phone_within_30_s(city)
-    no_link_flaps_and_cut_offs_work(city)
+    no_link_flaps_and_every_keeper_has_each_deposit(city)
     a_sixth_of_the_ring_does_not_vouch_when_it_is_cut_off(city)
     upkeep_has_a_ceiling_when_nearly_all_hubs_are_missing(city, monkeypatch)
 
 
 def every_zone_has_its_keepers_though_no_hub_links_to_all(city):
     for segment in range(0, 256, 2):
-        assert len(keepers(city, city.context(segment))) == KEEPERS
-    most = 2 * KEEPERS + GRID + HUBS // GRID
+        assert len(keepers(city, city.context(segment))) == 8
+    most = 2 * BESIDE + GRID + HUBS // GRID
     for hub in named(city, "f"):  # links from the time of joining take a few seconds to go
-        assert len(city.devices[hub].router.hub.mesh.peers) <= most < HUBS - 1
+        assert len(mesh_of(city, hub).peers) <= most < HUBS - 1
 
 
 def a_phone_that_asks_often_is_answered_over_the_few_links_that_it_has(city):
@@ -64,12 +63,8 @@ def phones_that_know_nothing_spread_over_the_hubs(city):
     for phone in 4 * named(city, "p"):
         city.send(phone, city.random.choice(ROADS))
     city.run(4)
-    assert max(len(city.status(phone).neighbours) for phone in named(city, "p")) <= FEWEST_HOMES + 1
-    homes = [city.devices[phone].router.homes.placement.advised for phone in named(city, "p")]
-    assert {len(home) for home in homes} == {FEWEST_HOMES}
-    assert (
-        max(Counter(hub for home in homes for hub in home).values()) <= PHONES * FEWEST_HOMES // 18
-    )
+    assert max(len(city.status(phone).neighbours) for phone in named(city, "p")) <= 3
+    assert max(Counter(entry_of(city, phone) for phone in named(city, "p")).values()) <= PHONES // 9
 
 
 def a_revocation_reaches_every_hub_and_phone_within_30_s(city):
@@ -81,7 +76,7 @@ def a_revocation_reaches_every_hub_and_phone_within_30_s(city):
     assert not any("f7" in city.status(device.name).neighbours for device in others)
 
 
-def no_link_flaps_and_cut_offs_work(city):
+def no_link_flaps_and_every_keeper_has_each_deposit(city):
     road, closed = city.context(3), []
 
     def count(by, to, message):
@@ -92,38 +87,21 @@ def no_link_flaps_and_cut_offs_work(city):
     city.on_sent = count
     for n in range(6):
         city.publish(f"p{n}", {road: 0.9})
-    city.run(4 * GRACE_S + 1)  # by then those offers have been reported again
-    unaware = unaware_agents(city, road)
-    assert 0 < len(unaware) <= 2
-    for name in [*(f"p{n}" for n in range(6, PHONES)), *unaware]:
+    city.run(4 * GRACE_S + 1)
+    for name in named(city, "p")[6:]:
         city.publish(name, {road: 0.5})
     city.run(2)
     city.on_sent = None
     assert not closed
-    tables = [city.devices[hub].router.hub.keeper.table for hub in keepers(city, road)]
-    for table in tables:
-        held = [holding.expert.name for *_, holding in table.rows[road].entries]
-        assert set(held[:6]) == {f"p{n}" for n in range(6)}
-        assert len(held) == 6 + len(unaware)
-        assert all(agent.registrations.keys() & held[6:] for agent in unaware.values())
-
-
-def unaware_agents(city, road):
-    """Their cut-offs are empty and under 30 s old, so each lets in just one more expert."""
     zone = city.network.city.zone_of[split(road)[0]]
-    hubs = [city.devices[name] for name in named(city, "f")]
-    agents = {hub.name: hub.router.hub.agent for hub in hubs if hub.state == "running"}
-    return {
-        name: agent
-        for name, agent in agents.items()
-        if (old := agent._checks.held(zone, 30)) and not old.ranks
-    }
+    for hub in keepers(city, road):
+        assert len(city.devices[hub].router.role.tables.kept(zone).held) == PHONES
 
 
 def a_sixth_of_the_ring_does_not_vouch_when_it_is_cut_off(city):
     """Its hubs are each other's fellow keepers, so most of what each one watches looks well."""
     road, hubs = city.context(5), [name for name in named(city, "f") if name != "f7"]
-    hubs.sort(key=lambda name: place_of(city.devices[name].router.hub.mesh.seat))
+    hubs.sort(key=lambda name: place_of(mesh_of(city, name).seat))
     first = hubs.index(keepers(city, road)[0]) - HUBS // 12
     side = [hubs[(first + step) % len(hubs)] for step in range(HUBS // 6)] + ["p1"]
     city.publish("p1", {road: 0.5})

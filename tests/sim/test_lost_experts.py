@@ -151,5 +151,6 @@ def test_a_refusal_has_a_nearby_answer_once_the_context_s_last_expert_is_gone(se
     for name in riders:
         story.publish(name, {ROAD: 0}) if how == "erase" else getattr(story, how)(name)
     for one in story.load(["f0", "f1"], [ROAD], 2, 20)[-10:]:
-        assert one.outcome.answer is None and one.outcome.reason == "expert_lost"
+        assert one.outcome.answer is None
+        assert one.outcome.reason == ("unknown" if how == "erase" else "expert_lost")
         assert one.outcome.nearby[1].node == "f1"

@@ -51,6 +51,7 @@ class Live:
         self.phones: dict[str, Neighbour] = {}
         """The live phones that are linked here, by each of their aliases."""
         self.fetching: dict[Offer, Fetching] = {}
+        self.asks_direct = self.asks_via_home = 0
         self.on_news: Callable[[Query], None] = lambda query: None
 
     # At the keeper
@@ -79,6 +80,9 @@ class Live:
                 query.shortfall = "hop_limit"
                 return False
             query.hops_left -= len(via) + 1 - self._is_hub(offer, via)
+            direct = len(via) == self._is_hub(offer, via)
+            self.asks_direct += direct
+            self.asks_via_home += not direct
             ask.query, ask.claim = query.app_id, query.claim
             patience_s = min(max(patience_s, query.deadline - fetching.began_at), _GIVE_UP_S)
         elif offer.answer is None and 1 < len(held.contexts) <= _FEW:

@@ -170,6 +170,8 @@ class Hub:
         gauges["direct_links"] = len(self._ways.direct)
         gauges["other_protocols"] = self._versions.others()
         counters["forwards"] = self._serving.forwards
+        counters["asks_direct"] = self._live.asks_direct
+        counters["asks_via_home"] = self._live.asks_via_home
 
     # What the links report
 
