@@ -23,7 +23,7 @@ def street(seed=1, boxes=1, links="mobile", **others):
 
 
 def doze(story, *names):
-    """Their radios are idle, as if the carrier had cut the tail short, and have just missed a turn."""
+    """A carrier idles their radios early, and they have just missed a turn."""
     story.run(11)
     for name in names or ["ann"]:
         story.network.call(story.devices[name], lambda router: router.notify("network_changed"))

@@ -71,6 +71,7 @@ class Hub:
         self._review_at = self._sweep_at = self._report_at = -inf
         self._alone_at, self._sure_at, self._retire_at = now, now, inf
         self._needy: list[int] = []
+        self._footing = 0, False
         self._timer: Timer = host.agenda.at(now, self._tick)
 
     def start(self) -> None:
@@ -79,11 +80,6 @@ class Hub:
         self._parts.links.greet_all()
         for link in self._parts.links.all.values():
             self.linked(link)
-        self._announce_list()
-
-    def _announce_list(self) -> None:
-        if (observer := self._parts.host.observer) is not None:
-            observer.keeps(None, list(self.mesh.directory.seating.seat_of))
 
     def handlers(self) -> dict[type, Callable[[Neighbour, Any], None]]:
         directory, from_hub = self.mesh.directory, self._from_hub
@@ -91,6 +87,7 @@ class Hub:
             m.Question: partial(self._timely, self._serving.on_question),
             m.CheckIn: partial(self._timely, self._riders.on_check_in),
             m.Deposit: self._riders.on_deposit,
+            m.Carry: partial(self._timely, self._riders.gathering.on_carry),
             h.Speaks: self._on_speaks,
             h.Passed: partial(from_hub, self._serving.on_passed),
             h.Carried: partial(from_hub, self._live.on_carried),
@@ -106,7 +103,6 @@ class Hub:
 
     def adopt_list(self) -> None:
         self.mesh.adopt_list()
-        self._announce_list()
         if not self.mesh.directory.unseated:
             self.tables.place()
 
@@ -170,6 +166,7 @@ class Hub:
         gauges["direct_links"] = len(self._ways.direct)
         gauges["other_protocols"] = self._versions.others()
         counters["forwards"] = self._serving.forwards
+        counters |= self._serving.judged
         counters["asks_direct"] = self._live.asks_direct
         counters["asks_via_home"] = self._live.asks_via_home
 
@@ -296,6 +293,10 @@ class Hub:
 
     def _deposit(self) -> None:
         """A hub is asked live, and is its own home."""
+        footing = self.mesh.directory.seating.number, self.hearing.has_most(self._agenda.now)
+        if footing != self._footing:  # receipts may have become possible, though no hub came back
+            self._footing = footing
+            self._parts.depositing.hubs_changed([])
         records = self._parts.depositing.due(0.0, [self.mesh.seat], self.tables.clock.ahead_s)
         if records:
             self._intake.take(records, self._on_receipts)
