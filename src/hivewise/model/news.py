@@ -18,10 +18,12 @@ from hivewise.model.sifting import median
 
 
 class Verdict:
-    def __init__(self, consensus: Consensus, place: int, disputed: bool, behind: list[int]) -> None:
+    def __init__(
+        self, consensus: Consensus, winners: list[int], disputed: bool, behind: list[int]
+    ) -> None:
         self.consensus, self.disputed = consensus, disputed
-        self.place = place
-        """Of the estimate to reply with."""
+        self.winners = winners
+        """The place of the estimate to reply with, and then of any that could stand in for it."""
         self.behind = behind
         """The places of all that shaped it."""
 
@@ -33,9 +35,14 @@ def judge(
     consensus, place, disputed = weigh(estimates, exit, road)
     behind = chosen(estimates, exit)
     if disputed or not (witnesses := _witnesses(estimates, days, exit)):
-        return Verdict(consensus, place, disputed, behind)
+        return Verdict(consensus, _like(estimates, place) if place else [0], disputed, behind)
     behind = sorted({*behind, *[one.place for one in witnesses]})
-    return Verdict(pooled(witnesses, road), place, True, behind)
+    return Verdict(pooled(witnesses, road), [0], True, behind)
+
+
+def _like(estimates: Sequence[Estimate], first: int) -> list[int]:
+    times = [Opinion(one, 0, False).time for one in estimates]
+    return [n for n in range(first, len(times)) if abs(times[n] - times[first]) <= TWO_AGAINST[1]]
 
 
 def _witnesses(

@@ -1,16 +1,20 @@
 """What devices and keepers must agree on about records and answers."""
 
+from datetime import date
 from hashlib import blake2s
 from math import isfinite
 from typing import Final
 from zlib import crc32
 
+from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
+from hivewise.model.context import describe_slot
 from hivewise.routing.interface import Answer
 
 LIVE_S: Final = 250.0
 """The lease on the offers of a device that is asked live. A dead one causes labels for this long,
 and with less it would have to renew them more than once a minute."""
+_LAST_DAY: Final = date.max.toordinal()
 MOST_HOMES: Final = 8
 HELD_S: Final = 10.0
 """An entry gives up a record that has no receipt by then. Its device sends it again."""
@@ -25,6 +29,13 @@ def seal_of(mark: int, zone: int) -> bytes:
 
 def register_of(city: CityMap) -> int:
     return crc32(city.register.encode())
+
+
+def is_of_its_day(calendar: Calendar, slot: int, day: int) -> bool:
+    """An asker that has just woken may not know that the date has been made a holiday."""
+    if not 0 < day <= _LAST_DAY:
+        return True
+    return calendar.days_of(date.fromordinal(day)) == describe_slot(slot)[0]
 
 
 def confidence_of(answer: Answer | None) -> int:

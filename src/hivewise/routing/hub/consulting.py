@@ -5,8 +5,8 @@ and its answer may then be repeated for a second. After that it still serves as 
 consensus, until the expert's record says that something has changed.
 """
 
-from datetime import date
 from functools import cache, partial
+from itertools import takewhile
 from math import inf
 from typing import Final
 
@@ -15,7 +15,6 @@ from hivewise.model.context import (
     SLOT_BITS,
     SLOT_MASK,
     Context,
-    describe_slot,
     slot_distance,
     slots_like,
 )
@@ -29,12 +28,11 @@ from hivewise.routing.hub.tables import Tables
 from hivewise.routing.interface import Answer, Host
 from hivewise.routing.messages import Reply
 from hivewise.routing.params import LEASE_S, OPINION_S
-from hivewise.routing.records import confidence_of, is_near
+from hivewise.routing.records import confidence_of, is_near, is_of_its_day
 from hivewise.routing.rule import Hearing
 
 _MOST_EXITS: Final = 16
 """A row remembers its verdicts for so many. An asker may name any road as its exit."""
-_LAST_DAY: Final = date.max.toordinal()
 _SLOW_S: Final = 0.11
 """An expert that has not answered by then has its runner-up asked too."""
 _SPARE_S: Final = 0.12
@@ -127,8 +125,8 @@ class Consulting:
         reply = Reply(0, keeper=query.name, best=best, edition=self._host.city.edition)
         if voices:
             verdict = self._judge(table, context, exit, voices)
-            winner = voices[verdict.place]
-            due = [] if winner.fresh or winner.offer is None else [winner.offer]
+            ahead = takewhile(lambda one: not one.fresh, [voices[n] for n in verdict.winners])
+            due = [one.offer for one in ahead if one.offer is not None]
             if due and self._waits(query, self._ask_better(query, due, 0)):
                 return None
             self._give(verdict, voices, reply, query)
@@ -194,7 +192,8 @@ class Consulting:
             return self._agenda.now < offer.asked_at + self._host.settings.lease_s
         if offer in query.asked:
             return offer.node in query.reached
-        lease_s = LEASE_S if offer in query.awaited else self._host.settings.lease_s
+        came = offer not in self._live.fetching and offer.asked_at > offer.held.failed_at
+        lease_s = LEASE_S if came and offer in query.awaited else self._host.settings.lease_s
         # To reply with an opinion that it sent for would hide a hop.
         return self._agenda.now < offer.asked_at + lease_s and offer not in query.aside
 
@@ -285,8 +284,8 @@ class Consulting:
     def _give(
         self, verdict: Verdict, voices: list[Voice], reply: Reply, query: Query | None
     ) -> None:
-        """If the winner cannot be had, the leader stands in for it. The reply is then disputed."""
-        winner = voices[verdict.place] if voices[verdict.place].fresh else voices[0]
+        """If none of those who outvoted the leader can be had, it stands in for them."""
+        winner = next((voices[n] for n in verdict.winners if voices[n].fresh), voices[0])
         settings, offer = self._host.settings, winner.offer
         reply.answer, reply.consensus = winner.answer, verdict.consensus
         reply.reason = "disputed" if verdict.disputed else ""
@@ -301,16 +300,10 @@ class Consulting:
 
     def _vouches(self, query: Query, table: Table) -> bool:
         now, hearing = self._agenda.now, self._hearing
-        if not self._is_of_its_day(query.question.slot, query.question.day):
+        if not is_of_its_day(self._host.calendar(), query.question.slot, query.question.day):
             return False
         for seat, since_ms, until_ms in query.question.witnesses:
             if not hearing.was_with(seat, now - since_ms / 1000, now - until_ms / 1000, now):
                 return False
         relayed = all(hearing.has_been_with(seat, now) for seat in query.relays)
         return relayed and table.standing.vouches(hearing, now)
-
-    def _is_of_its_day(self, slot: int, day: int) -> bool:
-        """An asker that has just woken may not know that the date has been made a holiday."""
-        if not 0 < day <= _LAST_DAY:
-            return True
-        return self._host.calendar().days_of(date.fromordinal(day)) == describe_slot(slot)[0]
