@@ -2,53 +2,24 @@
 
 import json
 from functools import partial
-from pathlib import Path
 
 import pytest
-from msgspec import msgpack
+from msgspec import inspect, msgpack
 
-from hivewise.model.estimate import Consensus, Estimate, Figures, Stops, Turn
+from hivewise.model.estimate import Estimate
 from hivewise.routing import messages as m
-from hivewise.routing.interface import Answer, Step
+from hivewise.routing.greetings import encode
+from hivewise.routing.interface import Answer
+from hivewise.routing.params import TRUST_S
 from hivewise.routing.peer import Peer
-from tests.deposits.town import ROAD, Town
+from tests.deposits.samples import BYTES, KINDS, sample
+from tests.deposits.town import ROAD, SPARE, Town
+from tests.links.pair import Note, Pair
+from tests.routing.garble import fields_within
 
-RELEASES = json.loads(Path(__file__).with_name("wire.json").read_text())
-
-STOPS = Stops(0.25, 30.0, 10.0, 50.0, 0.125)
-TURN = Turn(8, Figures(70.0, 50.0, 90.0, 0.25, 3, 0.5, -0.5, STOPS))
-ESTIMATE = Estimate(60.0, 45.0, 80.0, 0.75, 12, 0.0625, -1.0, STOPS, (TURN,), True)
-ANSWER, ITEM = Answer("~a1", 77, ESTIMATE), m.Item(7, 288, 77, ESTIMATE)
-RECORD = m.Record(5, "~a1", b"sealseal", 9, [ITEM], [(7, 33, 500)], [32], 4, [(6, [ITEM])], 2, 3)
-ATTEMPT = m.Attempt(4, 1, 36)
-QUESTION = m.Question(
-    1, 300, 1, 99, 7, 288, 8, 3, 2, 739990, 9, [(34, 6, 5)], ANSWER, True, ATTEMPT
-)
-POOL = Consensus(61.0, 44.0, 82.0, 3, STOPS, True, 30, True, True)
-REPLY = m.Reply(
-    *(1, 20, 3, ANSWER, "disputed", "f1", ["f2"], 4, True, POOL, 800, 2),
-    *((33, ANSWER, True), [Step("f1", "f2", 0.5, "keeps the zone")], 6),
-)
-HOME = "10.0.0.1", 7400
-SAMPLES = [
-    m.CheckIn(1, 2, [5], True, True, 3, [32]),
-    m.View(1, 2, 32, 3, 4, 9, (5, 8), 5, True, 6, [33], [7], [(34, HOME)], b"roster"),
-    m.Deposit(1, [(RECORD, 1000)]),
-    m.Receipts([m.Receipt(5, 9, True, True, "outbid", 10)]),
-    QUESTION,
-    REPLY,
-    m.Ask(1, 300, 7, 288, 2),
-    m.Ping(1),
-    m.Pong(1, 20, 3),
-    m.KeeperSilent(1),
-    m.Route(1, 300, 1, 99, [(7, 288, 9)], 8, 3, 2, 739990, [(34, 6, 5)], [(0, ANSWER)], ATTEMPT),
-    m.Replies([REPLY]),
-    m.Copy(1, 5, 2, 3, [(RECORD, 1000)], 4, True),
-    m.WantCopy(1, [(5, 2)]),
-    m.Appoint([5]),
-    m.Refer([5], HOME, 1000),
-]
-every_sample = pytest.mark.parametrize("sample", SAMPLES, ids=lambda one: type(one).__name__)
+RELEASES = json.loads(BYTES.read_text())
+ANSWER = Answer("~a1", 77, Estimate(60.0, 45.0, 80.0, 0.75, 12, 0.0625, -1.0))
+every_kind = pytest.mark.parametrize("kind", KINDS, ids=lambda kind: kind.__name__)
 
 
 def begins_with(new, old):
@@ -65,28 +36,79 @@ def grown(value):
     return [grown(one) for one in value] if isinstance(value, list | tuple) else value
 
 
-def test_every_message_has_sample_bytes():
-    assert [type(sample) for sample in SAMPLES] == list(m.FROZEN)
-    assert {kind.__name__ for kind in m.FROZEN} == {
-        name for one in RELEASES.values() for name in one
-    }
+def test_every_message_that_a_phone_sends_or_takes_is_frozen():
+    town, sent = Town(2, live=True), set()
+    town.on_sent = lambda by, to, one: "ann" in (by, to) and sent.add(type(one))
+    town.start("ann")
+    town.said_for(3, "ann"), town.said_for(3)
+    assert sent | town.devices["ann"].router.role.handlers().keys() <= set(KINDS)
+    assert {kind.__name__ for kind in KINDS} == {name for one in RELEASES.values() for name in one}
 
 
-@every_sample
-def test_each_releases_bytes_mean_what_they_did_and_are_still_what_is_sent(sample):
-    for release in RELEASES.values():
-        data = bytes.fromhex(release[type(sample).__name__])
-        assert msgpack.decode(data, type=type(sample)) == sample
-        assert begins_with(msgpack.decode(msgpack.encode(sample)), msgpack.decode(data))
+@every_kind
+def test_each_releases_bytes_are_still_read_and_still_begin_what_is_sent(kind):
+    for release in [one for one in RELEASES.values() if kind.__name__ in one]:
+        data = bytes.fromhex(release[kind.__name__])
+        for message in sample(kind), msgpack.decode(data, type=kind):
+            assert begins_with(msgpack.decode(encode(message)), msgpack.decode(data))
 
 
-@every_sample
-def test_fields_that_a_later_release_adds_are_skipped(sample):
-    assert msgpack.decode(msgpack.encode(grown(sample)), type=type(sample)) == sample
+@every_kind
+def test_fields_that_a_later_release_adds_are_skipped(kind):
+    assert msgpack.decode(encode(grown(sample(kind))), type=kind) == sample(kind)
 
 
-@pytest.mark.parametrize(("answer", "shown"), [(ANSWER, "catching_up"), (None, "no_route")])
-def test_a_phone_reads_a_later_hubs_reply_past_a_new_tag_field_and_reason(answer, shown):
+def test_a_later_release_may_send_longer_lists():
+    """A calendar's disputes span about a year, whatever the release."""
+    fields = [field for _, field in fields_within(*KINDS)]
+    lists = [field for field in fields if isinstance(field.type, inspect.CollectionType)]
+    assert {field.name for field in lists if field.type.max_length} <= {"disputed", "turns"}
+
+
+FRAMES = {
+    "cast": "00 0006 91930107c400",
+    "copy": "03 000a 00000001 91930107c400",
+    "data": "01 000f 00000000 1234 00000005930107c400",
+    "probe": "04 0006 00000000 1234",
+}
+ACK = "02 0009 00000001 0000 1234 00"
+
+
+@pytest.mark.parametrize("frame", FRAMES)
+def test_these_are_the_bytes_of_each_frame(frame):
+    pair, sent = Pair(linked=False, links="none"), {"ann": [], "bob": []}
+    pair.dial("ann", "bob")
+    pair.run(1)
+    ann, bob = pair.link("ann"), pair.link("bob")
+    for name, payloads in sent.items():
+        pair.link(name)._send = lambda payload, *_, to=payloads: to.append(payload)
+    pair.ann.endpoint.agenda.now = (0x10001234 + 0.5) / 1000
+    {
+        "cast": partial(ann.cast, Note(7)),
+        "copy": partial(ann.cast, Note(7), True),
+        "data": partial(ann.send, Note(7)),
+        "probe": ann.probe,
+    }[frame]()
+    ann.flush()
+    assert set(sent["ann"]) == {bytes.fromhex(FRAMES[frame])}
+    bob.receive(bytes.fromhex(FRAMES[frame]))
+    bob.flush()
+    assert pair.bob.heard == [Note(7)] * (frame != "probe")
+    assert sent["bob"] == [bytes.fromhex(ACK)] * (frame in ("data", "probe"))
+
+
+@pytest.mark.source
+@pytest.mark.parametrize("live", [False, True])
+def test_a_network_works_when_every_message_and_part_has_a_further_field(live, monkeypatch):
+    for module in "casts", "stream":
+        monkeypatch.setattr(f"hivewise.links.{module}._encode", lambda one: encode(grown(one)))
+    town = Town(live=live)
+    assert (town.says(), town.says(context=SPARE)) == (("ann", None), (None, "unknown"))
+    assert not any(town.status(name).counters["malformed"] for name in town.devices)
+
+
+@pytest.mark.parametrize("answer", [ANSWER, None])
+def test_a_phone_reads_a_later_hubs_reply_past_a_new_tag_field_and_reason(answer):
     town = Town(1, links="none")
     box = town.devices["f0"]
 
@@ -97,7 +119,7 @@ def test_a_phone_reads_a_later_hubs_reply_past_a_new_tag_field_and_reason(answer
 
     box.router.parts.links.endpoint.handlers[m.Question] = as_a_later_hub
     outcome = town.ask("cat", ROAD).outcome
-    assert (outcome.answer, outcome.reason) == (answer, shown)
+    assert (outcome.answer, outcome.reason) == (answer, "road_works")
 
 
 def test_a_phone_that_is_too_old_is_told_to_upgrade():
@@ -134,3 +156,25 @@ def test_both_halves_label_while_listed_hubs_speak_another_protocol():
     town.run(140)
     assert town.says("f0")[1] == town.says("f5")[1] == "catching_up"
     assert town.status("f5").gauges["other_protocols"] == 3
+
+
+def test_upgraded_boxes_label_until_the_last_box_of_0_6_0_is_switched_off():
+    """It only answers pings, in its own version, and only their disks say where it is."""
+    town = Town(6)
+    *upgraded, old = [town.devices[name] for name in town.all_boxes]
+    members = [device.router.parts.links.member for device in (*upgraded, old)]
+    town.kill(*town.all_boxes)
+
+    def answer_as_0_6_0(by, to, _):
+        if to is old:
+            by.wire.other_versions[old.address] = by.agenda.now
+
+    town.network.on_send = answer_as_0_6_0
+    for box in upgraded:
+        town.start(box.name, encode([False, True, 1, [["f1", old.address]], b"", members, []]))
+    town.run(TRUST_S + 20)
+    assert town.says() == ("ann", "catching_up")
+    assert town.status("f0").gauges["other_protocols"] == 1
+    town.network.on_send = None
+    town.run(TRUST_S + 30)
+    assert town.says() == ("ann", None)
