@@ -194,8 +194,8 @@ class Peer:
         self._take_listed_seat()
 
     def notify(self, event: Event) -> None:
-        """Sleeping and waking need no warning: a phone owes the network nothing meanwhile."""
-        if event == "network_changed" and isinstance(self.role, Phone):
+        """Sleep needs no warning: a phone owes the network nothing meanwhile."""
+        if event != "will_sleep" and isinstance(self.role, Phone):
             self.role.network_changed()
 
     def init(self) -> None:
@@ -248,6 +248,8 @@ class Peer:
         settled = ready and (alone or (role.settled and not depositing.unsettled))
         status = Status(ready, settled, name, sorted(parts.links.all), gauges, counters)
         status.shared_s = depositing.shared_s()
+        if isinstance(role, Hub):
+            status.warnings += role.tables.warnings()
         if depositing.refused:
             status.warnings.append(f"the hubs refuse this device's answers: {depositing.refused}")
         return status

@@ -32,6 +32,8 @@ class Memory(Part, frozen=True):
     """Whether `init` was called, and the hubs have yet to link up."""
     live: bool = False
     """Whether its hubs last took no deposits."""
+    slow_radio: bool = False
+    """Whether its last call after a rest had to wait for the radio."""
 
 
 class Header(Part, frozen=True):

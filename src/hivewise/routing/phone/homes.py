@@ -9,6 +9,7 @@ from typing import Final
 from zlib import crc32
 
 from hivewise.links.wire import Address
+from hivewise.routing.carrying import Carrying
 from hivewise.routing.messages import LEVEL, CheckIn, View
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FILLING, FULL, load_of
@@ -24,7 +25,7 @@ from hivewise.routing.saved import Memory
 _ADVICE_S: Final = 5.0
 """Between requests for better homes, while those that it has are lacking. It doubles while the
 advice does not help, as when every hub is young."""
-_MOVE_S: Final = 0.8
+_MOVE_S: Final = 2.0
 _FAULTY: Final = 0.15
 """A home that has lately left this share of questions unanswered ranks after the others."""
 _FORMER: Final = 24
@@ -42,8 +43,8 @@ def _pings_needed(missing: int) -> int:
     return ceil(log(_MISSED) / log(1 - 0.9 * _SIDE_SHARE / missing))  # a tenth may be lost
 
 
-def _reach(view: View) -> tuple[list[int], list[int], bool]:
-    return view.absent, view.needy, view.most_ms is None
+def _reach(view: View) -> tuple[list[int], list[int], bool, int]:
+    return view.absent, view.needy, view.most_ms is None, view.list_number
 
 
 class Home:
@@ -66,7 +67,8 @@ class Homes:
     def __init__(self, parts: Parts, memory: Memory, where: Whereabouts) -> None:
         self._parts, self._agenda, self._links = parts, parts.host.agenda, parts.links
         self._where = where
-        self.search = Search(parts.host, parts.links, memory.roster)
+        self.search = Search(parts.host, parts.links, memory.roster, memory.slow_radio)
+        self.carrying = Carrying(parts.host.agenda, parts.links)
         self.all: dict[Neighbour, Home] = {}
         self.advised: list[tuple[int, Address]] = list(memory.homes)
         self.take_deposits = bool(parts.host.settings.deposit_s) and not memory.live
@@ -157,13 +159,13 @@ class Homes:
 
     def is_moving(self) -> bool:
         """Whether it is about to have other homes. Deposits wait, or they would be sent twice."""
-        unviewed = any(home.view is None for home in self._proper())
+        unviewed = any(home.view is None for home in self.usable())
         coming = unviewed or bool(self._links.endpoint.dialling - self.search.aside)
         return coming and self._agenda.now < self._moved_at + _MOVE_S
 
     # Upkeep
 
-    def tend(self, live: bool, period_s: float, others_s: float) -> float:
+    def tend(self, live: bool, period_s: float, others_s: float, hurried: bool) -> float:
         """Finds the homes that it should have. It checks in with the best on each side so often,
         and with the others less. Returns when to go on.
         """
@@ -173,7 +175,8 @@ class Homes:
                 home.link.session.address for home in self.all.values() if not home.link.usable
             ]
             addresses = [address for _, address in self.advised]
-            next_at = self.search.for_a_home(sorted(addresses, key=lambda one: one in silent))
+            addresses.sort(key=lambda one: one in silent)
+            next_at = self.search.for_a_home(addresses, not self.all, hurried)
             if not self.usable():
                 return next_at
         self.search.end()
@@ -183,7 +186,8 @@ class Homes:
             every_s = period_s if home in sides else others_s
             needless = home.view is not None and home not in kept and link.usable
             needless &= link.session.address not in self._wanted(live)
-            if kept and not link.calls and (needless or link.silent_s > PRESENT_S):
+            in_use = link.calls or (link.usable and self.carrying.needs(link.session.address))
+            if kept and not in_use and (needless or link.silent_s > PRESENT_S):
                 self._links.close(link)
             elif link.usable:
                 if now >= home.checked_at + every_s:

@@ -23,13 +23,10 @@ from hivewise.routing.params import PRESENT_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.calling import Calling
 from hivewise.routing.phone.homes import Home, Homes
-from hivewise.routing.phone.search import RESUMED_S
 from hivewise.routing.phone.spares import Spares
 from hivewise.routing.rule import Whereabouts
 from hivewise.routing.tries import Race, Tries
 
-_PATIENCE_S: Final = 0.09
-"""Some 19 replies in 20 come sooner. With less, a calm network would have many more pings."""
 _AT_HUBS_S: Final = 0.02
 _FIRST_PINGS: Final = 2
 _STEP_S: Final = 0.06
@@ -98,7 +95,7 @@ class Questions:
             self._ask_other_sides(tries, link, others)
         elif self._may_try_twice() and not pace.is_crowded(link):
             known = view is not None and now < home.viewed_at + _LIST_KNOWN_S
-            least_s = RESUMED_S if now > link.heard_at + RADIO_IDLE_S else _PATIENCE_S
+            least_s = self._homes.search.patience_s(now > link.heard_at + RADIO_IDLE_S)
             tries.plan_second(
                 view.list_number if view is not None and known else 0,
                 max(least_s, link.resend_s + _AT_HUBS_S),
@@ -115,7 +112,7 @@ class Questions:
         if address is None or not self._homes.take_deposits:
             return False
         if self._may_try_twice():
-            tries.plan_second(0, RESUMED_S)
+            tries.plan_second(0, self._homes.search.patience_s(True))
         done = partial(self._replied, tries)
         entry = self.calling.first(address, tries.question, tries.deadline, done)
         if entry is None:

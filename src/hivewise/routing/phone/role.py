@@ -69,7 +69,11 @@ class Phone:
         return not self._lease_s
 
     def handlers(self) -> dict[type, Callable[[Neighbour, Any], None]]:
-        return {m.View: self._on_view, m.Receipts: self._on_receipts}
+        return {
+            m.View: self._on_view,
+            m.Receipts: self._on_receipts,
+            m.Carry: self.homes.carrying.on_carry,
+        }
 
     # Questions
 
@@ -120,6 +124,7 @@ class Phone:
         records = self._parts.depositing.due(self._lease_s, seats, sides[0].ahead_s)
         for home in sides if records else ():
             home.link.send(m.Deposit(m.LEVEL, records))
+        self.homes.carrying.deposited(records, [home.link for home in sides])
         for home in self.homes.usable() if records and self._live else ():
             if home.told != (sorted(self._parts.depositing.zones), True):
                 self.homes.check_in(home, True)  # it must know the new aliases
@@ -148,14 +153,20 @@ class Phone:
             self.homes.search.end()
             self._drop_quiet_links()
 
-    def _drop_quiet_links(self) -> None:
-        for link in list(self._parts.links.all.values()):
-            if link.session.dialled and self._agenda.now > link.heard_at + _LINK_LASTS_S:
+    def _drop_quiet_links(self) -> float:
+        """Without a word. Returns when the next will have been quiet for long enough."""
+        next_at = inf
+        for link in [link for link in self._parts.links.all.values() if link.session.dialled]:
+            if self._agenda.now >= link.heard_at + _LINK_LASTS_S:
                 self._parts.links.endpoint.drop(link)
+            else:
+                next_at = min(next_at, link.heard_at + _LINK_LASTS_S)
+        return next_at
 
     def _tick(self) -> None:
         self._notice_pause()
-        self._drop_quiet_links()
+        self._set_timer(self._agenda.now + _TICK_S)  # so that an error does not end the ticking
+        quiet_at = self._drop_quiet_links()
         now, depositing, homes = self._agenda.now, self._parts.depositing, self.homes
         if now > self._check_in_at + _TRYING_S:
             self._check_in_at = now + _CHECK_IN_S
@@ -165,7 +176,7 @@ class Phone:
             period_s = _LIVE_TOUCH_S if self._live and not watchful else _TOUCH_S
             if watchful and homes.look_around():
                 period_s /= 2  # so that it can tell a second side within the grace
-            next_at = homes.tend(self._live, period_s, _LIVE_TOUCH_S)
+            next_at = homes.tend(self._live, period_s, _LIVE_TOUCH_S, watchful or self._live)
             self._deposit()
             idle = not watchful and self._live and bool(homes.sides())
             next_at = min(next_at, max(depositing.due_at, now + _TICK_S) if idle else now + _TICK_S)
@@ -174,7 +185,7 @@ class Phone:
         if self._lacks_spares():
             self._spares.fetch()
             next_at = min(next_at, now + _TICK_S)
-        next_at = min(next_at, self._questions.send_waiting())
+        next_at = min(next_at, quiet_at, self._questions.send_waiting())
         self._set_timer(max(next_at, now + SOONEST_S))
         self._remember()
         if self._may_step_up():
@@ -200,6 +211,7 @@ class Phone:
     def linked(self, link: Neighbour) -> None:
         if link.session.dialled:
             self.homes.all[link] = Home(link)
+            self.homes.search.linked(link.session.address)
             self._questions.calling.linked(link)
         else:  # the caller can find no hub, and this phone may have to become one
             self._check_in_at = self._agenda.now
@@ -218,7 +230,9 @@ class Phone:
         self._soon()
 
     def parted(self, link: Neighbour) -> None:
-        self.homes.all.pop(link, None)
+        now, was_home = self._agenda.now, self.homes.all.pop(link, None) is not None
+        if was_home and not self.homes.all and now < link.heard_at + _LINK_LASTS_S:
+            self._check_in_at = min(self._check_in_at, now)  # its hub has sent it away
         self._set_timer(min(self._due_at, self._agenda.now))
 
     def doubted(self, link: Neighbour) -> None:
@@ -226,6 +240,7 @@ class Phone:
 
     def answered(self, address: Address) -> None:
         self.homes.search.answered(address)
+        self.homes.carrying.answered(address)
 
     # The rest
 
@@ -247,7 +262,7 @@ class Phone:
         by = self._doubted_by() if doubtful else None
         return replace(
             old, doubtful=doubtful, asking=asking, homes=homes, roster=roster, doubted_by=by,
-            live=not self.homes.take_deposits,
+            live=not self.homes.take_deposits, slow_radio=self.homes.search.slow_radio,
         )  # fmt: skip
 
     def _doubted_by(self) -> float | None:

@@ -12,8 +12,12 @@ from hivewise.routing.neighbours import Links
 from hivewise.routing.pressure import Backoff
 from hivewise.routing.rosters import roster_of
 
-RESUMED_S: Final = 0.18
-"""A resumption takes less, even with a radio that must wake. Then the other homes are called."""
+PATIENCE_S: Final = 0.09
+"""Some 19 replies in 20 come sooner. With less, a calm network would have many more calls."""
+_WAKING_S: Final = 0.1
+"""What an idle radio adds to that, on some carriers."""
+_UNHURRIED_S: Final = 0.6
+"""And so much more is allowed when nothing waits but a check-in."""
 _PINGS_AFTER_S: Final = 0.35
 _FIRST_PINGS: Final = 8
 """Most often one of these answers, and the whole roster need not be tried."""
@@ -23,9 +27,9 @@ _DIALS: Final = 2
 
 
 class Search:
-    def __init__(self, host: Host, links: Links, roster: bytes) -> None:
+    def __init__(self, host: Host, links: Links, roster: bytes, slow_radio: bool) -> None:
         self._host, self._agenda, self._links = host, host.agenda, links
-        self.roster = roster
+        self.roster, self.slow_radio = roster, slow_radio
         self.alone_at = inf
         """Since when it has looked for a home."""
         self.hub_heard_at = -inf
@@ -34,32 +38,45 @@ class Search:
         self.aside: set[Address] = set()
         """Hubs that were dialled only as spares. They become homes if they are dialled again."""
         self._called = self._dials_left = 0
-        self._ping_at = -inf
+        self._ping_at = self._others_at = -inf
+        self._woke_for: Address | None = None
         self._backoffs: dict[Address, Backoff] = {}
 
     def end(self) -> None:
         self.alone_at, self._dials_left = inf, 0
 
-    def for_a_home(self, homes: list[Address]) -> float:
+    def patience_s(self, rested: bool) -> float:
+        """How long its entry may take to reply before others are called."""
+        return PATIENCE_S + _WAKING_S * (rested and self.slow_radio)
+
+    def linked(self, address: Address) -> None:
+        if address == self._woke_for and self.alone_at < inf:
+            self.slow_radio = self._agenda.now > self.alone_at + _WAKING_S
+            self._woke_for = None
+
+    def for_a_home(self, homes: list[Address], rested: bool, hurried: bool) -> float:
         """Returns when to go on."""
         now, random = self._agenda.now, self._host.random
         if self.alone_at == inf:
-            self.alone_at, self._called, self._ping_at = now, 0, now + _PINGS_AFTER_S
-            self._backoffs = {}
+            resumes = rested and bool(homes) and self._host.wire.has_ticket(homes[0])
+            wait_s = self.patience_s(True) if resumes else 2 * PATIENCE_S
+            self.alone_at, self._others_at = now, now + wait_s + _UNHURRIED_S * (not hurried)
+            self._called, self._ping_at = 0, self._others_at + _PINGS_AFTER_S - wait_s
+            self._backoffs, self._woke_for = {}, homes[0] if resumes else None
         if not homes:
             seeds = list(self._host.settings.seeds)
             homes = random.sample(seeds, min(len(seeds), 1))
-        due = 1 if now < self.alone_at + RESUMED_S else len(homes)
+        due = 1 if now < self._others_at else len(homes)
         for address in homes[self._called : due]:
             self.dial(address)
         self._called = due
         if now >= self._ping_at:
-            addresses, first = self.everyone(), now < self.alone_at + 2 * _PINGS_AFTER_S
+            addresses, first = self.everyone(), now < self._others_at + _PINGS_AFTER_S
             if first and len(addresses) > _FIRST_PINGS:
                 addresses = random.sample(addresses, _FIRST_PINGS)
             self._ping([*homes, *addresses], _PINGS_AFTER_S if first else ROUND_S)
             self._dials_left = _DIALS
-        return self._ping_at if due == len(homes) else self.alone_at + RESUMED_S
+        return self._ping_at if due == len(homes) else self._others_at
 
     def for_other_sides(self, each: list[Address], some: list[Address], count: int) -> None:
         """Pings each of the first, so many of the second, and whichever has been answering."""
