@@ -28,7 +28,7 @@ def test_a_blocked_expert_is_not_heard_until_the_block_is_lifted(tmp_path):
         Event(1, "block", ("expert", ">", *others)),
         Event(2, "unblock", ("expert", ">", *others)),
     )
-    _, replies = play(tmp_path, town(*events))
+    _, replies = play(tmp_path, town(*events), deposit_s=0)
     heard_s = replies.filter(node="expert")["replied_s"]
     assert heard_s.min() < 1 and heard_s.max() > 2 and not heard_s.is_between(1.4, 2).any()
 

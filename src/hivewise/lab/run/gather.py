@@ -19,7 +19,7 @@ from hivewise.lab.records import PARTS, Outage, RunInfo, RunLog, Tapes
 from hivewise.lab.run.lives import PULSE_S, Life, Row, added, find_lives
 from hivewise.lab.run.options import ClusterError, refuse_if_used
 from hivewise.lab.run.plan import Plan
-from hivewise.lab.world import CUTS, Action, World, read_world
+from hivewise.lab.world import CUTS, Action, World, leases_s, read_world
 from hivewise.lab.world.blocks import ARROW
 
 SAME_EVENT_S: Final = 1.0
@@ -51,6 +51,10 @@ def gather(
     outages, kills = losses(lives, hosts, outside, played_s, end_s)
     freezes = [each for names in hosts.values() for each in _freezes(names, outside, end_s)]
     info = plan.info(world_dir, end_s, outages + freezes, {})
+    if plan.packing:
+        lease_of = dict(zip(world.index_of, leases_s(world.devices, plan.deposit_s), strict=True))
+        for life in lives:
+            life.nodes = [node._replace(deposit_s=lease_of[node.device]) for node in life.nodes]
     write_run(lives, info, outside + kills, out, world, machine_of if plan.machines > 1 else None)
     if freezes:
         _drop_frozen_replies(out / "replies.csv", world, freezes)

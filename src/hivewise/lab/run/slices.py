@@ -25,14 +25,14 @@ from hivewise.api.questions import DEADLINE_MS
 from hivewise.files.maps import read_map
 from hivewise.lab.check import check_slice
 from hivewise.lab.names import Names
-from hivewise.lab.records import Outage, RunInfo, RunLog
+from hivewise.lab.records import NodeRow, Outage, RunInfo, RunLog
 from hivewise.lab.resolving import Resolver
 from hivewise.lab.run.gather import losses, write_run
 from hivewise.lab.run.lives import added, read_life
 from hivewise.lab.run.options import ClusterError
 from hivewise.lab.run.packed.journal import JOURNAL_SUFFIX
 from hivewise.lab.run.plan import Plan
-from hivewise.lab.world import Device, Ints, Observations, Questions, World
+from hivewise.lab.world import Device, Ints, Observations, Questions, World, leases_s
 from hivewise.lab.world.parts import Part, Recipe
 from hivewise.model.citymap import CityMap
 
@@ -40,7 +40,7 @@ _NUMBER_BITS: Final = 32
 _SLICE_BITS: Final = 10
 _MACHINE_FILE: Final = "machine.json"
 _REPLY: Final = ["question", "replied_s"]
-_FOR_ALL: Final = ("events", "stalls")
+_FOR_ALL: Final = ("events", "stalls", "keepers")
 _OF_DEVICES: Final = ("snapshots.jsonl", "load.csv", "cores.csv")
 """These are not about any zone. Each machine's go to the slice of its own number."""
 
@@ -65,8 +65,12 @@ def query_ids(part: Part, numbers: Ints, segments: Ints) -> Ints:
     return (noise << _SLICE_BITS | slices) << _NUMBER_BITS | numbers
 
 
+def _slice_of_zone(city: CityMap, slices: int) -> dict[int, int]:
+    return {zone: rank % slices for rank, zone in enumerate(city.zones)}
+
+
 def _slice_of(city: CityMap, slices: int) -> dict[int, int]:
-    turn = {zone: rank % slices for rank, zone in enumerate(city.zones)}
+    turn = _slice_of_zone(city, slices)
     return {segment: turn[zone] for segment, zone in city.zone_of.items()}
 
 
@@ -91,8 +95,9 @@ def cut(world_dir: Path, recipe: Recipe, plan: Plan, machine: int, out: Path) ->
         work = pool.map(partial(_merge_journal, world_dir, recipe, plan, out), processes)
         infos, keys_of = zip(*work, strict=True)
 
-    slice_of = _slice_of(read_map(world_dir / "segments.csv"), plan.machines)
-    by_segment = pl.col("segment").cast(pl.Int64).replace_strict(slice_of)
+    city = read_map(world_dir / "segments.csv")
+    by_zone = pl.col("zone").cast(pl.Int64).replace_strict(_slice_of_zone(city, plan.machines))
+    by_segment = pl.col("segment").cast(pl.Int64).replace_strict(_slice_of(city, plan.machines))
     by_id = pl.col("id").cast(pl.Int64) // (1 << _NUMBER_BITS) % (1 << _SLICE_BITS) % plan.machines
     folders = [out / f"slice-{index}" for index in range(plan.machines)]
     for folder in folders:
@@ -109,6 +114,7 @@ def cut(world_dir: Path, recipe: Recipe, plan: Plan, machine: int, out: Path) ->
 
     deal("questions", pl.read_parquet(out / "questions.parquet"), by_segment)
     deal("offers", read("offers"), by_segment)
+    deal("receipts", read("receipts"), by_zone)
     deal("replies", replies := read("replies"), by_id)
     deal("nearby", read("nearby").join(replies.select(*_REPLY, "id", "path"), on=_REPLY), by_id)
     del replies
@@ -187,9 +193,11 @@ def _join(
     lost = [outage for info in infos for outage in info.outages]
     with closing(RunLog(run)) as log:
         log.info(plan.info(world_dir, end_s, lost, added([info.extra for info in infos])))
+        leases = zip(world.devices, leases_s(world.devices, plan.deposit_s), strict=True)
+        log.nodes(NodeRow(device.name, device.kind, deposit_s=s) for device, s in leases)
     for name in _OF_DEVICES:
         shutil.copy(folders[index] / name, run)
-    for name in ("apps", "stalls", "link_changes", "events"):
+    for name in ("apps", "stalls", "link_changes", "events", "receipts", "keepers"):
         table(name).write_csv(run / f"{name}.csv")
     offers, visits = table("offers"), table("visits")
     offers.write_csv(run / "offers.csv")
