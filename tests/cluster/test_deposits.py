@@ -98,9 +98,5 @@ async def test_a_deposit_outlasts_every_box_until_its_rider_takes_it_back(tmp_pa
 def test_the_simulate_command_takes_a_lease(tmp_path):
     small_world(tmp_path / "world")
     arguments = tmp_path / "world", "--out", tmp_path / "run", "--deposit-s", LEASE_S
-    packed = hivewise(
-        "lab", "replay", *arguments[:2], tmp_path / "packed", *arguments[3:], "--processes", 2
-    )
-    assert (packed.returncode, "leave out --processes" in packed.stderr) == (2, True)
     assert hivewise("lab", "simulate", *arguments).returncode == 0
     assert check_run(tmp_path / "run")["deposited_share"] > 0

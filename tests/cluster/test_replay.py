@@ -164,5 +164,5 @@ def test_an_erase_a_restore_and_a_revocation_are_played(tmp_path):
 
 def test_wrong_clocks_are_left_to_the_simulator(tmp_path):
     small_world(tmp_path / "world", events=[(1, "set_clock", "phone-1")])
-    with pytest.raises(ClusterError, match="`lab simulate` plays"):
+    with pytest.raises(ClusterError, match="`lab simulate` and --processes play"):
         replay(tmp_path / "world", tmp_path / "run", Options())

@@ -49,7 +49,7 @@ def alive(pid):
 def test_an_outside_program_asks_observes_restarts_a_device_and_stops_the_cluster(tmp_path):
     small_world(tmp_path / "world")
     with background(
-        "lab", "up", tmp_path / "world", "--out", tmp_path / "run", home=tmp_path
+        "lab", "up", tmp_path / "world", "--out", tmp_path / "run", "--deposit-s", 0, home=tmp_path
     ) as up:
         assert up.stdout.readline().startswith("ready")
         nodes = {node["device"]: node for node in rows(tmp_path / "run" / "nodes.csv")}

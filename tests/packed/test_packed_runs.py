@@ -33,6 +33,7 @@ EVENTS = [
     (0.2, "kill", "phone-1"),
     (0.2, "leave", "phone-2"),
     (0.3, "wipe", "phone-3"),
+    (0.3, "erase", "phone-8"),
     (0.8, "start", "phone-1 phone-2"),
     (1, "partition", "phone-4"),
     (1, "block", DEAF),
@@ -56,7 +57,7 @@ def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_pa
     assert broken_promises(report) == {}
     assert report["run"]["extra"]["errors"] == 0
     assert report["asked"] == len(world.questions)
-    assert report["good_share"] > 0.9
+    assert report["good_share"] > 0.9 and report["deposited_share"] > 0
     assert report["answer_p50_ms"] > 40  # a phone's link there and back
     processes = {(node["kind"], node["pid"]) for node in rows(run / "nodes.csv")}
     assert len(processes) == len({pid for _, pid in processes}) == 2  # the boxes have their own

@@ -141,7 +141,7 @@ class Recorder(Observer):
         kind = type(message)
         if kind in SILENT:
             return
-        if isinstance(message, messages.Reply) and not message.nearby:
+        if isinstance(message, messages.Reply) and not (message.nearby or message.items):
             # The usual reply is read here, which is quicker than through a generator.
             if message.answer is not None and (claim := self._answer(message.answer)):
                 self._state(claim)

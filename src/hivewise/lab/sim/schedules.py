@@ -20,6 +20,7 @@ from hivewise.lab.check.run import Run
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.device import Device as Machine
 from hivewise.lab.sim.faults import Fault, brief, draw_fault, next_edition, seeds_of, some
+from hivewise.lab.sim.lateness import late_without_cause
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.plots import draw_plot
 from hivewise.lab.sim.simulate import simulate
@@ -288,6 +289,9 @@ class Schedule:
         findings: Findings = {name: finding for part in parts for name, finding in part.items()}
         del findings["central_index"]  # among two dozen contexts, one phone's are a large share
         findings["late_ready"] = self._late_without_cause(Run(run), known)
+        if (late := findings["late_receipt"])["count"]:
+            ways = [*self.unknown_ways(), *self.mute_phones(beside_a_box=True)]
+            findings["late_receipt"] = late_without_cause(run, late, self.happening, ways, known)
         if any(findings[kind]["count"] for kind in (LABEL, PERIOD, UNPOOLED)):
             findings |= self._without_cause(Breaches(run), known)
         wrong = [
