@@ -6,24 +6,23 @@ A patch holds for its whole process, so every run needs a fresh one, on the buil
 from dataclasses import dataclass
 from typing import Final
 
-from hivewise.routing.hub.home import advice
-from hivewise.routing.hub.keeper import consulting
-from hivewise.routing.hub.keeper.leases import Leases
-from hivewise.routing.packing import unpack
-from hivewise.routing.phone.asking import Asking, Question
-
 from hivewise.model.context import SLOT_BITS, SLOT_MASK
 from hivewise.routing import next_hop, ring
 from hivewise.routing.calls import thousandths
 from hivewise.routing.greetings import Query
 from hivewise.routing.hub import relay
+from hivewise.routing.hub.home import advice
+from hivewise.routing.hub.keeper import consulting
+from hivewise.routing.hub.keeper.leases import Leases
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
+from hivewise.routing.packing import unpack
 from hivewise.routing.params import LEASE_S, PRESENT_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.phone import asking
+from hivewise.routing.phone.asking import Asking, Question
 
 Patch = tuple[object, str, object]
 _LESSONS: Final = "silence", "loss", "delay", "load"

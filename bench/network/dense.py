@@ -17,13 +17,13 @@ from heapq import nlargest
 from statistics import mean
 
 import numpy as np
-from hivewise.routing.hub.keeper.offers import EXPERTS
 
 from hivewise.lab.sim.story import Story
 from hivewise.lab.world import World
 from hivewise.lab.world.generate import generate
 from hivewise.model.publishing import Model
 from hivewise.routing.greetings import encode
+from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.peer import Peer
 
 PHONES_A_ROAD = 40

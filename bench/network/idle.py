@@ -11,10 +11,9 @@ from dataclasses import dataclass
 from itertools import pairwise
 from statistics import mean, quantiles
 
-from hivewise.routing.hub.keeper.offers import EXPERTS
-
 from hivewise.lab.sim.medium import Station
 from hivewise.lab.sim.story import Story
+from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.peer import Peer
 
 HEADER_BYTES = 20 + 8

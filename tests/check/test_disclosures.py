@@ -4,14 +4,13 @@ A new field fails here. If it can say anything of what a device knows, report it
 and add it to REPORTED. Only if it cannot, add it to PLAIN.
 """
 
-from hivewise.routing.packing import pack_slots, rank_of
-
 from hivewise.lab.recorder import SILENT, Recorder
 from hivewise.lab.records import STATEMENT, Tapes
 from hivewise.model.context import SLOT_BITS
 from hivewise.model.estimate import Estimate
 from hivewise.routing import greetings as m
 from hivewise.routing.interface import Answer
+from hivewise.routing.packing import pack_slots, rank_of
 from tests.routing.garble import KINDS, fields_within
 
 ANSWER = Answer("ann", 1, Estimate(60.0, 45.0, 80.0, 0.8, 12, 0.05, -1.0))

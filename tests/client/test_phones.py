@@ -7,7 +7,6 @@ from math import inf
 from typing import get_args
 
 import pytest
-from hivewise.routing.phone.watch import Watch
 from msgspec import msgpack
 
 from hivewise import BadRequest, NotAllowed
@@ -17,6 +16,7 @@ from hivewise.node.runtime import kept
 from hivewise.routing.greetings import Memory
 from hivewise.routing.interface import Event
 from hivewise.routing.peer import Peer
+from hivewise.routing.phone.watch import Watch
 from tests.client.town import ASK, answered, eventually, http, trips
 
 

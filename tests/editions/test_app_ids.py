@@ -6,12 +6,12 @@ import weakref
 from itertools import pairwise
 
 import pytest
-from hivewise.routing.packing import unpack
 from msgspec.structs import replace
 
 from hivewise import BadRequest
 from hivewise.model.areas import Area
 from hivewise.routing import summary
+from hivewise.routing.packing import unpack
 from tests.client.town import answered, trips
 from tests.editions.publishing import (
     RENUMBERED,

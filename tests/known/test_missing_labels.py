@@ -1,12 +1,12 @@
 """A poor answer goes unlabelled, though a better offer has stood in reach for a whole grace."""
 
 import pytest
+from spec.short_cuts import Piles
 
 from hivewise.routing.greetings import Summary
 from hivewise.routing.params import BEACON_S, GRACE_S, ROSTER_HUBS, TRUST_S
 from hivewise.routing.rosters import roster_of
 from spec.checks import check, hubs
-from spec.short_cuts import Piles
 from tests.known.issues import known_issue, should, unless_spared
 from tests.sim.poor_answers import ROAD, ask_for, town
 from tests.sim.town import named

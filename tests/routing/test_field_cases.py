@@ -6,15 +6,15 @@ In all of them `ann` offers 0.5 and `best` 0.9, so an unlabelled answer from `an
 from itertools import combinations
 
 import pytest
-from hivewise.routing.hub.relay import Serving
-from hivewise.routing.phone.asking import Question
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import SLOT_BITS
 from hivewise.routing.greetings import Query, Reply, pack_seats, unpack_seats
+from hivewise.routing.hub.relay import Serving
 from hivewise.routing.params import CUT_OFF_MEMORY_S, GRACE_S
 from hivewise.routing.peer import Peer
+from hivewise.routing.phone.asking import Question
 from tests.sim.town import agent_of, any_seed, listen, named, road, shares, town, vouched_for
 
 ROAD = Story.context(7)

@@ -1,11 +1,11 @@
 """Narrow interleavings that random schedules seldom reach."""
 
 import pytest
-from hivewise.routing.hub.keeper.offers import EXPERTS
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOT_MASK
 from hivewise.routing.greetings import CatchUp, Deliver, Handover, Query, Report, Routed, pack
+from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.params import OFFER_MEMORY_S, TRUST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import (

@@ -1,9 +1,8 @@
 """No timer is set again and again for the present moment, which would spin the node for good."""
 
-from hivewise.routing.phone.asking import Question
-
 from hivewise.lab.sim.story import Story
 from hivewise.routing.peer import Peer
+from hivewise.routing.phone.asking import Question
 
 ROADS = [Story.context(segment) for segment in range(6)]
 

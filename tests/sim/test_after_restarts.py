@@ -1,10 +1,10 @@
 """What a restart or a pause leaves behind must cost no promise, and no answer for long."""
 
 import pytest
-from hivewise.routing.packing import unpack
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.greetings import Ask, AskReply, Summary
+from hivewise.routing.packing import unpack
 from hivewise.routing.params import FULL_MESH, GRACE_S, KEEPERS, PRESENT_S, REFRESH_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers, listen, named

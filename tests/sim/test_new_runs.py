@@ -1,11 +1,11 @@
 """A device's new run voids what its old one said, and lowers no cut-off unnoticed."""
 
 import pytest
-from hivewise.routing.hub.keeper.offers import EXPERTS
-from hivewise.routing.hub.new_runs import ECHO
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.greetings import NewRuns
+from hivewise.routing.hub.keeper.offers import EXPERTS
+from hivewise.routing.hub.new_runs import ECHO
 from hivewise.routing.params import ACTIVE_S, GRACE_S, REST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import agent_of, any_seed, keepers, larger_city, listen, named, revoke
