@@ -1,13 +1,16 @@
-"""How many queries a second one hub relays on one core.  python -m bench.hub  (Linux, 8 cores)
+"""How many questions a second one hub serves on one core.  python -m bench.hub  (Linux, 8 cores)
 
-The hub is `hivewise node`, pinned to a core. Nothing is leased, askers know nothing and experts ask
-nothing, so each query goes asker, hub, expert, hub, asker. The phones are the shipped router, wire
-and driver, each with its own socket and certificate, but many to a process. The load is open: a
-query's wait runs from when it was due, and the rate rises until under 99% are right in time.
-The first two rows are a warm-up, in which the hub gathers the other experts' opinions.
+The hub is `hivewise node`, pinned to a core. Askers know nothing, and the experts have deposited.
+With `--deposit-s 0` each query goes asker, hub, expert, hub, asker. The phones are the shipped
+router, wire and driver, each with its own socket and certificate, but many to a process. The load
+is open: a wait runs from when its question was due, and the rate rises until under 99% are right in
+time. The first two rows are a warm-up, in which the hub weighs each context's answers.
 
 `busy` and `queued` are the shares of the time that the hub ran and waited for its core. `phones` is
 the busiest phone process's share: near 100%, it is the limit and not the hub.
+
+`--surge RATE...` sends questions that were sealed beforehand, and heeds no pacing, as millions of
+phones that each ask once would. It prints the right answers in each second.
 """
 
 import argparse
@@ -21,6 +24,7 @@ import tempfile
 import time
 from collections import Counter
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -32,7 +36,7 @@ from hivewise.files.maps import COLUMNS, read_map
 from hivewise.links.agenda import Agenda
 from hivewise.links.secure import SecureWire
 from hivewise.model.aliases import alias
-from hivewise.model.context import SLOT_BITS, context_of
+from hivewise.model.context import SLOT_BITS, context_of, split
 from hivewise.model.estimate import Estimate
 from hivewise.model.publishing import Snapshot
 from hivewise.node.config import Config, split_address, write_config
@@ -42,14 +46,15 @@ from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.reactor import clock
 from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
-from hivewise.routing.interface import Host, Settings
+from hivewise.routing.interface import LONGEST_LEASE_S, Host, Settings
+from hivewise.routing.messages import LEVEL, Question, Reply
 from hivewise.routing.peer import Peer
+from hivewise.routing.records import register_of
 
 ASKERS = [f"asker-{n}" for n in range(250)]
 KNOWERS = [f"expert-{n}" for n in range(250)]
 EXPERTS = 4
 """For each context."""
-CROWDS = 7
 SIDE, SLOTS = 100, 5
 CONTEXTS = [context_of(segment, slot) for segment in range(SIDE * SIDE) for slot in range(SLOTS)]
 CAPACITY = 1_000_000
@@ -77,8 +82,9 @@ def deal_knowledge():
 class Crowd(Hooks):
     """The phones of one process. As their hooks, it counts packets, all to or from the hub."""
 
-    def __init__(self, folder, hub, names, knowledge):
-        self.knowledge, self.rng = knowledge, Random()
+    def __init__(self, folder, hub, names, knowledge, deposit_s):
+        self.knowledge, self.deposit_s, self.rng = knowledge, deposit_s, Random()
+        self.sealed, self.came_at = None, None
         self.packets, self.waits_s, self.ended = 0, [], 0
         self.city = read_map(folder / "map.csv")
         self.keys = {name: Credentials.load(folder / name).identity.alias_key for name in KNOWERS}
@@ -95,16 +101,54 @@ class Crowd(Hooks):
         wire = SecureWire(credentials, agenda, driver.send)
         key = credentials.identity.alias_key
         settings = Settings(name, "phone", CAPACITY, None, [hub], alias_key=key, newcomer=True)
+        settings = replace(settings, deposit_s=self.deposit_s)
         host = Host(settings, self.city, Snapshot(1, estimates), agenda, wire, Random())
         driver.attach(Peer(host), agenda, wire.receive)
         return driver
 
     def wrap(self, send, receive, turn):
-        def counted(carry, *packet):
+        def sent(*packet):
             self.packets += 1
-            carry(*packet)
+            return send(*packet) if self.sealed is None else self.sealed.append((send, *packet))
 
-        return partial(counted, send), partial(counted, receive)
+        def received(data, address, arrived):
+            self.packets += 1
+            if self.came_at is not None:  # it lay in the socket while the surge was sent
+                self.came_at, arrived = arrived - time.time() + clock(), time.time()
+            receive(data, address, arrived)
+
+        return sent, received
+
+    async def seal(self, rate, seconds):
+        self.sealed, self.plan, register = [], {}, register_of(self.city)
+        for number in range(int(rate * seconds)):
+            query, context = self.rng.getrandbits(63), self.rng.choice(CONTEXTS)
+            self.plan[query] = number / rate, context
+            question = Question(query, 400, LEVEL, register, *split(context), HOP_LIMIT, 0)
+            self.rng.choice(self.askers).router.parts.links.all["hub"].cast(question)
+        self.ready, self.sealed = self.sealed, None
+
+    async def surge(self, began):
+        """Returns the right answers, by the second in which each was due."""
+        right = Counter()
+
+        def on_reply(_, reply):
+            due_s, context = self.plan[reply.id]
+            in_time = self.came_at <= began + due_s + DEADLINE_S and not reply.reason
+            right[int(due_s)] += in_time and self.is_right(context, reply.answer)
+
+        for (due_s, _), (send, *packet) in zip(self.plan.values(), self.ready, strict=True):
+            if (early_s := began + due_s - clock()) > 0.0002:
+                time.sleep(early_s)
+            send(*packet)
+        self.came_at, late_s = clock(), clock() - began - due_s
+        for driver in self.askers:
+            driver.router.parts.links.endpoint.handlers[Reply] = on_reply
+        counted = -1
+        while counted < (counted := right.total()):
+            await asyncio.sleep(DEADLINE_S)
+        self.came_at = None
+        return right, late_s
 
     async def offer(self, rate, seconds):
         """Poisson arrivals. Returns the number due, the right ones' waits, packets and CPU."""
@@ -127,18 +171,20 @@ class Crowd(Hooks):
         return asked, self.waits_s, self.packets, time.process_time() - cpu_s
 
     def judge(self, context, due, outcome):
-        """Right is the very estimate of an expert within 10% of the best, vouched for in time."""
         self.ended += 1
-        answer, known, wait_s = outcome.answer, self.knowledge[context], clock() - due
-        if answer is None or outcome.reason is not None or wait_s > DEADLINE_S:
-            return
+        wait_s = clock() - due
+        if wait_s <= DEADLINE_S and not outcome.reason and self.is_right(context, outcome.answer):
+            self.waits_s.append(wait_s)
+
+    def is_right(self, context, answer):
+        """Whether it is the very estimate of an expert within 10% of the best."""
+        known = self.knowledge[context] if answer is not None else {}
         name = next((name for name, estimate in known.items() if estimate == answer.estimate), None)
-        if (
+        return (
             name is not None
             and answer.node == alias(self.keys[name], self.city.zone_of[context >> SLOT_BITS])
             and answer.estimate.confidence > 0.9 * max(e.confidence for e in known.values())
-        ):
-            self.waits_s.append(wait_s)
+        )
 
 
 async def run_crowd(pipe, *about):
@@ -148,10 +194,17 @@ async def run_crowd(pipe, *about):
     gc.freeze()
     pipe.send("settled")
     while True:
-        pipe.send(await crowd.offer(*await asyncio.to_thread(pipe.recv)))
+        method, *arguments = await asyncio.to_thread(pipe.recv)
+        pipe.send(await method(crowd, *arguments))
 
 
-def prepare(folder, lease_ms):
+def call_crowds(crowds, *call):
+    for crowd in crowds:
+        crowd.send(call)
+    return [crowd.recv() for crowd in crowds]
+
+
+def prepare(folder, **leases):
     """Writes the map, everyone's credentials and the hub's config. Returns the hub's address."""
     rows = [f"{n},{n},{n + 1},{n % SIDE * 30},{n // SIDE * 30},30,3" for n in range(SIDE * SIDE)]
     (folder / "map.csv").write_text("\n".join([",".join(COLUMNS), *rows]))
@@ -161,7 +214,7 @@ def prepare(folder, lease_ms):
     with open_socket(("127.0.0.1", 0)) as free:
         bind = f"127.0.0.1:{free.getsockname()[1]}"
     files = {"map": folder / "map.csv", "credentials": folder / "hub", "data": folder / "data"}
-    settings = {"kind": "fog", "bind": bind, "capacity": CAPACITY, "lease_ms": lease_ms}
+    settings = {"kind": "fog", "bind": bind, "capacity": CAPACITY, **leases}
     write_config(Config(time_zone="UTC", seeds=(), **files, **settings), folder / "hub.toml")
     return split_address(bind)
 
@@ -208,9 +261,8 @@ def read_hub(folder, pid):
 def measure(crowds, hub, rate, seconds):
     """Prints one rate's row. Returns the share that was right, and the hub's cost of a query."""
     before = hub()
-    for crowd in crowds:
-        crowd.send((rate / len(crowds), seconds))
-    asked, waits_s, packets, cpu_s = zip(*(crowd.recv() for crowd in crowds), strict=True)
+    parts = call_crowds(crowds, Crowd.offer, rate / len(crowds), seconds)
+    asked, waits_s, packets, cpu_s = zip(*parts, strict=True)
     after, due = hub(), sum(asked)
     used, right_s = after - before, sorted(wait_s for part in waits_s for wait_s in part)
     p50, p99, p999 = (
@@ -220,12 +272,23 @@ def measure(crowds, hub, rate, seconds):
     share, cost_us = len(right_s) / due, used["cpu_s"] / due * 1e6
     print(
         f"{rate:7,} {share:8.2%} {p50:>7} {p99:>7} {p999:>8} {sum(packets) / due:8.2f}"
-        f" {used['asks_direct'] / due:8.2%} {used['asks_for_opinions'] / due:8.2f} {cost_us:7.1f}"
-        f" {used['cpu_s'] / seconds:5.0%} {used['queued_s'] / seconds:7.0%}"
-        f" {after['replies_remembered']:11,.0f} {max(cpu_s) / seconds:7.0%}",
+        f" {cost_us:7.1f} {used['cpu_s'] / seconds:5.0%} {used['queued_s'] / seconds:7.0%}"
+        f" {max(cpu_s) / seconds:7.0%}",
         flush=True,
     )
     return share, cost_us
+
+
+def surge(crowds, hub, rate, seconds):
+    call_crowds(crowds, Crowd.seal, rate / len(crowds), seconds)
+    before = hub()
+    parts, late_s = zip(*call_crowds(crowds, Crowd.surge, clock() + 0.1), strict=True)
+    used, right = hub() - before, sum(parts, Counter())
+    print(
+        f"{rate:7,} asked: {' '.join(f'{right[s]:,}' for s in range(int(seconds)))} right;"
+        f" the hub ran {used['cpu_s'] / seconds:.0%}; the senders ended {max(late_s):.2f} s late",
+        flush=True,
+    )
 
 
 def main():
@@ -233,17 +296,20 @@ def main():
     parser.add_argument("--rates", type=int, nargs="+", default=RATES)
     parser.add_argument("--seconds", type=float, default=5.0, help="at each rate")
     parser.add_argument("--lease-ms", type=int, default=0, help="1000 is a node's default")
+    parser.add_argument("--deposit-s", type=int, default=int(LONGEST_LEASE_S))
+    parser.add_argument("--crowds", type=int, default=7, help="processes for the phones")
+    parser.add_argument("--surge", type=int, nargs="+", default=[], metavar="RATE")
     options = parser.parse_args()
     *others, core = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, others)
     with ExitStack() as closing:
         folder = Path(closing.enter_context(tempfile.TemporaryDirectory()))
-        address, knowledge = prepare(folder, options.lease_ms), deal_knowledge()
-        names = ASKERS + KNOWERS
+        address = prepare(folder, lease_ms=options.lease_ms, deposit_s=options.deposit_s)
+        names, knowledge, count = ASKERS + KNOWERS, deal_knowledge(), options.crowds
         hub = partial(read_hub, folder, start_hub(folder, core, closing))
         crowds = [
-            start_crowd(closing, folder, address, names[n::CROWDS], knowledge)
-            for n in range(CROWDS)
+            start_crowd(closing, folder, address, names[n::count], knowledge, options.deposit_s)
+            for n in range(count)
         ]
         for crowd in crowds:
             if not crowd.poll(60):
@@ -252,19 +318,20 @@ def main():
         # Only now, as the lab does: a hub that is behind with a crowd's offers labels for minutes.
         call_hub(folder, Client.init)
         print("the hub has {links:.0f} links and {contexts_kept:,.0f} contexts".format_map(hub()))
-        print(
-            "    q/s    right  p50 ms  p99 ms p99.9 ms  packets  relayed opinions  hub us", end=""
-        )
-        print("  busy  queued  remembered  phones")
+        print("    q/s    right  p50 ms  p99 ms p99.9 ms  packets  hub us  busy  queued  phones")
         for _ in range(WARM_UP_ROUNDS):
             measure(crowds, hub, *WARM_UP)
+        for rate in options.surge:
+            surge(crowds, hub, rate, options.seconds)
+        if options.surge:
+            return
         result = f"no rate had {GOAL:.0%} right"
         for rate in options.rates:
             share, cost_us = measure(crowds, hub, rate, options.seconds)
             if share < GOAL:
                 break
             result = (
-                f"one hub on one core: {rate:,} relayed queries a second, {share:.2%} right within"
+                f"one hub on one core: {rate:,} questions a second, {share:.2%} right within"
                 f" {DEADLINE_S * 1000:.0f} ms, {cost_us:.1f} us of its processor each"
             )
         print(result)
