@@ -1,0 +1,173 @@
+"""A keeper makes the replies of the zones that it lends, and sends each borrower what has changed.
+
+A borrower is sent nothing until it has the last message. So a slow one is sent less, and not more.
+"""
+
+from heapq import nlargest
+from math import inf
+from typing import Final
+
+from hivewise.model.context import split
+from hivewise.routing.copies.holding import Key
+from hivewise.routing.copies.messages import Copy, Ready, WantCopy, ZoneCopy
+from hivewise.routing.copies.renewing import Renewing, Watched
+from hivewise.routing.greetings import in_ms
+from hivewise.routing.hub.consulting import Consulting
+from hivewise.routing.hub.table import Held, Table
+from hivewise.routing.hub.tables import Tables
+from hivewise.routing.interface import Host
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.params import LEASE_S, PRESENT_S
+from hivewise.routing.rule import Hearing
+
+_CONTEXTS: Final = 512
+"""A copy has so many of a zone's best known contexts, and so many others that have been asked."""
+_BATCH: Final = 500
+"""About so many replies are made in one tick, or sent in one message."""
+_BEAT_S: Final = 0.2
+"""The least time between two messages to a borrower, or two makings of a zone's replies."""
+_REMAKE_S: Final = 3.0
+"""They are made anew this often even if no record changes, since opinions age."""
+_VOICES: Final = 6
+"""A context is lent once the live experts among so many of its best have been asked."""
+
+
+class Borrower:
+    def __init__(self, run: int) -> None:
+        self.run, self.demand = run, 0
+        self.zones: list[int] = []
+        self.has: dict[int, tuple[_Lent, int]] = {}
+        """For each zone, the last change that it was sent."""
+        self.heard_at = self.sent_at = -inf
+        self.ahead_s = 0.0
+        """Its clock is at least this far ahead."""
+
+
+class _Lent:
+    def __init__(self, table: Table) -> None:
+        self.table = table
+        self.replies: dict[Key, tuple[int, Ready]] = {}
+        """Each after the number of the change that made it."""
+        self.asked_for: dict[Key, None] = {}
+        self.experts: dict[Held, Watched] = {}
+        self.changes = 0
+        self.made_from: object = None
+        self.made_at = self.stood_at = -inf
+        self.asked: list[tuple[str, float]] = []
+        """When the replies last stood, and when their live experts had then been asked."""
+
+
+class Lending:
+    def __init__(
+        self, host: Host, hearing: Hearing, tables: Tables, consulting: Consulting,
+        renewing: Renewing,
+    ) -> None:  # fmt: skip
+        self._host, self._agenda, self._hearing, self._tables = host, host.agenda, hearing, tables
+        self._consulting, self._renewing = consulting, renewing
+        self.borrowers: dict[Neighbour, Borrower] = {}
+        self._lent: dict[int, _Lent] = {}
+
+    def on_want(self, link: Neighbour, want: WantCopy) -> Borrower:
+        borrower = self.borrowers.get(link)
+        if borrower is None or borrower.run != want.run:
+            borrower = self.borrowers[link] = Borrower(want.run)
+            link.send(Copy(want.run, []))  # it may have copies that this hub has forgotten
+        borrower.zones, borrower.demand = want.zones, want.demand
+        borrower.heard_at, borrower.ahead_s = self._agenda.now, want.stamp / 1000 - self._agenda.now
+        return borrower
+
+    def add(self, zone: int, key: Key) -> None:
+        """A question has come that a copy may have lacked."""
+        lent = self._lent.get(zone)
+        if lent is not None and key not in lent.replies and key[0] in lent.table.rows:
+            lent.asked_for[key], lent.made_from = None, None
+            if len(lent.asked_for) > _CONTEXTS:
+                del lent.asked_for[next(iter(lent.asked_for))]
+
+    def tick(self) -> None:
+        now, lent, room = self._agenda.now, dict[int, _Lent](), _BATCH
+        for link, borrower in list(self.borrowers.items()):
+            if not link.open or now > borrower.heard_at + PRESENT_S:
+                del self.borrowers[link]
+        for zone in dict.fromkeys([z for one in self.borrowers.values() for z in one.zones]):
+            table, old = self._tables.kept(zone), self._lent.get(zone)
+            if table is not None and table.standing.is_whole(now):
+                lent[zone] = old if old is not None and old.table is table else _Lent(table)
+        self._lent = lent
+        self._renewing.tick([one for each in lent.values() for one in each.experts.values()])
+        for one in sorted(lent.values(), key=lambda one: one.made_at):
+            stands = one.made_from == self._sources(one)
+            if room > 0 and now >= one.made_at + (_REMAKE_S if stands else _BEAT_S):
+                self._make(one)
+                room, stands = room - len(one.replies), True
+            if stands:
+                one.stood_at = min(now, one.made_at + _REMAKE_S)
+                one.asked = [(h.record.node, e.asked_at) for h, e in one.experts.items()]
+        for link, borrower in self.borrowers.items():
+            if link.delivered and now >= borrower.sent_at + _BEAT_S:
+                self._send(link, borrower)
+
+    def _sources(self, lent: _Lent) -> object:
+        now, table = self._agenda.now, lent.table
+        table.go_by(self._host.calendar())
+        experts = [
+            (one.digest, one.lost, one.leads > 0 and now < one.asked_at + LEASE_S)
+            for one in lent.experts.values()
+        ]
+        return table.generation, table.standing.vouches(self._hearing, now), experts
+
+    def _make(self, lent: _Lent) -> None:
+        rows, earlier, old = lent.table.rows, lent.experts, lent.replies
+        best = nlargest(_CONTEXTS, rows, key=lambda context: len(rows[context].offers))
+        keys: dict[Key, None] = {(context, None): None for context in best} | lent.asked_for
+        lent.experts, lent.changes = {}, lent.changes + 1
+        for expert in earlier.values():
+            expert.leads = 0
+        for key in [*keys, *[key for key in old if key not in keys]]:
+            segment, slot = split(key[0])
+            ready = Ready(segment, slot, key[1])
+            if key in keys and self._has_heard(lent, key[0], earlier):
+                reply, pooled = self._consulting.ready(lent.table, key[0], key[1])
+                reply.keeper, reply.age_ms = "", reply.age_ms * reply.deposited
+                if reply.answer is not None:  # or the keeper has a nearby one to look for
+                    in_the_lab = self._host.observer is not None
+                    ready = Ready(segment, slot, key[1], reply, pooled if in_the_lab else [])
+            if old[key][1] != ready if key in old else ready.reply is not None:
+                old[key] = lent.changes, ready
+        lent.made_at, lent.made_from = self._agenda.now, self._sources(lent)
+
+    def _has_heard(self, lent: _Lent, context: int, earlier: dict[Held, Watched]) -> bool:
+        """Whether the keeper would ask no live expert before it replied. It notes them all."""
+        now, heard, led = self._agenda.now, True, False
+        ranking = lent.table.ranking(context, now)
+        for place, offer in enumerate(ranking):
+            if offer.deposited:
+                led = True
+                continue
+            held = offer.held
+            one = lent.experts.get(held) or earlier.get(held) or Watched(held)
+            lent.experts[held] = one
+            one.leads += 0 if led else len(ranking)
+            heard &= place >= _VOICES or one.lost or one.asked_at > (-inf if led else now - LEASE_S)
+            led |= not one.lost
+        return heard
+
+    def _send(self, link: Neighbour, borrower: Borrower) -> None:
+        now, hearing, room, zones = self._agenda.now, self._hearing, _BATCH, []
+        # A hub that answers from a copy is a witness, as it would be if it relayed the question.
+        trusted = link.member is None or hearing.has_been_with(link.member.seat, now)
+        had, borrower.has, ahead_s = borrower.has, {}, borrower.ahead_s
+        for lent in [self._lent[zone] for zone in borrower.zones if zone in self._lent]:
+            zone = lent.table.zone
+            source, since = had.get(zone, (lent, 0))
+            if source is not lent or not lent.changes or (room <= 0 and not since):
+                continue
+            replies = lent.replies.values() if since < lent.changes else ()
+            changes = [ready for change, ready in replies if change > since]
+            fresh = [(node, at) for node, at in lent.asked if now < at + LEASE_S]
+            asked = [(node, int((at + ahead_s) * 1000)) for node, at in fresh]
+            watermark = int((lent.stood_at + ahead_s) * 1000)
+            zones.append(ZoneCopy(zone, watermark, trusted, changes, asked))
+            borrower.has[zone], room = (lent, lent.changes), room - len(changes)
+        borrower.sent_at = now if room > 0 else -inf
+        link.send(Copy(borrower.run, zones, in_ms(self._host.settings.lease_s)))

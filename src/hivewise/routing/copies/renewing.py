@@ -1,0 +1,74 @@
+"""Keeps live experts' answers fresh in the zones that a keeper lends.
+
+One ask brings all that an expert has in a zone, or word that nothing has changed. Either lets each
+of those answers be repeated for another second.
+"""
+
+from functools import partial
+from math import inf
+from typing import Final
+
+from hivewise.model.context import SLOT_BITS
+from hivewise.routing.answering import Answering
+from hivewise.routing.hub.live import Live
+from hivewise.routing.hub.table import Held
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Ask, Reply
+from hivewise.routing.params import LEASE_S, OPINION_S
+
+_RENEW_S: Final = 0.45 * LEASE_S
+"""The rest of the lease is for the ask, and for word of it to reach the borrowers."""
+_OPINION_S: Final = OPINION_S - 1.0
+_SHARE: Final = 0.5
+"""It asks up to this share of its own capacity, since each ask is load at the expert's home."""
+_MOST_ASKS: Final = 500
+"""A second, whatever its capacity."""
+
+
+class Watched:
+    """One live expert in one zone."""
+
+    def __init__(self, held: Held) -> None:
+        self.held = held
+        self.digest = self.leads = 0
+        """`leads` weighs the contexts in which it is the most confident."""
+        self.sent_at = self.asked_at = -inf
+        """When it was last asked, and when the last ask began that it answered."""
+        self.lost = False
+
+
+class Renewing:
+    def __init__(self, host: Host, live: Live, own: Answering) -> None:
+        self._host, self._agenda, self._live, self._own = host, host.agenda, live, own
+        self._rate = min(_SHARE * host.settings.capacity, _MOST_ASKS)
+        self._credit, self._credited_at = 0.0, host.agenda.now
+
+    def tick(self, experts: list[Watched]) -> None:
+        """Those that lead most are renewed in time. The others only serve as opinions."""
+        now, rate = self._agenda.now, self._rate
+        self._credit = min(self._credit + rate * (now - self._credited_at), 1 + rate / 4)
+        self._credited_at = now
+        experts.sort(key=lambda one: -one.leads)
+        leaders = [one for one in experts[: 1 + int(0.6 * rate * _RENEW_S)] if one.leads]
+        for group, gap_s in (leaders, _RENEW_S), (experts, _OPINION_S):
+            for one in group:
+                if self._credit >= 1 and now >= one.sent_at + gap_s:
+                    self._ask(one)
+
+    def _ask(self, one: Watched) -> None:
+        now, segment = self._agenda.now, one.held.contexts[0] >> SLOT_BITS
+        ask = Ask(self._host.random.getrandbits(63), 0, segment, 0, digest=one.digest)
+        one.sent_at, done = now, partial(self._answered, one, now)
+        if self._own.goes_by(one.held.record.node, segment):
+            done(self._own.reply_to(ask))
+        elif self._live.carry(one.held, ask, now + _RENEW_S, done):
+            self._credit -= 1
+        else:
+            done(None)
+
+    def _answered(self, one: Watched, asked_at: float, reply: Reply | None) -> None:
+        if reply is not None and reply.digest:
+            one.digest, one.asked_at, one.lost = reply.digest, asked_at, False
+            self._live._renew_zone(one.held, reply, asked_at)
+        elif reply is None or reply.reason != "busy":
+            one.lost = True
