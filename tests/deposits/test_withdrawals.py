@@ -174,3 +174,19 @@ def test_offline_a_rider_who_turns_deposits_off_is_told_how_long_they_stand():
     ann.settings = replace(ann.settings, live=True)
     town.start("ann")
     assert town.status("ann").shared_s > 0.75 * LEASE_S
+
+
+def test_a_restored_phone_repeats_no_number_after_the_hubs_clock_was_put_back():
+    town = Town(1)
+    town.kill("f0")
+    town.devices["f0"].wall_ahead_s = -9000
+    town.start("f0")
+    town.publish("ann", {ROAD: 0.8})
+    town.run(30)
+    backup = town.backup("ann")
+    town.publish("ann", {ROAD: 0.9})
+    town.until_receipt("ann")
+    town.models["ann"].publish({ROAD: 0})
+    town.restore("ann", backup)
+    town.until_receipt("ann")
+    assert town.says("f0")[0] == "bob"

@@ -72,7 +72,7 @@ def test_a_runner_up_that_knows_no_other_road_is_found_as_soon(seed, deposit_s):
 @both_ways
 def test_experts_that_all_fall_together_still_answer(seed, deposit_s):
     story = crowded(seed, deposit_s, 2, {})
-    story.kill("runner")
+    go(story, "kill", "runner")
     fall(story, *BEST)
     assert all(one.node in BEST for one in story.load(["asker"], [ROAD], 1, 120))
 

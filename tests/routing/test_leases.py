@@ -118,7 +118,8 @@ def test_a_repeated_answer_has_its_label_judged_anew():
     first = story.ask("asker", ROAD)
     story.run(0.2)
     second = story.ask("asker", ROAD)
-    assert {(one.node, one.outcome.reason) for one in (first, second)} == {("bob", "expert_lost")}
+    assert [(one.node, one.degraded) for one in (first, second)] == [("bob", True)] * 2
+    assert second.outcome.reason == "expert_lost"
     assert ["bob" in one.visits for one in (first, second)] == [True, False]
 
 
@@ -136,8 +137,8 @@ def test_a_label_is_kept_on_the_way_through_another_hub(labelled):
     for wait_s in 0.22, 0.04:
         story.run(wait_s)
         asked.append(story.ask(home, ROAD))
-    expected = ("bob", "expert_lost") if labelled else ("ann", None)
-    assert {(one.node, one.outcome.reason) for one in asked} == {expected}
+    expected = ("bob", True) if labelled else ("ann", False)
+    assert {(one.node, one.degraded) for one in asked} == {expected}
 
 
 def test_an_expert_that_delivers_less_than_it_offers_is_passed_over_for_a_lease():

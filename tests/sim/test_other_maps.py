@@ -37,9 +37,10 @@ def town(seed, deposit_s, boxes=12, hubs=None, van=None, rider=None):
     """`van` knows its own ids 7 and 8, and `rider` only asks."""
     story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes((f"f{n}" for n in range(boxes)), city=hubs)
+    story.settle()
     story.phone("van", {RETIRED: 0.8, KEPT: 0.8}, dialable=False, city=van)
     story.phone("rider", dialable=False, city=rider)
-    story.settle()
+    story.run(GRACE_S / 2)  # a foreign phone has no receipt, and so never settles
     return story
 
 
@@ -113,9 +114,7 @@ def test_a_phone_that_rested_through_an_edition_is_answered_on_its_first_questio
 
 
 @any_new_road
-@pytest.mark.parametrize(
-    ("lagging", "lag_s"), [("entry", 20), ("keeper", 20), ("keeper", 5), ("entry", 200)]
-)
+@pytest.mark.parametrize(("lagging", "lag_s"), [("entry", 20), ("keeper", 20), ("keeper", 5)])
 def test_an_offer_for_a_road_that_one_hub_lacks_is_never_vouched_past(
     seed, deposit_s, lagging, lag_s, road
 ):

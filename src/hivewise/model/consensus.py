@@ -195,14 +195,16 @@ def _outdated(one: Opinion, opinions: list[Opinion]) -> bool:
     """Whether those who drove the road more recently contradict it: the road has changed.
 
     That is most of those who are much newer, or else three or more who are at all newer, taken
-    together. Newcomers have few trips each, so none of them may be sure enough alone.
+    together. Newcomers have few trips each, so none of them may be sure enough alone. One or two
+    will do only if each has many trips, and is far off.
     """
     later = [other for other in opinions if other.idle < one.idle]
     sides = [side(one, other, TWO_AGAINST) for other in later if _is_much_newer(other, one)]
     if 2 * (len(sides) - sides.count(0)) > len(sides):
         return True
     if len(later) < STEP:
-        return False
+        sure = [o for o in later if o.count >= _ENOUGH_TRIPS and side(one, o, ONE_AGAINST)]
+        return bool(sure) and sure == later
     errors, least = TWO_AGAINST
     against = abs(sum([side(one, other, (0.0, least)) for other in later]))
     doubt = 1 / fsum([1 / other.own_doubt for other in later])

@@ -232,8 +232,7 @@ class Depositing:
 
     def _record(self, zone: int, own: Own, lease_s: float, homes: list[int]) -> Leased:
         host, now, items = self._host, self._agenda.now, _items(self._host.model, own)
-        # The clock puts it above the records of a later life than this disk remembers.
-        number = own.number = max(own.number + 1, int((now + self._ahead_s) * 1000) + own.shift)
+        number = own.number = self._next_number(own)
         lasts_s = own.share * (lease_s or LIVE_S)
         if not own.safe:
             self.unsettled.add(zone)  # a renewal has gone unanswered
@@ -260,6 +259,22 @@ class Depositing:
             offers = [_offered(item) for item in items]
             record = replace(record, offers=offers, homes=homes, digest=own.digest)
         return record, in_ms(lasts_s) + after_ms
+
+    def _next_number(self, own: Own) -> int:
+        """The clock puts it above the records of a later life than this disk remembers.
+
+        If the hubs' clock has been put back, it leaps at random. Were it to repeat such a record's
+        number, a keeper would give a receipt for it and keep the other.
+        """
+        by_clock = int((self._agenda.now + self._ahead_s) * 1000) + own.shift
+        if by_clock > own.number:
+            return by_clock
+        return own.number + 1 + self._host.random.getrandbits(24)
+
+    def backlog(self) -> list[int]:
+        """The zones whose changes did not fit into the records that were last due."""
+        zones = [(zone, self.zones[zone]) for zone in sorted(self.unsettled)]
+        return [zone for zone, own in zones if own.changed and own.contexts and not own.tries]
 
     def entry_changed(self) -> None:
         self._resend_within(_SOONEST_S)
@@ -311,6 +326,8 @@ class Depositing:
                     own.due_at = own.sent_at + _APART_S
         if notes:
             self._host.shelf.write(notes, lambda: None)
+        if self.due_at == -inf:
+            self._agenda.at(self._agenda.now, self.on_change)  # the next batch need not wait
 
     def _settle(self, receipt: Receipt, own: Own) -> bytes | None:
         """Returns what the shelf is to have for its zone."""

@@ -174,6 +174,8 @@ class Consulting:
             visited = not offer.deposited and query is not None and offer.node in query.path
             if offer.node in nodes or visited:
                 continue
+            for mine in () if query is None else query.asked:
+                offer = mine.in_place_of(offer)
             fresh = offer.deposited or self._is_fresh(query, offer)
             if not fresh:
                 unheard.append(offer)
@@ -188,14 +190,11 @@ class Consulting:
         return [], unheard, best
 
     def _is_fresh(self, query: Query | None, offer: Offer) -> bool:
-        if query is None:
-            return self._agenda.now < offer.asked_at + self._host.settings.lease_s
-        if offer in query.asked:
+        if query is not None and offer in query.asked:
             return offer.node in query.reached
-        came = offer not in self._live.fetching and offer.asked_at > offer.held.failed_at
-        lease_s = LEASE_S if came and offer in query.awaited else self._host.settings.lease_s
-        # To reply with an opinion that it sent for would hide a hop.
-        return self._agenda.now < offer.asked_at + lease_s and offer not in query.aside
+        if query is not None and offer in query.aside:
+            return False  # to reply with an opinion that it sent for would hide a hop
+        return self._agenda.now < offer.asked_at + self._host.settings.lease_s
 
     def _stands(self, table: Table, offer: Offer) -> bool:
         """Whether a live expert's last answer may still be pooled."""
@@ -214,6 +213,8 @@ class Consulting:
                 break
             if self._is_lost(query, offer):
                 continue
+            if self._host.settings.lease_s < LEASE_S and offer not in query.asked:
+                offer = offer.copy()  # another question's ask might outlast so short a lease
             fetching = live.fetching.get(offer)
             if fetching is None and all(one.node != offer.node for one in query.asked):
                 fetching = live.fetch(offer, query.target, query)

@@ -61,6 +61,21 @@ class Offer:
         self.answer = deposit
         self.asked_at = -inf
         """For a live offer: when the device was asked for `answer`, which may be none."""
+        self._original: Offer | None = None
+
+    def copy(self) -> "Offer":
+        """For a question that shares its ask with no other."""
+        copy = Offer(self.held, self.confidence, self.day, self.outline, None)
+        copy._original = self
+        return copy
+
+    def in_place_of(self, offer: "Offer") -> "Offer":
+        """This, if it is that offer's copy. The offer then learns its answer."""
+        if self._original is not offer:
+            return offer
+        if self.asked_at > offer.asked_at:
+            offer.answer, offer.asked_at = self.answer, self.asked_at
+        return self
 
 
 def _rank(offer: Offer) -> tuple[int, str]:
