@@ -5,7 +5,6 @@ from bisect import bisect_right
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.model.context import context_of
 from hivewise.routing.messages import Ask, Reply
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers, listen, named, tell, town
@@ -44,8 +43,8 @@ def test_no_chain_of_relays_stretches_an_answer_s_age(seed):
 
 
 @any_seed
-def test_each_answer_is_asked_for_about_once_a_lease_and_its_age_counts_from_then(seed):
-    story, asked_s = one_keeper(seed=seed, links="city"), {road: [] for road in ROADS}
+def test_one_ask_renews_all_of_an_expert_s_answers_and_ages_count_from_it(seed):
+    story, asked_s = one_keeper(seed=seed, links="city"), []
     story.publish("ann", dict.fromkeys(ROADS, 0.8))
     story.run(2)
     for context in ROADS:
@@ -53,20 +52,16 @@ def test_each_answer_is_asked_for_about_once_a_lease_and_its_age_counts_from_the
 
     def note(_, to, message):
         if to == "ann" and isinstance(message, Ask):
-            asked_s[context_of(message.segment, message.slot)].append(story.now)
+            asked_s.append(story.now)
 
     story.run(2)
     story.on_sent = note
-    asked = []
-    for road in story.random.choices(ROADS, k=2000):
-        asked.append((road, story.send("keeper", road)))
-        story.run(1 / 200)
-    story.run(0.4)
-    assert {one.node for _, one in asked} == {"ann"}
-    assert max(map(len, asked_s.values())) <= 20
-    for road, one in asked:
+    asked = story.load(["keeper"], ROADS, rate=200, seconds=10)
+    assert {one.node for one in asked} == {"ann"}
+    assert len(asked_s) <= 20
+    for one in asked:
         replied_s = one.asked_s + one.wait_s
-        latest_s = asked_s[road][bisect_right(asked_s[road], replied_s) - 1]
+        latest_s = asked_s[bisect_right(asked_s, replied_s) - 1]
         assert one.outcome.age_ms <= 1000
         assert "ann" in one.visits or one.outcome.age_ms >= 1000 * (replied_s - latest_s) - 1.1
 
@@ -92,7 +87,9 @@ def test_a_renewal_does_not_extend_an_answer_that_has_been_replaced():
     story.run(1)
     story.load(["keeper"], ROADS, rate=100, seconds=1)
     story.models["ann"].seconds = 70.0
-    story.models["ann"].publish({ROAD: 0.8})  # no keeper hears, so only asks tell
+    (own,) = story.devices["ann"].router.parts.depositing.zones.values()
+    own.unshelved += 1  # its disk hangs, so no record is sent and only renewals tell
+    story.publish("ann", {ROAD: 0.8})
     story.load(["keeper"], ROADS[1:], rate=100, seconds=1)
     assert story.ask("keeper", ROAD).outcome.answer.estimate.seconds == 70.0
 
