@@ -20,12 +20,16 @@ from pathlib import Path
 
 from bench.audit.record import Verdicts
 
-BOXES = ["fog-a", "fog-b", "fog-c"]
+BOXES = ["fog-a", "fog-b", "fog-c", "fog-d"]
 PHONES = ["relay", "plain", "private", "silent", "suspended", "erased", "crashed", "stolen"]
 NAMES = BOXES + PHONES
 TRIPS = 14
-LABELLED_S = 330
-"""The changelog promises labels for about five minutes."""
+CONTESTED = {"plain": len(NAMES), "crashed": len(NAMES) + 1}
+"""The road that each of these knows well, and the other poorly. Only the first moves early."""
+HALF_WAY_S = 330
+"""Longer than either release labels for a mere restart or a lost expert."""
+LABELLED_S = 180
+"""The changelog promises labels for under three minutes after the last box."""
 BACKEND = """
 from pathlib import Path
 from hivewise.links.authority import Authority, make_request, new_key
@@ -85,6 +89,10 @@ class Node:
             | {"weather": "rain", "seconds": 60 + day.day % 4}
             for day in days
         ]
+        for expert, road in CONTESTED.items() if name in CONTESTED else ():
+            for n, trip in enumerate(self.trips[:TRIPS]):
+                seconds = trip["seconds"] if expert == name else 40 + 25 * (n % 3)
+                self.trips.append(trip | {"id": f"{road}-{n}", "segment": road, "seconds": seconds})
 
     def start(self, python: Path) -> None:
         with self.log.open("a") as log:
@@ -107,8 +115,9 @@ class Node:
         with _direct.open(request, timeout=10) as response:
             return json.load(response)
 
-    def ask(self, other: "Node") -> dict:
-        return self.call(f"ask?segment={other.road}&time=08:10&weather=rain")
+    def ask(self, other: "Node | int") -> dict:
+        road = other if isinstance(other, int) else other.road
+        return self.call(f"ask?segment={road}&time=08:10&weather=rain")
 
     def hears(self, other: "Node") -> bool:
         return self.ask(other)["outcome"] == "answer"
@@ -121,7 +130,7 @@ class Node:
 
 
 def set_up(old: Path, stack: ExitStack) -> dict[str, Node]:
-    roads = (f"{n},{n},{n + 1},{2000 * n},0,500,36\n" for n in range(len(NAMES)))
+    roads = (f"{n},{n},{n + 1},{2000 * n},0,500,36\n" for n in range(len(NAMES) + len(CONTESTED)))
     header = "segment,from_node,to_node,x,y,length_m,free_flow_s\n"
     Path("segments.csv").write_text(header + "".join(roads))
     command(old, "ca", "create", "ca")
@@ -148,6 +157,23 @@ def set_up(old: Path, stack: ExitStack) -> dict[str, Node]:
     return nodes
 
 
+def half_way(nodes: dict[str, Node], verdicts: Verdicts) -> None:
+    """Each side is asked about the road whose best expert is on the other."""
+    askers = {"crashed": ("plain", "fog-a"), "plain": ("crashed", "fog-d")}
+    end_s, answers = time.monotonic() + HALF_WAY_S, 0
+    while time.monotonic() < end_s:
+        for expert, road in CONTESTED.items():
+            best = nodes[expert].ask(road).get("confidence", 1.0)
+            for name in askers[expert]:
+                reply = nodes[name].ask(road)
+                answers += reply["outcome"] == "answer"
+                is_poor = reply.get("confidence", 0.0) < 0.9 * best
+                is_labelled = reply.get("reason") not in (None, "unknown")
+                verdicts.expect("poor answers are labelled", is_poor and is_labelled, (name, reply))
+        time.sleep(1)
+    verdicts.expect("poor answers are still given", answers > 0, answers)
+
+
 def upgrade(nodes: dict[str, Node], verdicts: Verdicts) -> None:
     new, expect = Path(sys.executable), verdicts.expect
 
@@ -159,7 +185,7 @@ def upgrade(nodes: dict[str, Node], verdicts: Verdicts) -> None:
             expect("trips, controls and offers are as before", node.state() == before, node.name)
             if node.trips:
                 again = node.call("observations", node.trips)
-                expect("each trip is known by its id", again["duplicates"] == TRIPS, again)
+                expect("each trip is known by its id", again["duplicates"] == len(node.trips), again)
 
     def hear(check: str, *pairs: tuple[str, str]) -> None:
         for asker, expert in pairs:
@@ -172,12 +198,13 @@ def upgrade(nodes: dict[str, Node], verdicts: Verdicts) -> None:
     expect("the first list has the boxes", all(box in listed for box in BOXES), listed)
     for name in BOXES:
         shutil.copy("ca/revoked.pem", nodes[name].home)
-    move("fog-a", "fog-b", "plain")
-    hear("both networks answer meanwhile", ("plain", "fog-b"), ("crashed", "fog-c"))
-    for name in "fog-a", "fog-c":
+    move(*BOXES[:-1], "plain")
+    hear("both networks answer meanwhile", ("plain", "fog-b"), ("crashed", "fog-d"))
+    half_way(nodes, verdicts)
+    for name in "fog-a", "fog-d":
         said = within(30, lambda log=nodes[name].log: "it speaks" in log.read_text())
         expect("a node names the other version in its log", said, name)
-    move(*(name for name in PHONES if name != "plain"), "fog-c")
+    move(*(name for name in PHONES if name != "plain"), "fog-d")
     open_to_all = [*BOXES, "relay", "crashed"]
     hear("the new network answers", *(("plain", name) for name in open_to_all))
     asker, expert = nodes["plain"], nodes["crashed"]
@@ -188,6 +215,8 @@ def upgrade(nodes: dict[str, Node], verdicts: Verdicts) -> None:
     vouched = within(LABELLED_S, lambda: asker.ask(expert).get("degraded") is False)
     expect("labels end with no init", vouched, asker.ask(expert))
     print(f"labels lasted {time.monotonic() - from_s:.0f} s after the last restart")
+    expert.stop()
+    expect("keepers answer for a phone that is off", asker.ask(expert).get("deposited"), "crashed")
 
 
 def old_programs(release: Path, nodes: dict[str, Node], verdicts: Verdicts) -> None:

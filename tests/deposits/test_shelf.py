@@ -11,8 +11,8 @@ import pytest
 
 from hivewise.node.runtime import rowfile, shelving
 from hivewise.node.runtime.rowfile import RowFile
-from tests.client.conftest import town  # noqa: F401
-from tests.client.town import answered, eventually, trips
+from hivewise.routing import saved
+from tests.client.town import eventually
 
 
 @pytest.fixture
@@ -113,16 +113,25 @@ async def test_a_full_disk_acknowledges_nothing_until_it_has_room(path, monkeypa
     assert (loaded(path)[1], shelf.warnings()) == ({b"r1": b"new", b"r2": b"other"}, [])
 
 
-@pytest.mark.long
-async def test_a_suspension_takes_a_deposit_back(town):  # noqa: F811
-    box, operator = await town.start("box", deposit_s=86_400)
-    await operator.wait_until_ready()
-    await operator.init()
-    _, ann = await town.start("ann", seeds=[box.peer], deposit_s=86_400)
-    await ann.observe(trips(1))
-    assert (await answered(operator)).deposited
-    await ann.control(suspended=True)
-    assert (await ann.status()).shared_until is None
-    assert (await operator.ask(1, "08:10", "rain", deadline_ms=5000)).reason == "unknown"
-    await ann.control(suspended=False)
-    assert (await answered(operator)).deposited
+async def test_a_withdrawn_figure_leaves_a_full_disk_and_the_other_rows_stay(path, monkeypatch):
+    loaded(path)[0].write({b"r1": b"withdrawn", b"r2": b"other"})
+    shelf = shelving.DiskShelf(path, nullcontext())
+    await shelf.open()
+    monkeypatch.setattr(rowfile, "_append", no_room)
+    shelf.write({b"r1": None}, pytest.fail)
+    await shelf.close()
+    file, rows = loaded(path)
+    assert b"withdrawn" not in path.read_bytes()
+    assert (rows[b"r2"], saved.read(rows[b"r1"], object), file.restored) == (b"other", None, False)
+
+
+async def test_a_phone_that_went_on_with_a_full_disk_does_not_trust_its_file(path, monkeypatch):
+    loaded(path)[0].write({b"o1": b"before"})
+    shelf, told = shelving.DiskShelf(path, nullcontext()), asyncio.Event()
+    await shelf.open()
+    monkeypatch.setattr(rowfile, "_append", no_room)
+    shelf.write({b"o1": b"after"}, told.set)
+    await told.wait()
+    await shelf.close()
+    file, rows = loaded(path)
+    assert (rows, file.restored) == ({b"o1": b"before"}, True)
