@@ -43,7 +43,7 @@ async def test_apps_that_choose_the_same_id_each_get_their_own_road(town, box):
     await client.observe(trips(2, seconds=200))
     phone_node, phone = await town.start("phone", seeds=(node.peer,))
     await answered(phone, 1), await answered(phone, 2)
-    replied = node.device.desk.router.hub.serving.replied
+    replied = node.device.desk.router.parts.visits._recent
     earlier = {*replied.old, *replied.new}
     streams, got = [await open_stream(phone_node) for _ in range(2)], []
     for segment, (_, writer) in enumerate(streams, 1):

@@ -17,8 +17,8 @@ from hivewise.node.editions.notices import Notices
 from hivewise.node.runtime import planning
 from hivewise.node.runtime.assembly import serve
 from hivewise.node.runtime.desk import Batch, Desk
+from hivewise.routing.calls import Calls
 from hivewise.routing.neighbours import Links
-from hivewise.routing.peer import Peer
 from tests.client.town import MONDAY, answered, eventually, trips
 from tests.editions.publishing import all_hold, hand_to
 
@@ -316,19 +316,19 @@ async def test_a_reply_that_overtakes_the_news_of_a_holiday_is_not_vouched_for(
 
         return hold
 
-    def on_reply(peer, link, reply):
+    def on_reply(calls, link, reply):
         replies.append(reply)
-        take(peer, link, reply)
+        take(calls, link, reply)
         while held:
             held.pop(0)()
 
     async def rests():
         return not node.device.status().neighbours
 
-    held, replies, take = [], [None], Peer._on_reply
+    held, replies, take = [], [None], Calls.on_reply
     monkeypatch.setattr(Links, "on_hello", held_back(Links.on_hello))
     monkeypatch.setattr(Notices, "on_notice", held_back(Notices.on_notice))
-    monkeypatch.setattr(Peer, "_on_reply", on_reply)
+    monkeypatch.setattr(Calls, "on_reply", on_reply)
     box, join = await boxes(town, 1)
     config = load_config(town.configure("rider", **join))
     async with AsyncExitStack() as running:

@@ -11,7 +11,6 @@ from hivewise.node.store.store import Store
 from hivewise.routing.interface import Answer, Outcome
 from hivewise.routing.peer import Peer
 from tests.client.town import MONDAY, answered, eventually, trips
-from tests.known.issues import known_issue, should
 from tests.model.test_consensus import expert
 
 
@@ -39,11 +38,14 @@ async def test_the_only_expert_gets_its_own_stand_in(town):
     assert (await unknown(rider)).nearby.seconds == shared.seconds
 
 
-@known_issue("only the owner's token gets the device's own stand-in")
 async def test_another_app_on_that_device_gets_it_too(town):
     node, _ = await rider_who_knows_clear_weather(town)
     app = await town.client(node.api, (town.folder / "rider/data/ask-token").read_text().strip())
-    should((await unknown(app)).nearby, "it got no stand-in")
+
+    async def has_one():
+        return (await unknown(app)).nearby
+
+    await eventually(has_one)
 
 
 def refuse_with(monkeypatch, refusal):

@@ -3,7 +3,6 @@
 import asyncio
 import socket
 import time
-from math import inf
 from typing import get_args
 
 import pytest
@@ -13,10 +12,10 @@ from hivewise import BadRequest, NotAllowed
 from hivewise.api.questions import Question
 from hivewise.node.folder import Folder
 from hivewise.node.runtime import kept
-from hivewise.routing.greetings import Memory
 from hivewise.routing.interface import Event
 from hivewise.routing.peer import Peer
-from hivewise.routing.phone.watch import Watch
+from hivewise.routing.phone import role
+from hivewise.routing.saved import Memory
 from tests.client.town import ASK, answered, eventually, http, trips
 
 
@@ -96,11 +95,12 @@ class Carrier:
 async def test_a_notice_alone_makes_an_expert_reachable_at_its_new_address(
     town, event, monkeypatch
 ):
-    monkeypatch.setattr(Watch, "keep_alive", lambda *_: inf)  # so that nothing else can
+    for period in ("_LIVE_TOUCH_S", "_CHECK_IN_S", "_LINK_LASTS_S"):
+        monkeypatch.setattr(role, period, 3600.0)  # so that nothing else can
     carrier = Carrier(town.closing)
     node, box = await town.start("box", advertise=carrier.address)
     carrier.box = node.device.driver._socket.getsockname()
-    _, phone = await town.start("phone", seeds=(carrier.address,))
+    _, phone = await town.start("phone", seeds=(carrier.address,), live=True)
     await phone.observe(trips(1))
     await answered(box)
 
@@ -121,5 +121,6 @@ async def test_a_phone_that_will_sleep_has_saved_what_a_restart_needs(town, box,
     await answered(phone)
     await phone.notify("will_sleep")
     saved = kept.KeptFile(node.device.config.data / "router-memory").load()
-    assert [name for name, _ in msgpack.decode(saved, type=Memory).homes] == ["box"]
+    homes = msgpack.decode(saved, type=Memory).homes
+    assert ["{}:{}".format(*address) for _, address in homes] == [box[0].peer]
     assert kept.KeptFile(node.device.config.data / "tickets").load()

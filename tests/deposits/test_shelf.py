@@ -135,3 +135,17 @@ async def test_a_phone_that_went_on_with_a_full_disk_does_not_trust_its_file(pat
     await shelf.close()
     file, rows = loaded(path)
     assert (rows, file.restored) == ({b"o1": b"before"}, True)
+
+
+async def test_the_order_in_which_rows_came_leaves_the_file(path, monkeypatch):
+    async def is_sorted():
+        return path.exists() and b"<1><2><3>" in path.read_bytes()
+
+    monkeypatch.setattr(rowfile, "SORT_WITHIN_S", 0.2)
+    shelf = shelving.DiskShelf(path, nullcontext())
+    await shelf.open()
+    shelf.write({b"r3": b"<3>", b"r1": b"<1>", b"r2": b"<2>"}, lambda: None)
+    await eventually(is_sorted)
+    await shelf.close()
+    file, rows = loaded(path)
+    assert (len(rows), file.restored) == (3, False)

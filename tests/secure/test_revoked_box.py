@@ -27,9 +27,7 @@ async def test_the_list_spreads_from_the_box_that_it_revokes(town):
     (town.folder / "stolen/credentials/revoked.pem").write_bytes(town.authority.revoke("stolen"))
     await stolen.reload()
     await eventually(refused)
-    assert (
-        first.device.desk.router.hub.mesh.directory.seating.number == town.authority.hubs().number
-    )
+    assert first.device.status().gauges["list_number"] == town.authority.hubs().number
 
 
 async def test_the_list_spreads_from_a_retired_box_that_starts_with_it(town):

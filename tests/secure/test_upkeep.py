@@ -212,7 +212,7 @@ async def test_a_small_mtu_is_named_on_a_link_that_is_open_already(town):
         await holds(lambda: phone.device.status().settled)
         narrow.append(True)
         with phone.device.driver:
-            phone.device.desk.router.links.all["box"].send(Revoked([bytes(2000)]))
+            phone.device.desk.router.parts.links.all["box"].send(Revoked([bytes(2000)]))
         await holds(lambda: any("large packets" in w for w in phone.device.status().warnings))
 
 

@@ -140,7 +140,7 @@ class Desk:
         self._pending: dict[int, _Asked] = {}
         self._vouched = 0
         self._others: Counter[tuple[bool, str | None]] = Counter()
-        self._minute = -1
+        self._minute, self._day = -1, 0
         self._todays_slots = _SLOTS[DAYS[0]]
 
     def follow(self, ids: AppIds, calendar: Calendar) -> None:
@@ -174,7 +174,9 @@ class Desk:
             return road << SLOT_BITS | _SLOTS[self.calendar.days_of(date)][mode][weather][hour]
         minute = int(_wall_clock()) // 60  # of the wall clock, which sleep and steps move too
         if minute != self._minute:
-            self._minute, self._todays_slots = minute, _SLOTS[self.calendar.days_of(self.today)]
+            today = self.today
+            self._minute, self._day = minute, today.toordinal()
+            self._todays_slots = _SLOTS[self.calendar.days_of(today)]
         return road << SLOT_BITS | self._todays_slots[mode][weather][hour]
 
     def doubt(self, days: frozenset[int]) -> None:
@@ -224,7 +226,7 @@ class Desk:
             refusal = "unavailable"
         elif left_s <= waited_s:
             refusal = "timeout"
-        elif waited_s > left_s / 2 and self._pending and self.driver.behind_s():
+        elif waited_s > left_s / 2 and self.driver.behind_s():
             # It would probably run out of time on the way, after taking the processor from others.
             refusal = "busy"
         elif len(self._pending) >= MAX_PENDING and not self._make_room():
@@ -232,7 +234,8 @@ class Desk:
         else:
             self._pending[query_id] = asked
             try:
-                router.ask(query_id, context, left_s - waited_s, hop_limit, asked, explain, exit)
+                left_s, day = left_s - waited_s, self._day if date is None else date.toordinal()
+                router.ask(query_id, context, left_s, hop_limit, asked, explain, exit, day)
             except Exception as error:
                 self.driver.fault(error)
                 asked(Outcome([self.name], reason="unavailable"))

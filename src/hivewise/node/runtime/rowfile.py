@@ -7,8 +7,10 @@ cannot be reached is an older copy, or damaged. Replaced values are overwritten 
 
 import os
 import struct
+import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from math import inf
 from pathlib import Path
 from typing import BinaryIO, Final, NamedTuple, TypeAlias
 from zlib import crc32
@@ -26,6 +28,7 @@ _HEAD: Final = struct.Struct("<II")
 """The size and checksum of a frame's index."""
 _INDEX: Final = msgpack.Decoder(tuple[str, list[_Entry]])
 _SLACK_BYTES: Final = 1 << 16
+SORT_WITHIN_S: Final = 3600.0
 _BLOT: Final = b"\xc1"
 """No MessagePack begins with this byte, so a blotted row is an unreadable one."""
 
@@ -45,6 +48,7 @@ class RowFile:
         self._replaced: list[_Place] = []
         self._dropped: Changes = {}
         self._blotted: set[_Place] = set()
+        self._sort_at = inf
         self._label, self._end, self._compact_at = "", 0, _SLACK_BYTES
 
     def load(self, outlasts_restore: Callable[[bytes], bool]) -> dict[bytes, bytes]:
@@ -86,6 +90,7 @@ class RowFile:
         note_original(self.path, label)
         self._enter(label, entries, values_at)
         self._dropped, self._blotted = {}, set()
+        self._sort_at = min(self._sort_at, time.monotonic() + SORT_WITHIN_S)
 
     def blot(self, keys: Iterable[bytes]) -> None:
         """Overwrites values whose deletion the disk has no room for. Raises OSError."""
@@ -101,26 +106,34 @@ class RowFile:
         """Until the next write, a load takes it for an older copy. It needs no room."""
         remove_notes(self.path)
 
+    @property
+    def sort_in_s(self) -> float:
+        """When `tidy` should next be called, if nothing more is written."""
+        return self._sort_at - time.monotonic()
+
     def tidy(self) -> None:
         """Overwrites what has been replaced, which takes no room. Raises OSError."""
         # A crash may have left one, with values that have been deleted since.
         self.path.with_name(f"{self.path.name}.new").unlink(missing_ok=True)
-        if not self._replaced:
+        is_due = self.sort_in_s <= 0
+        if not (self._replaced or is_due):
             return
         is_noted = noted_label(self.path) == self._label
         with self._editing() as file:
             for place in self._replaced:
                 file.seek(place.at)
                 file.write(bytes(place.size))
-        self._replaced = []
+        self._replaced, self._sort_at = [], inf if is_due else self._sort_at
         if is_noted:
-            if self._end > self._compact_at:
+            if is_due or self._end > self._compact_at:
                 self._compact()
             note_original(self.path, self._label)
 
     def _compact(self) -> None:
-        places = list(self._places.values())
-        entries: list[_Entry] = [(key, p.size, p.checksum) for key, p in self._places.items()]
+        """It sorts the rows, since those that came together may be one phone's."""
+        rows = sorted(self._places.items())
+        places = [place for _, place in rows]
+        entries: list[_Entry] = [(key, p.size, p.checksum) for key, p in rows]
         with self.path.open("rb") as old:
             values = (os.pread(old.fileno(), place.size, place.at) for place in places)
             try:

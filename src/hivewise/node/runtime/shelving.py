@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 
 from hivewise.node.config import ConfigError
@@ -38,6 +39,7 @@ class DiskShelf(Shelf):
         self._unsaved: Changes = {}
         self._waiting: list[Callable[[], None]] = []
         self._writer: asyncio.Task[None] | None = None
+        self._timer: asyncio.TimerHandle | None = None
         self._closed = asyncio.Event()
         self._closed.set()
         self._failure = ""
@@ -91,7 +93,7 @@ class DiskShelf(Shelf):
         return [f"{self._failure}; will try again"] if self._failure else []
 
     def _start_writer(self) -> None:
-        if self._writer is None or self._writer.done():
+        if self.is_open and (self._writer is None or self._writer.done()):
             self._writer = asyncio.create_task(self._write_until_current())
 
     async def _write_until_current(self) -> None:
@@ -113,7 +115,13 @@ class DiskShelf(Shelf):
             else:
                 self._failure, self.failing = "", False
                 if not self._waiting:
-                    return
+                    return self._tidy_later()
+
+    def _tidy_later(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        if self.is_open and self.has_others and (wait_s := self._file.sort_in_s) < inf:
+            self._timer = asyncio.get_running_loop().call_later(wait_s, self._start_writer)
 
     async def _write_waiting(self) -> None:
         count, changes, self._unsaved = len(self._waiting), self._unsaved, {}
