@@ -1,6 +1,6 @@
 # 495. A device's own published knowledge was never its own `nearby`
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test under load
 
@@ -9,10 +9,10 @@
 **Cause.** A keeper never sends a query back to a device that it has visited, and the asker added its own `nearby` only for withheld roads.
 
 **Fix.** If the rider's question ends as `unknown` with no `nearby`, the device adds its nearest published figure. Now 20 of 20 legs come from `nearby`.
-It is left open for callers without the owner's token, and for an expert that relays the query.
+Keepers now hold a phone's deposits, so they give its figure to every caller. A phone that is asked live gives it only to its rider.
 
 **Cost.** Such a refusal takes one pass over the road's slots. No packet changes.
 
 **What failed.** Nothing. The rest was not tried.
 
-**Test.** `tests/client/test_own_nearby.py`, whose second test is expected to fail.
+**Test.** `tests/client/test_own_nearby.py`.

@@ -10,8 +10,7 @@ from msgspec.structs import replace
 
 from hivewise import BadRequest
 from hivewise.model.areas import Area
-from hivewise.routing import summary
-from hivewise.routing.packing import unpack
+from hivewise.routing import depositing
 from tests.client.town import answered, trips
 from tests.editions.publishing import (
     RENUMBERED,
@@ -186,7 +185,7 @@ async def test_a_new_map_frees_the_old_without_a_walk_over_every_object(town, bo
 
 @pytest.mark.source
 async def test_the_loop_turns_while_a_new_map_s_offers_are_made(town, monkeypatch):
-    monkeypatch.setattr(summary, "CONTEXTS_A_TURN", 10)
+    monkeypatch.setattr(depositing, "CONTEXTS_A_TURN", 10)
     node, client = await town.start("box")
     await client.observe([trip for segment in range(1, 91) for trip in trips(segment)])
     write_map(town, "segments.csv", {id: ROADS[id] for id in range(1, 100)})
@@ -195,6 +194,7 @@ async def test_the_loop_turns_while_a_new_map_s_offers_are_made(town, monkeypatc
     while not (reload.done() and node.device.status().ready):
         await asyncio.sleep(0)
         if desk.router not in (old, None):
-            made.append(sum(len(unpack(zone)) for zone in desk.router.summary.offers.values()))
+            zones = desk.router.parts.depositing.zones.values()
+            made.append(sum(len(own.contexts) for own in zones if own.digest != -1))
     await reload
     assert made[-1] == 90 and max(b - a for a, b in pairwise(made)) < 20

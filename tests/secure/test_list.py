@@ -12,7 +12,7 @@ from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import DAY_S, CertificateError
 from hivewise.pki.known_hubs import KnownHubs
-from hivewise.routing.labels import is_quorum
+from hivewise.routing.rule import has_a_third
 from tests.secure.harness import Device, boxes, ca
 
 
@@ -203,7 +203,7 @@ def test_a_network_that_has_grown_says_which_hubs_it_needs_and_its_remedy_works(
 
 @pytest.mark.xfail(strict=True, reason="no hub can tell that every phone knows the later boxes")
 def test_a_network_that_has_just_grown_can_do_without_its_first_box(authority):
-    assert is_quorum(0b1110, held_by(grown(authority)).current.in_use)
+    assert has_a_third(0b1110, held_by(grown(authority)).current.in_use)
 
 
 def test_boxes_that_are_installed_a_month_late_still_need_the_box_that_phones_know(authority):
@@ -225,7 +225,7 @@ def test_boxes_that_are_installed_a_month_late_still_need_the_box_that_phones_kn
     for days, needed in ((32, True), (61, True), (63, False)):  # noqa: B007
         for hub in (held, restarted, other, again):
             hub.age()
-            assert is_quorum(0b1110, hub.current.in_use) != needed
+            assert has_a_third(0b1110, hub.current.in_use) != needed
             assert hub.served_digest == held.served_digest
 
 
@@ -240,7 +240,7 @@ def test_hubs_that_remember_no_past_count_the_list_that_one_of_them_began_with(a
     for days, needed in ((32, True), (61, True), (63, False)):  # noqa: B007
         wiped.note_unknown_past()
         wiped.age()
-        assert is_quorum(0b1110, wiped.current.in_use) != needed
+        assert has_a_third(0b1110, wiped.current.in_use) != needed
 
 
 def test_a_restored_box_counts_the_list_that_it_had_before_boxes_came_late(authority):
@@ -251,7 +251,7 @@ def test_a_restored_box_counts_the_list_that_it_had_before_boxes_came_late(autho
     clock = lambda: time.time() + 32 * DAY_S  # noqa: E731
     credentials = first.credentials(revoked=authority.revocations())
     restored = KnownHubs(credentials, backup.current.signed, clock, backup.save_use())
-    assert not is_quorum(0b1110, restored.current.in_use)
+    assert not has_a_third(0b1110, restored.current.in_use)
 
 
 def test_only_the_operator_s_word_ends_a_list_that_was_lately_in_use(authority, monkeypatch):
@@ -265,6 +265,6 @@ def test_only_the_operator_s_word_ends_a_list_that_was_lately_in_use(authority, 
     month_later = later(authority, 32)
     month_later.enrol(Device(authority, "e", role="phone").request, role="fog")
     assert held.accept(month_later.hubs().signed) and len(held.current.names) == 5
-    assert not is_quorum(0b11110, held.current.in_use)
+    assert not has_a_third(0b11110, held.current.in_use)
     ca("publish ca --phones-know")
     assert held.accept(authority.hubs().signed) and held.current.in_use == [0b11111]

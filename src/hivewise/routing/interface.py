@@ -146,9 +146,6 @@ class Observer:
 class Shelf:
     """What a router must keep through a power loss. This one keeps nothing."""
 
-    failing: bool = False
-    """Whether the disk is refusing writes."""
-
     def read(self) -> dict[bytes, bytes]:
         """All of it. Call once, at the start."""
         return {}

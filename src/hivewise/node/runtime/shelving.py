@@ -105,7 +105,7 @@ class DiskShelf(Shelf):
                 failure = f"{self._file.path} cannot be written: {error.strerror}"
                 if failure != self._failure:
                     _log.warning("%s", failure)
-                self._failure, self.failing = failure, True
+                self._failure = failure
                 with suppress(OSError):
                     await self._do_without_room()
                 if not self.is_open:
@@ -113,7 +113,7 @@ class DiskShelf(Shelf):
                 with suppress(TimeoutError):
                     await asyncio.wait_for(self._closed.wait(), RETRY_S)
             else:
-                self._failure, self.failing = "", False
+                self._failure = ""
                 if not self._waiting:
                     return self._tidy_later()
 
