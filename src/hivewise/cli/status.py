@@ -64,6 +64,9 @@ def status(
 
 def wait(
     seconds: Annotated[float, typer.Option(min=0, help="Exit 1 after this long.")] = 600,
+    ready: Annotated[
+        bool, typer.Option("--ready", help="Only until it has joined, as before init.")
+    ] = False,
     config: ConfigOption = None,
     api: ApiOption = None,
     token: TokenOption = None,
@@ -76,6 +79,7 @@ def wait(
             try:
                 with open_client(config, api, token) as client:
                     why = _why_not_vouching(now := client.status())
+                why = "" if ready and now.ready else why
                 agreed_at = agreed_at if now.differs_from else time.monotonic()
             except Unavailable as error:  # it may still be starting
                 why, agreed_at = f"not yet: {error}", time.monotonic()
