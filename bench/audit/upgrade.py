@@ -185,7 +185,7 @@ def upgrade(nodes: dict[str, Node], verdicts: Verdicts) -> None:
             expect("trips, controls and offers are as before", node.state() == before, node.name)
             if node.trips:
                 again = node.call("observations", node.trips)
-                expect("each trip is known by its id", again["duplicates"] == len(node.trips), again)
+                expect("each trip is known by its id", again["stored"] == 0, again)
 
     def hear(check: str, *pairs: tuple[str, str]) -> None:
         for asker, expert in pairs:
