@@ -214,11 +214,13 @@ class Router(Protocol):
         done: Callable[[Outcome], None],
         explain: bool = False,
         exit: int | None = None,
+        day: int = 0,
     ) -> None:
         """Calls `done` once, perhaps at once, and at the latest `deadline_s` from now.
 
         The id is below 2**63, and need not be unique. The segment is on the map.
         With an `exit`, the next road's id, the consensus is of those who took that turn.
+        `day` is the ordinal of the date asked about, or 0.
         """
 
     def set_city(self, city: CityMap) -> None:
