@@ -9,6 +9,7 @@ if TYPE_CHECKING:
     from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Stored, Withheld
     from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
     from hivewise.api.replies import Consensus, Leg, Nearby, Reply, Step, Stops, Trip
+    from hivewise.api.rides import Fix, Ride, RideLeg, read_trace
     from hivewise.blocking import BlockingClient
     from hivewise.client import Client
     from hivewise.embedded import embed
@@ -26,12 +27,15 @@ __all__ = [
     "Controls",
     "Erased",
     "Erasure",
+    "Fix",
     "HivewiseError",
     "Leg",
     "Nearby",
     "NotAllowed",
     "Observation",
     "Reply",
+    "Ride",
+    "RideLeg",
     "Shared",
     "Status",
     "Step",
@@ -41,6 +45,7 @@ __all__ = [
     "Unavailable",
     "Withheld",
     "embed",
+    "read_trace",
 ]
 
 # Lightest first, and loaded on use: importing the model or routing must not load a web server.
@@ -50,6 +55,7 @@ _HOMES = (
     "model.observation",
     "api.device",
     "api.replies",
+    "api.rides",
     "blocking",
     "embedded",
 )

@@ -7,9 +7,10 @@ import os
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 from pathlib import Path
 from time import monotonic
-from typing import Any, Self, TypeVar
+from typing import Any, Self, TypeVar, cast
 
 import aiohttp
 import msgspec
@@ -40,7 +41,6 @@ from hivewise.api.questions import (
     DEADLINE_MS,
     HOP_LIMIT,
     MARGIN_S,
-    TRIP_DEADLINE_MS,
     Route,
     check_question,
     inside,
@@ -49,9 +49,12 @@ from hivewise.api.questions import (
     time_of_day,
 )
 from hivewise.api.replies import Reply, Trip
+from hivewise.api.rides import Fix, Ride
+from hivewise.api.speeds import Speeds, SpeedsWanted
 from hivewise.api.stream import HELD_HEADER
 from hivewise.api.target import Target
 from hivewise.files.times import period_edge
+from hivewise.files.traces import MAX_FIXES, TOO_MANY
 from hivewise.model.areas import Area
 from hivewise.model.context import WEATHERS, Mode, Weather
 from hivewise.model.observation import Observation
@@ -219,27 +222,43 @@ class Client:
 
     async def trip(
         self,
-        segments: Sequence[int],
-        time: str,
-        weather: Weather,
+        segments: Sequence[int] | None = None,
+        time: str | dt.datetime | None = None,
+        weather: Weather = "clear",
         *,
+        line: str | Mapping[str, Any] | Sequence[Sequence[float]] | None = None,
+        arrive_by: str | dt.datetime | None = None,
         mode: Mode = "car",
         date: dt.date | None = None,
-        deadline_ms: int = TRIP_DEADLINE_MS,
+        deadline_ms: int | None = None,
         hop_limit: int = HOP_LIMIT,
-        also_at: Sequence[str] = (),
+        also_at: Sequence[str | dt.datetime] = (),
     ) -> Trip:
         """A route that departs at `time`, and in its `also` at each of `also_at`.
 
+        In place of `segments`, give a routing engine's `line`: an encoded polyline, or GeoJSON.
+        In place of `time`, give `arrive_by`, and the result's `leave_at` is on time 9 days in 10.
         If the node is silent, raises `Unavailable` in time.
         """
         if isinstance(also_at, str):
             raise BadRequest(f"also_at must be a list of times, such as [{also_at!r}]")
-        check_question(weather, deadline_ms, hop_limit)
-        wait_s = inside(deadline_ms, self._margin_s)
-        ids = list(map(segment_id, segments))
-        wait_ms = math.ceil(wait_s * 1000)
-        route = Route(ids, time, weather, date, wait_ms, hop_limit, [*also_at], mode_named(mode))
+        if isinstance(segments, str | Mapping):
+            raise BadRequest("segments must be a list of ids; give a polyline or GeoJSON as line=")
+        route = Route(
+            segments=[] if segments is None else list(map(segment_id, segments)),
+            line=cast(Any, line),
+            time=None if time is None else str(time),
+            arrive_by=None if arrive_by is None else str(arrive_by),
+            weather=weather,
+            date=date,
+            deadline_ms=deadline_ms,
+            hop_limit=hop_limit,
+            also_at=list(map(str, also_at)),
+            mode=mode_named(mode),
+        )
+        check_question(weather, route.allowed_ms, hop_limit)
+        wait_s = inside(route.allowed_ms, self._margin_s)
+        route = msgspec.structs.replace(route, deadline_ms=math.ceil(wait_s * 1000))
         data, target = encode_request(route), self._target
         began = sent = monotonic()
 
@@ -274,6 +293,28 @@ class Client:
         rows = list(observations) if isinstance(observations, Collection) else observations
         return await self._send("POST", "observations", Stored, await encode_rows(rows), _CALL_S)
 
+    async def ride(
+        self,
+        fixes: Iterable[Fix | Mapping[str, Any] | tuple[dt.datetime | str, float, float]],
+        mode: Mode | None = None,
+        weather: Weather = "clear",
+        *,
+        id: str | None = None,
+    ) -> Ride:
+        """Matches one journey's fixes (time, lat, lon) on this device, and stores its legs.
+
+        Returns once they are on the disk. No fix is kept, and a retry is harmless.
+        """
+        if isinstance(fixes, str | Path):
+            raise BadRequest(
+                "fixes must be a list; hivewise.read_trace(path) reads one from a file"
+            )
+        if len(rows := list(islice(fixes, MAX_FIXES + 1))) > MAX_FIXES:
+            raise BadRequest(TOO_MANY)
+        rest = encode_request({"mode": mode, "weather": weather, "id": id})
+        data = b'{"fixes":%b,%b' % (await encode_rows(map(_named_fix, rows)), rest[1:])
+        return await self._send("POST", "rides", Ride, data, _WHOLE_STORE_S)
+
     async def _observe_itemized(self, rows: list[Observation]) -> Itemized:
         data, asks = await encode_rows(rows), {ITEMIZE_HEADER: "1"}
         return await self._send("POST", "observations", Itemized, data, _CALL_S, more_headers=asks)
@@ -295,6 +336,20 @@ class Client:
     async def shared(self) -> list[Shared]:
         """Everything that other devices can learn from this one."""
         return await self._call("GET", "shared", list[Shared], timeout_s=_WHOLE_STORE_S)
+
+    async def speeds(
+        self,
+        time: str,
+        weather: Weather,
+        *,
+        mode: Mode = "car",
+        date: dt.date | None = None,
+        page: int = 0,
+    ) -> Speeds:
+        """One page of the whole network's mean speeds. It needs the owner's token."""
+        return await self._call(
+            "POST", "speeds", Speeds, SpeedsWanted(time, weather, mode, date, page)
+        )
 
     async def withheld(self) -> list[Withheld]:
         """The roads on which this device has trips, and which it keeps to itself."""
@@ -430,6 +485,12 @@ class Client:
         if response.status == 409:
             raise Conflict(failure.error, failure.conflicts)
         raise _ERRORS.get(response.status, Unavailable)(failure.error)
+
+
+def _named_fix(fix: Any) -> object:
+    if not isinstance(fix, tuple | list):
+        return fix
+    return dict(zip(getattr(fix, "_fields", Fix.__struct_fields__), fix, strict=False))
 
 
 def _names(names: Iterable[str] | None, kind: str) -> list[str] | None:

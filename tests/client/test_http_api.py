@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 
 import aiohttp
 import jsonschema
+import msgspec
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -17,17 +18,21 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from prometheus_client.parser import text_string_to_metric_families
 
 from hivewise import BadRequest, Client, NotAllowed, Unavailable
+from hivewise.maps.mapfile import write_map
 from hivewise.node.config import PublicApi
 from hivewise.node.folder import Folder
 from hivewise.node.http import connections
 from hivewise.node.store.database import StoreUnwritable
 from tests.client.town import ASK, answered, eventually, http, trips
+from tests.rides.grid import ZIGZAG, drive, grid
 
 ONE = {"segment": 2, "time": "2027-01-04T08:10:00", "weather": "rain", "seconds": 61.5, "id": "a"}
 BODIES = {
     "notify": {"event": "woke"},
     "trip": {"segments": [1, 2], "time": "08:10", "weather": "rain", "deadline_ms": 2000},
     "observe": [ONE],
+    "ride": {"fixes": msgspec.to_builtins(drive(ZIGZAG, every_s=10)), "weather": "rain"},
+    "speeds": {"time": "08:10", "weather": "rain"},
     "set_private_areas": [{"x": 9000, "y": 0, "radius_m": 50}],
     "change_private_areas": {"add": [{"x": 9500, "y": 0, "radius_m": 50}]},
     "erase": {"segments": [2]},
@@ -35,10 +40,11 @@ BODIES = {
 }
 
 
-async def test_every_call_in_the_openapi_document_behaves_as_it_says(box):
-    node, client = box
+async def test_every_call_in_the_openapi_document_behaves_as_it_says(town, box):
+    plain, client = box
+    drawn, _ = await town.start("drawn", map=write_map(grid(), town.folder / "city.map").path)
     await client.wait_until_ready()
-    _, document = await http(f"{node.api}/openapi.json")
+    _, document = await http(f"{plain.api}/openapi.json")
 
     def conforms(value, described):
         schema = described["content"]["application/json"]["schema"]
@@ -46,6 +52,7 @@ async def test_every_call_in_the_openapi_document_behaves_as_it_says(box):
 
     for path, operations in document["paths"].items():
         for method, operation in operations.items():
+            node = drawn if path in ("/v1/rides", "/v1/speeds") else plain  # they need lines
             url, responses = node.api + (ASK if path == "/v1/ask" else path), operation["responses"]
             body = BODIES.get(operation.get("operationId"))
             if not path.startswith("/v1/"):

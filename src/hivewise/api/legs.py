@@ -5,7 +5,7 @@ from functools import cache
 from typing import Final, Literal, TypeAlias
 
 import msgspec
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from hivewise.api import replies
 from hivewise.api.allowances import NO_ALLOWANCE, Allowance, allowance_for, blended
@@ -143,6 +143,19 @@ def between(own: Times, other: Times, weight: float) -> Times:
         parts = (1 - weight, own), (weight, other)
         times.waits = tuple([(part, *hour.waits[0][1:]) for part, hour in parts if hour.waits])
     return times
+
+
+def part_of(times: Times, share: float) -> Times:
+    """For a leg that covers only so much of its road. It meets that share of the waits."""
+    (a, b, c), (x, y, z) = times.whole, times.moving
+    return replace(
+        times,
+        whole=(share * a, share * b, share * c),
+        moving=(share * x, share * y, share * z),
+        waits=tuple([(share * part, stops, jam) for part, stops, jam in times.waits]),
+        delay_s=share * times.delay_s,
+        allowance=blended(NO_ALLOWANCE, times.allowance, share),
+    )
 
 
 def _by_ratios(one: Three, two: Three, weight: float) -> Three:

@@ -17,6 +17,8 @@ from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT
 DEADLINE_MS: Final = 400
 TRIP_DEADLINE_MS: Final = 350
 """A trip waits for its slowest leg, so it often takes all the time that it is given."""
+PLANNING_DEADLINE_MS: Final = 2000
+"""For a trip whose roads or time of departure must first be found."""
 HOP_LIMIT: Final = 8
 MAX_LEGS: Final = 500
 MAX_LEGS_IN_ALL: Final = 3000
@@ -38,20 +40,31 @@ class Question(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     mode: Mode = "car"
 
 
-class Route(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The segments of a trip in the order of travel, and the time of departure as HH:MM.
+class Route(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Give `segments` in the order of travel, or a `line`: an encoded polyline, or GeoJSON.
 
-    `also_at` lists further departures on the same date.
+    Give the `time` of departure, or `arrive_by`. Either is HH:MM, or a full date and time.
+    `also_at` lists further departures on the same date. `deadline_ms` is 350 by default, or 2,000
+    with a `line` or `arrive_by`.
     """
 
-    segments: list[int]
-    time: str
+    segments: list[int] = []
+    line: str | dict[str, Any] | list[list[float]] | None = None
+    time: str | None = None
+    arrive_by: str | None = None
     weather: Weather
     date: dt.date | None = None
-    deadline_ms: int = TRIP_DEADLINE_MS
+    deadline_ms: int | None = None
     hop_limit: int = HOP_LIMIT
     also_at: list[str] = []
     mode: Mode = "car"
+
+    @property
+    def allowed_ms(self) -> int:
+        if self.deadline_ms is not None:
+            return self.deadline_ms
+        is_plain = self.line is None and self.arrive_by is None
+        return TRIP_DEADLINE_MS if is_plain else PLANNING_DEADLINE_MS
 
 
 def segment_id(value: Any) -> int:

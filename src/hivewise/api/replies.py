@@ -132,3 +132,7 @@ class Trip(msgspec.Struct, frozen=True):
     """The share of the trip's time that rests on answers with no label."""
     also: list["Trip"] = []
     """The same route at each further time of departure that was asked for, in that order."""
+    off_map_m: float = 0.0
+    """How much of a line follows no road of the map. It is filled at the route's own pace."""
+    leave_at: dt.datetime | None = None
+    """For `arrive_by`: when to leave, to be on time 9 days in 10."""

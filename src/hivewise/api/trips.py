@@ -10,7 +10,7 @@ from typing import Final, NamedTuple, TypeAlias
 from msgspec.structs import replace
 
 from hivewise.api.allowances import widened
-from hivewise.api.legs import KnownLegs, Times, between, pace_of, times_of, unhindered_s
+from hivewise.api.legs import KnownLegs, Times, between, pace_of, part_of, times_of, unhindered_s
 from hivewise.api.replies import Leg, Reply, Trip
 from hivewise.api.sums import total
 from hivewise.model.calendar import USUAL, Calendar
@@ -21,6 +21,12 @@ SLOW_PACE: Final = 2.5
 """Legs are also asked for the hour that this multiple of the free-flow time would reach."""
 _OFTEN_RED: Final = 1 / 3  # of all trips. Rarer stops say little about the lights of other legs
 _HALF_HOUR: Final = dt.timedelta(minutes=30)
+_ALL_WHOLE: Final[Mapping[int, float]] = {}
+_SPARE_S: Final = 10.0
+"""A departure that leaves no more to spare is late enough."""
+_MOST_SECANTS: Final = 6  # then it halves what is left
+_FLATTEST: Final = 0.5  # as a jam clears, to leave earlier may gain nothing
+_QUICK_PACE: Final = 0.8
 
 AskAll: TypeAlias = Callable[[Sequence[Context]], Awaitable[dict[Context, Reply]]]
 """Asks together, and ends within the trip's one deadline."""
@@ -62,26 +68,42 @@ class _Departure:
         self._first_slot = with_mode(0, mode)
         self._calendar, self._zone = calendar, zone
 
-    def likely(self, route: Sequence[Segment]) -> list[Context]:
-        """Each leg's contexts, if the trip goes at free flow or at `SLOW_PACE`."""
+    def likely(
+        self, route: Sequence[Segment], paces: Sequence[float] = (1.0, SLOW_PACE)
+    ) -> list[Context]:
+        """Each leg's contexts, if the trip takes these multiples of its free-flow time."""
         contexts: list[Context] = []
-        for pace in (1.0, SLOW_PACE):
+        for pace in paces:
             after_s = 0.0
             for segment in route:
                 contexts += _contexts(segment, self._enter(after_s))
                 after_s += unhindered_s(segment, self._first_slot) * pace
         return contexts
 
-    def walk(
+    def legs(
+        self,
+        route: Sequence[Segment],
+        replies: Mapping[Context, Reply],
+        marks_stops: bool,
+        shares: Mapping[int, float],
+    ) -> tuple[list[_Walked], list[Context]]:
+        """The legs that have their replies, and the contexts that the others still need."""
+        legs, missing = self._walk(route, replies, [KnownLegs()] * len(route), marks_stops, shares)
+        sources = {times.source for leg in legs for times in (leg.own, leg.other)}
+        if not missing and "free_flow" in sources:
+            return self._walk(route, replies, _known(legs), marks_stops, shares)
+        return legs, missing
+
+    def _walk(
         self,
         route: Sequence[Segment],
         replies: Mapping[Context, Reply],
         known: list[KnownLegs],
         marks_stops: bool,
+        shares: Mapping[int, float],
     ) -> tuple[list[_Walked], list[Context]]:
-        """The legs that have their replies, and the contexts that the others still need."""
         legs, missing, after_s = [], [], 0.0
-        for segment, rest in zip(route, known, strict=True):
+        for place, (segment, rest) in enumerate(zip(route, known, strict=True)):
             entry = self._enter(after_s)
             free_s = unhindered_s(segment, entry.slot)
             own, other = contexts = _contexts(segment, entry)
@@ -91,6 +113,8 @@ class _Departure:
                     times_of(segment, entry.other_slot, replies[other], rest, marks_stops),
                 )
                 times = between(*hours, entry.weight)
+                if place in shares:
+                    times, free_s = part_of(times, shares[place]), shares[place] * free_s
                 legs.append(_Walked(segment, free_s, entry, times, *hours))
                 after_s += times.with_delay_s
             else:
@@ -123,6 +147,7 @@ async def ask_trip(
     *,
     mode: Mode = "car",
     marks_stops: bool = False,
+    shares: Mapping[int, float] = _ALL_WHOLE,
 ) -> Trip:
     """When a leg begins depends on the answers before it, but there is no time to ask in turn.
 
@@ -130,6 +155,7 @@ async def ask_trip(
     that turns out slower or faster than that needs another round. No context is asked twice.
     `pause` is awaited between departures, so that a node can serve others meanwhile.
     `marks_stops` says that the map marks its signals and crossings, so other roads have none.
+    `shares` says, by their places in the route, how much is driven of roads that are not whole.
     """
     waiting = dict(
         enumerate(_Departure(d, weather, calendar, zone, mode) for d in (departs, *also_at))
@@ -144,16 +170,84 @@ async def ask_trip(
         replies |= await ask_all(list(dict.fromkeys(wanted)))
         wanted = []
         for number, departure in list(waiting.items()):
-            legs, missing = departure.walk(route, replies, [KnownLegs()] * len(route), marks_stops)
-            sources = {times.source for leg in legs for times in (leg.own, leg.other)}
-            if not missing and "free_flow" in sources:
-                legs, missing = departure.walk(route, replies, _known(legs), marks_stops)
+            legs, missing = departure.legs(route, replies, marks_stops, shares)
             if not missing:
                 trips[number] = _total(legs, replies)
                 del waiting[number]
             wanted += missing
             await pause()
     return replace(trips[0], also=[trips[number] for number in range(1, len(trips))])
+
+
+async def ask_arrival(
+    route: Sequence[Segment],
+    arrives: dt.datetime,
+    weather: Weather,
+    ask_all: AskAll,
+    calendar: Calendar = USUAL,
+    zone: dt.tzinfo = dt.UTC,
+    pause: Callable[[], Awaitable[None]] = _go_on,
+    *,
+    mode: Mode = "car",
+    marks_stops: bool = False,
+    shares: Mapping[int, float] = _ALL_WHOLE,
+) -> Trip:
+    """The latest trip whose `high_s` ends by then, so that 9 riders in 10 are on time.
+
+    One round asks for the hours of every departure up to `SLOW_PACE` times the free-flow time
+    ahead. Some are then tried against those replies, and only a slower trip needs another round.
+    """
+    end = arrives.replace(tzinfo=zone).astimezone(dt.UTC)
+
+    def leaving(lead_s: float) -> dt.datetime:
+        return (end - dt.timedelta(0, lead_s)).astimezone(zone).replace(tzinfo=None)
+
+    def departure(lead_s: float) -> _Departure:
+        return _Departure(leaving(lead_s), weather, calendar, zone, mode)
+
+    free_s = sum([unhindered_s(road, with_mode(0, mode)) for road in route])
+    replies: dict[Context, Reply] = {}
+
+    async def tried(lead_s: int) -> Trip:
+        while True:
+            legs, wanted = departure(lead_s).legs(route, replies, marks_stops, shares)
+            await pause()
+            if not wanted:
+                return _total(legs, replies)
+            # A further round reaches well beyond this departure, so that it is likely the last.
+            most_s = 2 * lead_s if replies else lead_s
+            for early_s in [*range(int(_QUICK_PACE * free_s), most_s, 3600)[:24], most_s]:
+                wanted += departure(early_s).likely(route, [_QUICK_PACE])
+                await pause()
+            replies.update(await ask_all([c for c in dict.fromkeys(wanted) if c not in replies]))
+
+    return await _latest(tried, leaving, math.ceil(SLOW_PACE * free_s))
+
+
+async def _latest(
+    tried: Callable[[int], Awaitable[Trip]], leaving: Callable[[int], dt.datetime], lead_s: int
+) -> Trip:
+    """Seeks the lead that just covers its own trip: by secants, within what is known of it."""
+    too_short_s, tries = 0, list[tuple[int, float]]()
+    enough: tuple[int, Trip] | None = None
+    while True:
+        trip = await tried(lead_s)
+        tries.append((lead_s, spare_s := lead_s - trip.high_s))
+        if spare_s >= 0:
+            enough = lead_s, trip
+        else:
+            too_short_s = lead_s
+        was_s, was_spare_s = tries[-2] if len(tries) > 1 else (0, -trip.high_s)
+        slope = max((spare_s - was_spare_s) / (lead_s - was_s or 1), _FLATTEST)
+        # While every try is late, each aims to leave more to spare, so that one soon is not.
+        aim_s = _SPARE_S / 2 * (1 if enough else 4 ** max(len(tries) - 3, 0))
+        lead_s += math.ceil((aim_s - spare_s) / slope)
+        if enough is not None:
+            enough_s, trip = enough
+            if enough_s - max(trip.high_s, too_short_s) <= _SPARE_S:
+                return replace(trip, leave_at=leaving(enough_s))
+            if len(tries) > _MOST_SECANTS or not too_short_s < lead_s < enough_s:
+                lead_s = (too_short_s + enough_s) // 2
 
 
 def exits_of(route: Sequence[Segment]) -> dict[int, int]:

@@ -6,7 +6,7 @@ from typing import Annotated, Any
 import typer
 
 import hivewise
-from hivewise.cli import ask, ca, demo, lab, map, observe, rider, status
+from hivewise.cli import ask, ca, demo, export, lab, map, observe, ride, rider, status
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -40,9 +40,9 @@ def node(config: Annotated[Path, typer.Option(help="The node's TOML file.")]) ->
 
 _PANELS: dict[str, list[Any]] = {
     "Try it": [demo.demo],
-    "Use a node": [ask.ask, ask.trip, observe.observe],
+    "Use a node": [ask.ask, ask.trip, ride.ride, observe.observe],
     "The rider's controls": [rider.shared, rider.private, rider.erase, rider.control],
-    "Operate": [node, status.init, status.status, status.wait, status.reload],
+    "Operate": [node, status.init, status.status, status.wait, status.reload, export.export],
 }
 _NEGATIVE_IDS = {"ignore_unknown_options": True}  # or a segment such as -5 is taken for an option
 for panel, commands in _PANELS.items():
@@ -51,5 +51,6 @@ for panel, commands in _PANELS.items():
         strict = rider.Strict if command in (rider.private, rider.erase, rider.control) else None
         app.command(cls=strict, rich_help_panel=panel, context_settings=settings)(command)
 app.add_typer(ca.app, name="ca", no_args_is_help=True, rich_help_panel="Operate")
+map.app.command()(ride.match)
 app.add_typer(map.app, name="map", no_args_is_help=True, rich_help_panel="Operate")
 app.add_typer(lab.app, name="lab", no_args_is_help=True, rich_help_panel="Try it")

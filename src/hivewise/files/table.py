@@ -53,11 +53,17 @@ def stop(error: FileError) -> NoReturn:
 
 @contextmanager
 def open_lines(path: Path) -> Iterator[Iterator[str]]:
+    with open_text(path) as text:
+        yield _lines(path, text)
+
+
+@contextmanager
+def open_text(path: Path) -> Iterator[TextIO]:
     """UTF-8, gzipped if the name says so. A failure to open or read it is a `FileError`."""
     opener = gzip.open if path.suffix.lower() == ".gz" else open
     try:
         with opener(path, "rt", encoding="utf-8-sig", newline="") as text:
-            yield _lines(path, text)
+            yield text
     except UnicodeDecodeError:
         raise FileError(path, None, "not UTF-8 text; save it as UTF-8") from None
     except (EOFError, zlib.error, gzip.BadGzipFile) as error:

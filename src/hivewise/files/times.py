@@ -43,9 +43,19 @@ def city_time(text: str, zone: tzinfo) -> datetime:
         # A city's old solar time could not be read back.
         return time.replace(tzinfo=timezone(offset) if _is_in_use(offset) else None, fold=0)
     except (ValueError, OverflowError) as error:
-        raise ValueError(
-            f"time {text[:60]!r}: {error}; {_EXAMPLE}" if text else "no time"
-        ) from None
+        raise _no_time(text, error) from None
+
+
+def written_time(text: str) -> datetime:
+    """It keeps its offset, if it has one. Raises ValueError."""
+    try:
+        return _moment(text, None)
+    except (ValueError, OverflowError) as error:
+        raise _no_time(text, error) from None
+
+
+def _no_time(text: str, error: Exception) -> ValueError:
+    return ValueError(f"time {text[:60]!r}: {error}; {_EXAMPLE}" if text else "no time")
 
 
 def period_edge(edge: date | str | None, *, ends: bool) -> datetime | None:

@@ -87,13 +87,13 @@ async def _receive(request: web.Request) -> bytes:
 
 
 async def objects(
-    body: AsyncIterator[bytes], usual: Callable[[str], list[Any]]
+    body: AsyncIterator[bytes], usual: Callable[[str], list[Any]], name: str = "the body"
 ) -> AsyncIterator[list[Any]]:
     """The objects of a JSON array, as they arrive. Raises ValueError at the first fault.
 
     `usual` decodes many at once, as an array. Where it raises ValueError they come one by one.
     """
-    array, text = _Array(usual), codecs.getincrementaldecoder("utf-8-sig")()
+    array, text = _Array(usual, name), codecs.getincrementaldecoder("utf-8-sig")()
     async for piece in body:
         yield list(array.feed(text.decode(piece)))
     array.close(text.decode(b"", final=True))
@@ -102,8 +102,8 @@ async def objects(
 class _Array:
     """Decoding a whole array at once takes up to 30 times its size, and cannot be interrupted."""
 
-    def __init__(self, usual: Callable[[str], list[Any]]) -> None:
-        self._usual = usual
+    def __init__(self, usual: Callable[[str], list[Any]], name: str) -> None:
+        self._usual, self._name = usual, name
         self._rest = ""
         self._expected = "["
         """The characters that may come next."""
@@ -117,7 +117,7 @@ class _Array:
             if mark not in self._expected:
                 if (space := _SPACE.match(text, at)) is None or space.end() == at:
                     raise ValueError(
-                        f"the body must be a JSON array of objects, but has {mark!r}"
+                        f"{self._name} must be a JSON array of objects, but has {mark!r}"
                         f" after {self._count} of them"
                     )
                 at = space.end()

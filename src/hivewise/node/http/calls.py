@@ -25,6 +25,8 @@ from hivewise.api.errors import BadObservations, BadRequest, Conflict
 from hivewise.api.notices import Notice
 from hivewise.api.questions import Question, Route
 from hivewise.api.replies import Reply, Trip
+from hivewise.api.rides import Ride, Trace
+from hivewise.api.speeds import Speeds, SpeedsWanted
 from hivewise.files.numbers import MAX_EXACT
 from hivewise.files.observations import not_on_map, parse_observation
 from hivewise.files.times import period_edge
@@ -34,6 +36,8 @@ from hivewise.model.plausibility import check_possible
 from hivewise.node.device import Device
 from hivewise.node.http import bodies
 from hivewise.node.ids import AppIds
+from hivewise.node.rides import Recording, store_ride
+from hivewise.node.runtime.exporting import speeds_of
 from hivewise.node.runtime.planning import plan
 
 MAX_OBSERVATIONS: Final = 100_000
@@ -108,6 +112,11 @@ async def observe(device: Device, upload: Upload) -> Stored:
     return Itemized(*counts, receipt.known) if upload.itemize else Stored(*counts)
 
 
+async def ride(device: Device, recording: Recording) -> Ride:
+    """Match one journey's GPS fixes on this device, and store its legs. No fix is kept."""
+    return await store_ride(device, recording)
+
+
 async def read_upload(body: AsyncIterator[bytes], device: Device, *, itemize: bool) -> Upload:
     """As the body comes."""
     try:
@@ -170,6 +179,11 @@ async def shared(device: Device, _: None) -> msgspec.Raw:
     return await device.shared_json()
 
 
+async def speeds(device: Device, wanted: SpeedsWanted) -> Speeds:
+    """Ask the network for the mean speeds of a page of the map's roads."""
+    return await speeds_of(device.desk, wanted)
+
+
 async def withheld(device: Device, _: None) -> list[Withheld]:
     """Every road on which this device has trips and offers nothing, with the reason."""
     return await device.withheld()
@@ -224,7 +238,7 @@ async def reload(device: Device, _: None) -> Status:
 _Areas = Annotated[list[Area], msgspec.Meta(max_length=MAX_AREAS)]
 CALLS: Final = (
     Call("GET", "/v1/ask", ask, Question, Reply, public=True),
-    Call("POST", "/v1/trip", trip, Route, Trip, public=True),
+    Call("POST", "/v1/trip", trip, Route, Trip, public=True, max_body_bytes=128 << 10),
     Call(
         "POST",
         "/v1/observations",
@@ -234,8 +248,10 @@ CALLS: Final = (
         documented_as=list[Observation],
         max_body_bytes=32 << 20,
     ),
+    Call("POST", "/v1/rides", ride, Recording, Ride, documented_as=Trace, max_body_bytes=16 << 20),
     Call("GET", "/v1/status", status, None, Status),
     Call("GET", "/v1/shared", shared, None, list[Shared]),
+    Call("POST", "/v1/speeds", speeds, SpeedsWanted, Speeds),
     Call("GET", "/v1/withheld", withheld, None, list[Withheld]),
     Call("GET", "/v1/private-areas", private_areas, None, list[Area]),
     Call("PUT", "/v1/private-areas", set_private_areas, _Areas, list[Area]),

@@ -31,6 +31,8 @@ from hivewise.node.http.calls import CALLS, SHORT_BODY_BYTES, Call, Upload, read
 from hivewise.node.http.connections import Connection, Listener
 from hivewise.node.http.deadline import arrival
 from hivewise.node.http.proxies import is_proxied
+from hivewise.node.http.traces import read_recording
+from hivewise.node.rides import Recording
 from hivewise.node.runtime.ask_stream import AskStream
 from hivewise.node.store.database import StoreError, StoreUnwritable
 from hivewise.pki.certs import CertificateError
@@ -252,6 +254,8 @@ async def _argument(call: Call, request: web.Request, device: Device) -> object:
     if call.takes is Upload:
         pieces = bodies.pieces(request, call.max_body_bytes)
         return await read_upload(pieces, device, itemize=ITEMIZE_HEADER in request.headers)
+    if call.takes is Recording:
+        return await read_recording(bodies.pieces(request, call.max_body_bytes), device.zone)
     try:
         if call.method == "GET":
             return _from_query(request, call.takes)

@@ -1,11 +1,13 @@
 """An app's route as roads of the network's present map, and the way back to the app's own legs."""
 
 from itertools import groupby
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, Self
 
 from msgspec.structs import replace
 
 from hivewise.api.replies import Leg, Trip
+from hivewise.api.trips import exits_of
+from hivewise.matching.routes import Planned
 from hivewise.model.citymap import Segment
 from hivewise.node.ids import AppIds
 from hivewise.node.runtime.desk import invalid
@@ -29,6 +31,9 @@ class Passage:
     def __init__(self, ids: AppIds, route: list[int]) -> None:
         """Raises BadRequest unless this node knows most of the roads."""
         self.roads: list[Segment] = []
+        self.shares: dict[int, float] = {}
+        """How much is driven of the `roads` at these places. The others are whole."""
+        self._off_map_m = 0.0
         self._ids, self._route = ids, route
         self._parts: list[list[tuple[int, float]]] = [[] for _ in route]
         """For each of the app's legs: places in `roads`, and how much of each it covers."""
@@ -42,6 +47,21 @@ class Passage:
         pieces = [piece for leg, road in enumerate(roads) for piece in self._pieces(leg, road)]
         for _, group in groupby(pieces, lambda p: p.road if p.covers < _WHOLE else p):
             self._add(list(group))
+        self.exits = exits_of(self.roads)
+
+    @classmethod
+    def along(cls, ids: AppIds, planned: Planned) -> Self:
+        """What a line covers off the map is one more road, at the others' mean free-flow speed."""
+        passage = cls(ids, planned.segments)
+        for parts, share in zip(passage._parts, planned.shares, strict=True):
+            passage.shares |= {place: share for place, _ in parts if share < 1}
+        if (metres := round(planned.off_map_m, 1)) > 0:
+            roads, passage._off_map_m = passage.roads, metres
+            pace = sum(r.free_flow_s for r in roads) / (sum(r.length_m for r in roads) or 1.0)
+            roads.append(
+                Segment(_NO_ROAD + len(planned.segments), 0, 0, 0, 0, metres, metres * pace)
+            )
+        return passage
 
     def _pieces(self, leg: int, road: Segment) -> list[_Piece]:
         ids, id = self._ids, self._route[leg]
@@ -74,7 +94,7 @@ class Passage:
         legs = [
             self._leg(id, parts, trip) for id, parts in zip(self._route, self._parts, strict=True)
         ]
-        return replace(trip, legs=legs, off_map=self.off_map, also=[])
+        return replace(trip, legs=legs, off_map=self.off_map, off_map_m=self._off_map_m, also=[])
 
     def _leg(self, id: int, parts: list[tuple[int, float]], trip: Trip) -> Leg:
         first = trip.legs[parts[0][0]]

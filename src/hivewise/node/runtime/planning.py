@@ -1,11 +1,11 @@
 """A trip, from the app's route to the JSON that goes back, within its one deadline."""
 
-import datetime as dt
 from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import Any, Final
 
 import msgspec
+from msgspec.structs import replace
 
 from hivewise.api.encoding import encode
 from hivewise.api.errors import BadRequest, Unavailable
@@ -15,12 +15,13 @@ from hivewise.api.questions import (
     Route,
     check_question,
     inside,
-    time_of_day,
 )
 from hivewise.api.replies import Reply, Trip
-from hivewise.api.trips import AskAll, ask_trip, dates_of, exits_of
+from hivewise.api.trips import AskAll, ask_arrival, ask_trip, dates_of
+from hivewise.api.when import When
+from hivewise.matching.routes import match_line
 from hivewise.model.calendar import Calendar
-from hivewise.model.context import Context, describe_slot, split
+from hivewise.model.context import Context
 from hivewise.node.http.deadline import Deadline
 from hivewise.node.runtime.desk import Batch, Desk
 from hivewise.node.runtime.passage import Passage
@@ -29,6 +30,8 @@ from hivewise.node.runtime.workload import Job
 SENDING_S: Final = 0.01
 CONTEXTS_A_TURN: Final = 128
 """Those of one turn that are bound for one neighbour share packets."""
+_ARRIVAL_TRIES: Final = 3
+"""The departures that are usually tried, to find the one that arrives in time."""
 
 
 async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgspec.Raw:
@@ -39,34 +42,27 @@ async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgs
 async def _plan(
     desk: Desk, route: Route, arrived: float, by_rider: bool, heard: dict[Context, Reply]
 ) -> msgspec.Raw:
-    check_question(route.weather, route.deadline_ms, route.hop_limit)
-    if not 1 <= len(route.segments) <= MAX_LEGS:
-        raise BadRequest(f"a trip has 1 to {MAX_LEGS} segments, not {len(route.segments)}")
-    if (legs := len(route.segments) * (1 + len(route.also_at))) > MAX_LEGS_IN_ALL:
-        raise BadRequest(f"segments times departures may be {MAX_LEGS_IN_ALL}, not {legs}")
-    date = route.date or desk.today
-    departs, *also_at = (
-        dt.datetime.combine(date, time_of_day(text)) for text in (route.time, *route.also_at)
-    )
+    check_question(route.weather, route.allowed_ms, route.hop_limit)
     ids, calendar = desk.ids, desk.calendar
-    if not all(ids.is_open(id) for id in route.segments):
-        desk.on_strange_road()
-    passage = Passage(ids, route.segments)
-    roads = passage.roads
-    ends = arrived + inside(route.deadline_ms, SENDING_S)
-    async with desk.workload.admit(len(roads), 1 + len(also_at), ends) as job:
-        first = min([departs, *also_at])
-        ask = partial(_ask_all, desk, job, route, arrived, by_rider, first, exits_of(roads))
-        ask_all = partial(_ask_once, ask, heard)
+    when = When.of(route, desk.today, calendar.clock)
+    ends = arrived + inside(route.allowed_ms, SENDING_S)
+    passage = await _passage(desk, route, ends)
+    roads, tries = passage.roads, 1 + len(when.also_at) if route.time else _ARRIVAL_TRIES
+    async with desk.workload.admit(len(roads), tries, ends) as job:
+        ask = partial(_ask_all, desk, job, route, arrived, by_rider, when, passage.exits)
+        work = partial(ask_trip, also_at=when.also_at) if route.time else partial(ask_arrival)
         try:
-            trip = await ask_trip(
-                roads, departs, route.weather, ask_all, calendar, calendar.clock, also_at,
-                job.pause, mode=route.mode, marks_stops=ids.city.marks_stops,
+            trip = await work(
+                roads, when.time, route.weather, partial(_ask_once, ask, heard), calendar,
+                calendar.clock, pause=job.pause, mode=route.mode,
+                marks_stops=ids.city.marks_stops, shares=passage.shares,
             )  # fmt: skip
         except OverflowError:
             raise BadRequest("the trip must lie within the years 1 to 9999") from None
+        if trip.leave_at and when.has_zone:
+            trip = replace(trip, leave_at=trip.leave_at.replace(tzinfo=calendar.clock))
         same_ids = desk.ids.city.shares_ids_with(ids.city.lineage)
-        same_date = route.date is not None or desk.config.today_by(calendar) == desk.today
+        same_date = when.has_date or desk.config.today_by(calendar) == desk.today
         if same_ids and same_date and _agree_on(trip, calendar, desk.calendar):
             return await _written(trip, passage, job)
     if desk.ids.map is not ids.map:
@@ -75,6 +71,26 @@ async def _plan(
     # otherwise were refused, but the day before or after may need those contexts.
     kept = {context: reply for context, reply in heard.items() if reply.reason != "no_route"}
     return await _plan(desk, route, arrived, by_rider, kept if same_ids and same_date else {})
+
+
+async def _passage(desk: Desk, route: Route, ends: float) -> Passage:
+    ids, segments, planned = desk.ids, route.segments, None
+    if bool(segments) == (route.line is not None):
+        raise BadRequest(f"a trip has 1 to {MAX_LEGS} segments, or else a line")
+    if route.line is not None:
+        try:
+            steps = match_line(desk.workload.atlas.roads(ids, route.mode), route.line)
+            planned = await desk.workload.spread(steps, ends)
+        except ValueError as error:
+            raise BadRequest(str(error)) from None
+        segments = planned.segments
+    if len(segments) > MAX_LEGS:
+        raise BadRequest(f"a trip has 1 to {MAX_LEGS} segments, not {len(segments)}")
+    if (legs := len(segments) * (1 + len(route.also_at))) > MAX_LEGS_IN_ALL:
+        raise BadRequest(f"segments times departures may be {MAX_LEGS_IN_ALL}, not {legs}")
+    if not all(ids.is_open(id) for id in segments):
+        desk.on_strange_road()
+    return Passage.along(ids, planned) if planned else Passage(ids, segments)
 
 
 def _agree_on(trip: Trip, one: Calendar, other: Calendar) -> bool:
@@ -90,25 +106,19 @@ async def _ask_once(
 
 
 async def _ask_all(
-    desk: Desk, job: Job, route: Route, arrived: float, by_rider: bool, departs: dt.datetime,
+    desk: Desk, job: Job, route: Route, arrived: float, by_rider: bool, when: When,
     exits: Mapping[int, int], contexts: Sequence[Context],
 ) -> dict[Context, Reply]:  # fmt: skip
-    deadline = Deadline(desk.driver, arrived - job.will_ask(len(contexts)), route.deadline_ms)
+    deadline = Deadline(desk.driver, arrived - job.will_ask(len(contexts)), route.allowed_ms)
     batch = Batch(desk, deadline, route.hop_limit, by_rider)
     for start in range(0, len(contexts), CONTEXTS_A_TURN):
-        batch.ask(contexts[start : start + CONTEXTS_A_TURN], partial(_date_of, departs), exits)
+        batch.ask(contexts[start : start + CONTEXTS_A_TURN], when.date_of, exits)
         await job.pause()
     job.working = False
     replies = await batch.replies()
     await job.resume()
     job.heard(replies.values())
     return replies
-
-
-def _date_of(departs: dt.datetime, context: Context) -> dt.date:
-    """A leg may blend in the hour before the departure's. Any earlier one is after midnight."""
-    _, hour, _ = describe_slot(split(context)[1])
-    return departs.date() + dt.timedelta(hour < departs.hour - 1)
 
 
 async def _written(trip: Trip, passage: Passage, job: Job) -> msgspec.Raw:

@@ -1,4 +1,4 @@
-"""Shares a node's one processor between large trips and everything else.
+"""Shares a node's one processor between large trips, matching and everything else.
 
 A trip at the limits takes most of its deadline to work out. So it is worked out in slices, stops
 asking in time to finish, and is refused at once if it cannot. Earlier trips go first, so one that
@@ -17,8 +17,10 @@ from hivewise.api.encoding import encode
 from hivewise.api.errors import Unavailable
 from hivewise.api.replies import Reply
 from hivewise.api.trips import ask_trip
+from hivewise.matching.course import Result, Steps
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Context
+from hivewise.node.runtime.atlas import Atlas
 
 LEG_S: Final = 30e-6
 """To work out and send one leg of a small trip, once the replies are in."""
@@ -120,6 +122,24 @@ class Workload:
         self._jobs: list[Job] = []
         self._leg_s = 0.0
         self._timed_at = -inf
+        self._slice_turn = asyncio.Lock()
+        self.ride_turn = asyncio.Lock()
+        """One ride is matched at a time, since each holds its part of the map in memory."""
+        self.atlas = Atlas()
+
+    async def spread(self, steps: Steps[Result], ends: float = inf) -> Result:
+        """In slices. However much is being matched, each round of the event loop has only one."""
+        while time.monotonic() < ends:
+            async with self._slice_turn:
+                slice_ends = time.monotonic() + SLICE_S
+                try:
+                    while time.monotonic() < slice_ends:
+                        next(steps)
+                except StopIteration as end:
+                    result: Result = end.value
+                    return result
+                await asyncio.sleep(0)
+        raise Unavailable("this node could not match the line in time; raise deadline_ms")
 
     @asynccontextmanager
     async def admit(self, segments: int, departures: int, ends: float) -> AsyncIterator[Job]:

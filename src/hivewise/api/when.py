@@ -1,0 +1,53 @@
+"""When a trip departs or must arrive, from the ways in which an app may say so."""
+
+import datetime as dt
+from typing import NamedTuple, Self
+
+from hivewise.api.errors import BadRequest
+from hivewise.api.questions import Route, time_of_day
+from hivewise.files.times import written_time
+from hivewise.model.context import Context, describe_slot, split
+
+
+class When(NamedTuple):
+    time: dt.datetime
+    """On the city's clock, with no zone."""
+    also_at: list[dt.datetime]
+    first_hour: int
+    """Of the 24 that its legs may lie in or blend in. Below 0, it is on the day before."""
+    has_date: bool
+    has_zone: bool
+
+    @classmethod
+    def of(cls, route: Route, today: dt.date, zone: dt.tzinfo) -> Self:
+        """Raises `BadRequest`."""
+        arrives = route.arrive_by is not None
+        if (route.time is not None) == arrives:
+            raise BadRequest("give either a time of departure or arrive_by")
+        if arrives and route.also_at:
+            raise BadRequest("also_at lists further departures, so it does not go with arrive_by")
+        text = route.time or route.arrive_by or ""
+        time, has_zone = _on_clock(text, route.date or today, zone)
+        also_at = [_on_clock(other, time.date(), zone)[0] for other in route.also_at]
+        if len(dates := {route.date or time.date(), *(one.date() for one in (time, *also_at))}) > 1:
+            raise BadRequest(f"a trip has one date, not both {min(dates)} and {max(dates)}")
+        first = time.hour - 22 if arrives else min([time, *also_at]).hour - 1
+        return cls(time, also_at, first, route.date is not None or _is_full(text), has_zone)
+
+    def date_of(self, context: Context) -> dt.date:
+        _, hour, _ = describe_slot(split(context)[1])
+        return self.time.date() - dt.timedelta((hour - self.first_hour) // 24)
+
+
+def _is_full(text: str) -> bool:
+    return len(text) >= len("2027-01-04")
+
+
+def _on_clock(text: str, date: dt.date, zone: dt.tzinfo) -> tuple[dt.datetime, bool]:
+    if not _is_full(text):
+        return dt.datetime.combine(date, time_of_day(text)), False
+    try:
+        time = written_time(text).replace(microsecond=0)
+        return (time.astimezone(zone).replace(tzinfo=None), True) if time.tzinfo else (time, False)
+    except (ValueError, OverflowError) as error:
+        raise BadRequest(str(error)) from None

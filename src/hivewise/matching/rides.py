@@ -1,0 +1,147 @@
+"""From a ride's fixes to its legs: the roads, and when the rider passed each junction."""
+
+from bisect import bisect_right
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
+from math import dist
+from statistics import median
+from typing import Final, NamedTuple, TypeAlias
+
+from hivewise.matching.course import Point, Run, Steps, follow, spaced
+from hivewise.matching.paths import SPACING_M
+from hivewise.matching.roads import Road, Roads
+from hivewise.model.citymap import Segment
+from hivewise.model.context import Mode
+from hivewise.model.holdback import STOP_S
+from hivewise.model.observation import MAX_SECONDS
+from hivewise.model.plausibility import is_possible
+
+_GAP_S: Final = (20.0, 65.0)
+"""A junction is timed between fixes that are up to `_GAP_INTERVALS` apart, but within these limits.
+If a poor fix lies between the two, the lower limit holds."""
+_GAP_INTERVALS: Final = 3
+_CLOSE_S: Final = 3.0
+"""Within a longer gap, a junction is timed only this close to a fix, as at a tunnel's mouth."""
+_STANDING_M_S: Final = 1.0
+_SHARPEST: Final = 0.5  # one plus the cosine of a turn. At sharper ones errors would grow too much
+_SHORTEST_S: Final = 0.01
+_AT_ONCE: Final = 1024
+
+Timed: TypeAlias = tuple[float, float, float]
+"""A fix: Unix seconds, latitude and longitude."""
+
+
+class Driven(NamedTuple):
+    road: Segment
+    enters_s: float
+    """Only a guess if the road could not be timed."""
+    seconds: float | None
+
+
+def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[Driven]]:
+    """There must be two fixes or more, in any order."""
+    fixes = sorted(fixes)
+    points: list[Point] = []
+    times: list[float] = []
+    for first in range(0, len(fixes), _AT_ONCE):
+        some = fixes[first : first + _AT_ONCE]
+        points += [(roads.x_of(lon), roads.y_of(lat)) for _, lat, lon in some]
+        times += [fix[0] for fix in some]
+        yield
+    kept = yield from spaced(points)
+    trace, legs = _Trace(points, times, kept), list[Driven]()
+    for run in (yield from follow(roads, points, kept, times)):
+        more = yield from _legs(trace, run, mode)
+        comes_back = bool(legs and more) and legs[-1].road == more[0].road
+        legs += more[comes_back:]
+    return legs
+
+
+def off_the_map(mode: Mode) -> str:
+    """The cause, for a ride with no legs at all."""
+    return f"the fixes follow no road of this map that is open to mode {mode}"
+
+
+class _Trace:
+    def __init__(self, points: list[Point], times: list[float], kept: list[int]) -> None:
+        self._points, self._times, self._kept = points, times, kept
+        some = range(1, len(times), len(times) // _AT_ONCE + 1)
+        usual_s = median(times[number] - times[number - 1] for number in some)
+        self._gap_s = min(max(_GAP_INTERVALS * usual_s, _GAP_S[0]), _GAP_S[1])
+
+    def time_of(self, anchor: tuple[int, float]) -> float:
+        return self._times[anchor[0]]
+
+    def passing(self, run: Run, along: float, road: Road, onward: Road) -> tuple[float, bool]:
+        """When the rider passed the junction that is so far along, and whether fixes show it."""
+        place = bisect_right(run.anchors, along, key=_along)
+        if not 0 < place < len(run.anchors):
+            return self.time_of(run.anchors[-1 if place else 0]), False
+        (first, start), (last, end) = run.anchors[place - 1 : place + 1]
+        # The fixes up to the next kept one lie close to the first. Any after that are poor.
+        following = self._kept[bisect_right(self._kept, first)]
+        points = self._points[first + 1 : following]
+        if along - start < 2 * SPACING_M:
+            close = _past(road, onward, points) if points else []
+        else:  # a gap follows them, in which the road may bend
+            close = [start - along + dist(self._points[first], point) for point in points]
+        times = [*self._times[first:following], self._times[last]]
+        gap_s = self._gap_s if following == last else _GAP_S[0]
+        time_s, is_sure = times[0], True
+        # A standing rider's fixes wander to and fro, so add up the time short of the junction.
+        past = zip([start - along, *close, end - along], times, strict=True)
+        for (one_m, from_s), (other_m, to_s) in pairwise(past):
+            if one_m <= 0 and other_m <= 0:
+                time_s += to_s - from_s
+            elif one_m <= 0 or other_m <= 0:
+                short_s = (to_s - from_s) * -min(one_m, other_m) / abs(other_m - one_m)
+                is_close = min(short_s, to_s - from_s - short_s) <= _CLOSE_S
+                time_s, is_sure = time_s + short_s, is_sure and (is_close or to_s - from_s <= gap_s)
+        return time_s, is_sure
+
+    def stood(self, run: Run, start: float, end: float) -> bool:
+        """Whether the rider may have parked between these two places."""
+        first = max(bisect_right(run.anchors, start, key=_along) - 1, 0)
+        anchors = run.anchors[first : bisect_right(run.anchors, end, key=_along) + 1]
+        return any(
+            self._times[later] - self._times[one] >= max(STOP_S, (to_m - from_m) / _STANDING_M_S)
+            for (one, from_m), (later, to_m) in pairwise(anchors)
+        )
+
+
+def _past(road: Road, onward: Road, points: list[Point]) -> list[float]:
+    """Metres beyond the junction of two roads, from the line that halves the turn between them."""
+    arriving = complex(road.end_x - road.xs[-2], road.end_y - road.ys[-2])
+    leaving = complex(onward.xs[1] - onward.start_x, onward.ys[1] - onward.start_y)
+    ahead = arriving / (abs(arriving) or 1) + leaving / (abs(leaving) or 1)
+    ahead /= max(abs(ahead) ** 2 / 2, _SHARPEST)
+    return [(x - road.end_x) * ahead.real + (y - road.end_y) * ahead.imag for x, y in points]
+
+
+def _along(anchor: tuple[int, float]) -> float:
+    return anchor[1]
+
+
+def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
+    legs: list[Driven] = []
+    if len(run.anchors) < 2:  # one fix may lie on a road by chance
+        return legs
+    marks = accumulate((one.end - one.start for one in run.passes), initial=0.0)
+    enters_s, saw_entry = trace.time_of(run.anchors[0]), False
+    following = [*run.passes[1:], None]
+    for one, onward, (start, end) in zip(run.passes, following, pairwise(marks), strict=True):
+        leaves_s, saw_exit = trace.time_of(run.anchors[-1]), False
+        if onward is not None:
+            leaves_s, saw_exit = trace.passing(run, end, one.road, onward.road)
+        leaves_s = max(leaves_s, enters_s)
+        road, seconds = one.road.segment, round(leaves_s - enters_s, 2)
+        is_whole = one.start == 0 and one.end == one.road.length
+        is_timed = (
+            is_whole and saw_entry and saw_exit
+            and _SHORTEST_S <= seconds <= MAX_SECONDS and is_possible(road, seconds, mode)
+            and (road.ferry or not trace.stood(run, start, end))
+        )  # fmt: skip
+        legs.append(Driven(road, round(enters_s, 2), seconds if is_timed else None))
+        enters_s, saw_entry = leaves_s, saw_exit
+        yield
+    return legs

@@ -1,0 +1,100 @@
+"""Matches a ride on this device and stores its legs. The fixes last only as long as the call."""
+
+import datetime as dt
+import struct
+from hashlib import blake2b
+from itertools import starmap
+from typing import Final, NamedTuple
+
+from msgspec.structs import replace
+
+from hivewise.api.errors import BadRequest, Conflict
+from hivewise.api.rides import Ride, RideLeg
+from hivewise.matching.course import Steps
+from hivewise.matching.rides import Timed, match_ride, off_the_map
+from hivewise.matching.roads import Roads
+from hivewise.model.citymap import CityMap
+from hivewise.model.context import Mode, Weather
+from hivewise.model.ends import driven
+from hivewise.model.holdback import FEWEST_LEGS
+from hivewise.model.journeys import find_journeys
+from hivewise.model.observation import Observation
+from hivewise.node.device import Device
+from hivewise.node.runtime.atlas import drawn_map
+from hivewise.node.threads import in_thread
+
+_FIX: Final = struct.Struct("<3d")
+_AT_ONCE: Final = 1024
+
+
+class Recording(NamedTuple):
+    fixes: list[Timed]
+    has_zone: bool
+    """Whether its times said their offset from UTC."""
+    mode: Mode | None
+    weather: Weather
+    id: str | None
+
+
+async def store_ride(device: Device, ride: Recording) -> Ride:
+    ids, zone, spread = device.ids, device.zone, device.desk.workload.spread
+    city, mode = drawn_map(ids), ride.mode or device.config.mode or "car"
+    async with device.desk.workload.ride_turn:
+        journey = ride.id or await spread(_digest(ride.fixes))
+        legs, timed = await spread(_matched(city, ride, mode, journey, zone))
+    if device.controls.hide_ends:
+        timed = await in_thread(_with_ends_to_hide, timed, city, zone)
+    if not timed:
+        return Ride(0, 0, journey, legs)
+    timed[-1] = replace(timed[-1], ongoing=False)
+    receipt = await device.observe(timed, ids)
+    if receipt.conflict is not None:
+        raise Conflict(
+            f"id {journey!r} names a different ride, or this one with another mode, weather or map;"
+            " nothing was stored"
+        )
+    return Ride(receipt.stored, receipt.duplicates, journey, legs)
+
+
+def _digest(fixes: list[Timed]) -> Steps[str]:
+    digest = blake2b(digest_size=8)
+    for first in range(0, len(fixes), _AT_ONCE):
+        digest.update(b"".join(starmap(_FIX.pack, fixes[first : first + _AT_ONCE])))
+        yield
+    return f"ride-{digest.hexdigest()}"
+
+
+def _matched(
+    city: CityMap, ride: Recording, mode: Mode, journey: str, zone: dt.tzinfo
+) -> Steps[tuple[list[RideLeg], list[Observation]]]:
+    """The roads are read afresh, so that a retry breaks ties as the first try did."""
+    try:
+        roads = Roads(city, mode)
+    except ValueError as error:
+        raise BadRequest(str(error)) from None
+    found = yield from match_ride(roads, ride.fixes, mode)
+    if not found:
+        raise BadRequest(f"{off_the_map(mode)}; nothing was stored")
+    prefix = blake2b(journey.encode(), digest_size=8).hexdigest()
+    legs, timed = list[RideLeg](), list[Observation]()
+    for number, (road, enters_s, seconds) in enumerate(found):
+        time = dt.datetime.fromtimestamp(enters_s, zone)
+        offset = dt.timezone(time.utcoffset() or dt.timedelta()) if ride.has_zone else None
+        legs.append(RideLeg(road.segment, time := time.replace(tzinfo=offset), seconds))
+        if seconds is not None:  # so it was left by a junction, and another leg follows
+            timed.append(Observation(
+                road.segment, time, ride.weather, seconds, f"{prefix}-{number}", mode=ride.mode,
+                journey=journey, ongoing=True, next_segment=found[number + 1].road.segment,
+            ))  # fmt: skip
+        yield
+    return legs, timed
+
+
+def _with_ends_to_hide(
+    legs: list[Observation], city: CityMap, zone: dt.tzinfo
+) -> list[Observation]:
+    """One or two legs that stand alone are all ends, but the store would not take them for any."""
+    each = [driven(leg, zone) for leg in legs]
+    journeys = (one.legs for one in find_journeys(each, city) if len(one.legs) >= FEWEST_LEGS)
+    safe = {leg for journey in journeys for leg in journey}
+    return [leg for leg, key in zip(legs, each, strict=True) if key in safe]

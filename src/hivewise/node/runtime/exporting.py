@@ -1,0 +1,74 @@
+"""Asks the network about every road of some zones, for an export of speeds."""
+
+import asyncio
+import datetime as dt
+import time
+from bisect import bisect_left
+from collections import Counter
+from math import exp
+from typing import Final
+
+from hivewise.api.errors import BadRequest, Unavailable
+from hivewise.api.legs import KnownLegs, deviation_of, times_of
+from hivewise.api.questions import HOP_LIMIT, time_of_day
+from hivewise.api.replies import Reply
+from hivewise.api.speeds import Speed, Speeds, SpeedsWanted
+from hivewise.model.citymap import Segment
+from hivewise.model.context import Context, context_of, slot_of
+from hivewise.node.http.deadline import Deadline
+from hivewise.node.runtime.desk import Batch, Desk
+
+_PAGE: Final = 500
+"""A page ends with the zone that brings it to so many roads."""
+_AT_ONCE: Final = 64
+"""More would finish sooner, and hold up riders' questions for longer."""
+_DEADLINE_MS: Final = 1000
+_RESTS_S: Final = (0, 0.25, 0.5, 1, 2)
+"""Before each try."""
+_PASSING: Final = ("busy", "timeout")
+
+
+async def speeds_of(desk: Desk, wanted: SpeedsWanted) -> Speeds:
+    """A page is named by its first zone, which a new edition does not change."""
+    city, date = desk.ids.city, wanted.date or desk.today
+    hour = time_of_day(wanted.time).hour
+    slot = slot_of(desk.calendar.days_of(date), hour, wanted.weather, wanted.mode)
+    if not city.lines:
+        raise BadRequest("the network's map has no OpenStreetMap ids; build it from an extract")
+    roads: list[Segment] = []
+    at = bisect_left(city.zones, wanted.page)
+    while at < len(city.zones) and len(roads) < _PAGE:
+        roads += [road for road in city.in_zone(city.zones[at]) if wanted.mode in road.modes]
+        at += 1
+    speeds, refused = [], Counter[str]()
+    for first in range(0, len(roads), _AT_ONCE):
+        some = {context_of(road.segment, slot): road for road in roads[first : first + _AT_ONCE]}
+        for context, reply in (await _ask(desk, list(some), date)).items():
+            if reply.outcome == "answer":
+                road = some[context]
+                kmh = 3.6 * road.length_m / _mean_s(road, slot, reply)
+                speeds.append(Speed(city.lines[road.segment].nodes(), kmh, bool(reply.degraded)))
+            else:
+                refused[str(reply.reason)] += 1
+    return Speeds(speeds, refused, date, city.zones[at] if at < len(city.zones) else None)
+
+
+async def _ask(desk: Desk, contexts: list[Context], date: dt.date) -> dict[Context, Reply]:
+    """Not as the device's rider, whose withheld roads must stay out of a central copy."""
+    replies: dict[Context, Reply] = {}
+    for rest_s in _RESTS_S:
+        await asyncio.sleep(rest_s)
+        if desk.router is None:
+            raise Unavailable("the node is not taking questions")
+        batch = Batch(desk, Deadline(desk.driver, time.monotonic(), _DEADLINE_MS), HOP_LIMIT, False)
+        batch.ask(contexts, lambda _: date, {})
+        replies |= await batch.replies()
+        if not (contexts := [each for each in contexts if replies[each].reason in _PASSING]):
+            break
+    return replies
+
+
+def _mean_s(road: Segment, slot: int, reply: Reply) -> float:
+    """A router adds times up, and medians would sum to too little."""
+    times = times_of(road, slot, reply, KnownLegs(), True)
+    return times.moving[0] * exp(deviation_of(times.moving) ** 2 / 2) + times.delay_s

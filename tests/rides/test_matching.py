@@ -1,0 +1,124 @@
+"""Which roads a ride took and how long each lasted, and that trouble costs only its own legs."""
+
+import pytest
+from msgspec.structs import replace
+
+from hivewise.maps.mapfile import write_map
+from hivewise.matching.course import finished
+from hivewise.matching.rides import match_ride
+from hivewise.matching.roads import Roads
+from tests.rides.grid import START, ZIGZAG, drive, grid, place, segment, segments
+
+CITY = grid()
+EAST = [(x, 1) for x in range(8)]
+
+
+def legs_of(fixes, city=CITY, mode="car"):
+    timed = [(fix.time.timestamp(), fix.lat, fix.lon) for fix in fixes]
+    return finished(match_ride(Roads(city, mode), timed, mode))
+
+
+def matched(*args, **named):
+    legs = legs_of(*args, **named)
+    return [leg.road.segment for leg in legs], [leg.seconds for leg in legs]
+
+
+def inner(count, seconds=20, within=0.1):
+    return pytest.approx([None, *[seconds] * count, None], abs=within)
+
+
+@pytest.mark.parametrize("every_s", [1, 10, 25, 50])
+def test_each_road_is_timed_but_the_first_and_the_last(every_s):
+    fixes = drive(ZIGZAG, every_s=every_s)
+    assert matched(fixes) == (segments(ZIGZAG), inner(8))
+    entered = [leg.enters_s - START.timestamp() for leg in legs_of(fixes[::-1])]
+    assert entered == pytest.approx(range(0, 200, 20), abs=0.1)
+
+
+def test_noisy_fixes_give_the_same_roads():
+    corners = [(0.5, 0), *ZIGZAG[1:-1], (6.5, 3)]
+    assert matched(drive(corners, error_m=8)) == (segments(ZIGZAG), inner(8, within=2.5))
+
+
+@pytest.mark.parametrize("home", [(179.995, -16.8), (-0.004, -0.002), (18.9, 69.6), (-70.6, -33.4)])
+def test_it_works_anywhere_on_earth(home):
+    assert matched(drive(ZIGZAG, home=home), grid(home=home)) == (segments(ZIGZAG), inner(8))
+
+
+def test_a_wait_at_a_light_counts_for_the_road_before_it():
+    corners = [*EAST[:3], (2.94, 1), *EAST[3:]]
+    _, seconds = matched(drive(corners, waits={(2.94, 1): 60}, error_m=3))
+    assert seconds[1:4] == pytest.approx([20, 80, 20], abs=1.5)
+
+
+def test_a_road_on_which_the_rider_parked_is_not_timed():
+    corners = [*EAST[:3], (2.5, 1), *EAST[3:]]
+    roads, seconds = matched(drive(corners, waits={(2.5, 1): 900}, error_m=3))
+    assert roads == segments(EAST)
+    assert seconds == pytest.approx([None, 20, None, 20, 20, 20, None], abs=1.5)
+
+
+@pytest.mark.parametrize("wild", [place((4, 2)), place((7, 1)), place((90, 40)), (0, 0), (0, 90)])
+@pytest.mark.parametrize("numbers", [[0], [70], [70, 71, 72], [140]])
+def test_a_wild_fix_costs_nothing(wild, numbers):
+    fixes = drive(EAST)
+    for number in numbers:
+        fixes[number] = replace(fixes[number], lon=wild[0], lat=wild[1])
+    assert matched(fixes) == (segments(EAST), inner(5))
+
+
+def test_the_roads_in_a_tunnel_are_listed_but_not_timed():
+    fixes = drive(EAST)
+    del fixes[50:90]
+    expected = pytest.approx([None, 20, None, None, None, 20, None], abs=0.1)
+    assert matched(fixes) == (segments(EAST), expected)
+
+
+def test_a_tunnel_that_is_one_road_is_timed_from_its_mouths():
+    fixes = drive(EAST, block_s=100)
+    del fixes[202:299]
+    assert matched(fixes) == (segments(EAST), inner(5, 100))
+
+
+def test_a_stretch_off_the_map_adds_no_road_and_times_none():
+    there, back = [(x, 0) for x in range(4)], [(x, 0) for x in range(4, 8)]
+    roads, seconds = matched(drive([*there, (3, -4), (4, -4), *back]))
+    assert roads == segments(there) + segments(back)
+    assert seconds == pytest.approx([None, 20, None] * 2, abs=0.1)
+
+
+def test_a_bridge_that_the_map_lacks_costs_only_itself_and_its_neighbours():
+    river = [segment((3, y), (4, y)) for y in range(5)] + [segment((4, 1), (3, 1))]
+    roads, seconds = matched(drive(EAST), grid(without=river))
+    assert roads == segments(EAST[:4]) + segments(EAST[4:])
+    assert seconds == pytest.approx([None, 20, None] * 2, abs=0.1)
+
+
+def test_a_road_on_which_the_rider_turned_round_is_not_timed():
+    roads, seconds = matched(drive([*EAST[:3], (2.7, 1), *EAST[2::-1]]))
+    assert roads == segments([*EAST[:4], *EAST[2::-1]])
+    assert seconds == pytest.approx([None, 20, None] * 2, abs=0.1)
+
+
+def test_a_road_that_is_driven_twice_is_timed_twice():
+    corners = [(0, 1), (1, 1), (2, 1), (2, 2), (1, 2), (1, 1), (2, 1), (3, 1)]
+    assert matched(drive(corners)) == (segments(corners), inner(5))
+
+
+def test_a_ride_keeps_to_the_roads_of_its_mode():
+    path = [segment((3, 1), (4, 1)), segment((4, 1), (3, 1))]
+    city, fixes = grid(on_foot=path), drive(EAST, block_s=150, every_s=5)
+    assert matched(fixes, city, "walk") == (segments(EAST), inner(5, 150))
+    assert not set(matched(fixes, city, "car")[0]) & set(path)
+
+
+def test_a_time_that_the_mode_cannot_have_taken_is_left_out():
+    assert matched(drive(EAST, block_s=10), mode="walk") == (segments(EAST), [None] * 7)
+
+
+def test_only_the_part_of_the_map_near_the_ride_is_read(tmp_path, monkeypatch):
+    city, read = write_map(grid(40, 40), tmp_path / "map"), []
+    lines_in = city.lines_in
+    monkeypatch.setattr(city, "lines_in", lambda zone: read.append(zone) or lines_in(zone))
+    assert matched(drive(ZIGZAG), city) == (segments(ZIGZAG), inner(8))
+    assert 0 < len(read) < len(city.zones) / 10

@@ -1,0 +1,156 @@
+"""Rides on running nodes: what is stored, what is refused, and what is never kept."""
+
+import asyncio
+import datetime as dt
+import logging
+import struct
+
+import pytest
+from msgspec.structs import asdict, astuple, replace
+
+from hivewise import BadRequest, BlockingClient, Conflict, embed
+from hivewise.files.traces import MAX_FIXES
+from hivewise.maps.mapfile import write_map
+from hivewise.node.runtime import workload
+from tests.client.town import eventually, http
+from tests.rides.grid import START, ZIGZAG, drive, grid, segments
+
+ROUTE = segments(ZIGZAG)
+FIXES = drive(ZIGZAG, every_s=2)
+
+
+def as_json(fixes):
+    return [asdict(fix) | {"time": fix.time.isoformat()} for fix in fixes]
+
+
+def past_mondays(corners, **named):
+    first = START.replace(year=2024, day=1)
+    return [drive(corners, start=first + dt.timedelta(weeks=n), **named) for n in range(3)]
+
+
+async def test_three_rides_make_an_answer_for_the_citys_hour(box):
+    _, client = box
+    for fixes in past_mondays(ZIGZAG, block_s=40):
+        ride = await client.ride(fixes, "bike", "rain")
+        assert [leg.segment for leg in ride.legs] == ROUTE and ride.stored == 8
+    assert ride.legs[1].time.isoformat() == "2024-01-15T08:20:40+01:00"
+    reply = await client.ask(ROUTE[3], "08:10", "rain", mode="bike", hop_limit=0, deadline_ms=5000)
+    assert reply.seconds == pytest.approx(40, rel=0.1)
+    assert await client.erase(journeys=[ride.journey]) == 8
+
+
+async def test_a_ride_is_stored_once_in_whatever_form_it_comes_again(box):
+    node, client = box
+    first = await client.ride(FIXES)
+    on_the_clock = [replace(f, time=f.time.replace(hour=8, tzinfo=None)) for f in FIXES]
+    for again in (iter(FIXES), as_json(FIXES), map(astuple, FIXES), on_the_clock):
+        ride = await client.ride(again)
+        assert (ride.stored, ride.duplicates, ride.journey) == (0, 8, first.journey)
+    body = {"fixes": [fix | {"speed": 10} for fix in as_json(FIXES)], "mode": "car"}
+    status, ride = await http(f"{node.api}/v1/rides", "POST", node.token, json=body)
+    assert (status, ride["duplicates"], ride["legs"][0]["seconds"]) == (200, 8, None)
+    assert (await client.status()).observations == 8
+
+
+async def test_an_id_names_one_ride(box):
+    _, client = box
+    assert (await client.ride(FIXES, id="é" * 64)).journey == "é" * 64
+    with pytest.raises(Conflict, match="names a different ride"):
+        await client.ride(drive(ZIGZAG, block_s=30), id="é" * 64)
+    assert (await client.status()).observations == 8
+
+
+async def test_a_wrong_ride_is_refused_with_its_cause(box):
+    node, client = box
+    fix, fixes = as_json(FIXES)[0], as_json(FIXES)
+    for body, cause in [
+        ({}, "missing required field `fixes`"),
+        ({"fixes": 3}, "fixes must be a JSON array"),
+        ({"fixes": [fix]}, "two fixes or more"),
+        ({"fixes": [fix, fix | {"lat": 91}]}, "fix 1: lat must be"),
+        ({"fixes": [fix, fix | {"lon": "nan"}]}, "fix 1: lat must be"),
+        ({"fixes": [fix, fix | {"time": "08:10"}]}, "fix 1: time '08:10'"),
+        ({"fixes": [fix, fix | {"time": "0001-01-01T00:00Z"}]}, "in the year 1"),
+        ({"fixes": [fix, {"lat": 1, "lon": 1}]}, "fix 1: Object missing required field `time`"),
+        ({"fixes": fixes, "mode": "tram"}, "mode 'tram'"),
+        ({"fixes": fixes, "wether": "rain"}, "unknown field `wether`"),
+        ({"fixes": fixes, "id": "x" * 129}, "at most 128 bytes"),
+        ({"fixes": [f | {"lat": f["lon"], "lon": f["lat"]} for f in fixes]}, "follow no road"),
+    ]:
+        status, failure = await http(f"{node.api}/v1/rides", "POST", node.token, json=body)
+        assert status == 400 and cause in failure["error"], failure
+    with pytest.raises(BadRequest, match="at most 100,000 fixes"):
+        await client.ride([FIXES[0]] * (MAX_FIXES + 1))
+    proxied, body = {"X-Forwarded-For": "192.0.2.1"}, {"fixes": fixes}
+    assert (await http(f"{node.api}/v1/rides", "POST", node.token, proxied, json=body))[0] == 403
+    assert (await client.status()).observations == 0
+
+
+async def test_the_node_itself_refuses_too_many_fixes(box, monkeypatch):
+    monkeypatch.setattr("hivewise.node.http.traces.MAX_FIXES", len(FIXES) - 1)
+    with pytest.raises(BadRequest, match="split it"):
+        await box[1].ride(FIXES)
+
+
+async def test_a_map_from_a_csv_takes_no_rides_and_no_lines(town):
+    _, client = await town.start("box")
+    with pytest.raises(BadRequest, match="OpenStreetMap"):
+        await client.ride(FIXES)
+    with pytest.raises(BadRequest, match="OpenStreetMap"):
+        await client.trip(line=[[1, 1], [2, 2]], time="08:00", deadline_ms=5000)
+
+
+async def test_a_phone_hides_the_rides_two_ends_and_none_at_a_tunnel(town):
+    corners = [(x, 0) for x in range(31)]
+    route, path = segments(corners), write_map(grid(31, 2), town.folder / "long.map").path
+    _, phone = await town.start("phone", map=path, kind="phone")
+    for fixes in past_mondays(corners):
+        assert (await phone.ride(fixes[:290] + fixes[330:], "car")).stored == 25
+
+    async def shared():
+        return {row.segment for row in await phone.shared()}
+
+    assert set(route[7:14] + route[17:23]) <= await eventually(shared) <= set(route[2:-2])
+    hidden = {row.segment for row in await phone.withheld() if row.why == "trip_end"}
+    assert {route[1], route[-2]} <= hidden
+
+
+async def test_a_phone_keeps_nothing_of_a_ride_that_is_all_ends(town, city_map, box):
+    _, phone = await town.start("phone", map=city_map, kind="phone")
+    assert (await phone.ride(drive(ZIGZAG[:5]))).stored == 0
+    assert (await box[1].ride(drive(ZIGZAG[:5]))).stored == 2
+
+
+async def test_no_fix_reaches_the_disk_or_the_log(town, city_map, caplog):
+    caplog.set_level(logging.DEBUG)
+    config, fixes = town.configure("box", map=city_map), drive(ZIGZAG, error_m=4)
+
+    def ride():
+        with BlockingClient(embed(config)) as node:
+            return node.ride(fixes, "car")
+
+    assert (await asyncio.to_thread(ride)).stored >= 8
+    files = [path for path in config.parent.rglob("*") if path.is_file()]
+    kept = caplog.text.encode() + b"".join(path.read_bytes() for path in files)
+    for value in [degrees for fix in fixes for degrees in (fix.lat, fix.lon)]:
+        forms = str(value)[:9].encode(), struct.pack("<d", value), struct.pack(">d", value)
+        assert not any(form in kept for form in forms)
+
+
+async def test_each_round_of_the_loop_has_one_slice_however_much_is_matched(monkeypatch):
+    now, rounds, seen = [0.0], [0], []
+
+    def steps():
+        for _ in range(20):
+            now[0] += workload.SLICE_S
+            seen.append(rounds[0])
+            yield
+        return "done"
+
+    monkeypatch.setattr(workload, "time", type("Clock", (), {"monotonic": lambda: now[0]}))
+    work = workload.Workload()
+    matching = asyncio.gather(*(work.spread(steps()) for _ in range(5)))
+    while not matching.done():
+        rounds[0] += 1
+        await asyncio.sleep(0)
+    assert await matching == ["done"] * 5 and len(set(seen)) == len(seen) == 100
