@@ -10,7 +10,7 @@ from hivewise.links.session import SHEDDABLE
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.datagrams import open_socket
 from hivewise.node.runtime.driver import Driver
-from hivewise.node.runtime.shortbuffer import MOST_PLACES, Places
+from hivewise.node.runtime.shortbuffer import MOST_PLACES, places_for
 from tests.client.town import eventually
 
 on_linux = pytest.mark.skipif(sys.platform != "linux", reason="it needs Linux's socket filters")
@@ -68,16 +68,5 @@ async def test_a_second_node_still_finds_the_port_taken():
     open_socket(address).close()
 
 
-def places_after(seconds, share_worked, places=None, began=0.0):
-    places = places or Places()
-    for tick in range(8 * seconds):
-        places.read(125, waited_s=0.05)
-        places.review(began + tick / 8, began + share_worked * tick / 8)
-    return places
-
-
-def test_the_buffer_shrinks_only_while_the_processor_is_full():
-    assert places_after(2, share_worked=0.1).count == MOST_PLACES
-    full = places_after(2, share_worked=1.0)
-    assert full.count == 20  # 1,000 a second, for 20 ms
-    assert places_after(1, 0.1, full, began=2.0).count == MOST_PLACES
+def test_a_slower_box_has_a_shorter_buffer():
+    assert [places_for(cost_s) for cost_s in (1e-5, 1e-3, 1.0)] == [MOST_PLACES, 20, 4]

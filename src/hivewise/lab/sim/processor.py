@@ -11,7 +11,7 @@ from typing import Any, Final
 from hivewise.api.lag import Lag
 from hivewise.links.handshake import Kind
 from hivewise.node.runtime.driver import BATCH, QUESTION_BATCH
-from hivewise.node.runtime.shortbuffer import Places
+from hivewise.node.runtime.shortbuffer import places_for
 
 # Seconds of one server core, which is a speed of 1.
 WAKE_S: Final = 20e-6
@@ -41,6 +41,8 @@ _SMALL_BYTES: Final = 550
 _ROOM_BYTES: Final = 832, 2304
 """What the kernel counts against a socket's buffer for a small packet, and for a large one."""
 _COLD_S: Final = 0.001
+_QUESTION_S: Final = PACKET_IN_S + 90 * BYTE_IN_S + PACKET_OUT_S + 160 * BYTE_OUT_S
+"""A real box measures this, to size its short buffer."""
 
 
 class Sheddable(bytes):
@@ -53,7 +55,7 @@ def _is_question(packet: Any) -> bool:
 
 class Processor:
     __slots__ = (
-        "buffer_bytes", "busy_s", "free_at", "held_bytes", "inbox", "lag", "lost", "places",
+        "buffer_bytes", "busy_s", "free_at", "held_bytes", "inbox", "lag", "lost",
         "questions", "shed", "short", "speed",
     )  # fmt: skip
 
@@ -75,7 +77,7 @@ class Processor:
         self.inbox: deque[Any] = deque()
         self.held_bytes = 0
         self.questions: deque[Any] = deque()
-        self.places, self.shed = Places(), 0
+        self.shed = 0
         self.lag = Lag()
 
     def begin(self, now: float) -> None:
@@ -97,7 +99,7 @@ class Processor:
 
     def queue(self, packet: Any) -> None:
         if self.short and _is_question(packet):
-            if len(self.questions) < self.places.count:
+            if len(self.questions) < places_for(_QUESTION_S / self.speed):
                 self.questions.append(packet)
             else:
                 self.shed += 1
@@ -116,11 +118,7 @@ class Processor:
             self.held_bytes -= _ROOM_BYTES[self.inbox[0][8] > _SMALL_BYTES]
             yield self._read(self.inbox.popleft())
         if self.questions and count < BATCH:
-            count = min(len(self.questions), QUESTION_BATCH)
-            self.places.read(count, self.free_at - self.questions[0][0])
-            if self.free_at >= self.places.review_at:
-                self.places.review(self.free_at, self.busy_s)
-            for _ in range(count):
+            for _ in range(min(len(self.questions), QUESTION_BATCH)):
                 yield self._read(self.questions.popleft())
 
     def _read(self, packet: Any) -> Any:

@@ -28,6 +28,8 @@ BATCH: Final = 128
 """Packets in one turn. More would keep the timers and the local API waiting."""
 QUESTION_BATCH: Final = 16
 """The same from the short buffer. Each may bring a reply, which is to be read before the next."""
+_COUNT_S: Final = 0.1
+"""Between two looks at its drops."""
 _wall_clock: Final = time.time
 _log: Final = logging.getLogger(__name__)
 
@@ -53,8 +55,7 @@ class Driver:
         self._socket = sock
         self._datagrams = Datagrams(sock, self.counters)
         self._short: tuple[socket.socket, object] | None = None
-        self._places = shortbuffer.Places()
-        self._drops = 0
+        self._drops, self._count_at, self._cost_s = 0, 0.0, shortbuffer.USUAL_COST_S
         self._cork: Callable[[], None] | None = None
         self._uncork: Callable[[], None] | None = None
         self._to_wire: Callable[[bytes, AnyAddress], None] | None = None
@@ -208,16 +209,19 @@ class Driver:
             arrived(datagram[0], datagram[1], arrival_of(datagram))
 
     def _read_questions(self, sock: socket.socket, handle: object) -> None:
-        datagrams, places = self._datagrams.receive(QUESTION_BATCH, handle), self._places
-        if not datagrams:
+        datagrams = self._datagrams.receive(QUESTION_BATCH, handle)
+        if self.agenda.now < self._count_at or not datagrams:
+            self._take(datagrams, QUESTION_BATCH)
             return
-        places.read(len(datagrams), _wall_clock() - arrival_of(datagrams[0]))
-        if self.agenda.now >= places.review_at:
-            places.review(self.agenda.now, time.thread_time())
-            shortbuffer.resize(sock, places.count)
-            before, self._drops = self._drops, shortbuffer.drops(sock)
-            self.agenda.shed += (self._drops - before) % (1 << 32)
+        before, self._drops = self._drops, shortbuffer.drops(sock)
+        self.agenda.shed += (self._drops - before) % (1 << 32)
+        self._count_at, began_s = self.agenda.now + _COUNT_S, time.thread_time()
         self._take(datagrams, QUESTION_BATCH)
+        cost_s = (time.thread_time() - began_s) / len(datagrams)
+        # A packet that finds the box idle also finds its caches cold, and so seems dear.
+        if cost_s < self._cost_s or self._drops != before:
+            self._cost_s += (min(cost_s, 2 * self._cost_s) - self._cost_s) / 4
+            shortbuffer.resize(sock, shortbuffer.places_for(self._cost_s))
 
     def _on_timer(self, due: float) -> None:
         self.begin()

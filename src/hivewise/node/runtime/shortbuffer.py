@@ -9,7 +9,6 @@ journal/short-buffer.md has the figures.
 import ctypes
 import socket
 import struct
-from math import inf
 from typing import Final
 
 from hivewise.links import handshake
@@ -18,11 +17,10 @@ from hivewise.node.runtime.datagrams import open_socket
 
 MOST_PLACES: Final = 256
 """Packets. So many ride out a stall, or many riders' trips at once."""
-_LEAST_PLACES: Final = 2
+_LEAST_PLACES: Final = 4
 _WAIT_S: Final = 0.02
-"""A box that is out of processor time keeps only as many as it serves in this time."""
-_REVIEW_S: Final = 0.1
-_SATURATED: Final = 0.9
+"""A slower box keeps only as many as it can take in this time."""
+USUAL_COST_S: Final = _WAIT_S / MOST_PLACES
 _PACKET_BYTES: Final = 832
 """What Linux counts against a buffer for a small packet."""
 _SO_ATTACH_REUSEPORT_CBPF: Final = 51
@@ -45,28 +43,9 @@ _STEERING: Final = (
 )
 
 
-class Places:
-    """How many packets the buffer is to hold. It goes by processor time, which a stall lacks."""
-
-    def __init__(self) -> None:
-        self.count = MOST_PLACES
-        self.review_at = -inf
-        self._read, self._least_wait_s, self._worked_s = 0, inf, 0.0
-
-    def read(self, packets: int, waited_s: float) -> None:
-        """The first of these has waited so long."""
-        self._read += packets
-        self._least_wait_s = min(self._least_wait_s, waited_s)
-
-    def review(self, now: float, worked_s: float) -> None:
-        """`worked_s` is all the processor time that the node has used."""
-        span_s = now - self.review_at + _REVIEW_S
-        if worked_s - self._worked_s > _SATURATED * span_s and self._least_wait_s > _WAIT_S / 2:
-            self.count = max(round(self._read * _WAIT_S / span_s), _LEAST_PLACES)
-        else:
-            self.count = 2 * self.count if span_s < 5 * _REVIEW_S else MOST_PLACES
-        self.count, self.review_at = min(self.count, MOST_PLACES), now + _REVIEW_S
-        self._read, self._least_wait_s, self._worked_s = 0, inf, worked_s
+def places_for(cost_s: float) -> int:
+    """`cost_s` is the processor time that a packet takes. A stall does not raise that."""
+    return min(max(int(_WAIT_S / cost_s), _LEAST_PLACES), MOST_PLACES)
 
 
 def open_beside(first: socket.socket) -> socket.socket:
