@@ -25,6 +25,7 @@ from hivewise.routing.clock import AGREED_S
 from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Item, Leased, Offered, Receipt, Record
+from hivewise.routing.params import GRACE_S, SOONEST_S
 from hivewise.routing.records import HELD_S, LIVE_S, seal_of
 
 _SOONEST_S: Final = 1.0
@@ -39,6 +40,8 @@ _LONGEST_WAIT_S: Final = 3600.0
 _TRIES_KEPT: Final = 6
 _BATCH_ITEMS: Final = 1000
 """Sent at once, so that a long history neither stalls the node nor fills a link."""
+CONTEXTS_A_TURN = 2000
+"""Zones are reviewed until they have had so many, and then the node serves others for a turn."""
 _MOST_SWEPT: Final = 500
 """The zones from which a restored device withdraws unasked. Each costs its keepers a record."""
 
@@ -82,7 +85,8 @@ class Depositing:
         self.zones: dict[int, Own] = {}
         self.unsettled: set[int] = set()
         """Zones whose answers may be unknown to some side that can vouch."""
-        self.due_at = -inf
+        self.due_at = self.changed_at = -inf
+        """When there is next a record to send, and when one last replaced other answers."""
         self.on_change: Callable[[], None] = lambda: None
         self.refused = ""
         settings = host.settings
@@ -91,7 +95,12 @@ class Depositing:
         self._ahead_s, self._news_at = 0.0, -inf
         self._terms: tuple[float, list[int]] | None = None
         self._went_by = host.calendar(), host.outdated()
-        self._unswept_until = -inf
+        self._unswept_until = self._review_at = -inf
+        self._unreviewed: dict[int, None] = {}
+        """Zones that may have changed, the most urgent last. None is sent until it is reviewed."""
+        self._news: dict[int, tuple[float, Leased]] = {}
+        """The latest records that had changes, and when each was sent."""
+        self._has_new_side = False
         for key, data in shelved.items():
             sent = saved.read(data, saved.Sent) if key[:1] == saved.OWN else None
             if sent is not None and key == saved.OWN:
@@ -130,8 +139,10 @@ class Depositing:
 
     def published(self, contexts: Iterable[Context]) -> None:
         zones, goes_by = self._file(contexts), (self._host.calendar(), self._host.outdated())
-        self._review(zones if goes_by == self._went_by else set(self.zones))
-        self._went_by = goes_by
+        if goes_by != self._went_by:
+            self._went_by = goes_by
+            self._review(set(self.zones))
+        self._review(zones)
 
     def follow_map(self) -> None:
         """Roads may have been retired or added."""
@@ -162,10 +173,15 @@ class Depositing:
         return [(at, items) for at, model in coming if (items := _items(model, own))]
 
     def _review(self, zones: set[int]) -> None:
-        host, changed = self._host, []
+        for zone in sorted(zones, reverse=True):
+            self._unreviewed[zone] = self._unreviewed.pop(zone, None)
+        self.unsettled |= zones
+        host, room, changed = self._host, CONTEXTS_A_TURN, []
         notes: dict[bytes, bytes | None] = {}
-        for zone in sorted(zones):
+        while self._unreviewed and room > 0:
+            zone = self._unreviewed.popitem()[0]
             own = self.zones[zone]
+            room -= len(own.contexts) + 1
             items = _items(host.model, own)
             said = encode((host.city.register, items, self._coming(own), host.outdated()))
             digest = blake2s(said, key=host.settings.alias_key, digest_size=7).digest()
@@ -178,8 +194,14 @@ class Depositing:
                 lease_s = max(own.shared_until - self._agenda.now, self._most_s(own))
                 notes[saved.key_of(saved.OWN, zone)] = encode(saved.Sent(own.number, lease_s))
                 changed.append(own)
+            elif own.safe:
+                self.unsettled.discard(zone)
+            self.due_at = min(self.due_at, own.due_at, own.wanted_at)
         if changed:
             host.shelf.write(notes, partial(self._shelved, changed))
+        if self._unreviewed and self._review_at <= self._agenda.now:
+            self._review_at = self._agenda.now + SOONEST_S
+            self._agenda.at(self._review_at, partial(self._review, set[int]()))
 
     def _unsettle(self, zone: int, own: Own) -> None:
         own.spread, own.safe = False, False
@@ -206,18 +228,29 @@ class Depositing:
             for zone, own in self.zones.items():
                 self._recall(zone, own, lease_s)
             self._terms = terms
+        records = self._news_again() if self._has_new_side else []
         if now < self.due_at:
-            return []
-        records: list[Leased] = []
+            return records
         room, self.due_at = _BATCH_ITEMS, inf
         for zone, own in self.zones.items():
-            if own.unshelved:
+            if own.unshelved or zone in self._unreviewed:
                 continue
             if now >= min(own.due_at, own.wanted_at) and room > 0:
+                replaces = own.changed and now < own.shared_until
                 records.append(self._record(zone, own, lease_s, homes))
                 room -= len(own.contexts) + 1
+                self._news.pop(zone, None)
+                if replaces:
+                    self._news[zone], self.changed_at = (now, records[-1]), now
             self.due_at = min(self.due_at, own.due_at, own.wanted_at)
         return records
+
+    def _news_again(self) -> list[Leased]:
+        """A receipt comes sooner than a second side is found, which would serve the old answers."""
+        now, self._has_new_side = self._agenda.now, False
+        self._news = {zone: one for zone, one in self._news.items() if now < one[0] + GRACE_S}
+        settled = [one for zone, one in self._news.items() if zone not in self.unsettled]
+        return [(record, max(left_ms - in_ms(now - at), 0)) for at, (record, left_ms) in settled]
 
     def _recall(self, zone: int, own: Own, lease_s: float) -> None:
         """A cold start sends nothing whose receipt still has long to last."""
@@ -277,6 +310,7 @@ class Depositing:
         return [zone for zone, own in zones if own.changed and own.contexts and not own.tries]
 
     def entry_changed(self) -> None:
+        self._has_new_side = True
         self._resend_within(_SOONEST_S)
 
     def hubs_changed(self, needy: list[int]) -> None:
@@ -310,7 +344,7 @@ class Depositing:
         notes: dict[bytes, bytes | None] = {}
         for receipt in receipts:
             own = self.zones.get(receipt.zone)
-            if own is None or receipt.number not in own.tries:
+            if own is None or receipt.number not in own.tries or receipt.zone in self._unreviewed:
                 continue
             if receipt.highest > own.number:
                 own.number = receipt.highest
@@ -348,7 +382,8 @@ class Depositing:
         if receipt.number == own.number:
             own.due_at = sent_at + wait_s
         self.due_at = min(self.due_at, own.due_at)
-        shared_s, at = own.shared_until - own.sent_at, sent_at + self._ahead_s
+        shared_s = own.shared_until - own.sent_at
+        at = sent_at + self._ahead_s if lasts_s == own.share * lease_s else 0.0  # if a deposit
         return encode(saved.Sent(own.number, shared_s, own.digest, at, own.dating))
 
     # For the node's status
@@ -360,6 +395,7 @@ class Depositing:
     def shared_s(self) -> float | None:
         """While a change has no receipt: how much longer what it replaces may be served."""
         ends = [own.shared_until for own in self.zones.values() if own.changed]
+        ends += [self.zones[zone].shared_until for zone in self._unreviewed]
         ends += [self._unswept_until] * (self._unswept_until > self._agenda.now)
         return max(max(ends) - self._agenda.now, 0.0) if ends else None
 

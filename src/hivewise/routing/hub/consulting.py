@@ -296,7 +296,9 @@ class Consulting:
         elif offer is not None and (query is None or offer not in query.asked):
             age_s = self._agenda.now - offer.asked_at
             reply.age_ms = max(in_ms(age_s), 1)
+            age_s = min(age_s, self._agenda.now - offer.held.renewed_at)
             if query is not None and 0 < _RENEW_FROM * settings.lease_s < age_s:
+                offer.held.renewed_at = self._agenda.now
                 self._fetch_aside(query, offer)
 
     def _vouches(self, query: Query, table: Table) -> bool:

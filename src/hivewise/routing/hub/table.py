@@ -42,6 +42,8 @@ class Held:
         """When it missed an ask, unless it has answered since, and how many it has missed."""
         self.contexts: list[Context] = []
         self.outdated = False
+        self.renewed_at = -inf
+        """When it was last asked ahead of need. One such ask renews all its answers here."""
 
     @property
     def lapses_at(self) -> float:
