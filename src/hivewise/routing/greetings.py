@@ -154,6 +154,14 @@ class Revoked(Message, tag=8):
     items: list[bytes]
 
 
+class Recruit(Message, tag=14):
+    """From a hub that is a phone, to a willing phone: become a volunteer, in this seat."""
+
+    seat: AnySeat
+    signed_list: bytes
+    members: list[Member]
+
+
 # Between neighbouring hubs
 
 
@@ -193,5 +201,5 @@ class Members(Message, tag=16):
     served: tuple[tuple[Day, Count], ...] = ()
 
 
-GREETINGS: Final[tuple[type[Message], ...]] = Hello, Goodbye, Revoked, Sync, Members
+GREETINGS: Final[tuple[type[Message], ...]] = Hello, Goodbye, Revoked, Recruit, Sync, Members
 encode: Final = msgspec.msgpack.Encoder().encode

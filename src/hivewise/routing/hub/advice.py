@@ -12,6 +12,7 @@ from zlib import crc32
 from hivewise.links.wire import Address
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.volunteers import is_relieved
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
 from hivewise.routing.next_hop import FILLING, load_of
@@ -20,19 +21,31 @@ from hivewise.routing.records import MOST_HOMES
 
 _SPREAD: Final = 2654435761
 """Multiplying by this spreads checksums that are nearly alike."""
+_UNASKED: Final = 1 / 16
+"""The share of check-ins that are advised anyway. So hubs that return get phones back gradually."""
 
 
 class Advice:
     def __init__(self, host: Host, mesh: Mesh, keepers: Keepers, ways: Ways) -> None:
         self._host, self._mesh, self._keepers, self._ways = host, mesh, keepers, ways
 
+    def is_due(self) -> bool:
+        """Whether to advise a phone that has not asked. Each move costs a handshake."""
+        mesh = self._mesh
+        if self._host.agenda.behind:
+            return False
+        if is_relieved(mesh, mesh.seat) or not (mesh.has_boxes or mesh.age.initialised):
+            return True
+        return 2 * mesh.load < FILLING and self._host.random.random() < _UNASKED
+
     def homes(self, phone: str, known: list[int]) -> list[tuple[int, Address]]:
         """The best first. A live phone needs several, since a question may have visited one."""
         luck, zones = crc32(phone.encode()), self._host.city.zones
-        wanted = [*known[:HOMES], *[zones[luck * n % len(zones)] for n in (1, 7, 49)]]
-        seats = [] if self._host.settings.kind == "fog" else self._cover(zones.index(wanted[0]))
+        most = HOMES if self._mesh.has_boxes else MOST_HOMES
+        wanted = [*known[:most], *[zones[luck * n % len(zones)] for n in (1, 7, 49)]]
+        seats = [] if self._mesh.has_boxes else self._cover(zones.index(wanted[0]))
         for zone in wanted:
-            if len(seats) < HOMES and (fit := self._fit(zone, seats)):
+            if len(seats) < most and (fit := self._fit(zone, seats)):
                 seats.append(max(fit, key=partial(self._draw, luck)))
         seats.sort(key=self._doubt)
         members = self._mesh.directory.members
@@ -53,6 +66,7 @@ class Advice:
         mesh, now, choice = self._mesh, self._host.agenda.now, []
         seats = [seat for seat in self._keepers.of(zone) if seat in mesh.directory.members]
         seats = [seat for seat in seats if seat not in taken and not mesh.is_late(seat)]
+        seats = [seat for seat in seats if not is_relieved(mesh, seat)]
         for seat in seats:
             link = self._ways.link_to(seat)
             load = mesh.load if seat == mesh.seat else 0 if link is None else load_of(link, now)

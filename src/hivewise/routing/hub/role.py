@@ -23,6 +23,7 @@ from hivewise.routing.hub.live import Live
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
 from hivewise.routing.hub.membership.versions import Versions, hubs_before_upgrade
+from hivewise.routing.hub.membership.volunteers import Volunteers
 from hivewise.routing.hub.merging import Merging
 from hivewise.routing.hub.riders import Riders
 from hivewise.routing.hub.serving import Serving
@@ -65,6 +66,7 @@ class Hub:
         self._door = Door(host.agenda, host.wire)
         ways.deliver, mesh.on_presence = self._deliver, self._presence_changed
         self._versions = Versions(host, directory, parts.protocol)
+        self._volunteers = Volunteers(host, mesh)
         self._direct: set[Neighbour] = set()
         self._memory, self._saved = memory, (-1, False, False)
         self._placed_for = -1
@@ -151,7 +153,7 @@ class Hub:
         mesh, now = self.mesh, self._agenda.now
         known = not mesh.present & mesh.directory.seating.listed & ~mesh.directory.known
         unsure = self.hearing.is_steady(now) and self.tables.unsure
-        caught_up = not (mesh.listening.shut or unsure)
+        caught_up = not (mesh.listening.shut or unsure) and self._volunteers.settled
         return mesh.linking.complete and mesh.present == mesh.ring.present and known and caught_up
 
     def report(self, gauges: dict[str, float], counters: dict[str, int]) -> None:
@@ -259,8 +261,8 @@ class Hub:
     def _tick(self) -> None:
         now, mesh = self._agenda.now, self.mesh
         self._timer = self._agenda.at(now + TICK_S, self._tick)
-        if mesh.seat >= FIRST_LISTED or not mesh.present >> FIRST_LISTED:
-            self._alone_at = now  # a volunteer serves only while no listed hub is in reach
+        if mesh.seat >= FIRST_LISTED or not mesh.has_boxes:
+            self._alone_at = now  # a volunteer serves only while no box is in reach
         unseated = mesh.directory.unseated or mesh.outdated
         if unseated or now >= min(self._retire_at, self._alone_at + PRESENT_S):
             self._step_down()
@@ -283,6 +285,7 @@ class Hub:
             self.tables.review()
             self._intake.confirm_unsaved()
             self._merging.tick()
+            self._volunteers.tick(self._riders.zones)
             if mesh.directory.seating.count > FULL_MESH and mesh.linking.complete:
                 self._ways.link_ahead(self._parts.host.city.zones)
             # It spreads to every hub, and they label, as they do while any has another map.

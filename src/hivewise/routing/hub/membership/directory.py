@@ -38,7 +38,7 @@ def _shared(member: m.Member) -> tuple[m.Member, int]:
     return member, _digest_of(m.encode(member))
 
 
-def _is_sane(member: m.Member) -> bool:
+def is_sane(member: m.Member) -> bool:
     return max(member.term, member.version) < _MOST and len(member.standbys) <= m.MAX_STANDBYS
 
 
@@ -92,7 +92,7 @@ class Directory:
             old = self.members.get(seat)
             if old is not None and _rank(member) <= _rank(old):
                 continue
-            if not _is_sane(member):
+            if not is_sane(member):
                 continue
             if seat != self.own.seat:
                 self._keep(member)

@@ -54,6 +54,8 @@ class Mesh:
         self._placed_at = now + (0.0 if strangers else PRESENT_S)
         self.peers: deque[Neighbour] = deque()
         """The links to hubs, in the order of their next heartbeats."""
+        self.has_boxes = not directory.own.alias_key
+        """Whether a listed fog box is present."""
         self.outdated = False
         """Whether this volunteer has found the listed hubs again, and lacks their map."""
         # The hub sets these before each tick.
@@ -206,6 +208,8 @@ class Mesh:
             self._count_neighbours()
             for seat, link in self.linking.by_seat.items():
                 link.late = not lately >> seat & 1 and link.heard_at < now - _LATELY_S / 2
+        last = self.directory.members.get(present.bit_length() - 1, self.directory.own)
+        self.has_boxes = not (last.alias_key and self.directory.own.alias_key)
         self._place(self._presumed(present))
         self.listening.hear(now, present, self.door_shut)
         linked_up = present == self.ring.present and now > self.hearing.spell.began_at + EPOCH_S
