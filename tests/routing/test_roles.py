@@ -4,6 +4,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOT_BITS, SLOT_MASK
@@ -12,6 +13,7 @@ from hivewise.routing import messages as m
 from hivewise.routing.hub import messages as h
 from hivewise.routing.params import ENOUGH_HUBS, TRUST_S
 from hivewise.routing.peer import Peer
+from tests.deposits.samples import sample
 from tests.sim.town import (
     SPARE,
     any_seed,
@@ -19,6 +21,7 @@ from tests.sim.town import (
     larger_city,
     listen,
     named,
+    revoke,
     road,
     shares,
     survey,
@@ -80,7 +83,7 @@ def test_a_device_certified_as_a_phone_gets_nothing_of_a_hub_s_whatever_it_claim
         ask = m.Ask(1, 300, road("p1") >> SLOT_BITS, road("p1") & SLOT_MASK, digest=0)
         tell(story, "fake", hub, h.Speaks(h.PROTOCOL), g.Members([own]), g.Sync(0, b"", [0] * 128))
         tell(story, "fake", hub, ask, h.Carried(2, 300, hub, ask))
-        for body in h.Pull(0, 0, 0, zones, (0, 0, False)), h.Fetch(0, [(zones[0], "f0")]):
+        for body in replace(sample(h.Pull), cursor=0, unsure=zones), h.Fetch(0, [(zones[0], "f0")]):
             tell(story, "fake", hub, h.Post(member.seat if member else 0, [own.seat], body))
     story.run(15)
     assert survey(story) >= 0.98
@@ -113,8 +116,7 @@ def test_a_revoked_hub_is_dropped_by_hubs_and_phones_within_30_s(seed, deposit_s
 @both_ways
 def test_a_revoked_phone_gives_no_more_answers(seed, deposit_s):
     story = town(fog=6, phones=4, seed=seed, relay=False, deposit_s=deposit_s)
-    source = story.devices["f5"]
-    story.network.call(source, lambda _: source.wire.revocations.revoke("p1", hub=False))
+    revoke(story, "p1", at="f5")
     story.run(30)
     assert shares(story.load(["p0", *named(story, "f")], [road("p1")], 20, 2))[None] == 1
     assert story.ask("p1", road("p0")).node is None

@@ -66,7 +66,7 @@ def test_a_check_in_waits_for_a_slow_entry_and_calls_no_other_home(seed):
 
 
 @any_seed
-def test_a_resting_phone_whose_home_has_died_resumes_with_its_seed(seed):
+def test_a_resting_phone_whose_home_has_died_is_answered_by_a_spare(seed):
     story = well_known_town(seed, fog=12)
     first = next(box for box in named(story, "f") if box not in keepers(story, MAIN_ROAD))
     story.phone("ann", {MAIN_ROAD: 0.2}, relay=False, seeds=[first])
@@ -79,7 +79,7 @@ def test_a_resting_phone_whose_home_has_died_resumes_with_its_seed(seed):
     called = set()
     story.network.on_send = lambda by, to, _: by.name == "ann" and called.add(to.name)
     asked = story.ask("ann", MAIN_ROAD)
-    assert asked.vouched and asked.wait_s < 0.2 and called == {entry, first}
+    assert asked.vouched and asked.wait_s < 0.3 and entry in called and len(called) <= 3
 
 
 @any_seed

@@ -93,14 +93,16 @@ def test_phones_hear_of_a_standby_that_came_after_their_advice(seed):
     assert survey(story) > 0.9
 
 
-def test_a_phone_that_stepped_up_alone_finds_boxes_that_are_not_its_seeds(seed):
+def test_a_phone_that_stepped_up_finds_boxes_that_are_not_its_seeds(seed):
     story = Story(Peer, seed=seed)
     story.boxes(f"f{n}" for n in range(16))
     story.phone("p0", {road("p0"): 0.8})
+    story.phone("rider", {road("p1"): 0.8}, dialable=False)
     story.settle()
     story.partition(*(far := named(story, "f")[:8]))
     story.run(GRACE_S)
-    heal = story.partition("p0")
+    heal = story.partition("p0", "rider")
+    story.ask("rider", road("p0"))
     survey(story, questions=round(100 * 2 * GRACE_S))
     assert volunteers(story) == ["p0"]
     heal()
@@ -153,10 +155,10 @@ def vouched_after_cuts_of_relays_with_two_other_maps(seed, cut_s):
     story, relays = Story(Peer, seed=seed), [f"r{n}" for n in range(4)]
     maps = CityMap(FEWER_ROADS), CityMap([*FEWER_ROADS, replace(LAST_ROAD, free_flow_s=22.0)])
     story.boxes(f"f{n}" for n in range(3))
-    for n, name in enumerate(relays):
-        story.phone(name, {road("p2"): 0.5}, city=maps[n % 2])
     story.phone("rider", {road("p1"): 0.8}, dialable=False)
     story.settle()
+    for n, name in enumerate(relays):
+        story.phone(name, {road("p2"): 0.5}, city=maps[n % 2])
     for _ in range(3):
         story.load(relays, [road("p1")], 4, 4 * GRACE_S)
         heals = [story.partition(name) for name in relays]

@@ -8,6 +8,7 @@ import pytest
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOT_BITS
 from hivewise.model.revising import revise
+from hivewise.pki.identity import key_mark
 from hivewise.routing.hub.role import Hub
 from hivewise.routing.interface import LONGEST_LEASE_S
 from hivewise.routing.peer import Peer
@@ -114,6 +115,8 @@ def lose(story, kind, senders):
 def revoke(story, name, at):
     device, hub = story.devices[at], story.devices[name].kind == "fog"
     story.network.call(device, lambda _: device.wire.revocations.revoke(name, hub=hub))
+    mark = f" {key_mark(story.devices[name].alias_key):x}"
+    story.network.call(device, lambda _: device.wire.revocations.revoke(mark, hub=False))
 
 
 def larger_city():

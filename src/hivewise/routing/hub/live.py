@@ -27,6 +27,8 @@ _GIVE_UP_S: Final = 1.5
 """And at most this long, so that a dead expert does not use up a long deadline."""
 _RETRIES_S: Final[tuple[float, ...]] = (1.0, 2.0, 4.0, 8.0, 16.0)
 """An expert that has missed an ask is tried again after each of these, with no question waiting."""
+_QUIET_S: Final = 10.0
+"""A live phone is heard by each of its homes more often than this."""
 _FEW: Final = 64
 """An expert with up to so many answers in a zone gives them all with its first opinion."""
 
@@ -108,7 +110,9 @@ class Live:
     def _way(self, held: Held, visited: list[int]) -> list[int] | None:
         """The hubs between this one and the expert, its home last."""
         mesh, ways, link = self._mesh, self._ways, self.phones.get(held.record.node)
-        if link is not None and link.usable:
+        # A phone that has left for another home may not have been heard to say so.
+        quiet_s = _QUIET_S if mesh.seat in held.record.homes else _PATIENCE_S
+        if link is not None and link.usable and self._agenda.now < link.heard_at + quiet_s:
             return []
         homes = [s for s in held.record.homes if s != mesh.seat and s not in visited]
         homes = [seat for seat in homes if not mesh.is_late(seat)]

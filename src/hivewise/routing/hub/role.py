@@ -14,7 +14,7 @@ from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
 from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
-from hivewise.routing.greetings import Heartbeat, Member, Members, Sync, encode
+from hivewise.routing.greetings import MAX_STANDBYS, Heartbeat, Member, Members, Sync, encode
 from hivewise.routing.hub import messages as h
 from hivewise.routing.hub.consulting import Consulting
 from hivewise.routing.hub.intake import Intake
@@ -285,6 +285,8 @@ class Hub:
             self.tables.review()
             self._intake.confirm_unsaved()
             self._merging.tick()
+            if len(mesh.directory.own.standbys) < MAX_STANDBYS:
+                self._riders.name_standbys()  # while the first phones are still in touch
             self._volunteers.tick(self._riders.zones)
             if mesh.directory.seating.count > FULL_MESH and mesh.linking.complete:
                 self._ways.link_ahead(self._parts.host.city.zones)
