@@ -11,11 +11,12 @@ from zlib import crc32
 from msgspec import inspect, msgpack
 
 from hivewise.node.editions.messages import Fetch, Notice, Part
+from hivewise.routing.copies.messages import OF_COPIES
 from hivewise.routing.greetings import GREETINGS, Roster
 from hivewise.routing.hub.messages import Speaks
 from hivewise.routing.messages import FROZEN
 
-KINDS = [*GREETINGS, Roster, *FROZEN, Speaks, Notice, Fetch, Part]
+KINDS = [*GREETINGS, Roster, *FROZEN, *OF_COPIES, Speaks, Notice, Fetch, Part]
 BYTES = Path(__file__).with_name("wire.json")
 
 
@@ -41,6 +42,7 @@ def _value(kind, name):
         inspect.IntType: 1 + number % 250,
         inspect.FloatType: number % 1000 / 8,
         inspect.BoolType: bool(number & 1),
+        inspect.DictType: {},
         inspect.StrType: name,
         inspect.BytesType: name.encode(),
     }[type(kind)]

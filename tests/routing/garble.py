@@ -7,11 +7,12 @@ import msgspec
 from msgspec import inspect
 
 from hivewise.routing import greetings
+from hivewise.routing.copies.messages import OF_COPIES
 from hivewise.routing.hub.messages import ON_LINKS, Post
 from hivewise.routing.messages import FROZEN
 from hivewise.routing.ring import FIRST_LISTED
 
-KINDS = [*greetings.GREETINGS, *FROZEN, greetings.Heartbeat, *ON_LINKS]
+KINDS = [*greetings.GREETINGS, *FROZEN, *OF_COPIES, greetings.Heartbeat, *ON_LINKS]
 type_info = cache(inspect.type_info)
 
 
@@ -77,6 +78,11 @@ class Garbler:
             case inspect.ListType() | inspect.VarTupleType():
                 length = min(choice([0, 1, 1, 2, 3, 13]), kind.max_length or 13)
                 return [self._value(kind.item_type, name) for _ in range(length)]
+            case inspect.DictType():
+                return {
+                    self._value(kind.key_type): self._value(kind.value_type)
+                    for _ in range(choice([0, 3]))
+                }
             case inspect.LiteralType():
                 return choice(kind.values)
             case inspect.IntType():
