@@ -34,9 +34,9 @@ class Advice:
         mesh = self._mesh
         if self._host.agenda.behind:
             return False
-        if is_relieved(mesh, mesh.seat) or not (mesh.has_boxes or mesh.age.initialised):
-            return True
-        return 2 * mesh.load < FILLING and self._host.random.random() < _UNASKED
+        forming = not mesh.age.initialised and mesh.is_young(mesh.seat)
+        due = forming or self._host.random.random() < _UNASKED
+        return (due and 2 * mesh.load < FILLING) or is_relieved(mesh, mesh.seat)
 
     def homes(self, phone: str, known: list[int]) -> list[tuple[int, Address]]:
         """The best first. A live phone needs several, since a question may have visited one."""
