@@ -79,7 +79,7 @@ def test_a_resting_phone_whose_home_has_died_is_answered_by_a_spare(seed):
     called = set()
     story.network.on_send = lambda by, to, _: by.name == "ann" and called.add(to.name)
     asked = story.ask("ann", MAIN_ROAD)
-    assert asked.vouched and asked.wait_s < 0.3 and entry in called and len(called) <= 3
+    assert asked.vouched and asked.wait_s < 0.2 and entry in called and len(called) <= 3
 
 
 @any_seed

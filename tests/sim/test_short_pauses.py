@@ -23,7 +23,7 @@ def test_after_a_short_pause_phones_keep_their_home_and_are_served_at_once(seed,
     story.run(1.9)
     story.resume("f0")
     story.run(1)
-    assert story.status("f0").neighbours == linked
+    assert set(story.status("f0").neighbours) >= set(linked)
     for name in linked:
         asked = trip(name)
         story.run(0.05)

@@ -5,7 +5,9 @@ questions, and ask them directly. Where the hubs are phones, each hop takes a qu
 deadline. A phone then has enough homes to keep every zone between them.
 """
 
+from bisect import bisect_left
 from functools import partial
+from itertools import groupby
 from typing import Final
 from zlib import crc32
 
@@ -28,6 +30,7 @@ _UNASKED: Final = 1 / 16
 class Advice:
     def __init__(self, host: Host, mesh: Mesh, keepers: Keepers, ways: Ways) -> None:
         self._host, self._mesh, self._keepers, self._ways = host, mesh, keepers, ways
+        self._arcs_for, self._starts = (0, 0, 0), list[int]()
 
     def is_due(self) -> bool:
         """Whether to advise a phone that has not asked. Each move costs a handshake."""
@@ -43,7 +46,7 @@ class Advice:
         luck, zones = crc32(phone.encode()), self._host.city.zones
         most = HOMES if self._mesh.has_boxes else MOST_HOMES
         wanted = [*known[:most], *[zones[luck * n % len(zones)] for n in (1, 7, 49)]]
-        seats = [] if self._mesh.has_boxes else self._cover(zones.index(wanted[0]))
+        seats = [] if self._mesh.has_boxes else self._cover(wanted[0])
         for zone in wanted:
             if len(seats) < most and (fit := self._fit(zone, seats)):
                 seats.append(max(fit, key=partial(self._draw, luck)))
@@ -53,13 +56,25 @@ class Advice:
 
     def _cover(self, first: int) -> list[int]:
         """Few hubs that keep every zone between them, going round from the `first`."""
-        zones, seats = self._host.city.zones, list[int]()
-        zones = [*zones[first:], *zones[:first]]
+        zones, seats = self._arcs(), list[int]()
+        start = bisect_left(zones, first)
+        zones = [first, *zones[start:], *zones[:start]]
         for place, zone in enumerate(zones):
             kept = any(seat in seats for seat in self._keepers.of(zone))
             if not kept and (fit := self._fit(zone, seats)):
                 seats.append(max(fit, key=partial(self._reach, zones[place:])))
         return seats
+
+    def _arcs(self) -> list[int]:
+        """The first zone of each run that has the same keepers."""
+        ring, zones = self._mesh.ring, self._host.city.zones
+        if (state := (ring.present, ring.seating.number, len(zones))) != self._arcs_for:
+            self._arcs_for = state
+            self._starts = [next(run) for _, run in groupby(zones, self._keepers_of)]
+        return self._starts
+
+    def _keepers_of(self, zone: int) -> set[int]:
+        return set(self._keepers.of(zone))
 
     def _fit(self, zone: int, taken: list[int]) -> list[int]:
         """Its other keepers that are there. If some are neither young nor full, only those."""

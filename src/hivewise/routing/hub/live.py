@@ -83,6 +83,7 @@ class Live:
                 return False
             query.hops_left -= len(via) + 1 - self._is_hub(offer, via)
             direct = len(via) == self._is_hub(offer, via)
+            query.relays = [*query.relays, *via[: len(via) - self._is_hub(offer, via)]]
             self.asks_direct += direct
             self.asks_via_home += not direct
             ask.query, ask.claim = query.app_id, query.claim
@@ -117,6 +118,8 @@ class Live:
         homes = [s for s in held.record.homes if s != mesh.seat and s not in visited]
         homes = [seat for seat in homes if not mesh.is_late(seat)]
         first = held.failures % len(homes) if homes else 0  # one home may have lost it
+        # A hub that carries an ask relays its query, so one that has been away causes a label.
+        homes.sort(key=lambda seat: not mesh.hearing.has_been_with(seat, self._agenda.now))
         homes = [*homes[first:], *homes[:first]]
         for home in homes:
             if ways.link_to(home) is not None:
@@ -133,6 +136,8 @@ class Live:
             return  # that home had lost the phone, and another may not have
         del self.fetching[offer]
         held, answer = offer.held, None if reply is None else reply.answer
+        if answer is None and fetching.starter is not None:  # a box with no answer is no expert
+            fetching.starter.relays = [*fetching.starter.relays, *fetching.seats]
         genuine = answer is None or (answer.node == offer.node and is_sound(answer))
         if reply is not None and not reply.reason and genuine:
             if reply.digest:
@@ -143,13 +148,11 @@ class Live:
         elif reply is not None and reply.reason in ("busy", TAKEN):
             for query in fetching.waiting:
                 query.shortfall = reply.reason if query is fetching.starter else query.shortfall
-        else:
+        elif reply is not None or self._agenda.listened_s(fetching.began_at) > _PATIENCE_S / 2:
             if (fetching.retries or held.failed_at == -inf) and fetching.retries < len(_RETRIES_S):
                 retry = partial(self._retry, offer, fetching.context, fetching.retries + 1)
                 self._agenda.at(self._agenda.now + _RETRIES_S[fetching.retries], retry)
             held.failed_at, held.failures = self._agenda.now, held.failures + 1
-            for query in fetching.waiting:
-                query.awaited.remove(offer)  # an earlier answer is no fresher for that wait
         for query in fetching.waiting:
             self.on_news(query)
 
