@@ -17,6 +17,7 @@ _SLICES: Final = 21
 _SLICE_S: Final = 0.05
 """Together, a second and the slice that is under way."""
 _SMOOTHING: Final = 0.15
+_FLOODED: Final = 120
 _WINDOW_S: Final = 0.5
 """A window times its round trip. With more, a crowd's repair fills every queue."""
 _REVIEW_S: Final = 0.1
@@ -116,7 +117,7 @@ class Spacing:
         span_s, taken = min(now - self._reviewed_at, 1.0), max(self._taken, 1)
         surplus = self._refused + self._agenda.shed - self._shed
         self._taken, self._refused, self._shed, self._reviewed_at = 0, 0, self._agenda.shed, now
-        self._rate += (taken / span_s - self._rate) / 3
+        self._rate += (taken / span_s - self._rate) * (span_s if self._gap_s else 0.5)
         if now >= self._counted_at + _CROWDED_S:
             self._counted_at, self._earlier_askers, self._askers = now, len(self._askers), set()
         if now > self._last_at + (_CROWDED_S if self._gap_s else _LASTING_S):
@@ -219,15 +220,15 @@ class Door:
 
 class Load:
     __slots__ = (
-        "_agenda", "_asked", "_capacity", "_ends_at", "_handled_at", "_queue_at", "_room",
-        "_served", "_shed", "_starved_at", "demand", "percent",
+        "_agenda", "_asked", "_capacity", "_ends_at", "_even_room", "_handled_at", "_queue_at",
+        "_room", "_served", "_shed", "_starved_at", "demand", "percent",
     )  # fmt: skip
 
     def __init__(self, agenda: Agenda, capacity: int) -> None:
         self._agenda, self._capacity = agenda, capacity
         self._served: list[int] = []
         """In each recent slice, the latest last."""
-        self._room = capacity
+        self._room, self._even_room = capacity, 0.0
         self._asked = 0
         self._shed = agenda.shed
         self._ends_at = self._starved_at = self._handled_at = self._queue_at = -inf
@@ -256,6 +257,9 @@ class Load:
         queued_s = min(waited_s, now - waited_s - self._queue_at)
         if self._room <= int(reserve * self._capacity) or queued_s > MAX_WAIT_S * (1 - 3 * reserve):
             return False
+        # Or a lasting overload would get the whole of each second's capacity in its first moment.
+        if reserve >= NEW and self.percent > _FLOODED and self._room <= self._even_room:
+            return False
         self._room -= 1
         return True
 
@@ -269,6 +273,7 @@ class Load:
         served = self._capacity - self._room - sum(self._served)
         self._served = [*self._served, served, *[0] * (slices - 1)][1 - _SLICES :]
         self._room = self._capacity - sum(self._served)
+        self._even_room = self._room - 1.5 * _SLICE_S * self._capacity
         self.demand += (self._asked / _SLICE_S - self.demand) * _SMOOTHING
         self.demand *= (1 - _SMOOTHING) ** (slices - 1)
         self._ends_at = (
