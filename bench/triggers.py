@@ -52,10 +52,6 @@ FULL: Final = Size(16, 1000, 200, 60)
 SMALL: Final = Size(4, 120, 80, 45)
 """For pytest."""
 _ROADS_A_BOX: Final = 25
-_EXPECTED: Final = {
-    ("surge", "outdated_consensus", "question 612541 from phone-68 at 23.767 s"): "known issue 592"
-}
-"""Single replies that have been traced to a bug which is still open."""
 
 
 @dataclass(frozen=True)
@@ -67,7 +63,6 @@ class Result:
     answerable: list[int]
     """Both by the second."""
     broken: dict[str, int]
-    expected: tuple[str, ...] = ()
 
     def share(self, from_s: int, to_s: int | None = None) -> float | None:
         answerable = sum(self.answerable[from_s:to_s])
@@ -97,11 +92,7 @@ class Result:
         shares = self.share(*CALM), self.share(*during), self.share(-STAYS_UP_S)
         cells = ["-" if share is None else f"{share:.1%}" for share in shares]
         cells.append("never" if self.recovery_s is None else f"{self.recovery_s} s")
-        return (
-            _row(self.name, f"{self.busy:.0%}", *cells)
-            + "  "
-            + ", ".join([*self.wrong, *self.expected])
-        )
+        return _row(self.name, f"{self.busy:.0%}", *cells) + "  " + ", ".join(self.wrong)
 
     def course(self) -> str:
         shares = (self.share(s, s + WINDOW_S) for s in range(0, len(self.good), WINDOW_S))
@@ -166,13 +157,8 @@ def play(name: str, speed: float, size: Size, seed: int, keep: Path | None = Non
         report = check_run(folder / "run", world)
     findings = [pair for promise in report["promises"].values() for pair in promise.items()]
     broken = {kind: finding["count"] for kind, finding in findings if finding["count"]}
-    expected = []
-    for kind, finding in findings:
-        reply = finding["examples"][0].partition(",")[0] if finding["count"] == 1 else ""
-        if issue := _EXPECTED.get((name, kind, reply)):
-            expected.append(f"{issue}: {kind}: {broken.pop(kind)}")
     seconds = report["per_second"]
-    return Result(name, busy, seconds["good"], seconds["answerable"], broken, tuple(expected))
+    return Result(name, busy, seconds["good"], seconds["answerable"], broken)
 
 
 def play_small(name: str, busy: float, seed: int = 1) -> Result:

@@ -7,11 +7,11 @@ from tests.sim.town import SPARE, shares, town
 
 
 def refused_after_a_slowing(seed, struck):
-    story = town(seed=seed, lease_s=0, relay=struck)
+    story = town(0 if struck else 4, seed=seed, lease_s=0, relay=struck, deposit_s=0)
     story.publish("p3", {SPARE: 0.8})
     story.publish("p4", {SPARE: 0.74})
     story.run(3)
-    assert bool(story.devices["p3"].router.hub) == struck
+    assert (story.status("p3").role != "leaf") == struck
     story.impair("p3", delay_s=0.2)
     story.load(["p0", "p1"], [SPARE], 20, 5)
     return shares(story.load(["p0", "p1"], [SPARE], 20, 10))[None]

@@ -3,7 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.greetings import Ask
+from hivewise.routing.messages import Ask
 from hivewise.routing.peer import Peer
 
 ROAD = Story.context(7)
@@ -11,7 +11,7 @@ ROAD = Story.context(7)
 
 @pytest.mark.parametrize(("lag_s", "resends"), [(0.0, True), (0.08, False)])
 def test_a_reply_that_is_late_by_the_keeper_s_own_lag_is_not_asked_for_again(lag_s, resends):
-    story, sent = Story(Peer, links="none"), []
+    story, sent = Story(Peer, links="none", deposit_s=0), []
     story.fog("keeper")
     story.phone("ann", {ROAD: 0.8}, relay=False)
     story.settle()

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from hivewise.routing.greetings import Query, Reply
+from hivewise.routing.messages import Question, Reply
 from tests.sim.town import SPARE, any_seed, listen, named, shares, town
 
 pytestmark = any_seed
@@ -52,7 +52,7 @@ def test_of_many_questions_to_a_silent_hub_only_the_first_few_are_resent(seed):
     for _ in range(20):
         story.send("p0", SPARE)
     story.run(0.4)
-    tries = Counter(one.id for _, _, one in said if isinstance(one, Query))
+    tries = Counter(one.id for _, _, one in said if isinstance(one, Question))
     assert len(tries) == 20 and 1 <= sum(count > 1 for count in tries.values()) <= 3
 
 
@@ -75,7 +75,9 @@ def test_shares_that_one_stall_began_end_though_the_box_stays_over_half_full(see
         return any(one.gap_ms for _, _, one in said if isinstance(one, Reply))
 
     story.devices["f0"].agenda.waited_s = 0.09
+    assert not ask(1)  # a wait alone is no surplus
+    story.set_speed("f0", speed=0.005)
     assert ask(1)
-    story.devices["f0"].agenda.waited_s = 0.0
+    story.set_speed("f0", speed=1)
     ask(13)
     assert not ask(1)

@@ -5,10 +5,11 @@ from collections import Counter
 import pytest
 
 from hivewise.links.link import Link
-from hivewise.routing.greetings import Query, Reply
+from hivewise.routing.interface import LONGEST_LEASE_S
+from hivewise.routing.messages import Question, Reply
 from hivewise.routing.params import GRACE_S, TRUST_S
 from tests.links.pair import Note, Pair
-from tests.sim.town import SPARE, listen, named, shares, town, vouched_for
+from tests.sim.town import SPARE, both_ways, listen, named, shares, town, vouched_for
 
 RESUME_BYTES = 220
 
@@ -18,16 +19,16 @@ def swamp(story, *names, waited_s=0.2):
         story.devices[name].agenda.waited_s = waited_s
 
 
-def swamped_town():
-    story = town(fog=1, phones=3, relay=False, lease_s=0)
+@pytest.fixture(params=[LONGEST_LEASE_S, 0], ids=["deposits", "live"])
+def story(request):
+    story = town(fog=1, phones=3, relay=False, lease_s=0, deposit_s=request.param)
     story.phone("ann", {SPARE: 0.5}, relay=False)
     story.settle()
     return story
 
 
-def test_an_expert_that_is_kept_out_is_not_ready_and_is_found_once_it_gets_in():
+def test_an_expert_that_is_kept_out_is_not_ready_and_is_found_once_it_gets_in(story):
     """Answers are labelled for as long as one that is still kept out would count."""
-    story = swamped_town()
     swamp(story, "f0")
     story.phone("bob", {SPARE: 0.9}, relay=False, seeds=["f0"])
     story.run(GRACE_S)
@@ -55,8 +56,7 @@ def assert_bob_is_found_once_there_is_room(story):
 
 
 @behind_or_full
-def test_an_expert_that_a_busy_keeper_has_met_is_let_in_or_allowed_for(waited_s, vouched):
-    story = swamped_town()
+def test_an_expert_that_a_busy_keeper_has_met_is_let_in_or_allowed_for(story, waited_s, vouched):
     story.phone("bob", relay=False, seeds=["f0"])
     story.settle()
     story.kill("bob")
@@ -69,8 +69,7 @@ def test_an_expert_that_a_busy_keeper_has_met_is_let_in_or_allowed_for(waited_s,
     assert_bob_is_found_once_there_is_room(story)
 
 
-def test_turning_a_caller_away_once_costs_no_label():
-    story = swamped_town()
+def test_turning_a_caller_away_once_costs_no_label(story):
     swamp(story, "f0")
     story.phone("bob", relay=False, seeds=["f0"])
     story.run(0.3)
@@ -90,21 +89,19 @@ def test_phones_that_are_turned_away_wait_and_found_no_line_of_their_own():
     story.run_until(lambda: all(story.status(name).ready for name in named(story, "q")), 10)
 
 
-def test_a_question_whose_asker_has_given_up_costs_no_reply():
-    story = swamped_town()
+def test_a_question_whose_asker_has_given_up_costs_no_reply(story):
     swamp(story, "f0", waited_s=0.6)
     said = listen(story)
     assert story.ask("p0", SPARE).outcome.reason == "timeout"
     assert not any(isinstance(message, Reply) for _, _, message in said)
 
 
-def test_a_phone_sends_few_questions_while_they_fail_and_all_once_they_are_served():
-    story = swamped_town()
+def test_a_phone_sends_few_questions_while_they_fail_and_all_once_they_are_served(story):
     swamp(story, "f0", waited_s=0.6)
     story.load(["p0"], [SPARE], 50, 6)
     said = listen(story)
     asked = story.load(["p0"], [SPARE], 50, 4)
-    sent = {message.id for _, _, message in said if isinstance(message, Query)}
+    sent = {message.id for _, _, message in said if isinstance(message, Question)}
     assert 0 < len(sent) < len(asked) / 4
     swamp(story, "f0", waited_s=0)
     story.load(["p0"], [SPARE], 50, 8)
@@ -146,16 +143,18 @@ def test_a_peer_that_acknowledges_late_is_probed_once_and_its_death_is_still_see
     pair.run_until(lambda: "suspected" in pair.ann.events, 6)
 
 
+@both_ways
 @behind_or_full
-def test_an_expert_that_ends_its_link_but_stays_is_still_allowed_for(waited_s, vouched):
-    story = town(fog=1, phones=3, relay=False, lease_s=0)
+def test_an_expert_that_ends_its_link_but_stays_is_still_allowed_for(waited_s, vouched, deposit_s):
+    story = town(fog=1, phones=3, relay=False, lease_s=0, deposit_s=deposit_s)
     story.phone("ann", {SPARE: 0.5}, relay=False)
     bob = story.phone("bob", {SPARE: 0.9}, relay=False)
     story.settle()
     swamp(story, "f0", waited_s=waited_s)
-    story.network.call(bob, lambda peer: peer.links.close(peer.links.all["f0"]))
+    story.network.call(bob, lambda peer: peer.parts.links.close(peer.parts.links.all["f0"]))
     asked = story.load(["f0"], [SPARE], 10, 3)
-    assert vouched_for(asked) == vouched and all(one.node for one in asked)
+    assert vouched_for(asked) == ({"bob"} if deposit_s else vouched)  # its deposit needs no link
+    assert all(one.node for one in asked)
     assert_bob_is_found_once_there_is_room(story)
 
 
@@ -182,9 +181,8 @@ def test_a_node_that_would_drop_the_acknowledgement_resends_nothing(monkeypatch)
     assert pair.link("ann").drained
 
 
-def test_a_hub_that_has_answered_a_ping_as_busy_is_not_pressed_to_resume():
-    story = swamped_town()
-    hub, links = story.devices["f0"], story.devices["ann"].router.links
+def test_a_hub_that_has_answered_a_ping_as_busy_is_not_pressed_to_resume(story):
+    hub, links = story.devices["f0"], story.devices["ann"].router.parts.links
     swamp(story, "f0", waited_s=0.5)
     story.network.call(story.devices["ann"], lambda _: links.ping(hub.address))
     story.run(0.5)
