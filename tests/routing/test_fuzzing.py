@@ -136,7 +136,8 @@ def test_every_kind_of_message_is_harmless_from_each_role_to_each(seed, liar):
         for victim in victims:
             if sender.name not in victim.router.parts.links.all:
                 story.network.call(victim, lambda router: router.parts.links.dial(sender.address))
-                story.run(0.3)
+                for _ in range(60):  # a phone soon ends a link that a hub has dialled
+                    story.run(0 if sender.name in links_of(story, victim.name) else 0.005)
             story.network.call(victim, partial(hear, kind=kind))
         story.run(0.02)
     assert len(heard) == len(victims) * len(KINDS)
@@ -347,18 +348,9 @@ def test_a_hub_s_false_view_does_not_label_a_phone_s_answers_for_good():
 def test_a_phone_s_huge_deposit_costs_no_link_between_hubs():
     story = town(fog=2, phones=2, relay=False, links="none")
     link, size = links_of(story, "f0")["f1"], MAX_MESSAGE_BYTES // 2 + 1000
-    records = {name: last_record(story, name) for name in ("p0", "p1")}
-    story.pause("f1")
-    for name, true in records.items():
-        story.network.call(
-            story.devices[name], lambda r: r.parts.links.dial(story.devices["f0"].address)
-        )
-        story.run(0.05)
-        huge = replace(true, number=true.number + 1, homes=[1 << 19] * (size // 5))
-        story.devices["f0"].router.role.handlers()[m.Deposit](
-            links_of(story, "f0")[name], m.Deposit(m.LEVEL, [(huge, 10**6)])
-        )
-    story.run(1)
-    story.resume("f1")
+    true = last_record(story, "p1")
+    for more in 1, 2:
+        huge = replace(true, number=true.number + more, homes=[1 << 19] * (size // 5))
+        tell(story, "p1", entry_of(story, "p1"), m.Deposit(m.LEVEL, [(huge, 10**6)]))
     story.run(10)
     assert link.open and links_of(story, "f0")["f1"] is link

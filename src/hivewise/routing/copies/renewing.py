@@ -69,6 +69,6 @@ class Renewing:
     def _answered(self, one: Watched, asked_at: float, reply: Reply | None) -> None:
         if reply is not None and reply.digest:
             one.digest, one.asked_at, one.lost = reply.digest, asked_at, False
-            self._live._renew_zone(one.held, reply, asked_at)
+            self._live.renew_zone(one.held, reply, asked_at)
         elif reply is None or reply.reason != "busy":
             one.lost = True

@@ -25,7 +25,7 @@ _PATIENCE_S: Final = 0.6
 """An ask goes on for at least this long, since later questions can use its answer."""
 _GIVE_UP_S: Final = 1.5
 """And at most this long, so that a dead expert does not use up a long deadline."""
-_RETRIES_S: Final[tuple[float, ...]] = (1.0, 2.0, 4.0, 8.0, 16.0)
+_RETRIES_S: Final[tuple[float, ...]] = (1.0, 1.0, 2.0, 2.0, 4.0, 8.0, 16.0)
 """An expert that has missed an ask is tried again after each of these, with no question waiting."""
 _QUIET_S: Final = 10.0
 """A live phone is heard by each of its homes more often than this."""
@@ -141,7 +141,7 @@ class Live:
         genuine = answer is None or (answer.node == offer.node and is_sound(answer))
         if reply is not None and not reply.reason and genuine:
             if reply.digest:
-                self._renew_zone(held, reply, fetching.began_at)
+                self.renew_zone(held, reply, fetching.began_at)
             offer.answer, offer.asked_at, held.failed_at = answer, fetching.began_at, -inf
             if fetching.starter is not None:
                 fetching.starter.reached.append(offer.node)
@@ -149,14 +149,13 @@ class Live:
             for query in fetching.waiting:
                 query.shortfall = reply.reason if query is fetching.starter else query.shortfall
         elif reply is not None or self._agenda.listened_s(fetching.began_at) > _PATIENCE_S / 2:
-            if (fetching.retries or held.failed_at == -inf) and fetching.retries < len(_RETRIES_S):
-                retry = partial(self._retry, offer, fetching.context, fetching.retries + 1)
-                self._agenda.at(self._agenda.now + _RETRIES_S[fetching.retries], retry)
+            if fetching.retries or held.failed_at == -inf:
+                self._retry_later(offer, fetching.context, fetching.retries)
             held.failed_at, held.failures = self._agenda.now, held.failures + 1
         for query in fetching.waiting:
             self.on_news(query)
 
-    def _renew_zone(self, held: Held, reply: Reply, asked_at: float) -> None:
+    def renew_zone(self, held: Held, reply: Reply, asked_at: float) -> None:
         """One reply shows whether all of that device's answers in the zone still stand."""
         table, node = self._tables.all.get(held.record.zone), held.record.node
         stands = reply.digest == held.record.digest
@@ -172,11 +171,18 @@ class Live:
             elif offer.answer is not None:
                 offer.asked_at = max(offer.asked_at, asked_at) if stands else -inf
 
+    def _retry_later(self, offer: Offer, context: Context, retries: int) -> None:
+        if retries < len(_RETRIES_S):
+            retry = partial(self._retry, offer, context, retries + 1)
+            self._agenda.at(self._agenda.now + _RETRIES_S[retries], retry)
+
     def _retry(self, offer: Offer, context: Context, retries: int) -> None:
-        lost = offer.held.logged and offer.held.failed_at > -inf
-        fetching = (self.fetching.get(offer) or self.fetch(offer, context, None)) if lost else None
-        if fetching is not None:
-            fetching.retries = retries
+        if offer.held.logged and offer.held.failed_at > -inf:
+            fetching = self.fetching.get(offer) or self.fetch(offer, context, None)
+            if fetching is None:
+                self._retry_later(offer, context, retries)
+            else:
+                fetching.retries = retries
 
     # On the way
 
