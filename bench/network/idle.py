@@ -36,7 +36,7 @@ def idle_city(hubs: int, phones: int, seed: int) -> Story:
     for n in range(hubs):
         story.fog(f"f{n}")
         story.run(0.01)
-    for n in range(max(phones, EXPERTS)):
+    for n in range(phones):
         roads = [Story.context(story.random.randrange(255), n % 24) for _ in range(5)]
         knows = dict.fromkeys(roads, 0.8) | {_CROWDED: 0.9}
         story.phone(f"e{n}", knows, dialable=False)

@@ -1,16 +1,19 @@
 """Narrow interleavings that random schedules seldom reach."""
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOT_MASK
-from hivewise.routing.greetings import CatchUp, Deliver, Handover, Query, Report, Routed, pack
-from hivewise.routing.hub.keeper.offers import EXPERTS
-from hivewise.routing.params import OFFER_MEMORY_S, TRUST_S, UNAIDED_S
+from hivewise.routing.hub.messages import Changes, Passed, Post, Pull, Store
+from hivewise.routing.messages import Deposit, Question
+from hivewise.routing.params import GRACE_S, TRUST_S
 from hivewise.routing.peer import Peer
+from hivewise.routing.records import LIVE_S
 from tests.sim.town import (
-    agent_of,
     any_seed,
+    both_ways,
+    entry_of,
     keepers,
     listen,
     named,
@@ -27,7 +30,7 @@ EIGHT, NINE = Story.context(7, hour=8), Story.context(7, hour=9)
 @pytest.fixture
 def withdrawal():
     """Two questions are merged at a keeper just as their only expert withdraws."""
-    story = Story(Peer)
+    story = Story(Peer, deposit_s=0)
     story.fog("keeper")
     story.phone("ann", {EIGHT: 0.8}, relay=False)
     story.phone("bob", {NINE: 0.8}, relay=False)
@@ -53,14 +56,15 @@ def test_a_context_withdrawn_in_mid_query_is_answered_again_once_offered(withdra
 
 
 @pytest.mark.long
-def test_a_relay_that_leaves_in_mid_query_causes_no_second_visit():
-    story = town(fog=24, phones=12, relay=False)
+@both_ways
+def test_a_relay_that_leaves_in_mid_query_causes_no_second_visit(deposit_s):
+    story = town(fog=24, phones=12, relay=False, deposit_s=deposit_s)
     story.phone("asker", relay=False)
     story.run(30)
     left = []
 
     def leave_on_forwarding(sender, _, message):
-        if isinstance(message, Query) and sender != "asker" and message.id not in left:
+        if isinstance(message, Passed) and sender != "asker" and message.id not in left:
             left.append(message.id)
             story.network.at(story.now, lambda: story.leave(sender))
 
@@ -93,7 +97,7 @@ def test_a_resend_that_is_read_after_its_query_is_forgotten_is_dropped():
     story = town(fog=1, phones=2, relay=False, links="none")
     said = listen(story)
     asked = story.ask("p0", road("p1"))
-    resend = next(message for *_, message in said if isinstance(message, Query))
+    resend = next(message for *_, message in said if isinstance(message, Question))
     story.run(12)
     story.devices["f0"].agenda.waited_s = 12
     tell(story, "p0", "f0", resend)
@@ -101,8 +105,9 @@ def test_a_resend_that_is_read_after_its_query_is_forgotten_is_dropped():
     assert asked.visits.count("f0") == 1
 
 
-def test_a_zone_is_kept_even_when_it_is_the_whole_map():
-    story = Story(Peer, city=grid_city(2))
+@both_ways
+def test_a_zone_is_kept_even_when_it_is_the_whole_map(deposit_s):
+    story = Story(Peer, city=grid_city(2), deposit_s=deposit_s)
     for n in range(16):
         story.fog(f"f{n}")
         story.run(0.5)
@@ -112,10 +117,10 @@ def test_a_zone_is_kept_even_when_it_is_the_whole_map():
 
 
 def test_a_new_keeper_allows_for_runners_up_as_long_as_they_may_hold_back():
-    story = Story(Peer)
+    story = Story(Peer, deposit_s=0)
     story.fog("old")
     story.fog("new", start=False)
-    experts = [f"p{n}" for n in range(EXPERTS)]
+    experts = [f"p{n}" for n in range(6)]
     for name in experts:
         story.phone(name, {EIGHT: 0.9}, relay=False)
     story.settle()
@@ -134,7 +139,7 @@ def test_a_new_keeper_allows_for_runners_up_as_long_as_they_may_hold_back():
 
 
 def test_wiped_seeds_that_found_a_network_apart_spread_no_false_certainty():
-    story = Story(Peer)
+    story = Story(Peer, deposit_s=0)
     story.fog("f0", seeds=[])
     story.fog("f1")
     story.run(1)
@@ -156,22 +161,16 @@ def test_wiped_seeds_that_found_a_network_apart_spread_no_false_certainty():
 
 
 def test_a_restart_in_a_young_network_makes_no_keeper_start_over():
-    """A volunteer comes back as a phone, so others stand in, and catch up on its zones alone."""
     story = town()
-    boxes = [story.devices[fog].router.hub.keeper for fog in named(story, "f")]
-    own = [set(keeper.zones) for keeper in boxes]
     story.start("p0")
     for _ in range(80):
         story.run(0.1)
-        assert not any(
-            zones & keeper.unsure.keys() for zones, keeper in zip(own, boxes, strict=True)
-        )
-    assert not any(story.status(fog).gauges["zones_catching_up"] for fog in named(story, "f"))
+        assert not any(story.status(fog).gauges["zones_catching_up"] for fog in named(story, "f"))
 
 
 @any_seed
 def test_an_expert_that_wakes_to_old_packets_still_finds_that_its_links_have_ended(seed):
-    story = town(seed=seed, relay=False)
+    story = town(seed=seed, relay=False, deposit_s=0)
     story.pause("p4")
     story.load(["p5", "p6"], [road("p4")], 50, 12)
     story.resume("p4")
@@ -181,8 +180,11 @@ def test_an_expert_that_wakes_to_old_packets_still_finds_that_its_links_have_end
 
 @pytest.mark.parametrize("cut_s", [8.5, 10, 11.5, 13, 20])
 @any_seed
-def test_an_asker_notices_a_cut_after_its_last_question_during_which_an_offer_rose(seed, cut_s):
-    story = town(phones=0, seed=seed)
+@both_ways
+def test_an_asker_notices_a_cut_after_its_last_question_during_which_an_offer_rose(
+    seed, cut_s, deposit_s
+):
+    story = town(phones=0, seed=seed, deposit_s=deposit_s)
     story.phone("ann", {EIGHT: 0.5}, relay=False)
     for name in "asker", "learner":
         story.phone(name, {NINE: 0.3}, relay=False)
@@ -202,8 +204,9 @@ def test_an_asker_notices_a_cut_after_its_last_question_during_which_an_offer_ro
 
 
 @pytest.mark.parametrize("name", ["f0", "p0"])
-def test_an_error_in_one_tick_does_not_end_the_ticking(name):
-    story = town(fog=2, phones=1, relay=False)
+@both_ways
+def test_an_error_in_one_tick_does_not_end_the_ticking(name, deposit_s):
+    story = town(fog=2, phones=1, relay=False, deposit_s=deposit_s)
 
     def fail(sender, *_):
         if sender == name:
@@ -219,27 +222,35 @@ def test_an_error_in_one_tick_does_not_end_the_ticking(name):
 
 
 def test_a_hub_that_floods_a_keeper_costs_it_bounded_work_and_memory():
-    story = town(fog=2, phones=4, relay=False)
-    zone, said = story.network.city.zone_of[0], listen(story)
-    seats = [story.devices[name].router.hub.mesh.seat for name in ("f0", "f1")]
-    tell(story, "f1", "f0", *[Routed(*seats, 1, CatchUp([(zone, 10_000, 10_000)]))] * 1000)
+    story = town(fog=2, phones=4, relay=False, deposit_s=0)
+    said, usual = listen(story), story.status("f0").gauges["records_kept"]
+    story.publish("p0", {road("p0"): 0.7})
+    story.run(GRACE_S)
+    (record, _), *_ = next(one for _, _, one in said if isinstance(one, Deposit)).records
+    posts = [one for by, _, one in said if by == "f1" and isinstance(one, Post)]
+    pull = next(post for post in posts if isinstance(post.body, Pull))
+    said.clear()
+    story.set_speed("f0", speed=0.05)
+    tell(story, "f1", "f0", *[pull] * 1000)
     story.run(3)
     bodies = [(by, type(getattr(message, "body", None))) for by, _, message in said]
-    assert 0 < bodies.count(("f0", Handover)) < 150
-    offers = [(zone, 1, pack([(road("p0"), 900)]))]
-    ghosts = [Report(f"ghost{n}", n, b"", 1, [], True, 1 << 40, offers) for n in range(900)]
-    tell(story, "f1", "f0", Routed(*seats, 1, Deliver(1, ghosts)))
+    assert 0 < bodies.count(("f0", Changes)) < 500
+    story.set_speed("f0", speed=1)
+    boast = replace(record, offers=[(*record.offers[0][:2], 900)])
+    ghosts = [(replace(boast, node=f"ghost{n}"), int(1000 * LIVE_S)) for n in range(900)]
+    tell(story, "f1", "f0", replace(pull, body=Store(ghosts)))
     story.run(3)
-    assert story.ask("f0", road("p0")).degraded
+    assert story.ask("f0", road("p0")).outcome.reason is not None
     assert story.ask("p2", road("p1")).node == "p1"
-    story.run(OFFER_MEMORY_S + 10)
-    assert len(story.devices["f0"].router.hub.keeper.table.experts) == 4
+    story.run(LIVE_S + 10)
+    assert story.status("f0").gauges["records_kept"] == usual
 
 
 @pytest.mark.parametrize("seeds", [["f3"], ["f3", "f0", "f1", "f2"]], ids=["hearsay", "seeds"])
 @any_seed
-def test_a_first_link_across_a_healed_cut_carries_no_vouching(seed, seeds):
-    story = town(fog=6, phones=6, seed=seed, relay=False)
+@both_ways
+def test_a_first_link_across_a_healed_cut_carries_no_vouching(seed, seeds, deposit_s):
+    story = town(fog=6, phones=6, seed=seed, relay=False, deposit_s=deposit_s)
     story.phone("ann", {EIGHT: 0.5}, relay=False)
     story.phone("learner", {EIGHT: 0.9}, relay=False, seeds=["f3"], start=False)
     story.phone("asker", relay=False, lease_s=0, seeds=seeds, start=False)
@@ -259,8 +270,9 @@ def test_a_first_link_across_a_healed_cut_carries_no_vouching(seed, seeds):
 
 
 @any_seed
-def test_a_zone_outlives_any_three_of_its_keepers(seed):
-    story = town(fog=24, phones=0, seed=seed)
+@both_ways
+def test_a_zone_outlives_any_three_of_its_keepers(seed, deposit_s):
+    story = town(fog=24, phones=0, seed=seed, deposit_s=deposit_s)
     story.phone("ann", {EIGHT: 0.8}, relay=False)
     story.phone("asker", relay=False)
     story.run(30)
@@ -272,8 +284,9 @@ def test_a_zone_outlives_any_three_of_its_keepers(seed):
 
 @any_seed
 @pytest.mark.long
-def test_newcomers_that_died_do_not_keep_an_expert_from_those_that_serve(seed):
-    story = town(fog=30, phones=0, seed=seed, lease_s=0)
+@both_ways
+def test_newcomers_that_died_do_not_keep_an_expert_from_those_that_serve(seed, deposit_s):
+    story = town(fog=30, phones=0, seed=seed, lease_s=0, deposit_s=deposit_s)
     contexts = [Story.context(segment) for segment in range(0, 256, 2)]
     story.phone("ann", dict.fromkeys(contexts, 0.5), relay=False)
     story.phone("bob", dict.fromkeys(contexts, 0.3), relay=False)
@@ -289,7 +302,7 @@ def test_newcomers_that_died_do_not_keep_an_expert_from_those_that_serve(seed):
 
 
 def test_a_new_keeper_allows_for_an_expert_that_is_cut_off_before_it_can_offer():
-    story = Story(Peer)
+    story = Story(Peer, deposit_s=0)
     story.fog("old")
     story.fog("new", start=False)
     story.phone("ann", {EIGHT: 0.9}, relay=False)
@@ -304,29 +317,30 @@ def test_a_new_keeper_allows_for_an_expert_that_is_cut_off_before_it_can_offer()
     story.partition("ann")
     story.run(119)
     assert story.ask("bob", EIGHT).degraded
-    story.run(UNAIDED_S - 119)
+    story.run(296 - 119)
     assert vouched_for(story.load(["bob"], [EIGHT], 5, 1)) == {"bob"}
 
 
 @any_seed
-def test_a_phone_is_answered_while_it_becomes_a_hub(seed):
+def test_a_box_is_answered_while_it_becomes_a_hub(seed):
     story = town(fog=4, phones=0, seed=seed)
     roads = [Story.context(segment) for segment in range(256)]
     story.publish("f0", dict.fromkeys(roads, 0.8))
-    story.phone("ann")
-    story.run_until(lambda: story.status("ann").role == "volunteer", within_s=30, step_s=0.01)
+    story.run(1)
+    story.add_box("ann")
     story.run_until(lambda: story.status("ann").gauges["hub_links"] == 4, within_s=2, step_s=0.001)
     asked = story.load(["ann"], roads, 100, 1)
     assert shares(asked)["f0"] >= 0.98
 
 
 @any_seed
-def test_a_keeper_that_missed_deliveries_but_no_heartbeats_is_not_given_up(seed):
-    story = town(fog=4, phones=0, seed=seed)
+@both_ways
+def test_a_keeper_that_missed_deliveries_but_no_heartbeats_is_not_given_up(seed, deposit_s):
+    story = town(fog=4, phones=0, seed=seed, deposit_s=deposit_s)
     story.phone("ann", {EIGHT: 0.5}, relay=False)
     story.settle()
     said = listen(story)
-    story.network.drops = lambda *_: bool(said) and isinstance(said.pop()[2], Routed)
+    story.network.drops = lambda *_: bool(said) and isinstance(said.pop()[2], Post)
     story.publish("f0", {EIGHT: 0.9})
     story.run(12)
     story.network.drops = None
@@ -335,20 +349,21 @@ def test_a_keeper_that_missed_deliveries_but_no_heartbeats_is_not_given_up(seed)
 
 
 @any_seed
-def test_a_keeper_with_nobody_to_catch_up_from_labels_what_a_cut_off_may_be_hiding(seed):
+@both_ways
+def test_a_keeper_with_nobody_to_catch_up_from_labels_what_it_may_lack(seed, deposit_s):
     """Its contact is unbroken, so only its tenure says that it may lack an offer."""
-    story = town(fog=12, phones=0, seed=seed)
+    story = town(fog=12, phones=0, seed=seed, deposit_s=deposit_s)
     story.phone("ann", {EIGHT: 0.9}, relay=False)
     story.phone("bob", {EIGHT: 0.4}, relay=False)
     story.run(20)
     story.partition("ann")
-    story.kill(*keepers(story, EIGHT), agent_of(story, "ann"))
+    story.kill(*keepers(story, EIGHT), entry_of(story, "ann"))
     asked = story.load(["bob"], [EIGHT], 2, 115)
     assert shares(asked)["bob"] == 1 and not vouched_for(asked)
 
 
 def test_an_expert_that_failed_is_waited_for_once_it_is_heard_again():
-    story = town(fog=1, phones=2, relay=False, links="none")
+    story = town(fog=1, phones=2, relay=False, links="none", deposit_s=0)
     story.pause("p1")
     assert story.ask("f0", road("p1")).node is None
     story.run(2)
@@ -359,8 +374,9 @@ def test_an_expert_that_failed_is_waited_for_once_it_is_heard_again():
 
 @pytest.mark.parametrize("stall_s", [0.1, 1.0])
 @any_seed
-def test_a_starved_expert_still_leaves_homes_that_are_cut_off(seed, stall_s):
-    story = town(fog=8, phones=0, seed=seed)
+@both_ways
+def test_a_starved_expert_still_leaves_homes_that_are_cut_off(seed, stall_s, deposit_s):
+    story = town(fog=8, phones=0, seed=seed, deposit_s=deposit_s)
     story.phone("ann", {EIGHT: 0.5}, relay=False)
     story.phone("bob", {NINE: 0.5}, relay=False)
     story.run(40)

@@ -3,17 +3,24 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.greetings import Ask, Query
+from hivewise.routing.hub.messages import Passed
+from hivewise.routing.messages import Ask, Question
 from hivewise.routing.params import LEASE_S
 from hivewise.routing.peer import Peer
-from tests.sim.town import any_seed, keepers, listen, named
+from tests.sim.town import (
+    any_seed,
+    both_ways,
+    keepers,
+    listen,
+    named,
+)
 
 pytestmark = any_seed
 
 
 @pytest.mark.parametrize("homes_know", [True, False], ids=["all boxes know", "keepers know"])
 def test_a_reply_that_a_low_limit_spoiled_is_repeated_to_nobody_else(seed, homes_know):
-    story, road = Story(Peer, seed=seed), Story.context(7)
+    story, road = Story(Peer, seed=seed, deposit_s=0), Story.context(7)
     for n in range(20):
         story.fog(f"f{n}", {road: 0.3})
     story.phone("expert", {road: 0.9}, dialable=False)
@@ -34,7 +41,7 @@ def test_a_reply_that_a_low_limit_spoiled_is_repeated_to_nobody_else(seed, homes
 
 def test_the_ask_that_a_question_waits_for_keeps_to_its_limit_and_off_its_path(seed):
     """It follows the messages from sender to receiver, whatever ids they carry."""
-    story = Story(Peer, seed=seed, links="none")
+    story = Story(Peer, seed=seed, links="none", deposit_s=0)
     draw, roads = story.random, [story.context(segment) for segment in range(256)]
     story.boxes(f"f{n}" for n in range(30))
     for n in range(60):
@@ -50,7 +57,8 @@ def test_the_ask_that_a_question_waits_for_keeps_to_its_limit_and_off_its_path(s
         steps = [
             (by, to)
             for by, to, body in bodies
-            if isinstance(body, Query) or (isinstance(body, Ask) and not body.opinion)
+            if isinstance(body, Question | Passed)
+            or (isinstance(ask := getattr(body, "ask", body), Ask) and ask.query is not None)
         ]
         for by, to in dict.fromkeys(steps):
             chain += [to] * (by == chain[-1])
@@ -62,8 +70,9 @@ def test_the_ask_that_a_question_waits_for_keeps_to_its_limit_and_off_its_path(s
 
 
 @pytest.mark.parametrize("outvoted", [False, True], ids=["belied", "outvoted"])
-def test_a_query_is_not_referred_back_to_an_expert_whose_answer_would_not_do(seed, outvoted):
-    story, road = Story(Peer, seed=seed, links="none"), Story.context(7)
+@both_ways
+def test_a_query_is_not_sent_back_to_an_expert_whose_answer_would_not_do(seed, outvoted, deposit_s):
+    story, road = Story(Peer, seed=seed, links="none", deposit_s=deposit_s), Story.context(7)
     story.boxes(f"f{n}" for n in range(12))
     story.phone("ann", {road: 0.5})
     story.phone("bob", {road: 0.4})
@@ -77,6 +86,5 @@ def test_a_query_is_not_referred_back_to_an_expert_whose_answer_would_not_do(see
     for keeper in keepers(story, road):
         story.ask(keeper, road)
     story.run(2 * LEASE_S)
-    said = listen(story)
-    assert story.ask(box, road).node == "ann"
-    assert not any(getattr(message, "referral", None) for _, _, message in said)
+    asked = story.ask(box, road)
+    assert asked.node == "ann" and asked.visits.count(box) == 1

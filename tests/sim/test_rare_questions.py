@@ -32,15 +32,16 @@ def test_a_new_offer_joins_the_consensus_of_rare_questions_after_a_cut():
     assert all(one.outcome.consensus.experts == 2 for one in asked[1:])
 
 
-@pytest.mark.parametrize(
-    ("told_s", "asked_s", "now_s", "stands"),
-    [(20, 15, 25, True), (-1, 15, 25, False), (20, 9, 40, False), (20, -20, 48, True)],
-)
-def test_an_opinion_stands_once_the_cut_can_hide_no_change(told_s, asked_s, now_s, stands):
+@pytest.mark.parametrize("changed_s", [-10, -1, 9, 20])
+def test_no_opinion_outlives_a_change_that_was_made_around_a_cut(changed_s):
+    """The time of the change is counted from the heal."""
     story, keeper, second = after_a_cut()
-    device = story.devices[keeper]
-    mesh, healed_at = device.router.hub.mesh, device.agenda.now
-    story.run(now_s)
-    agent = mesh.seat_of(second)
-    assert mesh.would_tell(agent, healed_at + told_s, healed_at + asked_s) == stands
-    assert mesh.telling() >> agent & 1 == (now_s == 48), "what its deputies are told"
+    story.publish(second, {ROAD: 0.7})
+    story.run(150)
+    story.ask(keeper, ROAD)
+    assert story.ask(keeper, ROAD).outcome.consensus.experts == 2
+    story.network.at(story.now + 15, story.partition(second))
+    story.run(15 + changed_s)
+    story.publish(second, {ROAD: 0})
+    story.run(10 + max(-changed_s, 0))
+    assert story.ask(keeper, ROAD).outcome.consensus.experts == 1

@@ -7,18 +7,19 @@ from itertools import count
 import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
-from hivewise.links.link import DEAD_S
 from hivewise.pki.certs import MAX_NAME_BYTES
-from hivewise.routing.calls import SUSPECT_AT_TRY
-from hivewise.routing.greetings import Ask, AskReply, Query, Reply
-from hivewise.routing.interface import MAX_HOP_LIMIT
-from hivewise.routing.params import ACTIVE_S, HOMES, KEEP_ALIVE_S, PROBE_S, TRUST_S
+from hivewise.routing.hub.messages import Carried, Passed
+from hivewise.routing.interface import LONGEST_LEASE_S, MAX_HOP_LIMIT
+from hivewise.routing.messages import Ask, Question, Reply
+from hivewise.routing.params import ACTIVE_S, HOMES, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import (
     SPARE,
-    agent_of,
     any_seed,
+    both_ways,
+    entry_of,
     keepers,
+    links_of,
     listen,
     named,
     road,
@@ -32,9 +33,14 @@ HUB_TROUBLES = {"slow": {"delay_s": 0.13}, "lossy": {"loss": 0.3}}
 
 
 @pytest.fixture(params=[True, False], ids=["phones relay", "fog only"])
+def live(request):
+    """No leases or deposits, so that every question reaches an expert."""
+    return {"lease_s": 0, "relay": request.param, "deposit_s": 0}
+
+
+@pytest.fixture(params=[0, LONGEST_LEASE_S], ids=["live", "deposits"])
 def plain(request):
-    """No leases, so that every question reaches an expert."""
-    return {"lease_s": 0, "relay": request.param}
+    return {"lease_s": 0, "deposit_s": request.param}
 
 
 def favourite_hub(story, asker, context):
@@ -54,8 +60,8 @@ def far_apart(story):
 
 
 @pytest.mark.parametrize("hop", [0, 1, -1], ids=["asker", "hub", "expert"])
-def test_a_hop_frozen_in_mid_query_costs_no_reply_and_its_late_answer_is_dropped(plain, hop):
-    story = town(**plain)
+def test_a_hop_frozen_in_mid_query_costs_no_reply_and_its_late_answer_is_dropped(live, hop):
+    story = town(**live)
     story.ask("p0", road("p4"))
     asked = story.send("p0", road("p4"))
     story.run_until(lambda: "p4" in asked.visits or 0 <= hop < len(asked.visits), 0.4, 0.0005)
@@ -72,22 +78,20 @@ def test_a_hop_frozen_in_mid_query_costs_no_reply_and_its_late_answer_is_dropped
 
 @pytest.mark.parametrize("lost", range(4))
 @pytest.mark.sweep(quick_every=5)
-def test_losing_any_one_packet_of_a_query_costs_neither_the_answer_nor_a_neighbour(plain, lost):
-    story = town(links="none", **plain)
+def test_losing_any_one_packet_of_a_query_costs_neither_the_answer_nor_a_neighbour(live, lost):
+    story = town(links="none", **live)
     story.load(["p0"], [road("p4")], 1, 10)
     said, packets = listen(story), count()
 
     def drops(*_):
-        of_query = said and isinstance(said.pop()[2], Query | Ask | AskReply | Reply)
+        of_query = said and isinstance(said.pop()[2], Question | Passed | Carried | Ask | Reply)
         said.clear()
         return of_query and next(packets) == lost
 
     story.network.drops = drops
     asked = story.ask("p0", road("p4"))
     assert asked.node == "p4" and next(packets) > lost
-    links = [
-        link for name in asked.visits for link in story.devices[name].router.links.all.values()
-    ]
+    links = [link for name in asked.visits for link in links_of(story, name).values()]
     story.run(10)
     assert all(link.usable for link in links if link.name in asked.visits)
 
@@ -135,14 +139,13 @@ def test_the_nearest_hub_is_returned_to_once_it_recovers(seed, plain, trouble):
         story.impair(hub, **HUB_TROUBLES[trouble])
         assert share_after(5) < 0.5
         story.impair(hub)
-    # A home that failed is shunned for ACTIVE_S.
     assert share_after(ACTIVE_S + 20 if trouble == "silent" else 30) > 0.5
 
 
 @pytest.mark.parametrize("seed", range(1, 5))
 @pytest.mark.sweep(quick_every=4)
 def test_keepers_learn_to_avoid_an_expert_s_lossy_home(seed):
-    story = town(fog=12, phones=0, seed=seed, lease_s=0)
+    story = town(fog=12, phones=0, seed=seed, lease_s=0, deposit_s=0)
     kept_by = keepers(story, SPARE)
     story.phone("ann", {SPARE: 0.8}, dialable=False, seeds=named(story, "f"))
     story.sever(["ann"], kept_by)
@@ -154,15 +157,16 @@ def test_keepers_learn_to_avoid_an_expert_s_lossy_home(seed):
     assert visit_share(asked, home) < 0.2 and shares(asked)["ann"] >= 0.98
 
 
-def test_a_blamed_hub_is_tested_with_probes_and_a_new_link_earns_it_no_pardon():
-    story = town(lease_s=0, relay=False)
+@both_ways
+def test_a_blamed_hub_is_tested_with_probes_and_a_new_link_earns_it_no_pardon(deposit_s):
+    story = town(lease_s=0, relay=False, deposit_s=deposit_s)
     hub = favourite_hub(story, "p0", road("p4"))
     story.impair(hub, delay_s=0.13)
     story.load(["p0"], [road("p4")], 20, 2)
     assert visit_share(story.load(["p0"], [road("p4")], 2, 60), hub) < 0.02
-    links = story.devices["p0"].router.links.all
+    links = links_of(story, "p0")
     old, address = links[hub], story.devices["p0"].address
-    story.network.call(story.devices[hub], lambda router: router.links.endpoint.dial(address))
+    story.network.call(story.devices[hub], lambda router: router.parts.links.endpoint.dial(address))
     story.run_until(lambda: links[hub] is not old and links[hub].member, within_s=2, step_s=0.01)
     asked = story.load(["p0"], [road("p4")], 20, 2)
     assert not any(one.visits[1] == hub for one in asked)  # other hubs have yet to learn of it
@@ -170,14 +174,14 @@ def test_a_blamed_hub_is_tested_with_probes_and_a_new_link_earns_it_no_pardon():
 
 @pytest.mark.parametrize("fog", [4, 1], ids=["other homes", "one home"])
 def test_an_only_expert_is_still_asked_just_after_a_run_of_lost_packets(fog):
-    story = town(fog, lease_s=0, relay=False)
-    hub = agent_of(story, "p4")
+    story = town(fog, lease_s=0, relay=False, deposit_s=0)
+    hub = entry_of(story, "p4")
     mend, said = story.partition("p4"), listen(story)
     story.send(hub, road("p4"))
 
     def is_doubted():
         tries = sum(to == "p4" and isinstance(message, Ask) for _, to, message in said)
-        return tries >= SUSPECT_AT_TRY or story.status(hub).gauges["suspect_links"]
+        return tries >= 3 or story.status(hub).gauges["suspect_links"]
 
     story.run_until(is_doubted, within_s=0.4, step_s=0.001)
     mend()
@@ -186,8 +190,8 @@ def test_an_only_expert_is_still_asked_just_after_a_run_of_lost_packets(fog):
 
 @pytest.mark.parametrize("trouble", [{"delay_s": 0.2}, {"loss": 0.4}], ids=["slow", "lossy"])
 @pytest.mark.sweep(quick_every=4)
-def test_a_slow_or_lossy_expert_gives_way_to_its_equal_and_is_returned_to(plain, trouble):
-    story = town(**plain)
+def test_a_slow_or_lossy_expert_gives_way_to_its_equal_and_is_returned_to(live, trouble):
+    story = town(**live)
     story.publish("p3", {SPARE: 0.8})
     story.publish("p4", {SPARE: 0.74})
     story.run(3)
@@ -201,8 +205,9 @@ def test_a_slow_or_lossy_expert_gives_way_to_its_equal_and_is_returned_to(plain,
     assert shares(story.load(["p0", "p1"], [SPARE], 20, 5))["p3"] > 0.8
 
 
-def test_tables_turn_to_rain_within_2_s():
-    story = town()
+@both_ways
+def test_tables_turn_to_rain_within_2_s(deposit_s):
+    story = town(deposit_s=deposit_s)
     wet = story.context(100, weather="rain")
     assert story.ask("p0", wet).node is None
     story.publish("p5", {wet: 0.7})
@@ -238,8 +243,8 @@ def test_a_dead_end_is_left_by_another_neighbour_and_no_node_is_visited_twice(pl
 
 @pytest.mark.parametrize("hop_limit", range(4))
 @pytest.mark.sweep(quick_every=5)
-def test_the_hop_limit_counts_every_attempt(plain, hop_limit):
-    story = town(fog=12, **plain)
+def test_the_hop_limit_counts_every_attempt(live, hop_limit):
+    story = town(fog=12, **live)
     asked = [story.ask(name, road("p7"), hop_limit=hop_limit) for name in story.devices]
     asked += [story.ask("p0", road(name), hop_limit=hop_limit) for name in named(story, "p")]
     assert max(len(one.visits) for one in asked) == hop_limit + 1
@@ -254,24 +259,20 @@ def test_the_hop_limit_counts_every_attempt(plain, hop_limit):
     assert all(one.node is None for one in asked)
 
 
-def test_a_keeper_that_is_asked_alone_blames_the_hop_limit_and_not_its_doubts(plain):
-    story = town(**plain)
+def test_a_keeper_that_is_asked_alone_blames_the_hop_limit_and_not_its_doubts(live):
+    story = town(**live)
     hub = next(name for name in keepers(story, road("p4")) if name != "p4")
-    agent = agent_of(story, "p4")
     story.kill("p4")
-    ends_s = story.now + KEEP_ALIVE_S + DEAD_S + 6  # its agent sweeps every 6 s
-    while "p4" in story.status(agent).neighbours:
-        assert story.now < ends_s
+    for _ in range(500):  # until its homes have given it up
         assert story.ask(hub, road("p4"), hop_limit=0).outcome.reason == "hop_limit"
         story.run(0.1)
-    story.run(PROBE_S)  # another home has this long to take it over
     assert story.ask(hub, road("p4")).outcome.reason == "expert_lost"
     assert story.ask(hub, road("p4"), hop_limit=0).outcome.reason == "hop_limit"
 
 
 @pytest.mark.long
-def test_one_hot_question_fills_none_of_its_five_experts(plain):
-    story = town(**plain)
+def test_one_hot_question_fills_none_of_its_five_experts(live):
+    story = town(**live)
     experts = {"p3": 0.80, "p4": 0.79, "p5": 0.78, "p6": 0.77, "p7": 0.74}
     for name, confidence in experts.items():
         story.publish(name, {SPARE: confidence})
@@ -285,8 +286,8 @@ def test_one_hot_question_fills_none_of_its_five_experts(plain):
     assert min(at[n] - at[n - 200] for at in times for n in range(200, len(at))) >= 1
 
 
-def test_a_device_that_advertises_and_does_not_deliver_gives_no_answers(plain):
-    story = town(**plain)
+def test_a_device_that_advertises_and_does_not_deliver_gives_no_answers(live):
+    story = town(**live)
     story.publish("p3", {SPARE: 0.7})
     askers = ["p0", "p1", "p2"]
 
@@ -303,9 +304,10 @@ def test_a_device_that_advertises_and_does_not_deliver_gives_no_answers(plain):
 
 
 @pytest.mark.long
-def test_wall_clocks_that_are_wrong_or_step_back_change_nothing(monkeypatch):
+@both_ways
+def test_wall_clocks_that_are_wrong_or_step_back_change_nothing(monkeypatch, deposit_s):
     def transcript():
-        story, said = town(), []
+        story, said = town(deposit_s=deposit_s), []
         story.on_sent = lambda *sent: said.append(repr((story.now, sent)))
         assert len({round(device.agenda.now) for device in story.devices.values()}) > 15
         assert survey(story) >= 0.98
@@ -321,9 +323,10 @@ def test_wall_clocks_that_are_wrong_or_step_back_change_nothing(monkeypatch):
 
 
 @pytest.mark.long
-def test_state_far_larger_than_a_packet_arrives_in_packets_of_1200_bytes():
+@both_ways
+def test_state_far_larger_than_a_packet_arrives_in_packets_of_1200_bytes(deposit_s):
     """The simulated wire raises on any payload that would not fit."""
-    story = Story(Peer, city=grid_city(32))
+    story = Story(Peer, city=grid_city(32), deposit_s=deposit_s)
     known = [story.context(segment, hour) for segment in range(1024) for hour in range(24)]
     names = [f"{n}".ljust(MAX_NAME_BYTES, "x") for n in range(6)]
     story.fog(names[0], dict.fromkeys(known, 0.8))
@@ -360,8 +363,9 @@ def test_an_offer_raised_during_a_cut_is_allowed_for_just_after_the_heal(plain, 
 
 
 @any_seed
-def test_a_keeper_that_catches_up_across_a_healed_cut_waits_before_it_vouches(seed):
-    story = town(fog=3, phones=8, seed=seed, relay=False)
+@both_ways
+def test_a_keeper_that_catches_up_across_a_healed_cut_waits_before_it_vouches(seed, deposit_s):
+    story = town(fog=3, phones=8, seed=seed, relay=False, deposit_s=deposit_s)
     contexts = [story.context(segment, hour=9) for segment in range(0, 256, 8)]
     story.phone("ann", dict.fromkeys(contexts, 0.5), relay=False)
     for name in "asker", "learner":
@@ -383,8 +387,11 @@ def test_a_keeper_that_catches_up_across_a_healed_cut_waits_before_it_vouches(se
 
 
 @any_seed
-def test_a_keeper_back_from_the_small_side_is_not_sure_just_because_everyone_is_back(seed):
-    story = town(fog=2, phones=8, seed=seed, relay=False)
+@both_ways
+def test_a_keeper_back_from_the_small_side_is_not_sure_just_because_everyone_is_back(
+    seed, deposit_s
+):
+    story = town(fog=2, phones=8, seed=seed, relay=False, deposit_s=deposit_s)
     story.phone("ann", {SPARE: 0.5}, relay=False)
     story.phone("asker", relay=False, lease_s=0)
     story.run(15)
@@ -402,8 +409,11 @@ def test_a_keeper_back_from_the_small_side_is_not_sure_just_because_everyone_is_
 
 
 @any_seed
-def test_an_asker_that_changes_sides_labels_the_zones_of_the_keeper_that_it_left_behind(seed):
-    story = town(fog=3, phones=8, seed=seed, relay=False)
+@both_ways
+def test_an_asker_that_changes_sides_labels_the_zones_of_the_keeper_that_it_left_behind(
+    seed, deposit_s
+):
+    story = town(fog=3, phones=8, seed=seed, relay=False, deposit_s=deposit_s)
     story.phone("ann", {SPARE: 0.5}, relay=False)
     for name in "asker", "learner":
         story.phone(name, relay=False, lease_s=0)

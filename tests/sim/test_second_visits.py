@@ -2,25 +2,35 @@
 
 import pytest
 
-from hivewise.routing.greetings import Ask
-from tests.sim.town import SPARE, listen, named, road, tell, town
+from hivewise.routing.messages import Ask
+from tests.sim.town import (
+    SPARE,
+    both_ways,
+    listen,
+    named,
+    road,
+    tell,
+    town,
+)
 
 
-def test_a_copy_that_is_held_up_while_its_expert_restarts_is_no_second_visit():
-    story = town(fog=1, phones=1, links="none", relay=False)
-    said = listen(story)
-    asked = story.ask("f0", road("p0"))
-    copy = next(one for _, _, one in said if isinstance(one, Ask) and one.query is not None)
-    story.start("p0")
+@pytest.mark.parametrize("who", ["p0", "f0"], ids=["expert", "home"])
+def test_a_node_that_restarts_in_mid_question_is_sent_no_copy_of_it(who):
+    """Its replies are lost until then. A held-up copy dies with the session that it was sent on."""
+    story = town(fog=1, phones=2, links="none", relay=False, deposit_s=0)
+    mend = story.cut([who], story.devices)
+    asked = story.send("p1", road("p0"), deadline_ms=5000)
+    story.run(0.05)
+    assert who in asked.visits
+    story.start(who)
+    mend()
     story.run(30)
-    tell(story, "f0", "p0", copy)
-    story.run(1)
-    assert asked.visits == ["f0", "p0"]
-    assert story.ask("f0", road("p0")).visits == ["f0", "p0"]
+    assert asked.visits.count(who) == 1
+    assert story.ask("p1", road("p0")).visits == ["p1", "f0", "p0"]
 
 
 def test_a_copy_that_is_held_up_for_longer_than_any_deadline_is_no_second_visit():
-    story = town(fog=1, phones=1, links="none", relay=False, lease_s=0)
+    story = town(fog=1, phones=1, links="none", relay=False, lease_s=0, deposit_s=0)
     said = listen(story)
     asked = story.ask("f0", road("p0"))
     copy = next(one for _, _, one in said if isinstance(one, Ask) and one.query is not None)
@@ -30,22 +40,12 @@ def test_a_copy_that_is_held_up_for_longer_than_any_deadline_is_no_second_visit(
     assert asked.visits == ["f0", "p0"]
 
 
-def test_a_home_that_has_just_restarted_carries_no_resend():
-    story = town(fog=1, phones=1, links="none", relay=False)
-    said = listen(story)
-    story.ask("f0", road("p0"))
-    copy = next(one for _, _, one in said if isinstance(one, Ask) and one.query is not None)
-    copy.resent_ms = 100
-    story.start("f0")
-    story.run(0.1)
-    assert not story.devices["f0"].router.answering.admit_ask(copy)
-
-
 @pytest.mark.long
 @pytest.mark.parametrize("seed", range(1, 11))
-def test_no_query_visits_a_node_twice_though_packets_straggle_and_nodes_restart(seed):
+@both_ways
+def test_no_query_visits_a_node_twice_though_packets_straggle_and_nodes_restart(seed, deposit_s):
     """A story fails by itself at any second visit."""
-    story = town(fog=12, phones=16, seed=seed, lease_s=0, relay=False)
+    story = town(fog=12, phones=16, seed=seed, lease_s=0, relay=False, deposit_s=deposit_s)
     phones, choice = named(story, "p"), story.random.choice
     for phone in phones:
         story.publish(phone, {SPARE: 0.8})

@@ -1,21 +1,21 @@
-"""A phone refuses what its link is too slow for, and only for as long as it is."""
+"""A question with a short deadline is sent, however slow its link last seemed."""
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.peer import Peer
-from tests.sim.town import any_seed
+from tests.sim.town import any_seed, links_of
 
 ROAD = Story.context(7)
 
 
 @any_seed
-def test_a_slow_moment_costs_one_question_with_a_short_deadline(seed):
+def test_a_slow_moment_costs_no_question_with_a_short_deadline(seed):
     story = Story(Peer, seed=seed, links="none")
     story.fog("box", {ROAD: 0.8})
     story.phone("rider", relay=False)
     story.settle()
     assert story.ask("rider", ROAD).node == "box"
     story.run(0.1)
-    story.devices["rider"].router.links.all["box"].rtt_s = 0.04  # as a burst leaves it
-    assert story.ask("rider", ROAD, deadline_ms=50).outcome.reason == "timeout"
+    links_of(story, "rider")["box"].rtt_s = 0.04  # as a burst leaves it
+    assert story.ask("rider", ROAD, deadline_ms=50).node == "box"
     story.run(0.02)
     assert story.ask("rider", ROAD, deadline_ms=50).node == "box"

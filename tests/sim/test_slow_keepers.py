@@ -2,9 +2,16 @@
 
 import pytest
 
-from hivewise.routing.greetings import Deliver
-from hivewise.routing.params import GRACE_S, KEEP_ALIVE_S
-from tests.sim.town import agent_of, any_seed, keepers, listen, named, town
+from hivewise.routing.hub.messages import Store
+from hivewise.routing.params import GRACE_S
+from tests.sim.town import (
+    any_seed,
+    entry_of,
+    keepers,
+    listen,
+    named,
+    town,
+)
 
 
 @pytest.mark.long
@@ -19,22 +26,28 @@ def test_only_the_experts_of_an_owed_keeper_stay_awake(seed):
         story.phone(name, {context: 0.8}, dialable=False, seeds=[home])
         story.sever([name], [box for box in named(story, "f") if box != home])
     story.run(6 * GRACE_S)
-    assert agent_of(story, "waiting") == agent_of(story, "unaffected") == home
+    assert entry_of(story, "waiting") == entry_of(story, "unaffected") == home
     said = listen(story)
 
     def drops(sender, receiver, *_):
         bodies = [getattr(message, "body", message) for _, _, message in said]
         said.clear()
-        delivery = any(isinstance(body, Deliver) for body in bodies)
+        delivery = any(isinstance(body, Store) for body in bodies)
         return delivery and sender.name == home and receiver.name in slow
 
     story.network.drops = drops
-    story.run(4 * KEEP_ALIVE_S)
+    story.publish("waiting", {late: 0.9})
+    story.publish("unaffected", {prompt: 0.9})
+    story.run(132)
 
     def may_sleep(name):
-        return story.devices[name].router.homes.all[0].view.may_sleep
+        """In half a minute it checks in once at most."""
+        sent_at = set()
+        story.network.on_send = lambda by, *_: by.name == name and sent_at.add(int(story.now))
+        story.run(30)
+        return len(sent_at) <= 2
 
     assert may_sleep("unaffected") and not may_sleep("waiting")
     story.network.drops = None
-    story.run(KEEP_ALIVE_S)
+    story.run(33)
     assert may_sleep("waiting")

@@ -93,6 +93,12 @@ class View(Message, tag=65):
     """The share of the listed hubs that is absent, if the list is longer than a roster."""
 
 
+class Elsewhere(Message, tag=73):
+    """From a seed that is no hub itself: it has just heard this one."""
+
+    hub: Dialable
+
+
 # Deposits. These go on the stream, and never in a first packet.
 
 
@@ -345,5 +351,5 @@ class Replies(Message, tag=75):
 
 
 FROZEN: Final[tuple[type[Message], ...]] = (
-    CheckIn, View, Deposit, Receipts, Carry, Question, Reply, Ask, Ping, Route, Replies,
+    CheckIn, View, Elsewhere, Deposit, Receipts, Carry, Question, Reply, Ask, Ping, Route, Replies,
 )  # fmt: skip

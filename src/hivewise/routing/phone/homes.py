@@ -27,7 +27,12 @@ _ADVICE_S: Final = 5.0
 advice does not help, as when every hub is young."""
 _MOVE_S: Final = 2.0
 _FAULTY: Final = 0.15
-"""A home that has lately left this share of questions unanswered ranks after the others."""
+"""A home that has lately been late with this share of questions ranks after the others."""
+_BLAME: Final = 0.1
+_FORGIVING: Final = 0.6
+"""It then gets no questions, so each prompt reply to a check-in must count for more."""
+_STALL_S: Final = 7.0
+"""A depositing phone waits so long for a silent entry, or a stall would move all its phones."""
 _FORMER: Final = 24
 _FRESH_S: Final = 1.0
 _SIDE_SHARE: Final = 100
@@ -79,6 +84,8 @@ class Homes:
         """Of the last that a hub sent. The phone's own may have more."""
         self._absent_then = 0
         """How many hubs were absent when it was last advised."""
+        self._faults: dict[Address, float] = {}
+        """Of the advised homes whose links have ended. A new link makes no slow hub fast."""
         self._former: dict[int, Address] = dict(memory.homes)
         self._advised_at = self._agenda.now if memory.homes else -inf
 
@@ -157,6 +164,13 @@ class Homes:
                 return home
         return homes[0] if homes else None
 
+    def outrun(self, address: Address, spare: Neighbour) -> None:
+        """A spare has answered a ping, while the home at that address has yet to reply."""
+        if (link := self.link_at(address)) is not None:
+            link.fault += (1 - link.fault) * _BLAME
+            if link.fault > 2 * _FAULTY and not self._parts.calls.pace.overloaded:
+                self.search.aside.discard(spare.session.address)
+
     def is_moving(self) -> bool:
         """Whether it is about to have other homes. Deposits wait, or they would be sent twice."""
         unviewed = any(home.view is None for home in self.usable())
@@ -164,6 +178,17 @@ class Homes:
         return coming and self._agenda.now < self._moved_at + _MOVE_S
 
     # Upkeep
+
+    def linked(self, link: Neighbour) -> None:
+        self.all[link] = Home(link)
+        self.search.linked(link.session.address)
+        link.fault = self._faults.pop(link.session.address, link.fault)
+
+    def parted(self, link: Neighbour) -> bool:
+        """Returns whether that was its last home."""
+        faults = self._faults | {link.session.address: link.fault}
+        self._faults = {to: faults[to] for _, to in self.advised if to in faults}
+        return self.all.pop(link, None) is not None and not self.all
 
     def tend(self, live: bool, period_s: float, others_s: float, hurried: bool) -> float:
         """Finds the homes that it should have. It checks in with the best on each side so often,
@@ -187,7 +212,11 @@ class Homes:
             needless = home.view is not None and home not in kept and link.usable
             needless &= link.session.address not in self._wanted(live)
             in_use = link.calls or (link.usable and self.carrying.needs(link.session.address))
-            if kept and not in_use and (needless or link.silent_s > PRESENT_S):
+            if (
+                kept
+                and not in_use
+                and (needless or link.silent_s > (PRESENT_S if live else _STALL_S))
+            ):
                 self._links.close(link)
             elif link.usable:
                 if now >= home.checked_at + every_s:
@@ -221,7 +250,9 @@ class Homes:
         if self.advised and self._parts.calls.pace.overloaded:
             return False  # a move costs the hubs as much as ten questions
         kept = self.kept(live) or [home]
-        have = {one.link.session.address for one in kept if one.view is None or one.view.steady}
+        have = {
+            one.link.session.address for one in self._proper() if not one.view or one.view.steady
+        }
         wanted = set(self._wanted(live))
         outdated = home.view is not None and 2 * len(home.view.absent) < self._absent_then
         lacking = len(wanted) < (HOMES if live else 1) or bool(wanted - have)
@@ -230,6 +261,8 @@ class Homes:
     def on_view(self, home: Home, view: View, live: bool) -> None:
         now, sent_at, old = self._agenda.now, view.stamp / 1000, home.view
         home.view, home.viewed_at, home.ahead_s = view, sent_at, view.clock_ms / 1000 - now
+        if now < sent_at + 2 * home.link.usual_rtt_s:
+            home.link.fault *= _FORGIVING
         if view.born_ms is not None:
             self._where.born_at = sent_at - view.born_ms / 1000
         if view.roster:
@@ -240,6 +273,12 @@ class Homes:
             self.advised, self._absent_then = view.homes[:MOST_HOMES], len(view.absent)
             for address in self._wanted(live):
                 self._moved_at = now if self.search.dial(address) else self._moved_at
+        elif not self._parts.calls.pace.overloaded:
+            for seat, address in self.advised[: len(self._wanted(live))]:
+                if seat not in view.absent and not any(
+                    one.link.session.address == address for one in self._proper()
+                ):
+                    self.search.dial(address)
         self._place(home, view)
         self._parts.depositing.refresh(view.needy)
         if old is None or _reach(old) != _reach(view):
@@ -271,7 +310,7 @@ class Homes:
         return any(home.view is not None and home.view.most_ms is not None for home in homes)
 
     def _missed_by_all(self) -> set[int]:
-        absent = [set(home.view.absent) for home in self.usable() if home.view is not None]
+        absent = [set(home.view.absent) for home in self.sides() if home.view is not None]
         return absent[0].intersection(*absent[1:]) if absent else set()
 
     def _known(self, seats: list[int]) -> list[tuple[int, Address]]:
@@ -293,7 +332,7 @@ class Homes:
 
     def look_around(self) -> bool:
         """Pings the hubs that its homes miss. Returns whether any of those is answering."""
-        views = [home.view for home in self.usable() if home.view is not None]
+        views = [home.view for home in self.sides() if home.view is not None]
         missing = self._known([seat for view in views for seat in view.absent])
         if not missing:
             return False

@@ -71,6 +71,7 @@ class Phone:
     def handlers(self) -> dict[type, Callable[[Neighbour, Any], None]]:
         return {
             m.View: self._on_view,
+            m.Elsewhere: self._on_elsewhere,
             m.Receipts: self._on_receipts,
             m.Carry: self.homes.carrying.on_carry,
         }
@@ -104,11 +105,18 @@ class Phone:
         self._check_in_at = self._viewed_at + _CHECK_IN_S
         self._parts.calls.pace.heard(link, view.gap_ms)
         self.homes.on_view(home, view, self._live)
+        for caller in self._parts.links.all.values():
+            if not caller.session.dialled and self._agenda.now < caller.heard_at + _TRYING_S:
+                caller.send(m.Elsewhere(link.session.address))
         if view.steady:
             self._ahead_s = home.ahead_s
             if self._memory.doubted_by is not None:
                 self._where.backdate(self._started_at, self._memory.doubted_by - home.ahead_s)
         self._soon()
+
+    def _on_elsewhere(self, link: Neighbour, elsewhere: m.Elsewhere) -> None:
+        if link.session.dialled and not self.homes.usable():
+            self.homes.search.dial(elsewhere.hub)
 
     def _deposit(self) -> None:
         sides = self.homes.sides()
@@ -210,8 +218,7 @@ class Phone:
 
     def linked(self, link: Neighbour) -> None:
         if link.session.dialled:
-            self.homes.all[link] = Home(link)
-            self.homes.search.linked(link.session.address)
+            self.homes.linked(link)
             self._questions.calling.linked(link)
         else:  # the caller can find no hub, and this phone may have to become one
             self._check_in_at = self._agenda.now
@@ -230,8 +237,8 @@ class Phone:
         self._soon()
 
     def parted(self, link: Neighbour) -> None:
-        now, was_home = self._agenda.now, self.homes.all.pop(link, None) is not None
-        if was_home and not self.homes.all and now < link.heard_at + _LINK_LASTS_S:
+        now = self._agenda.now
+        if self.homes.parted(link) and now < link.heard_at + _LINK_LASTS_S:
             self._check_in_at = min(self._check_in_at, now)  # its hub has sent it away
         self._set_timer(min(self._due_at, self._agenda.now))
 
