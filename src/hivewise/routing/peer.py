@@ -21,6 +21,7 @@ from hivewise.routing.answering import Answering
 from hivewise.routing.asking import Asking
 from hivewise.routing.calls import refusal
 from hivewise.routing.claims import no_objection
+from hivewise.routing.copies.messages import OF_COPIES
 from hivewise.routing.greetings import (
     Goodbye,
     Heartbeat,
@@ -87,7 +88,7 @@ class Peer:
             m.Ping: parts.calls.claims.on_ping,
             m.Ask: Answering(self._host, parts.visits, parts.expert, parts.depositing).on_ask,
         }
-        kinds: list[type] = [*m.FROZEN, *ON_LINKS, Heartbeat, Sync]
+        kinds: list[type] = [*m.FROZEN, *ON_LINKS, *OF_COPIES, Heartbeat, Sync]
         links.endpoint.handle({**dict.fromkeys(kinds, _ignore), **common, **role.handlers()})
 
     def _be_phone(self, memory: saved.Memory) -> None:
@@ -244,6 +245,7 @@ class Peer:
             role.report(gauges, counters)
             name = "fog" if host.settings.kind == "fog" else "volunteer"
         else:
+            role.copies.volunteer.report(gauges)
             gauges["labelling"], name = int(role.labelling), "leaf"
         settled = ready and (alone or (role.settled and not depositing.unsettled))
         status = Status(ready, settled, name, sorted(parts.links.all), gauges, counters)

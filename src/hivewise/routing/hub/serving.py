@@ -43,6 +43,7 @@ class Serving:
         self._consulting, self._expert = consulting, expert
         self._register = register_of(host.city)
         self.forwards = 0
+        self.from_copy: Callable[[Query], Reply | None] = lambda query: None
         self.judged = {f"judged_{one}": 0 for one in ("vouched", "degraded", "unknown", "failed")}
         calls.claims.judge_later_try = self._judge_later_try
 
@@ -116,6 +117,8 @@ class Serving:
         table, chosen = self._tables.kept(zone), bool(passed.seats) and passed.to == own
         if table is not None and (chosen or not self._is_filling(table)):
             self._consulting.consult(query)
+        elif (reply := self.from_copy(query)) is not None:
+            query.finish(reply)
         else:
             self._pass_on(query, passed.to, "no_route")
 

@@ -18,6 +18,7 @@ from hivewise.links.link import RADIO_IDLE_S
 from hivewise.links.wire import Address
 from hivewise.routing import messages as m
 from hivewise.routing.asking import label
+from hivewise.routing.copies.phone import PhoneCopies
 from hivewise.routing.greetings import Sync, encode
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
@@ -61,6 +62,7 @@ class Phone:
         self._lease_s = parts.depositing.longest_s
         self._spares = Spares(parts, self.homes)
         self._questions = Questions(parts, self.homes, self._spares, self._where)
+        self.copies = PhoneCopies(parts, self._where)
         self._timer: Timer | None = self._agenda.at(now, self._tick)
         parts.depositing.on_change = self._soon
 
@@ -73,6 +75,7 @@ class Phone:
             m.View: self._on_view,
             m.Elsewhere: self._on_elsewhere,
             m.Receipts: self._on_receipts,
+            **self.copies.handlers(),
             m.Carry: self.homes.carrying.on_carry,
         }
 
@@ -84,7 +87,8 @@ class Phone:
         self._where.asked(self._agenda.now)
         if not was_asking:
             self._drop_quiet_links()
-        sent = self._questions.ask(question, deadline, partial(self._replied, done), self._live)
+        asked = question, deadline, partial(self._replied, done), self._live
+        sent = self.copies.ask(*asked) or self._questions.ask(*asked)
         if not (was_asking and sent):
             self._tick()
 
@@ -104,6 +108,7 @@ class Phone:
         self.joined, self._viewed_at = True, self._agenda.now
         self._check_in_at = self._viewed_at + _CHECK_IN_S
         self._parts.calls.pace.heard(link, view.gap_ms)
+        self.copies.volunteer.placed()
         self.homes.on_view(home, view, self._live)
         for caller in self._parts.links.all.values():
             if not caller.session.dialled and self._agenda.now < caller.heard_at + _TRYING_S:
@@ -217,6 +222,8 @@ class Phone:
     # What the links report
 
     def linked(self, link: Neighbour) -> None:
+        if self.copies.takes(link):
+            return
         if link.session.dialled:
             self.homes.linked(link)
             self._questions.calling.linked(link)
@@ -225,6 +232,8 @@ class Phone:
         self._soon()
 
     def greeted(self, link: Neighbour) -> None:
+        if link not in self.homes.all and self.copies.takes(link):
+            return
         host = self._parts.host
         if link.member is None:
             self.homes.found_no_hub(link)
@@ -261,6 +270,7 @@ class Phone:
         cancel(self._timer)
         self._timer = None
         self._questions.stop()
+        self.copies.volunteer.stop()
 
     def memory(self) -> Memory:
         now, where, old = self._agenda.now, self._where, self._memory
