@@ -13,7 +13,6 @@ from statistics import mean, quantiles
 
 from hivewise.lab.sim.medium import Station
 from hivewise.lab.sim.story import Story
-from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.peer import Peer
 
 HEADER_BYTES = 20 + 8

@@ -159,6 +159,8 @@ Leased: TypeAlias = tuple[Record, Milliseconds]
 class Deposit(Message, tag=66):
     level: Count
     records: list[Leased]
+    backlog: list[Zone] = []
+    """The zones whose changes are still to come."""
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
         for record, _ in self.records:

@@ -136,7 +136,7 @@ class Phone:
         seats = self.homes.seats(self._live)
         records = self._parts.depositing.due(self._lease_s, seats, sides[0].ahead_s)
         for home in sides if records else ():
-            home.link.send(m.Deposit(m.LEVEL, records))
+            home.link.send(m.Deposit(m.LEVEL, records, self._parts.depositing.backlog()))
         self.homes.carrying.deposited(records, [home.link for home in sides])
         for home in self.homes.usable() if records and self._live else ():
             if home.told != (sorted(self._parts.depositing.zones), True):
@@ -184,6 +184,8 @@ class Phone:
         if now > self._check_in_at + _TRYING_S:
             self._check_in_at = now + _CHECK_IN_S
         watchful = now <= self._where.active_until or bool(depositing.unsettled) or not self.joined
+        if now < depositing.changed_at + GRACE_S:  # a hub that its home misses may be a second side
+            watchful |= any(home.view and home.view.absent for home in homes.usable())
         next_at = min(self._check_in_at, depositing.due_at)
         if watchful or homes.is_moving() or self._live or now >= next_at:
             period_s = _LIVE_TOUCH_S if self._live and not watchful else _TOUCH_S
@@ -241,6 +243,8 @@ class Phone:
             self._parts.links.close(link)
         else:
             self.homes.found_hub(link, link.member.seat)
+            if (home := self.homes.all.get(link)) and home.view:  # its map may have gained zones
+                home.told = None
             if host.settings.kind == "fog":  # a later list may have a seat for it
                 link.send(Sync(host.hubs.current.number))
         self._soon()
