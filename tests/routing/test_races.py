@@ -27,6 +27,13 @@ from tests.sim.town import (
 EIGHT, NINE = Story.context(7, hour=8), Story.context(7, hour=9)
 
 
+def found_without_receipts(story):
+    """With half of the listed boxes away, no phone ever settles."""
+    story.run(5)
+    story.init()
+    story.run(2)
+
+
 @pytest.fixture
 def withdrawal():
     """Two questions are merged at a keeper just as their only expert withdraws."""
@@ -123,7 +130,7 @@ def test_a_new_keeper_allows_for_runners_up_as_long_as_they_may_hold_back():
     experts = [f"p{n}" for n in range(6)]
     for name in experts:
         story.phone(name, {EIGHT: 0.9}, relay=False)
-    story.settle()
+    found_without_receipts(story)
     story.run(45)
     story.phone("runner-up", {EIGHT: 0.8}, relay=False)
     story.phone("novice", {EIGHT: 0.2}, relay=False)
@@ -236,7 +243,7 @@ def test_a_hub_that_floods_a_keeper_costs_it_bounded_work_and_memory():
     bodies = [(by, type(getattr(message, "body", None))) for by, _, message in said]
     assert 0 < bodies.count(("f0", Changes)) < 500
     story.set_speed("f0", speed=1)
-    boast = replace(record, offers=[(*record.offers[0][:2], 900)])
+    boast = replace(record, offers=[replace(record.offers[0], confidence=900)])
     ghosts = [(replace(boast, node=f"ghost{n}"), int(1000 * LIVE_S)) for n in range(900)]
     tell(story, "f1", "f0", replace(pull, body=Store(ghosts)))
     story.run(3)
@@ -307,7 +314,7 @@ def test_a_new_keeper_allows_for_an_expert_that_is_cut_off_before_it_can_offer()
     story.fog("new", start=False)
     story.phone("ann", {EIGHT: 0.9}, relay=False)
     story.phone("bob", {EIGHT: 0.4}, relay=False)
-    story.settle()
+    found_without_receipts(story)
     story.kill("old")
     story.cut(["ann"], ["new"])
     story.phone("host", seeds=["new", "bob"], relay=False)

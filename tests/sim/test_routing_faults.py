@@ -11,7 +11,7 @@ from hivewise.pki.certs import MAX_NAME_BYTES
 from hivewise.routing.hub.messages import Carried, Passed
 from hivewise.routing.interface import LONGEST_LEASE_S, MAX_HOP_LIMIT
 from hivewise.routing.messages import Ask, Question, Reply
-from hivewise.routing.params import ACTIVE_S, HOMES, TRUST_S
+from hivewise.routing.params import HOMES, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import (
     SPARE,
@@ -27,6 +27,7 @@ from tests.sim.town import (
     survey,
     town,
     visit_share,
+    vouched_for,
 )
 
 HUB_TROUBLES = {"slow": {"delay_s": 0.13}, "lossy": {"loss": 0.3}}
@@ -139,7 +140,8 @@ def test_the_nearest_hub_is_returned_to_once_it_recovers(seed, plain, trouble):
         story.impair(hub, **HUB_TROUBLES[trouble])
         assert share_after(5) < 0.5
         story.impair(hub)
-    assert share_after(ACTIVE_S + 20 if trouble == "silent" else 30) > 0.5
+    # A hub that has been absent is young, and routed around, for `TRUST_S`.
+    assert share_after(TRUST_S + 20 if trouble == "silent" else 30) > 0.5
 
 
 @pytest.mark.parametrize("seed", range(1, 5))
@@ -167,7 +169,9 @@ def test_a_blamed_hub_is_tested_with_probes_and_a_new_link_earns_it_no_pardon(de
     links = links_of(story, "p0")
     old, address = links[hub], story.devices["p0"].address
     story.network.call(story.devices[hub], lambda router: router.parts.links.endpoint.dial(address))
-    story.run_until(lambda: links[hub] is not old and links[hub].member, within_s=2, step_s=0.01)
+    story.run_until(
+        lambda: links.get(hub, old) is not old and links[hub].member, within_s=2, step_s=0.01
+    )
     asked = story.load(["p0"], [road("p4")], 20, 2)
     assert not any(one.visits[1] == hub for one in asked)  # other hubs have yet to learn of it
 
@@ -380,7 +384,8 @@ def test_a_keeper_that_catches_up_across_a_healed_cut_waits_before_it_vouches(se
     heal()
     asked = story.load(["asker"], contexts, 20, 8)
     asked += story.load(["f2"], contexts, 20, 2)
-    assert {one.degraded for one in asked if one.node == "ann"} == {True}
+    assert "ann" not in vouched_for(asked)
+    assert deposit_s or shares(asked)["ann"], "only a deposit outlasts that restart"
     rejoin()
     story.run(TRUST_S + 8)
     assert not story.status("f2").gauges["zones_catching_up"]

@@ -62,8 +62,8 @@ class Call:
         self.tries += 1
         wait_s = self.link.resend_s
         if self._wired:
-            wait_s = max(wait_s, _BOX_WAITS_S[self.tries - 1]) + agenda.lag_s
-        again_at = agenda.now + wait_s if self.tries < _MOST_TRIES else deadline
+            wait_s = max(wait_s, _BOX_WAITS_S[self.tries - 1])
+        again_at = agenda.now + wait_s + agenda.lag_s if self.tries < _MOST_TRIES else deadline
         self.timer = agenda.at(min(again_at, deadline), self.send)
 
 
@@ -137,8 +137,15 @@ class Calls:
         del self.pending[call.link, call.request.id]
         cancel(call.timer)
         call.link.calls -= 1
-        call.link.fault += (float(reply is None) - call.link.fault) * _LEARNING
+        call.link.fault += (self._blame(call, reply) - call.link.fault) * _LEARNING
         call.done(reply)
+
+    def _blame(self, call: Call, reply: Reply | None) -> float:
+        """A phone also minds a box whose link is slow or lossy, since it can choose another."""
+        if reply is None or self.is_box or call.link.session.role != "fog":
+            return float(reply is None)
+        on_link_s = self.agenda.now - call.began_at - reply.held_ms / 1000
+        return 0.5 * (on_link_s > 2 * call.link.usual_rtt_s + _JITTER_S)
 
     def end_all(self) -> None:
         while self.pending:

@@ -94,9 +94,9 @@ class View(Message, tag=65):
 
 
 class Elsewhere(Message, tag=73):
-    """From a seed that is no hub itself: it has just heard this one."""
+    """From a seed that is no hub itself."""
 
-    hub: Dialable
+    roster: bytes
 
 
 # Deposits. These go on the stream, and never in a first packet.

@@ -28,10 +28,12 @@ from hivewise.routing.greetings import (
     Hello,
     Member,
     Members,
+    Recruit,
     Revoked,
     Sync,
     encode,
 )
+from hivewise.routing.hub.membership.directory import is_sane
 from hivewise.routing.hub.messages import ON_LINKS, PROTOCOL
 from hivewise.routing.hub.role import Hub
 from hivewise.routing.interface import AlreadyInitialised, Event, Host, Outcome, Status
@@ -84,6 +86,7 @@ class Peer:
             Goodbye: links.on_goodbye,
             Revoked: links.on_revoked,
             Members: self._on_members,
+            Recruit: self._on_recruit,
             m.Reply: parts.calls.on_reply,
             m.Ping: parts.calls.claims.on_ping,
             m.Ask: Answering(self._host, parts.visits, parts.expert, parts.depositing).on_ask,
@@ -96,16 +99,20 @@ class Peer:
         self.parts.calls.claims.judge_later_try = no_objection
         self._become(Phone(self.parts, memory, self._step_up))
 
-    def _be_hub(self, seat: int, strangers: list[Address]) -> None:
+    def _be_hub(
+        self, seat: int, strangers: list[Address], told: list[Member] | None = None
+    ) -> None:
         settings, links = self._host.settings, self.parts.links
         if settings.address is None or not links.willing or self._last_memory is not None:
             return
         memory = self.role.memory()
+        memory = replace(memory, members=told or memory.members)
         self.role.stop()
         for link in [link for link in links.all.values() if link.member or not link.hello]:
             links.close(link)  # as a phone it has ignored the first word between hubs
         key = b"" if settings.kind == "fog" else settings.alias_key
-        term = 0 if seat >= FIRST_LISTED else 1
+        terms = [one.term for one in memory.members if one.seat == seat and is_sane(one)]
+        term = 0 if seat >= FIRST_LISTED else max(terms, default=0) + 1
         own = Member(seat, term, settings.name, 0, settings.address, settings.capacity, key)
         shelved, self._shelved = self._shelved, {}
         hub = Hub(self.parts, own, memory, shelved, strangers, self._step_down)
@@ -132,6 +139,12 @@ class Peer:
         if isinstance(self.role, Phone):
             strangers = self.role.homes.search.everyone()
             self._be_hub(self._host.random.randrange(ENOUGH_HUBS), strangers)
+
+    def _on_recruit(self, link: Neighbour, recruit: Recruit) -> None:
+        if link.member is not None and recruit.seat < ENOUGH_HUBS and self.parts.links.willing:
+            self._host.hubs.accept(recruit.signed_list)
+            if isinstance(self.role, Phone):
+                self._be_hub(recruit.seat, [], recruit.members)
 
     def _step_down(self) -> None:
         hub = self.role
@@ -224,10 +237,10 @@ class Peer:
     def status(self) -> Status:
         host, parts, role = self._host, self.parts, self.role
         depositing, links = parts.depositing, parts.links.all.values()
-        knows = role.joined or role.knows_the_hubs
+        knows = role.knows_the_hubs or (isinstance(role, Hub) and role.joined)
         alone = isinstance(role, Phone) and host.settings.founder and not role.homes.search.roster
         overdue = host.agenda.now > self._started_at + _READY_S
-        self._ready |= alone or (role.joined and depositing.spread) or (knows and overdue)
+        self._ready |= alone or (knows and (overdue or (role.joined and depositing.spread)))
         ready = self._ready and self._last_memory is None
         gauges: dict[str, float] = {
             "links": len(links),

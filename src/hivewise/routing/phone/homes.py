@@ -28,7 +28,6 @@ advice does not help, as when every hub is young."""
 _MOVE_S: Final = 2.0
 _FAULTY: Final = 0.15
 """A home that has lately been late with this share of questions ranks after the others."""
-_BLAME: Final = 0.1
 _FORGIVING: Final = 0.6
 """It then gets no questions, so each prompt reply to a check-in must count for more."""
 _STALL_S: Final = 7.0
@@ -86,6 +85,8 @@ class Homes:
         """How many hubs were absent when it was last advised."""
         self._faults: dict[Address, float] = {}
         """Of the advised homes whose links have ended. A new link makes no slow hub fast."""
+        self._review_at = inf
+        """When a hub that it has been advised to leave may be fit again."""
         self._former: dict[int, Address] = dict(memory.homes)
         self._advised_at = self._agenda.now if memory.homes else -inf
 
@@ -164,13 +165,6 @@ class Homes:
                 return home
         return homes[0] if homes else None
 
-    def outrun(self, address: Address, spare: Neighbour) -> None:
-        """A spare has answered a ping, while the home at that address has yet to reply."""
-        if (link := self.link_at(address)) is not None:
-            link.fault += (1 - link.fault) * _BLAME
-            if link.fault > 2 * _FAULTY and not self._parts.calls.pace.overloaded:
-                self.search.aside.discard(spare.session.address)
-
     def is_moving(self) -> bool:
         """Whether it is about to have other homes. Deposits wait, or they would be sent twice."""
         unviewed = any(home.view is None for home in self.usable())
@@ -205,12 +199,16 @@ class Homes:
             if not self.usable():
                 return next_at
         self.search.end()
+        only = self.usable()
+        if len(only) == 1 and only[0].link.fault > _FAULTY and self.has_room():
+            self._take_a_spare()
         kept, sides, next_at = self.kept(live), self.sides(), inf
         for home in self._proper():
             link = home.link
             every_s = period_s if home in sides else others_s
             needless = home.view is not None and home not in kept and link.usable
             needless &= link.session.address not in self._wanted(live)
+            needless &= not live or now > self._moved_at + PRESENT_S  # keepers still ask through it
             in_use = link.calls or (link.usable and self.carrying.needs(link.session.address))
             if (
                 kept
@@ -227,7 +225,8 @@ class Homes:
     def _take_a_spare(self) -> bool:
         """One that has just answered becomes a home."""
         for link in self.all:
-            if link.usable and self._agenda.now < link.heard_at + _FRESH_S:
+            spare = link.usable and link.session.address in self.search.aside
+            if spare and self._agenda.now < link.heard_at + _FRESH_S and link.fault < _FAULTY:
                 self.search.aside.discard(link.session.address)
                 return True
         return False
@@ -256,7 +255,7 @@ class Homes:
         wanted = set(self._wanted(live))
         outdated = home.view is not None and 2 * len(home.view.absent) < self._absent_then
         lacking = len(wanted) < (HOMES if live else 1) or bool(wanted - have)
-        return home is kept[0] and (lacking or outdated)
+        return home is kept[0] and (lacking or outdated or self._agenda.now > self._review_at)
 
     def on_view(self, home: Home, view: View, live: bool) -> None:
         now, sent_at, old = self._agenda.now, view.stamp / 1000, home.view
@@ -270,6 +269,8 @@ class Homes:
             unheard = sum([1 << seat for seat in view.absent])
             self.search.roster = better_roster(view.roster, self.search.roster, unheard)
         if view.homes:
+            moved = bool(self.advised) and self.advised != view.homes[:MOST_HOMES]
+            self._review_at = now + TRUST_S + PRESENT_S if moved else inf
             self.advised, self._absent_then = view.homes[:MOST_HOMES], len(view.absent)
             for address in self._wanted(live):
                 self._moved_at = now if self.search.dial(address) else self._moved_at

@@ -166,8 +166,6 @@ class Questions:
             tries.ended(refusal(reason))
             return
         link = heard[place]
-        if question.attempt is not None and not question.attempt.claims_phones:
-            self._homes.outrun(first, link)
         if reason:  # the first entry has not been on this hub's side: it is dead, or else cut off
             tries.is_doubtful = partial(self._was_heard, first, tries.began_at)
         self._calls.make(link, question, tries.deadline, partial(self._replied, tries, link))

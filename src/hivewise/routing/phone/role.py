@@ -19,12 +19,13 @@ from hivewise.links.wire import Address
 from hivewise.routing import messages as m
 from hivewise.routing.asking import label
 from hivewise.routing.copies.phone import PhoneCopies
-from hivewise.routing.greetings import Sync, encode
+from hivewise.routing.greetings import Members, Sync, encode
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.homes import Home, Homes
 from hivewise.routing.phone.questions import Questions
+from hivewise.routing.phone.search import TURN_S
 from hivewise.routing.phone.spares import Spares
 from hivewise.routing.rosters import roster_of
 from hivewise.routing.rule import Whereabouts
@@ -55,7 +56,7 @@ class Phone:
         self.homes = Homes(parts, memory, self._where)
         self._entries: list[Home] = []
         """The homes that deposits last went to."""
-        self.joined, self._viewed_at = False, -inf
+        self.joined, self._viewed_at, self._called_at = False, -inf, -inf
         self._memory, self._started_at = memory, now
         self._ahead_s: float | None = None
         """Of the hubs' common clock, once a steady hub has told it."""
@@ -110,9 +111,8 @@ class Phone:
         self._parts.calls.pace.heard(link, view.gap_ms)
         self.copies.volunteer.placed()
         self.homes.on_view(home, view, self._live)
-        for caller in self._parts.links.all.values():
-            if not caller.session.dialled and self._agenda.now < caller.heard_at + _TRYING_S:
-                caller.send(m.Elsewhere(link.session.address))
+        if not roster_of(self.homes.search.roster).complete:  # it could not find every side
+            self._check_in_at = self._agenda.now + _TRYING_S
         if view.steady:
             self._ahead_s = home.ahead_s
             if self._memory.doubted_by is not None:
@@ -120,8 +120,7 @@ class Phone:
         self._soon()
 
     def _on_elsewhere(self, link: Neighbour, elsewhere: m.Elsewhere) -> None:
-        if link.session.dialled and not self.homes.usable():
-            self.homes.search.dial(elsewhere.hub)
+        self.homes.search.roster = self.homes.search.roster or elsewhere.roster
 
     def _deposit(self) -> None:
         sides = self.homes.sides()
@@ -181,9 +180,10 @@ class Phone:
         self._set_timer(self._agenda.now + _TICK_S)  # so that an error does not end the ticking
         quiet_at = self._drop_quiet_links()
         now, depositing, homes = self._agenda.now, self._parts.depositing, self.homes
-        if now > self._check_in_at + _TRYING_S:
+        if now > max(self._check_in_at + _TRYING_S, self._called_at + GRACE_S):
             self._check_in_at = now + _CHECK_IN_S
         watchful = now <= self._where.active_until or bool(depositing.unsettled) or not self.joined
+        watchful |= not self.knows_the_hubs
         if now < depositing.changed_at + GRACE_S:  # a hub that its home misses may be a second side
             watchful |= any(home.view and home.view.absent for home in homes.usable())
         next_at = min(self._check_in_at, depositing.due_at)
@@ -193,6 +193,8 @@ class Phone:
                 period_s /= 2  # so that it can tell a second side within the grace
             next_at = homes.tend(self._live, period_s, _LIVE_TOUCH_S, watchful or self._live)
             self._deposit()
+            if self.joined and not self.knows_the_hubs:  # its hub was wiped, and is on an island
+                homes.search.for_a_seed()
             idle = not watchful and self._live and bool(homes.sides())
             next_at = min(next_at, max(depositing.due_at, now + _TICK_S) if idle else now + _TICK_S)
         else:
@@ -219,7 +221,8 @@ class Phone:
             return False
         alone_s = self._agenda.listened_s(max(search.alone_at, search.hub_heard_at))
         called = any(not link.session.dialled for link in self._parts.links.all.values())
-        return alone_s > _STEP_UP_S and (called or settings.founder)
+        turn_s = TURN_S * min(search.standbys_ahead(), 2)
+        return alone_s > _STEP_UP_S + turn_s and (called or settings.founder)
 
     # What the links report
 
@@ -230,7 +233,7 @@ class Phone:
             self.homes.linked(link)
             self._questions.calling.linked(link)
         else:  # the caller can find no hub, and this phone may have to become one
-            self._check_in_at = self._agenda.now
+            self._called_at = self._check_in_at = self._agenda.now
         self._soon()
 
     def greeted(self, link: Neighbour) -> None:
@@ -239,12 +242,17 @@ class Phone:
         host = self._parts.host
         if link.member is None:
             self.homes.found_no_hub(link)
+            if not link.session.dialled:  # this phone may be the caller's only seed
+                link.send(m.Elsewhere(self.homes.search.roster))
         elif not link.session.dialled:
             self._parts.links.close(link)
         else:
             self.homes.found_hub(link, link.member.seat)
             if (home := self.homes.all.get(link)) and home.view:  # its map may have gained zones
                 home.told = None
+            given = host.hubs.given
+            if link.hello is not None and link.hello.list_number < given.contents.oldest:
+                link.send(Members([], given.signed))  # that box takes itself for the whole network
             if host.settings.kind == "fog":  # a later list may have a seat for it
                 link.send(Sync(host.hubs.current.number))
         self._soon()
@@ -268,6 +276,8 @@ class Phone:
         self._check_in_at = self._agenda.now
         for home in self.homes.all.values():
             home.checked_at = -inf
+            home.link.nudge()
+        self.homes.search.end()
         self._soon()
 
     def stop(self) -> None:

@@ -9,6 +9,7 @@ from typing import Final
 from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbours import Links
+from hivewise.routing.params import PING_S
 from hivewise.routing.pressure import Backoff
 from hivewise.routing.rosters import roster_of
 
@@ -22,8 +23,12 @@ _PINGS_AFTER_S: Final = 0.35
 _FIRST_PINGS: Final = 8
 """Most often one of these answers, and the whole roster need not be tried."""
 ROUND_S: Final = 1.5
+_BURST: Final = 34
+"""A longer roster is pinged a part at a time, or the answers could overflow a queue."""
 _DIALS: Final = 2
 """Of the hubs that answer a round of pings."""
+TURN_S: Final = 2.0
+"""Between standbys stepping up. In less, the next would not have heard that one has."""
 
 
 class Search:
@@ -37,7 +42,7 @@ class Search:
         """When each address first and last answered the present run of pings."""
         self.aside: set[Address] = set()
         """Hubs that were dialled only as spares. They become homes if they are dialled again."""
-        self._called = self._dials_left = 0
+        self._called = self._dials_left = self._turn = 0
         self._ping_at = self._others_at = -inf
         self._woke_for: Address | None = None
         self._backoffs: dict[Address, Backoff] = {}
@@ -76,9 +81,29 @@ class Search:
             addresses, first = self.everyone(), now < self._others_at + _PINGS_AFTER_S
             if first and len(addresses) > _FIRST_PINGS:
                 addresses = random.sample(addresses, _FIRST_PINGS)
-            self._ping([*homes, *addresses], _PINGS_AFTER_S if first else ROUND_S)
+            addresses = list(dict.fromkeys([*addresses, *homes]))
+            parts, self._turn = len(addresses) // _BURST + 1, self._turn + 1
+            wait_s = _PINGS_AFTER_S if first else PING_S / parts
+            self._ping(addresses[self._turn % parts :: parts], wait_s)
             self._dials_left = _DIALS
+            self._call_standbys()
         return self._ping_at if due == len(homes) else self._others_at
+
+    def _call_standbys(self) -> None:
+        """All phones turn to the same few, and to one more in each turn that none steps up."""
+        standbys = [to for to in reversed(roster_of(self.roster).standbys) if to in self.answering]
+        for address in standbys[: _DIALS + int((self._agenda.now - self.alone_at) / TURN_S)]:
+            self.dial(address)
+
+    def standbys_ahead(self) -> int:
+        """How many are in reach whose turn to step up comes before this phone's."""
+        standbys, own = roster_of(self.roster).standbys, self._host.settings.address
+        ahead = standbys[standbys.index(own) + 1 :] if own in standbys else standbys
+        return len([address for address in ahead if address in self.answering])
+
+    def for_a_seed(self) -> None:
+        if seeds := list(self._host.settings.seeds):
+            self.dial(self._host.random.choice(seeds))
 
     def for_other_sides(self, each: list[Address], some: list[Address], count: int) -> None:
         """Pings each of the first, so many of the second, and whichever has been answering."""
@@ -101,7 +126,11 @@ class Search:
         now, links = self._agenda.now, self._links.all.values()
         self.answering[address] = self.answering.get(address, (now, now))[0], now
         link = next((link for link in links if link.session.address == address), None)
-        if link is None and address not in roster_of(self.roster).standbys:
+        known = roster_of(self.roster)
+        if address in known.standbys:
+            if all(address != to for _, to in known.hubs):
+                return
+        elif link is None:
             self.hub_heard_at = now
         if self._dials_left and self.dial(address):
             self._dials_left -= 1
