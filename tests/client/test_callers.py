@@ -145,7 +145,7 @@ async def test_a_far_node_is_told_to_reply_a_round_trip_sooner(town, box, monkey
         await asyncio.gather(pump(reader, far_writer), pump(far_reader, writer))
 
     class Quick:
-        def ask(self, query_id, context, left_s, hop_limit, done, explain, exit):
+        def ask(self, query_id, context, left_s, hop_limit, done, *_):
             given_s.append(time.monotonic() + left_s - began)
             done(Outcome(["box"], reason="unknown"))
 

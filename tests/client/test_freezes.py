@@ -88,7 +88,7 @@ async def phone(town, monkeypatch):
     monkeypatch.setattr("hivewise.node.http.server.arrival", lambda _: now[0])
     real_ask = Peer.ask
 
-    def ask(router, query_id, context, left_s, hop_limit, done, explain, exit):
+    def ask(router, query_id, context, left_s, hop_limit, done, explain, *_):
         if context >> SLOT_BITS == 1:
             given_s.append(left_s)
             real_ask(router, query_id, context, left_s, 0, done, explain)

@@ -48,7 +48,7 @@ async def test_a_trip_stops_asking_in_time_to_work_out_its_departures(box, monke
     given_s = []
 
     class Quick:
-        def ask(self, query_id, context, left_s, hop_limit, done, explain, exit):
+        def ask(self, query_id, context, left_s, hop_limit, done, *_):
             given_s.append(left_s)
             done(Outcome(["box"], reason="unknown"))
 

@@ -144,7 +144,7 @@ async def test_a_question_is_dated_as_the_boxes_date_it(town, setting):
     await answered(rider, 2)
     assert (await ask(rider, 2, FRIDAY)).node == "box"
     assert (await ask(rider, 2, SUNDAY)).outcome == "refusal"
-    trip = await rider.trip([2], "08:30", "rain", date=FRIDAY)
+    trip = await rider.trip([2], "08:30", "rain", date=FRIDAY, deadline_ms=5000)
     assert trip.legs[0].reply.node == "box"
 
 

@@ -38,7 +38,7 @@ async def test_a_new_holiday_is_in_force_once_the_reload_returns(town):
     for holidays, seconds in (((tuesday,), 40), ((), 60)):
         code, text = await reload(town.configure("box", holidays=holidays))
         assert code == 0 and text.startswith("Reloaded.") and "warning" not in text
-        reply = await client.ask(1, "08:10", "rain", date=tuesday, hop_limit=0)
+        reply = await client.ask(1, "08:10", "rain", date=tuesday, hop_limit=0, deadline_ms=5000)
         assert reply.seconds == pytest.approx(seconds, rel=0.1)
 
 

@@ -17,6 +17,7 @@ from hivewise.model.estimate import Estimate
 from hivewise.node.runtime.withheld import better_of
 from hivewise.routing.interface import Answer, Outcome
 from tests.client.town import answered, eventually, http, trips
+from tests.editions.publishing import ask
 from tests.store.commutes import drive
 from tests.store.trips import files_of
 
@@ -65,14 +66,14 @@ async def test_only_the_rider_s_own_questions_use_what_is_withheld(town, box, ri
     async with Client(rider.url, ask_only) as stranger:
         for segment in (10, 60, 94):
             assert (await answered(rider, segment)).node == "ann"
-            assert (await rider.ask(segment, "08:10", "rain", hop_limit=0)).outcome == "refusal"
+            assert (await ask(rider, segment, hop_limit=0)).outcome == "refusal"
             for other in (stranger, box[1]):
                 await gone(other, segment)
         for client, sources in ((rider, {"answer"}), (stranger, {"free_flow"})):
             trip = await client.trip([60], "08:10", "rain", deadline_ms=3000)
             assert {leg.source for leg in trip.legs} == sources
-        assert (await rider.ask(60, "08:10", "snow")).nearby.node == "ann"
-        assert (await stranger.ask(60, "08:10", "snow")).nearby is None
+        assert (await rider.ask(60, "08:10", "snow", deadline_ms=5000)).nearby.node == "ann"
+        assert (await stranger.ask(60, "08:10", "snow", deadline_ms=5000)).nearby is None
     words = ["shared", "--config", str(town.folder / "ann/node.toml")]
     assert (
         "at the ends of trips: 60 "

@@ -1,5 +1,5 @@
 import resource
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import datetime
 from unittest.mock import patch
 
@@ -42,7 +42,10 @@ def shown(store):
 
 
 def files_of(folder):
-    return b"".join(path.read_bytes() for path in sorted(folder.iterdir()))
+    while True:
+        with suppress(FileNotFoundError):  # a running node renames its notes
+            return b"".join(path.read_bytes() for path in sorted(folder.iterdir()))
+        assert folder.exists()
 
 
 def replace_store(folder, content=None):

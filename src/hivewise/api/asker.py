@@ -17,7 +17,6 @@ from hivewise.api.encoding import Failure
 from hivewise.api.errors import HivewiseError, NotAllowed, Unavailable
 from hivewise.api.frames import Frames
 from hivewise.api.lag import BEHIND_S, Lag
-from hivewise.api.outcomes import last_quarter, unless_early
 from hivewise.api.questions import inside
 from hivewise.api.replies import Reason, Reply
 from hivewise.api.target import NEAR_S, Target
@@ -300,8 +299,7 @@ class Asker:
             reply.id, reply.routed = routed[0], None
             if (connection := self._connection) is not None and not connection.is_near:
                 self._saw_round_trip(connection, now - pending.sent - routed[1])
-        quarter = last_quarter(pending.due, pending.deadline_ms)
-        self._call_back(pending.done, unless_early(reply, now, quarter))
+        self._call_back(pending.done, reply)
 
     def _call_back(self, done: Callable[[Reply], None], reply: Reply) -> None:
         """One app callback must not cost the others their replies, whatever it raises."""

@@ -8,7 +8,7 @@ import msgspec
 from hivewise.model.context import Days, Weather
 from hivewise.routing import interface as routing
 
-Reason: TypeAlias = Literal[routing.Reason, "invalid", "not_admitted", "retired"]
+Reason: TypeAlias = Literal[routing.Reason, "invalid", "not_admitted", "retired", "stale"]
 WORTH_A_RETRY: Final[frozenset[Reason]] = frozenset(
     ("busy", "timeout", "no_route", "expert_lost", "catching_up", "stale", "unavailable")
 )
@@ -73,7 +73,8 @@ class Reply(msgspec.Struct, omit_defaults=True, gc=False):
     id: int
     outcome: Literal["answer", "refusal"]
     path: list[str]
-    reason: Reason | None = None
+    reason: str | None = None
+    """A `Reason`. A later release may add one, which is passed on as it came."""
     seconds: float | None = None
     low_s: float | None = None
     high_s: float | None = None

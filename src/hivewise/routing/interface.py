@@ -36,7 +36,6 @@ Reason: TypeAlias = Literal[
     "expert_lost",  # a more confident device has gone silent. Retry later.
     "catching_up",  # the keeper cannot yet tell what the best is. Retry later.
     "disputed",  # the context's other experts flatly contradict the answer. Not worth a retry.
-    "stale",  # the expert's earlier answer, since its radio did not wake in time. Worth a retry.
     "upgrade_required",  # refusal: the hubs no longer serve this release. Not worth a retry.
     "unavailable",  # refusal: the app's own node is down, suspended or did not reply.
 ]

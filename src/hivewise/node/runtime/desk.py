@@ -333,9 +333,8 @@ class Batch:
             with self._deadline.watched(max(self._ends - time.monotonic(), 0.0), self._done.set):
                 await self._done.wait()
         return {
-            context: await self._deadline.release(
-                self._replies.get(context) or Reply(query_id, "refusal", [self._desk.name], "busy")
-            )
+            context: self._replies.get(context)
+            or Reply(query_id, "refusal", [self._desk.name], "busy")
             for context, query_id in self._ids.items()
         }
 
