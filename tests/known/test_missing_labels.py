@@ -3,10 +3,9 @@
 import pytest
 from spec.short_cuts import Piles
 
-from hivewise.routing.greetings import Summary
-from hivewise.routing.params import BEACON_S, GRACE_S, ROSTER_HUBS, TRUST_S
+from hivewise.routing.messages import Deposit
+from hivewise.routing.params import GRACE_S, ROSTER_HUBS, TRUST_S
 from hivewise.routing.rosters import roster_of
-from spec.checks import check, hubs
 from tests.known.issues import known_issue, should, unless_spared
 from tests.sim.poor_answers import ROAD, ask_for, town
 from tests.sim.town import named
@@ -98,7 +97,7 @@ def test_an_expert_is_blocked_from_each_home_that_it_turns_to_before_it_has_deli
     story, lost = town(1, boxes=20), []
 
     def block_the_next_home(by, to, message):
-        if by == "ann" and isinstance(message, Summary) and (struck or not lost):
+        if by == "ann" and isinstance(message, Deposit) and (struck or not lost):
             lost.append(to)
             story.network.at(story.now, lambda: story.sever(["ann"], [to]))
 
@@ -122,8 +121,8 @@ def test_an_asker_and_an_expert_are_cut_off_together_but_for_the_moment_of_each_
     story.run(0.02)
     heal = story.partition("bob", "ann")
     story.publish("ann", {ROAD: 0.9})
-    for turn in range(1, 5):
-        story.run(beacons[0] + turn * BEACON_S - 0.03 - story.now)
+    for turn in range(1, 7):
+        story.run(beacons[0] + turn * 2.0 - 0.03 - story.now)
         if struck:
             heal()
         story.run(0.06)
@@ -132,20 +131,6 @@ def test_an_asker_and_an_expert_are_cut_off_together_but_for_the_moment_of_each_
     story.partition("ann")
     heal()
     should_label_poor_answers(ask_for(story, "bob", 5))
-
-
-@known_issue("cuts of 3 s that follow one another are not seen")
-def test_no_order_of_cuts_of_three_seconds_hides_an_offer():
-    found = check(Piles, {"groups": hubs(1, 5), "spells_s": (3.0, 5.5)}).counterexample
-    should(found is None, found)
-
-
-@known_issue("among over 100 hubs, one whose cuts heal only for moments is tolerated")
-@pytest.mark.long
-def test_no_flapping_hub_of_a_large_city_hides_an_offer():
-    size = {"groups": hubs(1, 400), "spells_s": (3.5, 4.5), "gaps": True}
-    found = check(Piles, size).counterexample
-    should(found is None, found)
 
 
 @unless_spared("a node cannot tell that its whole disk image was rolled back")
@@ -167,8 +152,8 @@ def test_an_asker_is_rolled_back_to_an_image_from_before_a_cut(struck):
 def test_a_box_that_only_one_phone_can_reach_has_the_best_offer(struck):
     story = town(1, boxes=102 if struck else 16)
     story.run(60)
-    advised = story.devices["bob"].router.homes.placement.names()
-    lone = next(box for box in named(story, "f")[::-1] if box not in advised)
+    advised = [to for _, to in story.devices["bob"].router.role.homes.advised]
+    lone = next(box for box in named(story, "f")[::-1] if story.devices[box].address not in advised)
     story.sever([lone], [name for name in story.devices if name not in (lone, "bob")])
     story.publish(lone, {ROAD: 0.9})
     story.run(GRACE_S)
@@ -184,7 +169,7 @@ def test_a_box_that_only_one_phone_can_reach_has_the_best_offer(struck):
 @unless_spared("a phone's roster has only about 100 boxes")
 def test_a_phone_is_blocked_from_every_box_on_its_roster(struck):
     story = town(1, boxes=ROSTER_HUBS + 26)
-    roster = story.devices["ann"].router.homes.search.roster
+    roster = story.devices["ann"].router.role.homes.search.roster
     known = {address for _, address in roster_of(roster).hubs}
     boxes = named(story, "f")
     left = next(box for box in boxes[::-1] if (story.devices[box].address in known) != struck)

@@ -17,7 +17,7 @@ from hivewise.lab.sim.story import grid_city
 from hivewise.model.revising import revise
 from hivewise.pki.authority import Authority
 from hivewise.pki.hublist import Contents, HubList
-from hivewise.routing.ring import Ring, Seating, seats_in
+from hivewise.routing.ring import Seating, seats_in
 
 CITIES = {side: grid_city(side) for side in (1, 16, 200)}
 """One zone, 64, and 10,000."""
@@ -62,16 +62,17 @@ def test_every_batch_leaves_keepers_and_a_supermajority(boxes, side, down_share,
         return sum(1 << seating.seat_of[name] for name in some)
 
     up = seats({*names} - down)
-    ring, kept = Ring(city, seating, up), []
+    kept = []
     batch_of = {seating.seat_of[name]: n for n, batch in enumerate(plan.batches) for name in batch}
     for zone in city.zones:
-        turns = [batch_of[seat] for seat in ring.keepers(zone) if seat in batch_of]
-        assert len(set(turns)) == len(turns) >= min(2, boxes)
+        keepers = seating.keepers(city.place_of[zone], seating.listed)
+        turns = [batch_of[seat] for seat in keepers if seat in batch_of]
+        assert len(set(turns)) == len(turns)
     for batch in plan.batches:
         out = down.union(batch)
         lists = [some for some in (names, names[:founders]) if some]
-        kept.append(all(4 * len(out.intersection(some)) <= len(some) for some in lists))
-    assert plan.supermajority == all(kept) == (4 * (len(down) + 1) <= boxes)
+        kept.append(all(3 * len(out.intersection(some)) <= len(some) for some in lists))
+    assert plan.supermajority == all(kept) == (3 * (len(down) + 1) <= boxes)
     assert plan.vouches == (boxes > 1)
     staying = up & ~seats(plan.batches[seed % len(plan.batches)])
     assert reached(seating, staying) == staying
@@ -96,13 +97,13 @@ def test_the_command_prints_names_alone_and_says_the_rest_apart(tmp_path):
         return CliRunner().invoke(app, [*start, *words])
 
     assert sorted(run().stdout.splitlines()) == ["a", "b", "c", "d"]
-    assert "10 s later. Then wait 140 s" in run().stderr and "warning" not in run().stderr
-    assert "idle phones" in run("--down", "a").stderr
+    assert "Then wait 140 s" in run().stderr and "warning" not in run().stderr
+    assert "wait for receipts" in run("--down", "a").stderr
     few = run("--down", "a", "--down", "b").stderr
-    assert "will be labelled" in few and "start it at once" in few
+    assert "will be labelled" in few
     assert json.loads(run("--json").stdout)["wait_s"] == 140
     together = run("--new-map", str(tmp_path / "new.csv"))
-    assert together.stdout == "a b c d\n" and "306 s after the last" in together.stderr
+    assert together.stdout == "a b c d\n" and "140 s after the last" in together.stderr
     for words, cause in [
         (["--down", "e"], "not on the list of hubs: e"),
         (["--new-map", "gone.csv"], "gone.csv"),

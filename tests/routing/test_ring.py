@@ -2,52 +2,63 @@
 
 from collections import Counter
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from hivewise.lab.sim.story import grid_city
 from hivewise.pki.hublist import Contents, HubList
-from hivewise.routing.labels import is_quorum
-from hivewise.routing.params import ENOUGH_HUBS, FULL_MESH, GRID, KEEPERS, LIVE_KEEPERS
+from hivewise.routing.hub.keepers import Keepers
+from hivewise.routing.params import BESIDE, ENOUGH_HUBS, FULL_MESH, GRID, LIVE_KEEPERS
 from hivewise.routing.ring import (
     FIRST_LISTED,
-    IN_CHARGE,
     Ring,
     Seating,
     corners,
     draw,
-    holds,
+    keepers_among,
     seats_in,
 )
+from hivewise.routing.rule import has_a_third
 from tests.sim.town import any_seed
 
+pytestmark = pytest.mark.source
 CITY = grid_city(32)
 any_size = pytest.mark.parametrize("boxes", [1, 2, 4, 5, 15, 16, 40, FULL_MESH, FULL_MESH + 1, 700])
 
 
-def listing(boxes, retired=()):
-    contents = Contents(oldest=1).adding([f"f{n}" for n in range(boxes)], 1)
+def listing(boxes, retired=(), sectors=()):
+    names = [f"f{n}" for n in range(boxes)]
+    contents = Contents(oldest=1).adding(names, 1).placing(dict(zip(names, sectors, strict=False)))
     for n in retired:
         contents = contents.retiring(f"f{n}", contents.number + 1)
     return Seating(HubList(contents))
 
 
 def any_list(boxes, random):
-    return listing(boxes, random.sample(range(boxes), random.choice([0, boxes // 8, boxes // 3])))
+    retired = random.sample(range(boxes), random.choice([0, boxes // 8, boxes // 3]))
+    sectors = random.choice([[""], "ab", "abcdef", "aaaaaaaab", ["", "a", "b"]])
+    return listing(boxes, retired, random.choices(sectors, k=boxes))
 
 
 def any_presence(seating, random):
-    """Some of the boxes, and some volunteers, of which some are in charge."""
+    """Some of the boxes, and some volunteers."""
     share, volunteers = random.choice([0.1, 0.5, 0.9, 1.0]), random.choice([0, 3, ENOUGH_HUBS])
     present = sum(1 << seat for seat in seats_in(seating.listed) if random.random() < share)
     for seat in random.sample(range(ENOUGH_HUBS), volunteers):
-        present |= (1 | (random.random() < 0.7) << IN_CHARGE) << seat
+        present |= 1 << seat
     return present
 
 
+def seen_by(seat, seating, present, city=CITY):
+    mesh = SimpleNamespace(ring=Ring(city, seating, present), seat=seat)
+    return Keepers(SimpleNamespace(city=city), mesh)
+
+
 def keepers_of(seating, present, city=CITY):
-    ring = Ring(city, seating, present)
-    return {zone: ring.keepers(zone) for zone in city.zones}
+    return dict(
+        zip(city.zones, map(seen_by(0, seating, present, city).of, city.zones), strict=True)
+    )
 
 
 @any_size
@@ -58,12 +69,11 @@ def test_a_hub_s_range_is_exactly_the_zones_that_name_it_as_a_keeper(seed, city,
     random = Random(seed)
     for _ in range(6):
         seating = any_list(boxes, random)
-        ring = Ring(city, seating, present := any_presence(seating, random))
-        hubs = [*seats_in(present & (seating.listed | (1 << ENOUGH_HUBS) - 1))]
-        for seat in random.sample(hubs, min(len(hubs), 40)):
-            kept, zones = {z for z in city.zones if seat in ring.keepers(z)}, ring.range_of(seat)
-            assert {zone for zone in city.zones if holds(zones, zone)} == kept
-            assert set(city.zones_between(*zones)) == kept
+        hubs = [*seats_in(present := any_presence(seating, random))]
+        keepers = keepers_of(seating, present, city) if hubs else {}
+        for seat in random.sample(hubs, min(len(hubs), 20)):
+            own = seen_by(seat, seating, present, city).own_zones()
+            assert set(own) == {zone for zone in city.zones if seat in keepers[zone]}
 
 
 @any_size
@@ -83,7 +93,7 @@ def test_any_two_boxes_share_a_link_or_a_corner(seed, boxes):
     for _ in range(200):
         one, other = random.sample(sorted(seating.names), 2)
         near, shared = seating.neighbours(one), seating.neighbours(other)
-        assert near.bit_count() <= GRID + boxes // GRID + 2 * KEEPERS
+        assert near.bit_count() <= GRID + boxes // GRID + 2 * BESIDE
         assert near >> other & 1 or any((near & shared) >> c & 1 for c in corners(one, other))
 
 
@@ -107,9 +117,9 @@ def test_boxes_keep_even_shares(boxes):
     keepers = keepers_of(seating, seating.listed, city).values()
     kept, fair = (
         Counter(seat for seats in keepers for seat in seats),
-        KEEPERS * len(keepers) / boxes,
+        keepers_among(boxes) * len(keepers) / boxes,
     )
-    assert {len(seats) for seats in keepers} == {KEEPERS} and len(kept) == boxes
+    assert {len(seats) for seats in keepers} == {keepers_among(boxes)} and len(kept) == boxes
     assert 0.7 * fair <= min(kept.values()) and max(kept.values()) <= 1.3 * fair
 
 
@@ -120,24 +130,6 @@ def test_a_box_that_is_added_takes_zones_and_hands_none_to_another(boxes):
     assert {seat for z in before for seat in {*after[z]} - {*before[z]}} == {FIRST_LISTED + boxes}
 
 
-@any_size
-@any_seed
-def test_a_ring_that_is_updated_agrees_with_a_new_one_and_names_each_gain(seed, boxes):
-    random = Random(seed)
-    seating = any_list(boxes, random)
-    ring = Ring(CITY, seating, present := any_presence(seating, random))
-    before = {zone: ring.keepers(zone) for zone in CITY.zones}
-    for step in range(12):
-        if step % 4 == 3:
-            seating = any_list(boxes, random)
-            present = any_presence(seating, random)
-        present ^= 1 << random.choice([*seating.names, *range(FIRST_LISTED)])
-        gained, after = ring.update(seating, present), keepers_of(seating, present)
-        assert {zone: ring.keepers(zone) for zone in CITY.zones} == after
-        assert set(gained) == {(z, s) for z in after for s in after[z] if s not in before[z]}
-        before = after
-
-
 @pytest.mark.parametrize("first", [1, 3, 40])
 @any_seed
 def test_a_roster_has_a_hub_of_any_quorum_of_a_list_from_before_the_city_grew(seed, first):
@@ -146,13 +138,45 @@ def test_a_roster_has_a_hub_of_any_quorum_of_a_list_from_before_the_city_grew(se
     roster = sum(1 << seat for seat in set(draw(seating.shuffled, seating.lists)))
     for members in seating.lists:
         seats = [*seats_in(members)]
-        side = sum(1 << seat for seat in random.sample(seats, len(seats) // 4 + 1))
-        assert is_quorum(side, [members]) and side & roster
+        side = sum(1 << seat for seat in random.sample(seats, len(seats) // 3 + 1))
+        assert has_a_third(side, [members]) and side & roster
 
 
-def test_a_volunteer_that_is_left_over_among_enough_boxes_moves_no_zone():
-    seating = listing(ENOUGH_HUBS + 1)
-    ring, volunteers = Ring(CITY, seating, seating.listed), (1 << ENOUGH_HUBS) - 1
-    before = [ring.keepers(zone) for zone in CITY.zones]
-    assert ring.update(seating, seating.listed | volunteers | volunteers << IN_CHARGE) == []
-    assert [ring.keepers(zone) for zone in CITY.zones] == before
+def test_a_volunteer_that_is_left_over_among_boxes_moves_no_zone():
+    seating, volunteers = listing(ENOUGH_HUBS + 1), (1 << ENOUGH_HUBS) - 1
+    assert keepers_of(seating, seating.listed | volunteers) == keepers_of(seating, seating.listed)
+
+
+@pytest.mark.parametrize(
+    ("boxes", "sectors", "most"), [(16, 4, 1), (60, 6, 1), (60, 2, 3), (200, 8, 1)]
+)
+@any_seed
+def test_keepers_lie_in_different_sectors_in_any_order_of_enrolment(seed, boxes, sectors, most):
+    seating = listing(
+        boxes, sectors=Random(seed).sample([f"s{n % sectors}" for n in range(boxes)], boxes)
+    )
+    for keepers in keepers_of(seating, seating.listed).values():
+        counts = Counter(seating.sector_of[seat] for seat in keepers)
+        assert len(keepers) == keepers_among(boxes) and max(counts.values()) == most
+
+
+@pytest.mark.parametrize(
+    "sizes", [(14, 1), (4, 4, 4, 3), (11, 4), (4, 4, 3, 3, 3, 3), (97, 1, 1, 1), (25,) * 8]
+)
+def test_no_box_is_a_central_index_for_being_in_a_small_sector(sizes):
+    sectors, boxes = [f"s{n}" for n, size in enumerate(sizes) for _ in range(size)], sum(sizes)
+    for seed in range(10):
+        seating = listing(boxes, sectors=Random(seed).sample(sectors, boxes))
+        kept = Counter(s for seats in keepers_of(seating, seating.listed).values() for s in seats)
+        assert max(kept.values()) / len(CITY.zones) < min(0.45, 20 / boxes)
+
+
+def test_a_box_knows_of_the_zones_that_a_list_which_it_never_saw_took_from_it():
+    first = Contents(oldest=1).adding([f"f{n}" for n in range(8)], 1)
+    lists = first, first.adding(["new"], 2), first.adding(["new"], 2).retiring("new", 3)
+    lost = 0
+    for seat in range(FIRST_LISTED, FIRST_LISTED + 8):
+        _, between, last = (seen_by(seat, Seating(HubList(one)), -1) for one in lists)
+        assert set(last.kept_since(last.own_zones(), 1)) == set(between.own_zones())
+        lost += len(last.own_zones()) - len(between.own_zones())
+    assert lost

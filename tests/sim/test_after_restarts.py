@@ -3,13 +3,16 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.greetings import Ask, AskReply, Summary
-from hivewise.routing.packing import unpack
-from hivewise.routing.params import FULL_MESH, GRACE_S, KEEPERS, PRESENT_S, REFRESH_S
+from hivewise.routing.messages import Ask, Reply
+from hivewise.routing.params import (
+    FULL_MESH,
+    GRACE_S,
+    PRESENT_S,
+)
 from hivewise.routing.peer import Peer
-from tests.sim.town import any_seed, keepers, listen, named
+from tests.sim.town import any_seed, both_ways, keepers, listen, mesh_of, named
 
-pytestmark = any_seed
+pytestmark = any_seed, both_ways
 
 ROAD = Story.context(7)
 ELSEWHERE = {Story.context(segment, hour): 0.9 for segment in (200, 201) for hour in range(8)}
@@ -21,17 +24,19 @@ def keepers_once_settled(story):
 
 
 def homes_of(story, phone):
-    return [home.link.name for home in story.devices[phone].router.homes.all]
+    return story.status(phone).neighbours
 
 
-def test_an_expert_that_restarts_between_an_ask_and_its_resend_is_not_visited_twice(seed):
-    story = Story(Peer, seed=seed, links="none")
+def test_an_expert_that_restarts_between_an_ask_and_its_resend_is_not_visited_twice(
+    seed, deposit_s
+):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s, links="none")
     story.boxes(f"f{n}" for n in range(16))
-    story.phone("ann", {ROAD: 0.8} | ELSEWHERE, dialable=False)
+    story.phone("ann", {ROAD: 0.8} | ELSEWHERE, dialable=False, live=True)
     story.sever(["ann"], hidden := keepers_once_settled(story))
     story.run(2 * GRACE_S)
     said = listen(story)
-    story.network.drops = lambda *_: bool(said) and isinstance(said[-1][2], AskReply)
+    story.network.drops = lambda *_: bool(said) and isinstance(said[-1][2], Reply)
     asked = story.send(hidden[0], ROAD)
     story.run_until(lambda: "ann" in asked.visits, within_s=0.1, step_s=0.001)
     story.start("ann")
@@ -42,8 +47,8 @@ def test_an_expert_that_restarts_between_an_ask_and_its_resend_is_not_visited_tw
     assert asked.visits.count("ann") == 1
 
 
-def test_an_expert_that_died_with_its_agent_is_asked_by_way_of_its_new_homes(seed):
-    story, roads = Story(Peer, seed=seed, links="none"), {}
+def test_an_expert_that_died_with_its_agent_is_asked_by_way_of_its_new_homes(seed, deposit_s):
+    story, roads = Story(Peer, seed=seed, deposit_s=deposit_s, links="none"), {}
     story.boxes(f"f{n}" for n in range(16))
     for hour in range(8):  # chance decides which of a device's two runs leads a row
         roads[f"p{hour}"] = Story.context(7, hour)
@@ -59,9 +64,9 @@ def test_an_expert_that_died_with_its_agent_is_asked_by_way_of_its_new_homes(see
     assert [story.ask(hidden[0], road).node for road in roads.values()] == [*roads]
 
 
-def mesh_with_gaps(seed):
+def mesh_with_gaps(seed, deposit_s):
     """Each hub lacks its link to one of the keepers, so some other hub always leads further."""
-    story = Story(Peer, seed=seed, links="none")
+    story = Story(Peer, seed=seed, deposit_s=deposit_s, links="none")
     story.boxes(f"f{n}" for n in range(20))
     story.phone("ann", {ROAD: 0.8}, dialable=False)
     kept_by = keepers_once_settled(story)
@@ -72,8 +77,8 @@ def mesh_with_gaps(seed):
     return story, kept_by, others
 
 
-def test_a_query_takes_no_detour_to_a_keeper_that_must_label_too(seed):
-    story, kept_by, others = mesh_with_gaps(seed)
+def test_a_query_takes_no_detour_to_a_keeper_that_must_label_too(seed, deposit_s):
+    story, kept_by, others = mesh_with_gaps(seed, deposit_s)
     story.pause(*kept_by)
     story.run(GRACE_S)
     story.resume(*kept_by)
@@ -84,23 +89,25 @@ def test_a_query_takes_no_detour_to_a_keeper_that_must_label_too(seed):
         assert asked.path[1] in kept_by
 
 
-def test_a_query_stops_looking_for_a_better_keeper_while_it_has_the_hops_to_be_answered(seed):
-    story, kept_by, others = mesh_with_gaps(seed)
+def test_a_query_is_answered_though_every_link_to_a_keeper_has_been_faulty(seed, deposit_s):
+    story, kept_by, others = mesh_with_gaps(seed, deposit_s)
     for box in others:
-        for link in story.devices[box].router.hub.mesh.peers:
+        for link in mesh_of(story, box).peers:
             link.fault = 0.1 * (link.name in kept_by)
-    asked = story.ask(others[0], ROAD)
-    assert asked.path[1] not in kept_by
-    assert asked.node == "ann"
+    assert story.ask(others[0], ROAD).node == "ann"
 
 
-def test_a_keeper_does_not_ask_over_a_link_that_the_expert_left_while_it_was_cut_off(seed):
-    story = Story(Peer, seed=seed, links="none")
+def test_a_keeper_does_not_ask_over_a_link_that_the_expert_left_while_it_was_cut_off(
+    seed, deposit_s
+):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s, links="none")
     story.boxes(f"f{n}" for n in range(16))
-    story.phone("ann", {ROAD: 0.8}, dialable=False)
+    story.phone("ann", {ROAD: 0.8}, dialable=False, live=True)
     keeper = min({*keepers_once_settled(story)} & {*homes_of(story, "ann")})
     story.sever(["ann"], [keeper])
-    story.network.call(story.devices["ann"], lambda router: router.links.all[keeper].suspect())
+    story.network.call(
+        story.devices["ann"], lambda router: router.parts.links.all[keeper].suspect()
+    )
     story.run(2 * GRACE_S)
     assert keeper not in homes_of(story, "ann") and "ann" in story.status(keeper).neighbours
     said = listen(story)
@@ -109,22 +116,28 @@ def test_a_keeper_does_not_ask_over_a_link_that_the_expert_left_while_it_was_cut
 
 
 @pytest.mark.long
-def test_a_keeper_that_restarts_unnoticed_gets_its_offers_from_fellows_that_are_unsure_too(seed):
-    story, roads = Story(Peer, seed=seed), [Story.context(7, hour) for hour in range(24)]
+def test_a_keeper_that_restarts_unnoticed_gets_its_offers_from_fellows_that_are_unsure_too(
+    seed, deposit_s
+):
+    story, roads = (
+        Story(Peer, seed=seed, deposit_s=deposit_s),
+        [Story.context(7, hour) for hour in range(24)],
+    )
     story.boxes(f"f{n}" for n in range(FULL_MESH + 12))
     keeper, *fellows = keepers_once_settled(story)
     for n, road in enumerate(roads):
         story.publish(f"f{5 * n + 3}", {road: 0.8})
-    story.run(REFRESH_S)
+    story.run(30)
     for fellow in fellows:
-        story.network.call(story.devices[fellow], lambda router: router.hub.keeper.start_over())
+        story.start(fellow)
+    story.devices[keeper].shelf.clear()
     story.start(keeper)
     story.run(GRACE_S)
     assert story.devices[keeper].router.entries().keys() == {*roads}
 
 
-def test_an_answer_is_labelled_if_a_box_with_broken_contact_was_asked_in_vain(seed):
-    story = Story(Peer, seed=seed, links="none")
+def test_an_answer_is_labelled_if_a_box_with_broken_contact_was_asked_in_vain(seed, deposit_s):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s, links="none")
     story.boxes(f"f{n}" for n in range(16))
     story.phone("ann", {ROAD: 0.5}, dialable=False)
     keeper, *fellows = keepers_once_settled(story)
@@ -144,29 +157,11 @@ def test_an_answer_is_labelled_if_a_box_with_broken_contact_was_asked_in_vain(se
     assert asked.degraded
 
 
-def test_a_relieved_agent_that_turns_out_to_be_on_another_side_is_sent_what_it_missed(seed):
-    story = Story(Peer, seed=seed, links="none")
-    story.boxes(f"f{n}" for n in range(16))
-    story.phone("ann", {ROAD: 0.5}, dialable=False)
-    story.settle()
-    story.models["ann"].publish({ROAD: 0.9})
-    homes, said = story.devices["ann"].router.homes, listen(story)
-    first, second, third = sorted(homes.all, key=lambda home: not home.is_agent)[:3]
-
-    def move_twice(router):
-        homes._agents.appoint([second.link.name], [], GRACE_S, False)
-        router.published([ROAD])
-        homes._agents.appoint([third.link.name], [first], GRACE_S, False)
-
-    story.network.call(story.devices["ann"], move_twice)
-    story.run(0.001)
-    sent = [one for _, to, one in said if to == first.link.name and isinstance(one, Summary)]
-    assert {ROAD: 900} in [unpack(offers) for one in sent for _, _, offers in one.zones]
-
-
 @pytest.mark.long
-def test_a_keeper_dials_an_expert_when_the_only_hub_between_them_brings_the_queries(seed):
-    story = Story(Peer, seed=seed)
+def test_a_keeper_dials_an_expert_when_the_only_hub_between_them_brings_the_queries(
+    seed, deposit_s
+):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes(f"f{n}" for n in range(FULL_MESH + 2))
     keeper, *fellows = kept_by = keepers_once_settled(story)
     near = {*story.status(keeper).neighbours}
@@ -178,7 +173,7 @@ def test_a_keeper_dials_an_expert_when_the_only_hub_between_them_brings_the_quer
     story.run(2 * GRACE_S)
     for _ in range(3):
         story.run(2)
-        for link in story.devices[corner].router.links.all.values():
+        for link in story.devices[corner].router.parts.links.all.values():
             link.fault = 0.5 * (link.name != keeper)
         asked = story.ask(corner, ROAD)
     assert asked.path == [corner, keeper, expert]
@@ -186,8 +181,8 @@ def test_a_keeper_dials_an_expert_when_the_only_hub_between_them_brings_the_quer
 
 
 @pytest.mark.parametrize("offer", [0.7, 0.2])
-def test_a_box_that_restarts_with_a_lower_offer_is_asked_as_before(seed, offer):
-    story = Story(Peer, seed=seed)
+def test_a_box_that_restarts_with_a_lower_offer_is_asked_as_before(seed, deposit_s, offer):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes(f"f{n}" for n in range(5))
     story.fog("expert", {ROAD: 0.75})
     story.phone("rider", {ROAD: 0.1}, relay=False)
@@ -199,8 +194,8 @@ def test_a_box_that_restarts_with_a_lower_offer_is_asked_as_before(seed, offer):
 
 
 @pytest.mark.parametrize("offers", [(0.75, 0.5, 0), (0.5, 0.75, 0), (0.75, 0.5, 0.2)])
-def test_a_box_that_restarts_twice_corrects_both_of_its_old_offers(seed, offers):
-    story = Story(Peer, seed=seed)
+def test_a_box_that_restarts_twice_corrects_both_of_its_old_offers(seed, deposit_s, offers):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes(f"f{n}" for n in range(5))
     story.fog("expert", {ROAD: offers[0]})
     story.phone("ann", {ROAD: 0.3})
@@ -212,4 +207,4 @@ def test_a_box_that_restarts_twice_corrects_both_of_its_old_offers(seed, offers)
         story.run(15)
     asked = story.load(["rider"], [ROAD], 2, 30)
     assert {one.node for one in asked} == {"ann"}
-    assert sum(one.degraded for one in asked) <= KEEPERS  # each may have one ask refused
+    assert sum(one.degraded for one in asked) <= 4  # each may have one ask refused

@@ -128,7 +128,7 @@ def test_a_world_s_absent_box_is_enrolled_when_it_first_starts():
 def test_a_hub_says_when_it_vouches_for_phones_and_when_nobody_remembers_init(init):
     story, noted = Story(Peer), set()
     story.fog("a")
-    hubs = story.devices["a"].router.hub._host.hubs
+    hubs = story.devices["a"].hubs
     hubs.note_use = lambda: noted.add("use")
     hubs.note_unknown_past = lambda: noted.add("past")
     story.phone("p", relay=False)

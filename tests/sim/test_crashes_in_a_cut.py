@@ -3,17 +3,19 @@
 import pytest
 
 from tests.sim.poor_answers import ROAD, ask_for, hubs, town
-from tests.sim.town import named, vouched_for
+from tests.sim.town import both_ways, links_of, named, vouched_for
+
+pytestmark = both_ways
 
 
-def vouched_after_the_cut(seed, one_restarts):
+def vouched_after_the_cut(seed, deposit_s, one_restarts):
     def both_ask(seconds):
         for _ in range(round(seconds * 10)):
             story.send("bob", ROAD)
             story.send("ann", story.context(9))
             story.run(0.1)
 
-    story = town(seed, boxes=8)
+    story = town(seed, deposit_s=deposit_s, boxes=8)
     story.run(10)
     homes = hubs(story)[1][:2]
     mend = story.sever(["ann", "bob"], [box for box in named(story, "f") if box not in homes])
@@ -37,9 +39,9 @@ def vouched_after_the_cut(seed, one_restarts):
 
 @pytest.mark.long
 @pytest.mark.parametrize("one_restarts", [False, True])
-def test_an_asker_and_an_expert_are_cut_off_with_homes_that_die(one_restarts):
+def test_an_asker_and_an_expert_are_cut_off_with_homes_that_die(deposit_s, one_restarts):
     for seed in range(5, 13) if one_restarts else range(1, 25):
-        assert "low" not in vouched_after_the_cut(seed, one_restarts), f"seed {seed}"
+        assert "low" not in vouched_after_the_cut(seed, deposit_s, one_restarts), f"seed {seed}"
 
 
 @pytest.mark.parametrize(
@@ -47,11 +49,11 @@ def test_an_asker_and_an_expert_are_cut_off_with_homes_that_die(one_restarts):
     [(True, "die", False), (True, "restart", False), (True, "stay", True), (False, "die", True)],
 )
 def test_a_short_silence_is_a_break_only_in_a_cut_that_its_home_does_not_outlast(
-    cut, homes_then, vouched
+    deposit_s, cut, homes_then, vouched
 ):
-    story = town(1, boxes=12)
+    story = town(1, deposit_s=deposit_s, boxes=12)
     story.load(["bob"], [ROAD], 0.2, 10)
-    homes = [home.link for home in story.devices["bob"].router.homes.all]
+    homes = list(links_of(story, "bob").values())
     heard = [link.heard_at for link in homes]
     story.run_until(lambda: heard != [link.heard_at for link in homes], 4)
     heal = story.partition("bob") if cut else lambda: None

@@ -14,24 +14,30 @@ from hivewise.routing.params import (
     FULL_MESH,
     GRACE_S,
     PRESENT_S,
-    PROBE_S,
     SWEEP_S,
     TRUST_S,
-    UNAIDED_S,
 )
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD, ask_for, assert_poor_answers_are_labelled, town
-from tests.sim.town import any_seed, listen, named, revoke, shares, vouched_for
+from tests.sim.town import (
+    any_seed,
+    both_ways,
+    listen,
+    named,
+    revoke,
+    shares,
+    vouched_for,
+)
 
-pytestmark = any_seed
+pytestmark = any_seed, both_ways
 
 
 def gauge(story, name, hubs):
     return {story.status(hub).gauges[name] for hub in hubs}
 
 
-def test_a_box_that_is_busy_as_it_starts_becomes_a_hub(seed):
-    story = town(seed, boxes=15)
+def test_a_box_that_is_busy_as_it_starts_becomes_a_hub(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=15)
     story.add_box("late")
     story.starve("late", stall_s=0.16, for_s=5)
     story.run(5)
@@ -42,8 +48,10 @@ def test_a_box_that_is_busy_as_it_starts_becomes_a_hub(seed):
     assert shares(ask_for(story, "f0", 15))["late"] == 1
 
 
-def test_boxes_that_are_enrolled_one_by_one_and_started_in_any_order_form_one_network(seed):
-    story, boxes = Story(Peer, seed=seed), [f"f{n}" for n in range(12)]
+def test_boxes_that_are_enrolled_one_by_one_and_started_in_any_order_form_one_network(
+    seed, deposit_s
+):
+    story, boxes = Story(Peer, seed=seed, deposit_s=deposit_s), [f"f{n}" for n in range(12)]
     for name in boxes:
         story.add_box(name, seeds=boxes[:1] if name != "f0" else [])
         story.kill(name)
@@ -55,8 +63,8 @@ def test_boxes_that_are_enrolled_one_by_one_and_started_in_any_order_form_one_ne
     assert gauge(story, "list_number", boxes) == {12}
 
 
-def test_a_box_that_was_added_while_an_expert_was_off_does_not_vouch_without_it(seed):
-    story = town(seed, boxes=1)
+def test_a_box_that_was_added_while_an_expert_was_off_does_not_vouch_without_it(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=1)
     story.publish("ann", {ROAD: 0.9})
     story.leave("ann")
     story.run(2)
@@ -72,8 +80,8 @@ def test_a_box_that_was_added_while_an_expert_was_off_does_not_vouch_without_it(
 
 
 @pytest.mark.long
-def test_volunteers_give_a_lone_box_no_quorum_however_long_the_cut(seed):
-    story = town(seed, boxes=5, phones=10)
+def test_volunteers_give_a_lone_box_no_quorum_however_long_the_cut(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=5, phones=10)
     story.publish("ann", {ROAD: 0.9})
     island = ["f4", "low", *[story.phone(f"v{n}").name for n in range(14)]]
     story.run(19)
@@ -85,16 +93,16 @@ def test_volunteers_give_a_lone_box_no_quorum_however_long_the_cut(seed):
     assert_poor_answers_are_labelled(ask_for(story, "bob", 60))
 
 
-def test_boxes_that_are_added_during_a_cut_give_the_small_side_no_quorum(seed):
+def test_boxes_that_are_added_during_a_cut_give_the_small_side_no_quorum(seed, deposit_s):
     """Three of ten would be one. But a phone on the old list would know only one of them."""
-    story = town(seed, boxes=8)
+    story = town(seed, deposit_s=deposit_s, boxes=8)
     for name in "new", "newer":
         story.fog(name, seeds=["f7"], late=True, start=False)
     story.kill("ann")
     story.partition("f7", "new", "newer", "low", "ann")
     story.start("new")
     story.start("newer")
-    story.run(UNAIDED_S + GRACE_S)
+    story.run(296 + GRACE_S)
     assert gauge(story, "hubs", ["f7"]) == {10}
     story.sever(["ann"], ["f7"])
     story.publish("ann", {ROAD: 0.9})
@@ -104,16 +112,16 @@ def test_boxes_that_are_added_during_a_cut_give_the_small_side_no_quorum(seed):
 
 
 @pytest.mark.parametrize("stays", [True, False], ids=["reaches both sides", "changes sides"])
-def test_boxes_that_are_retired_during_a_cut_still_count_as_a_side(seed, stays):
+def test_boxes_that_are_retired_during_a_cut_still_count_as_a_side(seed, deposit_s, stays):
     """They have a quorum of their own list, so an expert that reaches them must tell them."""
-    story = town(seed, boxes=8)
+    story = town(seed, deposit_s=deposit_s, boxes=8)
     near, far = ["f0", "f1", "f2", "f6", "f7"], ["f3", "f4", "f5"]
     story.publish("f5", {ROAD: 0.5})
     story.sever(near, far)
     mend = story.sever(["ann"], far)
     for name in far:
         story.retire(name, via="f0")
-    story.run(UNAIDED_S + GRACE_S)
+    story.run(296 + GRACE_S)
     assert gauge(story, "hubs", near) == {5} and gauge(story, "hubs", far) == {8}
     story.start("ann")
     story.publish("ann", {ROAD: 0.9})
@@ -126,8 +134,8 @@ def test_boxes_that_are_retired_during_a_cut_still_count_as_a_side(seed, stays):
     assert vouched_for(asked) <= {"ann"} and all(one.node for one in asked)
 
 
-def test_one_box_of_three_that_is_retired_during_a_cut_is_found_by_an_expert(seed):
-    story = town(seed, boxes=3)
+def test_one_box_of_three_that_is_retired_during_a_cut_is_found_by_an_expert(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=3)
     story.phone("best", {ROAD: 0.3}, dialable=False, seeds=["f0"])
     story.settle()
     heal = story.partition("f2", "low")
@@ -140,9 +148,9 @@ def test_one_box_of_three_that_is_retired_during_a_cut_is_found_by_an_expert(see
     assert shares(ask_for(story, "f2", 30))["best"] == 1
 
 
-def test_a_phone_that_has_met_only_a_wiped_box_on_an_island_is_not_ready(seed):
+def test_a_phone_that_has_met_only_a_wiped_box_on_an_island_is_not_ready(seed, deposit_s):
     """It knows of no side that can vouch, so its offers could not come to one."""
-    story = town(seed, boxes=5)
+    story = town(seed, deposit_s=deposit_s, boxes=5)
     story.phone("new", {ROAD: 0.9}, dialable=False, seeds=["f0"], start=False)
     heal = story.partition("f0", "new")
     story.wipe("f0")
@@ -155,17 +163,17 @@ def test_a_phone_that_has_met_only_a_wiped_box_on_an_island_is_not_ready(seed):
     assert shares(ask_for(story, "f1", 2))["new"] == 1
 
 
-def test_a_new_phone_goes_on_to_another_seed_if_its_first_knows_no_other_hub(seed):
-    story = town(seed, boxes=8)
+def test_a_new_phone_goes_on_to_another_seed_if_its_first_knows_no_other_hub(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=8)
     story.sever(["f1"], [name for name in named(story, "f") if name != "f1"])
     story.wipe("f1")
     new = [story.phone(f"n{n}", dialable=False).name for n in range(12)]
     story.run_until(lambda: all(story.status(name).ready for name in new), within_s=5)
 
 
-def test_an_asker_trusts_no_hub_whose_list_is_forgotten(seed):
+def test_an_asker_trusts_no_hub_whose_list_is_forgotten(seed, deposit_s):
     """Once the authority has dropped that list, the other side has a supermajority without it."""
-    story = town(seed, boxes=8)
+    story = town(seed, deposit_s=deposit_s, boxes=8)
     authority, far = story.network.authority, named(story, "f")[:3]
     story.publish("f0", {ROAD: 0.5})
     heal = story.partition(*far, "low")
@@ -175,7 +183,7 @@ def test_an_asker_trusts_no_hub_whose_list_is_forgotten(seed):
     authority._issue(replace(contents, number=contents.number + 1))
     story.hand_list("f7")
     story.publish("ann", {ROAD: 0.9})
-    story.run(UNAIDED_S)
+    story.run(296)
     assert vouched_for(ask_for(story, "bob", 15)) == {"ann"}
     story.partition(*far, "low", "bob")
     heal()
@@ -183,8 +191,8 @@ def test_an_asker_trusts_no_hub_whose_list_is_forgotten(seed):
     assert any(one.node for one in asked) and vouched_for(asked) <= {"ann"}
 
 
-def test_sides_with_different_lists_agree_after_the_heal_and_vouch_again(seed):
-    story = town(seed, boxes=8)
+def test_sides_with_different_lists_agree_after_the_heal_and_vouch_again(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=8)
     story.fog("new", seeds=["f7"], late=True, start=False)
     heal = story.partition("f5", "f6", "f7", "new", "ann")
     story.start("new")
@@ -202,8 +210,8 @@ def test_sides_with_different_lists_agree_after_the_heal_and_vouch_again(seed):
 
 
 @pytest.mark.parametrize("revoked", [False, True], ids=["dead", "revoked"])
-def test_one_dead_box_in_four_labels_nothing_and_keeps_no_phone_awake(seed, revoked):
-    story, packets = town(seed, boxes=4), []
+def test_one_dead_box_in_four_labels_nothing_and_keeps_no_phone_awake(seed, deposit_s, revoked):
+    story, packets = town(seed, deposit_s=deposit_s, boxes=4), []
     story.devices["low"].on_packet = packets.append
     story.run(40)
     story.kill("f3")
@@ -215,12 +223,12 @@ def test_one_dead_box_in_four_labels_nothing_and_keeps_no_phone_awake(seed, revo
     for _ in range(3):
         story.run(40)
         assert story.ask("bob", ROAD).vouched
-    assert 0 < len(packets) < 120 / PROBE_S  # awake, its probes alone would be that many
+    assert 0 < len(packets) < 120 / 3  # awake, its probes alone would be that many
     assert gauge(story, "hubs_missing", ["f0", "f1", "f2"]) == {0 if revoked else 1}
 
 
-def test_retired_boxes_do_not_return_with_a_box_that_was_away(seed):
-    story = town(seed, boxes=16)
+def test_retired_boxes_do_not_return_with_a_box_that_was_away(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=16)
     story.leave("f15")
     for name in named(story, "f")[10:15]:
         story.run(5)
@@ -238,8 +246,8 @@ def test_retired_boxes_do_not_return_with_a_box_that_was_away(seed):
 
 
 @pytest.mark.parametrize("box", ["f4", "f7"], ids=["a middle seat", "the last seat"])
-def test_a_retired_box_that_still_runs_is_an_expert_like_any_phone(seed, box):
-    story = town(seed, boxes=8)
+def test_a_retired_box_that_still_runs_is_an_expert_like_any_phone(seed, deposit_s, box):
+    story = town(seed, deposit_s=deposit_s, boxes=8)
     story.publish(box, {ROAD: 0.9})
     story.retire(box, via="f0")
     others = [name for name in named(story, "f") if name != box]
@@ -248,20 +256,20 @@ def test_a_retired_box_that_still_runs_is_an_expert_like_any_phone(seed, box):
     assert vouched_for(ask_for(story, "bob", 5)) == {box}
 
 
-def test_labels_end_after_every_hub_has_lost_power(seed):
-    story = town(seed, boxes=4)
+def test_labels_end_after_every_hub_has_lost_power(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=4)
     story.kill(*named(story, "f"))
     story.run(5)
     for name in named(story, "f"):
         story.start(name)
     assert_poor_answers_are_labelled(ask_for(story, "f0", GRACE_S))
-    story.run(UNAIDED_S - GRACE_S)
+    story.run(296 - GRACE_S)
     assert all(one.vouched for one in story.load(["bob", *named(story, "f")], [ROAD], 4, 5))
 
 
 @pytest.mark.parametrize("hub", ["f0", "f1"], ids=["the same hub", "another"])
-def test_a_second_init_is_refused_though_every_hub_has_restarted(seed, hub):
-    story = town(seed, boxes=2)
+def test_a_second_init_is_refused_though_every_hub_has_restarted(seed, deposit_s, hub):
+    story = town(seed, deposit_s=deposit_s, boxes=2)
     story.publish("ann", {ROAD: 0.9})
     story.run(GRACE_S)
     story.partition("ann")
@@ -272,12 +280,12 @@ def test_a_second_init_is_refused_though_every_hub_has_restarted(seed, hub):
     assert_poor_answers_are_labelled(ask_for(story, hub, 35))
 
 
-def test_a_second_init_on_a_wiped_box_excuses_nothing_once_it_meets_the_others(seed):
-    story = town(seed, boxes=8)
+def test_a_second_init_on_a_wiped_box_excuses_nothing_once_it_meets_the_others(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=8)
     half = ["f4", "f5", "f6", "f7"]
     heal = story.partition(*half, "ann")
     story.publish("ann", {ROAD: 0.9})
-    story.run(UNAIDED_S + GRACE_S)
+    story.run(296 + GRACE_S)
     story.kill(*half)
     story.partition("ann")
     heal()
@@ -287,8 +295,8 @@ def test_a_second_init_on_a_wiped_box_excuses_nothing_once_it_meets_the_others(s
 
 
 @pytest.mark.long
-def test_the_first_init_hides_no_offer_in_a_network_of_phones(seed):
-    story, best = Story(Peer, seed=seed), {}
+def test_the_first_init_hides_no_offer_in_a_network_of_phones(seed, deposit_s):
+    story, best = Story(Peer, seed=seed, deposit_s=deposit_s), {}
     roads = [story.context(segment) for segment in range(0, 256, 4)]
     for n in range(40):
         knows = {road: story.random.randrange(200, 900) / 1000 for road in roads[n % 5 :: 5]}
@@ -309,18 +317,20 @@ def test_the_first_init_hides_no_offer_in_a_network_of_phones(seed):
 
 
 @pytest.mark.long
-def test_a_box_that_only_one_other_can_reach_is_found_among_many_dead_ones(seed, monkeypatch):
-    story = Story(Peer, seed=seed)
+def test_a_box_that_only_one_other_can_reach_is_found_among_many_dead_ones(
+    seed, deposit_s, monkeypatch
+):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes(names := [f"f{n}" for n in range(FULL_MESH + 2)])
     story.settle()
-    lone, mesh = names[-1], story.devices[names[-1]].router.hub.mesh
+    lone, mesh = names[-1], story.devices[names[-1]].router.role.mesh
     seat_of = mesh.directory.seating.seat_of
     far = [name for name in names[3:-1] if not mesh.linking.wanted >> seat_of[name] & 1]
     story.kill(*far[:30])
     for bridge in far[30:33]:
         mend = story.sever([lone], [name for name in names[:-1] if name != bridge])
         story.run(PRESENT_S + 1)
-        story.run_until(lambda: mesh.trust.has_supermajority, within_s=SWEEP_S + 1)
+        story.run_until(lambda: mesh.hearing.has_most(mesh._agenda.now), within_s=SWEEP_S + 1)
         mend()
     story.partition(lone)
     story.run(GRACE_S)
@@ -333,9 +343,9 @@ def test_a_box_that_only_one_other_can_reach_is_found_among_many_dead_ones(seed,
     assert max(map(len, pinged.values())) <= usual, "the others do not sweep"
 
 
-def test_a_phone_brings_its_list_to_a_box_that_was_enrolled_before_the_others(seed):
+def test_a_phone_brings_its_list_to_a_box_that_was_enrolled_before_the_others(seed, deposit_s):
     """The first box has never met the rest, so it would take itself for the whole network."""
-    story = town(seed, boxes=1)
+    story = town(seed, deposit_s=deposit_s, boxes=1)
     later = [story.fog(f"f{n}", late=True, start=False) for n in range(1, 8)]
     story.network.authority.found(["f0", *[box.name for box in later]])
     assert story.status("f0").gauges["steady"]
@@ -345,8 +355,8 @@ def test_a_phone_brings_its_list_to_a_box_that_was_enrolled_before_the_others(se
     assert_poor_answers_are_labelled(ask_for(story, "new", 5))
 
 
-def test_hubs_do_not_keep_calling_a_seed_that_is_no_hub(seed):
-    story = Story(Peer, seed=seed)
+def test_hubs_do_not_keep_calling_a_seed_that_is_no_hub(seed, deposit_s):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.fog("f0")
     story.phone("rider", relay=False)
     story.boxes((f"f{n}" for n in range(1, 9)), seeds=["f0", "rider"])

@@ -5,8 +5,10 @@ from dataclasses import replace
 import pytest
 
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing.greetings import Deliver
-from hivewise.routing.params import GRACE_S, REST_S, UNAIDED_S
+from hivewise.routing.hub.messages import Store
+from hivewise.routing.params import (
+    GRACE_S,
+)
 from tests.sim.poor_answers import (
     ROAD,
     ROADS,
@@ -15,13 +17,13 @@ from tests.sim.poor_answers import (
     hubs,
     town,
 )
-from tests.sim.town import any_seed, lose, vouched_for
+from tests.sim.town import any_seed, both_ways, entry_of, lose, vouched_for
 
-pytestmark = any_seed
+pytestmark = any_seed, both_ways
 
 
-def test_an_asker_falls_idle_while_it_is_cut_off_with_an_expert(seed):
-    story = town(seed, boxes=5)
+def test_an_asker_falls_idle_while_it_is_cut_off_with_an_expert(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=5)
     story.ask("bob", ROAD)
     heal = story.partition("bob", "ann")
     story.publish("ann", {ROAD: 0.9})
@@ -33,8 +35,8 @@ def test_an_asker_falls_idle_while_it_is_cut_off_with_an_expert(seed):
 
 
 @pytest.mark.long
-def test_a_lone_hub_recruits_its_way_to_a_quorum(seed):
-    story = town(seed, phones=40)
+def test_a_lone_hub_recruits_its_way_to_a_quorum(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, phones=40)
     keepers, others = hubs(story)
     spare = [f"p{n}" for n in range(40) if f"p{n}" not in keepers + others]
     island = [keepers[0], "low", *spare[:18]]
@@ -46,8 +48,8 @@ def test_a_lone_hub_recruits_its_way_to_a_quorum(seed):
     assert_poor_answers_are_labelled(ask_for(story, "bob", 15))
 
 
-def test_a_hub_that_asked_in_one_half_comes_back_as_a_phone_in_the_other(seed):
-    story = town(seed, phones=20)
+def test_a_hub_that_asked_in_one_half_comes_back_as_a_phone_in_the_other(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, phones=20)
     keepers, others = hubs(story)
     half, asker = [keepers[0], *others[:5], "ann"], others[-1]
     heal = story.partition(asker, *half)
@@ -62,11 +64,10 @@ def test_a_hub_that_asked_in_one_half_comes_back_as_a_phone_in_the_other(seed):
     assert_poor_answers_are_labelled(ask_for(story, asker, 15))
 
 
-def test_a_home_dies_just_after_a_heal_that_a_paused_keeper_missed(seed):
-    story = town(seed, boxes=12)
+def test_a_home_dies_just_after_a_heal_that_a_paused_keeper_missed(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=12)
     keepers, others = hubs(story)
-    phone = story.devices["ann"].router
-    homes = [home.link.name for home in phone.homes.all]
+    homes = story.status("ann").neighbours
     keeper = next(name for name in keepers if name not in homes)
     far = [keeper, *[name for name in others if name not in homes][:4]]
     heal, mend = story.partition(*far), story.cut(["ann"], far)
@@ -76,7 +77,7 @@ def test_a_home_dies_just_after_a_heal_that_a_paused_keeper_missed(seed):
     story.pause(keeper)
     heal()
     story.run(5.5)
-    story.kill(*[home.link.name for home in phone.homes.all if home.is_agent])
+    story.kill(entry_of(story, "ann"))
     story.resume(keeper)
     mend()
     story.run(10)
@@ -84,9 +85,9 @@ def test_a_home_dies_just_after_a_heal_that_a_paused_keeper_missed(seed):
     assert_poor_answers_are_labelled(ask_for(story, keeper, 15))
 
 
-def test_offers_that_one_keeper_never_had_hold_another_back(seed):
+def test_offers_that_one_keeper_never_had_hold_another_back(seed, deposit_s):
     six = [f"e{n}" for n in range(6)]
-    story = town(seed, boxes=8, riders=six)
+    story = town(seed, deposit_s=deposit_s, boxes=8, riders=six)
     keepers, (home, *others) = hubs(story)
     story.cut(six, keepers + others)
     story.run(35)
@@ -104,9 +105,9 @@ def test_offers_that_one_keeper_never_had_hold_another_back(seed):
     assert_poor_answers_are_labelled(ask_for(story, keepers[0], 8, ROADS))
 
 
-def test_an_offer_is_barred_across_a_cut_and_its_home_takes_it_back(seed):
+def test_an_offer_is_barred_across_a_cut_and_its_home_takes_it_back(seed, deposit_s):
     six = [f"e{n}" for n in range(6)]
-    story = town(seed, boxes=8, riders=six)
+    story = town(seed, deposit_s=deposit_s, boxes=8, riders=six)
     keepers, (home, own_home, *others) = hubs(story)
     story.cut(six, [*keepers, own_home, *others])
     story.cut(["ann"], [*keepers, home, *others])
@@ -123,30 +124,10 @@ def test_an_offer_is_barred_across_a_cut_and_its_home_takes_it_back(seed):
     assert_poor_answers_are_labelled(ask_for(story, keepers[0], 12))
 
 
-def test_a_phone_that_becomes_an_expert_has_its_other_bars_checked(seed):
-    six = [f"e{n}" for n in range(6)]
-    story = town(seed, boxes=5, riders=six)
-    for name in six:
-        story.publish(name, dict.fromkeys(ROADS, 0.9))
-    for _ in range(18):  # asking keeps it with one agent
-        story.ask("ann", ROAD)
-        story.run(10)
-    assert story.devices["ann"].router.summary.expert_in == []
-    keepers, others = hubs(story)
-    agents = [story.devices[name].router.hub.agent for name in keepers + others]
-    (agent,) = [agent for agent in agents if "ann" in agent.registrations]
-    held = agent.registrations["ann"]
-    story.publish("ann", {story.context(200): 0.8})
-    for _ in range(2 * int(REST_S)):
-        story.run(1)
-        assert len(held.cut_offs) == len(held.offers) > 1
-        assert all(agent._agenda.now < one.as_of + REST_S for one in held.cut_offs.values())
-
-
-def test_a_keeper_that_began_in_one_half_misses_no_offer_that_the_other_held_back(seed):
+def test_a_keeper_that_began_in_one_half_misses_no_offer_that_the_other_held_back(seed, deposit_s):
     """Its unaided wait ends soon after the heal, when those that set the cut-off have gone."""
     six = [f"e{n}" for n in range(6)]
-    story = town(seed, boxes=8, riders=six)
+    story = town(seed, deposit_s=deposit_s, boxes=8, riders=six)
     keepers, others = hubs(story)
     story.start(keepers[0])
     heal = story.partition(keepers[0], *others[:3], "low")
@@ -154,7 +135,7 @@ def test_a_keeper_that_began_in_one_half_misses_no_offer_that_the_other_held_bac
         story.publish(name, {ROAD: 0.95})
     story.run(60)
     story.publish("ann", {ROAD: 0.9})
-    story.run(UNAIDED_S - 70)
+    story.run(296 - 70)
     story.kill(*six)
     heal()
     story.run(GRACE_S)
@@ -164,14 +145,18 @@ def test_a_keeper_that_began_in_one_half_misses_no_offer_that_the_other_held_bac
 
 def outward(story):
     """The boxes, going outward from the roads' zone: its keepers, and then its stand-ins."""
-    ring = story.devices["f0"].router.hub.mesh.ring
-    seats = ring.nearest(story.network.city.zone_of[ROAD >> SLOT_BITS])
+    ring = story.devices["f0"].router.role.mesh.ring
+    seats = ring.seating.nearest(
+        ring.place_of[story.network.city.zone_of[ROAD >> SLOT_BITS]], ring.seating.listed
+    )
     return [ring.seating.names[seat] for seat in seats if seat in ring.seating.names]
 
 
 @pytest.mark.parametrize("place", [4, 11], ids=["stands in", "relays"])
-def test_a_hub_that_was_in_an_expert_s_half_takes_no_certainty_from_the_other(seed, place):
-    story = town(seed, boxes=12)
+def test_a_hub_that_was_in_an_expert_s_half_takes_no_certainty_from_the_other(
+    seed, deposit_s, place
+):
+    story = town(seed, deposit_s=deposit_s, boxes=12)
     boxes = outward(story)
     witness, lost = boxes[place], [*boxes[:3], boxes[10]]
     story.sever(["ann"], [witness])
@@ -184,20 +169,20 @@ def test_a_hub_that_was_in_an_expert_s_half_takes_no_certainty_from_the_other(se
     assert_poor_answers_are_labelled(ask_for(story, witness, 60))
 
 
-def test_a_keeper_that_was_owed_an_offer_hands_over_no_certainty(seed):
-    story = town(seed, boxes=12)
+def test_a_keeper_that_was_owed_an_offer_hands_over_no_certainty(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=12)
     boxes = outward(story)
     story.sever(["ann"], boxes[:-1])
     story.load(["ann"], [ROAD], 1, 15)
-    lose(story, Deliver, senders=boxes[-1:])
+    lose(story, Store, senders=boxes[-1:])
     story.publish("ann", {ROAD: 0.9})
     story.run(15)
     story.kill(*boxes[:3], boxes[-1])
     assert_poor_answers_are_labelled(ask_for(story, boxes[4], 60))
 
 
-def test_short_cuts_that_pile_up_hide_no_offer(seed):
-    story = town(seed, boxes=4)
+def test_short_cuts_that_pile_up_hide_no_offer(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=4)
     rest = ["f0", "f1", "f2"]
     mend = story.cut(["ann"], ["f3"])
     story.run(19)
@@ -216,8 +201,8 @@ def test_short_cuts_that_pile_up_hide_no_offer(seed):
     assert "low" not in vouched_for(late) and any(one.node for one in late)
 
 
-def test_a_phone_whose_files_are_restored_is_wary_of_a_cut_that_they_do_not_show(seed):
-    story = town(seed, boxes=5)
+def test_a_phone_whose_files_are_restored_is_wary_of_a_cut_that_they_do_not_show(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=5)
     ask_for(story, "bob", 5)
     backup = story.backup("bob")
     heal = story.partition("bob", "ann")
@@ -229,10 +214,13 @@ def test_a_phone_whose_files_are_restored_is_wary_of_a_cut_that_they_do_not_show
     assert_poor_answers_are_labelled(ask_for(story, "bob", 115))
 
 
-@pytest.mark.parametrize(("lost", "may_sleep"), [(5, True), (6, False)])
-def test_experts_sleep_only_while_three_quarters_of_the_list_are_heard(seed, lost, may_sleep):
-    story = town(seed, boxes=20)
-    story.kill(*[f"f{n}" for n in range(20 - lost, 20)])
+@pytest.mark.parametrize(("lost", "may_sleep"), [(6, True), (7, False)])
+def test_experts_get_receipts_only_while_two_thirds_are_heard(seed, deposit_s, lost, may_sleep):
+    story = town(seed, deposit_s=deposit_s, boxes=20)
+    keepers, others = hubs(story)
+    story.kill(*others[-lost:])
     story.run(4)
-    trust = story.devices["f0"].router.hub.mesh.trust
-    assert trust.steady and trust.has_supermajority == may_sleep
+    story.publish("ann", {ROAD: 0.9})
+    story.run(GRACE_S)
+    assert story.status(keepers[0]).gauges["steady"]
+    assert (story.status("ann").shared_s is None) == may_sleep

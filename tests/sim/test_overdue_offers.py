@@ -1,23 +1,34 @@
-"""An agent whose word to the keepers is lost, whether or not it has the road's cut-offs already."""
+"""An entry whose word to the keepers is lost, or theirs to it."""
 
 import pytest
 
-from hivewise.routing.greetings import Check, Deliver
-from hivewise.routing.params import GRACE_S, TRUST_S
+from hivewise.routing.hub.messages import Store, Stored
+from hivewise.routing.params import (
+    GRACE_S,
+    TRUST_S,
+)
 from tests.sim.poor_answers import ROAD, hubs, town
-from tests.sim.town import agent_of, any_seed, lose, shares, vouched_for
+from tests.sim.town import (
+    any_seed,
+    both_ways,
+    entry_of,
+    lose,
+    shares,
+    vouched_for,
+)
 
 
 @any_seed
-@pytest.mark.parametrize("lost", [Deliver, Check], ids=["deliveries", "checks"])
-def test_a_new_offer_at_any_agent_is_found_or_labelled_for(seed, lost):
-    story = town(seed, boxes=12)
+@both_ways
+@pytest.mark.parametrize("lost", [Store, Stored], ids=["records", "their confirmations"])
+def test_a_new_offer_at_any_agent_is_found_or_labelled_for(seed, deposit_s, lost):
+    story = town(seed, deposit_s=deposit_s, boxes=12)
     keepers, others = hubs(story)
     story.phone("best", {story.context(200): 0.5}, dialable=False, seeds=others[:1])
     story.sever(["best"], keepers)
     story.run(GRACE_S)
-    assert agent_of(story, "best") in others
-    lose(story, lost, senders=others)
+    assert entry_of(story, "best") in others
+    lose(story, lost, senders=others if lost is Store else keepers)
     story.publish("best", {ROAD: 0.9})
     story.run(GRACE_S)
     asked = story.load(["bob", *keepers], [ROAD], 4, 20)

@@ -1,40 +1,39 @@
-"""A refresh sends checksums in place of offers, and still mends a keeper's table."""
+"""Keepers that agree send each other no records, and one that differs is mended."""
 
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing.greetings import Deliver
-from hivewise.routing.params import OFFER_MEMORY_S, REFRESH_S
+from hivewise.routing.hub.messages import Fetched, Pull, Store
 from tests.sim.poor_answers import ROAD, hubs, town
-from tests.sim.town import agent_of, any_seed, listen
+from tests.sim.town import any_seed, both_ways, listen, lose
 
-pytestmark = any_seed
-
-
-def settled_town(seed):
-    """Also a keeper of the road that is not the agent of its expert."""
-    story = town(seed, boxes=6)
-    story.run(3 * REFRESH_S)
-    keeper = next(hub for hub in hubs(story)[0] if hub != agent_of(story, "low"))
-    return story, story.devices[keeper].router.hub.keeper
+pytestmark = any_seed, both_ways
 
 
-def holding_of(keeper, name):
-    return next(held for *_, held in keeper.table.rows[ROAD].entries if held.expert.name == name)
+def offers(story, keeper):
+    table = story.devices[keeper].router.role.tables.kept(
+        story.network.city.zone_of[ROAD >> SLOT_BITS]
+    )
+    return sorted(offer.confidence for offer in table.rows[ROAD].offers.values())
 
 
-def test_offers_that_stand_are_remembered_without_being_sent_again(seed):
-    story, keeper = settled_town(seed)
-    said, held = listen(story), holding_of(keeper, "low")
-    story.run(OFFER_MEMORY_S + REFRESH_S)
-    batches = [m.body for _, _, m in said if isinstance(getattr(m, "body", None), Deliver)]
-    assert batches and not any(batch.reports for batch in batches)
-    assert holding_of(keeper, "low") is held
+def test_offers_that_stand_are_remembered_without_being_sent_again(seed, deposit_s):
+    story = town(seed, boxes=6, deposit_s=deposit_s)
+    story.run(90)
+    said = listen(story)
+    story.run(223)
+    kinds = {type(getattr(message, "body", None)) for _, _, message in said}
+    assert Pull in kinds and Fetched not in kinds
+    assert (Store in kinds) != bool(deposit_s)  # only live offers are renewed so often
+    assert all(offers(story, keeper) == [300, 500] for keeper in hubs(story)[0])
 
 
-def test_a_keeper_whose_copy_differs_is_sent_the_offers_again(seed):
-    story, keeper = settled_town(seed)
-    held, zone = holding_of(keeper, "low"), story.network.city.zone_of[ROAD >> SLOT_BITS]
-    offers = held.offers
-    keeper.take([held.report(zone, offers[:12], 0.0)])
-    assert held.offers != offers
-    story.run(REFRESH_S + 1)
-    assert held.offers == offers
+def test_a_keeper_whose_copy_differs_gets_the_offers_from_a_fellow(seed, deposit_s):
+    story = town(seed, boxes=6, deposit_s=deposit_s)
+    keeper = next(hub for hub in hubs(story)[0] if hub not in story.status("low").neighbours)
+    heal = story.partition(keeper)
+    story.publish("low", {ROAD: 0.7})
+    story.run(1)
+    story.kill("low")
+    lose(story, Store, senders=story.devices)
+    heal()
+    assert offers(story, keeper) == [300, 500]
+    story.run_until(lambda: offers(story, keeper) == [300, 700], within_s=31)

@@ -7,14 +7,27 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.lab.sim.wire import SimWire
-from hivewise.routing.greetings import Check, Deliver, Delivered, Summary
 from hivewise.routing.hub.membership.pinging import PINGS_A_SECOND
-from hivewise.routing.params import GRACE_S, PING_S, PROBE_S, SEARCH_S
+from hivewise.routing.hub.messages import Store, Stored
+from hivewise.routing.messages import Deposit
+from hivewise.routing.params import (
+    GRACE_S,
+    PING_S,
+)
 from hivewise.routing.peer import Peer
+from hivewise.routing.rosters import roster_of
 from tests.sim.poor_answers import ROAD, ROADS, hubs, town
-from tests.sim.town import agent_of, any_seed, keepers, listen, lose, named, shares
+from tests.sim.town import (
+    any_seed,
+    both_ways,
+    entry_of,
+    listen,
+    lose,
+    named,
+    shares,
+)
 
-pytestmark = any_seed
+pytestmark = any_seed, both_ways
 
 
 def sent(said, kind, by=None, to=None):
@@ -34,26 +47,27 @@ def pings_of(story, name, monkeypatch):
     return times
 
 
-def remote_expert(seed):
+def remote_expert(seed, deposit_s):
     """`best` has an agent that keeps none of the roads. Returns that, and the keepers."""
-    story = town(seed, boxes=12)
+    story = town(seed, deposit_s=deposit_s, boxes=12)
     kept_by, (agent, *others) = hubs(story)
     story.phone("best", {ROADS[1]: 0.9}, dialable=False, seeds=[agent])
     story.sever(["best"], [*kept_by, *others])
     story.run(2 * GRACE_S)
-    assert agent_of(story, "best") == agent
+    story.ask("best", ROAD)
+    assert entry_of(story, "best") == agent
     return story, agent, kept_by
 
 
 def knows_best(story, keeper, road=ROAD):
-    return story.devices[keeper].router.entries().get(road) == "best"
+    return story.resolve(story.devices[keeper].router.entries().get(road, ""), road) == "best"
 
 
 # A hub's links
 
 
-def test_a_hub_pings_no_faster_for_having_more_to_ping(seed, monkeypatch):
-    story = Story(Peer, seed=seed)
+def test_a_hub_pings_no_faster_for_having_more_to_ping(seed, deposit_s, monkeypatch):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes(f"f{n}" for n in range(60))
     story.settle()
     story.kill(*named(story, "f")[1:])
@@ -63,38 +77,37 @@ def test_a_hub_pings_no_faster_for_having_more_to_ping(seed, monkeypatch):
     assert 5 * PINGS_A_SECOND < len(pings) <= 10 * PINGS_A_SECOND
 
 
-def test_a_hub_dials_a_few_at_a_time(seed):
-    story, most = Story(Peer, seed=seed), 0
+def test_a_hub_dials_a_few_at_a_time(seed, deposit_s):
+    story, most = Story(Peer, seed=seed, deposit_s=deposit_s), 0
     story.boxes(f"f{n}" for n in range(20))
     story.settle()
     story.start("f9")
     while len(story.status("f9").neighbours) < 19:
         story.run(0.002)
-        most = max(most, len(story.devices["f9"].router.links.endpoint.dialling))
+        most = max(most, len(story.devices["f9"].router.parts.links.endpoint.dialling))
     assert 1 < most <= 4
 
 
-# Deliveries and checks
+# Deliveries
 
 
-def test_a_silent_keeper_is_sent_one_batch_then_probes_and_nothing_once_it_is_absent(seed):
-    story, agent, (keeper, *_) = remote_expert(seed)
+def test_a_silent_keeper_is_sent_a_few_batches_and_nothing_once_it_is_absent(seed, deposit_s):
+    story, agent, (keeper, *_) = remote_expert(seed, deposit_s)
     story.pause(keeper)
     said = listen(story)
     story.publish("best", {ROAD: 0.9})
     story.run(5)
-    batches = [bool(one.reports) for one in sent(said, Deliver, agent, keeper)]
-    assert batches[0] and len(batches) > 1 and not any(batches[1:])
+    assert 1 < len(sent(said, Store, agent, keeper)) <= 4
     said.clear()
     story.run(3)
-    assert not sent(said, Deliver, agent, keeper)
+    assert not sent(said, Store, agent, keeper)
     story.resume(keeper)
-    story.run_until(lambda: knows_best(story, keeper), within_s=PROBE_S)
+    story.run_until(lambda: knows_best(story, keeper), within_s=3)
 
 
-def test_a_batch_that_is_lost_is_sent_again(seed):
-    story, agent, kept_by = remote_expert(seed)
-    lose(story, Deliver, senders=[agent])
+def test_a_batch_that_is_lost_is_sent_again(seed, deposit_s):
+    story, agent, kept_by = remote_expert(seed, deposit_s)
+    lose(story, Store, senders=[agent])
     story.publish("best", {ROAD: 0.9})
     story.run(0.3)
     story.network.drops = None
@@ -102,9 +115,9 @@ def test_a_batch_that_is_lost_is_sent_again(seed):
     story.run_until(lambda: all(knows_best(story, keeper) for keeper in kept_by), within_s=2)
 
 
-def test_an_offer_is_not_called_delivered_while_a_keeper_that_is_heard_lacks_it(seed):
-    story = town(seed, boxes=4)
-    lose(story, Deliver, senders=named(story, "f"))
+def test_an_offer_is_not_called_delivered_while_a_keeper_that_is_heard_lacks_it(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=4)
+    lose(story, Store, senders=named(story, "f"))
     story.publish("ann", {ROAD: 0.9})
     story.run(2 * GRACE_S)
     assert not story.status("ann").settled
@@ -112,70 +125,58 @@ def test_an_offer_is_not_called_delivered_while_a_keeper_that_is_heard_lacks_it(
     story.run_until(lambda: story.status("ann").settled, within_s=5)
 
 
-def test_a_new_keeper_leaves_questions_to_its_fellows_while_its_offers_are_on_their_way(seed):
-    story, roads = town(seed, boxes=4), [Story.context(segment) for segment in range(256)]
+def test_a_new_keeper_leaves_questions_to_its_fellows_while_its_offers_are_on_their_way(
+    seed, deposit_s
+):
+    story, roads = (
+        town(seed, deposit_s=deposit_s, boxes=4),
+        [Story.context(segment) for segment in range(256)],
+    )
     story.publish("f0", dict.fromkeys(roads, 0.8))
     story.add_box("new")
     story.settle()
-    lose(story, Deliver, senders=["f0"])
+    lose(story, Store, senders=["f0"])
     story.start("new")
     story.run_until(lambda: story.status("new").gauges["hub_links"] == 4, within_s=2, step_s=0.01)
     story.run(0.1)
     assert shares(story.load(["new"], roads, 100, 1))["f0"] >= 0.98
 
 
-def test_a_slow_keeper_is_waited_for_as_long_as_it_has_lately_taken(seed):
-    story, agent, kept_by = remote_expert(seed)
+def test_a_slow_keeper_is_waited_for_as_long_as_it_has_lately_taken(seed, deposit_s):
+    story, agent, kept_by = remote_expert(seed, deposit_s)
     story.impair(agent, delay_s=0.55)
     said = listen(story)
     for turn in range(12):
         said.clear()
         story.publish("best", {ROAD: 0.8 + turn / 100})
         story.run(3)
-    assert all(one.reports for one in sent(said, Deliver, agent))
-    assert len(sent(said, Delivered, to=agent)) >= len(kept_by)
+    assert len(kept_by) <= len(sent(said, Stored, to=agent))
+    assert len(sent(said, Store, agent)) == len(sent(said, Stored, to=agent))
 
 
-def test_a_keeper_that_restarts_is_sent_every_offer_though_no_fellow_is_left(seed):
-    story, _, kept_by = remote_expert(seed)
+def test_a_keeper_that_restarts_is_sent_every_offer_though_no_fellow_is_left(seed, deposit_s):
+    story, _, kept_by = remote_expert(seed, deposit_s)
     for keeper in kept_by:
         story.start(keeper)
     story.run_until(lambda: all(knows_best(story, k, ROADS[1]) for k in kept_by), within_s=2)
 
 
-def test_an_unanswered_check_is_put_to_another_keeper(seed):
-    story, agent, _ = remote_expert(seed)
-    lose(story, Check, senders=[agent])
-    asked, heard = set(), story.on_sent
-
-    def note(by, to, message):
-        heard(by, to, message)
-        if by == agent and isinstance(getattr(message, "body", None), Check):
-            asked.add(to)
-
-    story.on_sent = note
-    road = next(r for r in map(story.context, range(255, 0, -1)) if agent not in keepers(story, r))
-    story.publish("best", {road: 0.9})
-    story.run(PROBE_S + 1)
-    assert asked == set(keepers(story, road))
-
-
 # A phone's agent
 
 
-def expert_everywhere(seed, boxes):
-    story = town(seed, boxes=boxes)
+def expert_everywhere(seed, deposit_s, boxes):
+    story = town(seed, deposit_s=deposit_s, boxes=boxes)
     story.publish("ann", dict.fromkeys(map(story.context, range(0, 256, 8)), 0.9))
     story.run(GRACE_S)
-    return story, agent_of(story, "ann")
+    return story, entry_of(story, "ann")
 
 
 def zones_sent(said):
-    return sum(len(summary.zones) for summary in sent(said, Summary, "ann"))
+    return sum(len(deposit.records) for deposit in sent(said, Deposit, "ann"))
 
 
-def test_a_phone_that_comes_back_sends_only_what_has_changed(seed):
-    story, _ = expert_everywhere(seed, boxes=1)
+def test_a_phone_that_comes_back_sends_only_what_has_changed(seed, deposit_s):
+    story, _ = expert_everywhere(seed, deposit_s, boxes=1)
     heal = story.partition("ann")
     story.run(60)
     story.publish("ann", {ROAD: 0.9})
@@ -187,28 +188,28 @@ def test_a_phone_that_comes_back_sends_only_what_has_changed(seed):
     assert shares(story.load(["f0"], [ROAD, story.context(8)], 10, 2))["ann"] == 1
 
 
-def test_a_phone_sends_it_all_if_its_agent_has_forgotten(seed):
-    story, agent = expert_everywhere(seed, boxes=1)
+def test_a_phone_sends_it_all_if_its_agent_has_forgotten(seed, deposit_s):
+    story, agent = expert_everywhere(seed, deposit_s, boxes=1)
     story.start(agent)
     story.run(40)
     assert shares(story.load(["f0"], [story.context(8)], 10, 2))["ann"] == 1
 
 
-def test_a_silent_agent_is_left_at_once_for_news_and_otherwise_only_after_3_s(seed):
+def test_a_silent_agent_is_left_at_once_for_news_and_otherwise_only_after_3_s(seed, deposit_s):
     def moved_within(seconds, news):
-        story, agent = expert_everywhere(seed, boxes=8)
+        story, agent = expert_everywhere(seed, deposit_s, boxes=8)
         story.load(["ann"], [ROAD], 2, 3)
         story.sever(["ann"], [agent])
         story.network.call(story.devices["ann"], lambda router: router.notify("woke"))
         if news:
             story.publish("ann", {ROAD: 0.9})
-        return story.run_until(lambda: agent_of(story, "ann") != agent, within_s=seconds)
+        return story.run_until(lambda: entry_of(story, "ann") != agent, within_s=seconds)
 
-    assert moved_within(2, news=True) and moved_within(9, news=False) >= PROBE_S
+    assert moved_within(2, news=True) and moved_within(9, news=False) >= 3
 
 
-def test_an_expert_whose_news_goes_unanswered_tries_all_its_homes_at_once(seed):
-    story, _ = expert_everywhere(seed, boxes=8)
+def test_an_expert_whose_news_goes_unanswered_tries_all_its_homes_at_once(seed, deposit_s):
+    story, _ = expert_everywhere(seed, deposit_s, boxes=8)
     story.run(GRACE_S)
     homes, tried = story.status("ann").neighbours, set()
     story.partition(*homes)
@@ -221,36 +222,36 @@ def test_an_expert_whose_news_goes_unanswered_tries_all_its_homes_at_once(seed):
 # A phone's search
 
 
-def test_a_phone_pings_a_long_roster_a_part_at_a_time(seed, monkeypatch):
-    story = Story(Peer, seed=seed)
+def test_a_phone_pings_a_long_roster_a_part_at_a_time(seed, deposit_s, monkeypatch):
+    story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes(f"f{n}" for n in range(60))
     story.phone("ann", {ROAD: 0.9}, dialable=False)
     story.settle()
     story.kill(*named(story, "f"))
     story.run(40)
     pings = pings_of(story, "ann", monkeypatch)
-    story.run(5 * SEARCH_S)
+    story.run(5 * 4)
     assert len(pings) >= 5 * 60 and max(Counter(pings).values()) <= 34
 
 
-def test_a_phone_s_calls_to_a_seed_that_is_down_back_off(seed):
-    story, calls = Story(Peer, seed=seed), []
+def test_a_phone_s_calls_to_a_seed_that_is_down_back_off(seed, deposit_s):
+    story, calls = Story(Peer, seed=seed, deposit_s=deposit_s), []
     for n in range(30):
         story.fog(f"f{n}", start=False)
     ann = story.phone("ann", dialable=False, seeds=named(story, "f"))
     before = set()
     for _ in range(600):
         story.run(0.1)
-        dialling = set(ann.router.links.endpoint.dialling)
+        dialling = set(ann.router.parts.links.endpoint.dialling)
         calls += [story.now] * len(dialling - before)
         before = dialling
     pauses = [later - earlier for earlier, later in pairwise(calls)]
     assert pauses[0] < 1 and min(pauses[8:]) > 1.5 and max(pauses) < 5
 
 
-def test_an_island_s_roster_does_not_replace_the_whole_one(seed):
+def test_an_island_s_roster_does_not_replace_the_whole_one(seed, deposit_s):
     """The one hub in reach was wiped, and knows no other. The phone's seed is gone."""
-    story = town(seed, boxes=8)
+    story = town(seed, deposit_s=deposit_s, boxes=8)
     story.phone("best", {ROAD: 0.9}, dialable=False, seeds=["f7"])
     story.run(GRACE_S)
     heal = story.partition("f7", "best")
@@ -265,9 +266,9 @@ def test_an_island_s_roster_does_not_replace_the_whole_one(seed):
 
 @pytest.mark.parametrize("lost", [0, 1], ids=["no loss", "first ping lost"])
 @pytest.mark.long
-def test_a_phone_that_has_long_been_alone_dials_a_hub_before_any_standby(seed, lost):
-    story = town(seed, phones=40, links="none")
-    standbys = story.devices["bob"].router.homes.search.known().standbys
+def test_a_phone_that_has_long_been_alone_dials_a_hub_before_any_standby(seed, deposit_s, lost):
+    story = town(seed, deposit_s=deposit_s, phones=40, links="none")
+    standbys = roster_of(story.devices["bob"].router.role.homes.search.roster).standbys
     story.run(25)
     idle = [name for name in named(story, "p") if not story.status(name).neighbours]
     assert sum(story.devices[name].address in standbys for name in idle) > 3
@@ -286,12 +287,12 @@ def test_a_phone_that_has_long_been_alone_dials_a_hub_before_any_standby(seed, l
         return False
 
     story.network.drops = drops
-    within_s = (1 + lost) * (PING_S + PROBE_S / 2) + 0.3  # long rounds, and the handshake
+    within_s = (1 + lost) * (PING_S + 3 / 2) + 0.3  # long rounds, and the handshake
     story.run_until(lambda: hub in story.status("bob").neighbours, within_s=within_s)
 
 
-def test_no_phone_steps_up_while_a_busy_hub_answers_its_pings(seed):
-    story = town(seed, boxes=15)
+def test_no_phone_steps_up_while_a_busy_hub_answers_its_pings(seed, deposit_s):
+    story = town(seed, deposit_s=deposit_s, boxes=15)
     story.phone("spare", {ROAD: 0.9})
     story.run(GRACE_S)
     story.kill("spare")

@@ -1,0 +1,145 @@
+"""A table that no fellow can make whole: when its labels end by themselves, and when they must not."""
+
+from dataclasses import replace
+
+import pytest
+
+from hivewise.lab.sim.story import Story, grid_city
+from hivewise.pki.identity import key_mark
+from hivewise.routing.hub import seals
+from hivewise.routing.peer import Peer
+from tests.deposits.town import ROAD, Town
+
+LABELS_S = 135
+
+
+def declare_lost(town, via, *zones):
+    authority = town.network.authority
+    authority._issue(authority.current.contents.losing(zones, authority.current.number + 1))
+    town.hand_list(via)
+
+
+def stuck_zones(town, box):
+    return [int(z) for one in town.status(box).warnings for z in one.split("`")[1].split()[4:]]
+
+
+@pytest.mark.parametrize(("one_by_one", "within_s"), [(False, LABELS_S), (True, 260)])
+def test_a_new_network_vouches_though_init_is_never_called(one_by_one, within_s):
+    story, boxes = Story(Peer), [f"f{n}" for n in range(8)]
+    for box in boxes:
+        story.fog(box, late=one_by_one)
+    story.run(5)
+    story.phone("ann", {ROAD: 0.8}, dialable=False)
+    story.run(5)
+    story.pause("ann")
+    story.run(within_s - 10)
+    assert all(story.ask(box, ROAD).vouched for box in boxes)
+    assert not any(story.status(box).gauges["zones_catching_up"] for box in boxes)
+
+
+def test_boxes_that_come_from_a_release_without_deposits_vouch_though_they_restart_again():
+    town = Town()
+    town.kill(*town.devices)
+    for device in town.devices.values():
+        device.shelf, device.memory = {}, b"what another release remembered"
+    for name in [*town.devices, *town.all_boxes]:
+        town.start(name)
+        town.run(0.2)
+    town.run(LABELS_S)
+    assert town.says("f0") == ("ann", None)
+
+
+def test_a_new_register_begins_afresh_but_an_earlier_one_has_lost_its_deposits():
+    town, reasons = Town(4), []
+    town.run(10)
+    for city in grid_city(17), None:
+        for name in town.devices:
+            town.remap(name, city)
+        town.run(LABELS_S)
+        reasons.append(town.says("f0"))
+    assert reasons == [("ann", None), ("ann", "catching_up")]
+
+
+def test_new_boxes_do_not_take_their_empty_disks_for_a_new_network():
+    town = Town(4)
+    town.pause("ann")
+    town.run(10)
+    for box in town.all_boxes:
+        town.wipe(box)
+    town.all_boxes += [town.add_box(f"f{n}").name for n in range(4, 16)]
+    town.run(270)
+    assert {town.says(box)[1] for box in town.keepers()} == {"catching_up"}
+
+
+@pytest.mark.parametrize("how", ["wipe", "kill"])
+def test_the_operator_ends_the_labels_of_just_the_zones_that_it_names(how):
+    town = Town(12)
+    town.pause("ann")
+    town.run(10)
+    for box in town.keepers():
+        getattr(town, how)(box)
+    town.run(LABELS_S + 5)
+    keeper, zone = town.keepers()[0], town.network.city.zone_of[7]
+    stuck = stuck_zones(town, keeper)
+    assert town.says(keeper) == ("bob", "catching_up") and zone in stuck
+    declare_lost(town, keeper, zone)
+    town.run(5)
+    assert town.said_for(3) == {("bob", None)}
+    assert set(stuck_zones(town, keeper)) == set(stuck) - {zone} != set()
+
+
+@pytest.mark.parametrize("how", ["wipe", "restore"])
+def test_that_word_does_not_cover_disks_that_are_lost_later(how):
+    town = Town(2)
+    town.run(10)
+    backups = {box: town.backup(box) for box in town.all_boxes}
+    declare_lost(town, "f0")
+    town.run(5)
+    town.publish("bob", {ROAD: 0.95})
+    town.until_receipt("bob")
+    town.pause("bob")
+    for box in town.all_boxes:
+        town.wipe(box) if how == "wipe" else town.restore(box, backups[box])
+    town.hand_list("f0")
+    town.run(LABELS_S)
+    assert town.says("f0") == ("ann", "catching_up")
+
+
+def test_a_box_that_is_told_to_take_no_deposits_serves_none_from_its_disk():
+    town = Town(1)
+    town.run(5)
+    town.pause("ann", "bob")
+    box = town.devices["f0"]
+    box.settings = replace(box.settings, deposit_s=0)
+    town.start("f0")
+    town.run(8)
+    assert town.says("f0")[0] is None
+
+
+def revoke(town, box, marks):
+    device = town.devices[box]
+    for mark in marks:
+        town.network.call(device, lambda _, m=mark: device.wire.revocations.revoke(f" {m:x}", False))
+
+
+@pytest.mark.source
+def test_a_start_hashes_no_revoked_key(monkeypatch):
+    town, hashed = Town(4), []
+    revoke(town, "f0", range(1, 50))
+    town.run(10)
+    monkeypatch.setattr(seals, "seal_of", lambda *pair: hashed.append(pair))
+    town.start("f0")
+    town.publish("bob", {ROAD: 0.95})
+    town.run(10)
+    assert town.says("f0")[0] == "bob" and not hashed
+
+
+def test_a_fellow_that_missed_a_revocation_does_not_bring_the_deposit_back_after_a_start():
+    town = Town(2)
+    town.run(10)
+    town.kill("ann", "f1")
+    revoke(town, "f0", [key_mark(town.devices["ann"].alias_key)])
+    town.run(5)
+    town.start("f0")
+    town.start("f1")
+    assert "ann" not in {node for box in town.all_boxes for node, _ in town.said_for(8, box)}

@@ -1,0 +1,95 @@
+"""A receipt comes within 10 s wherever a phone reaches two thirds of the hubs, and nowhere else."""
+
+import pytest
+
+from hivewise.routing.hub.messages import Fetched, Store
+from tests.deposits.town import ROAD, Town
+from tests.sim.town import any_seed, lose
+
+pytestmark = any_seed
+
+
+def has_no_receipt(town, name):
+    town.publish(name, {ROAD: 0.95})
+    town.run(45)
+    return town.status(name).shared_s is not None
+
+
+@pytest.mark.parametrize("lease_s", [86_400, 0])
+@pytest.mark.parametrize(("boxes", "sides", "dead"), [(2, 2, 0), (3, 3, 0), (6, 2, 1), (12, 3, 2)])
+def test_a_phone_gathers_it_from_sides_that_cannot_reach_each_other(seed, lease_s, boxes, sides, dead):
+    town = Town(boxes, lease_s, seed)
+    town.run(10)
+    town.kill(*town.keepers()[:dead])
+    for first in range(sides):
+        side = town.all_boxes[first::sides]
+        town.sever(side, [box for box in town.all_boxes if box not in side])
+    town.publish("ann", {ROAD: 0})
+    town.until_receipt("ann")
+    town.kill("ann")
+    town.run(10)
+    assert "ann" not in {town.ask(box, ROAD).node for box in town.keepers()}
+
+
+def test_two_sides_that_are_under_two_thirds_together_give_none(seed):
+    town = Town(4, seed=seed)
+    town.run(10)
+    town.partition("f2", "f3")
+    town.sever(["f0"], ["f1"])
+    assert has_no_receipt(town, "bob")
+
+
+def test_a_keeper_that_is_heard_but_takes_nothing_in_holds_up_no_receipt_and_labels(seed):
+    town = Town(seed=seed)
+    town.run(10)
+    deaf = town.keepers()[0]
+    town.sever(["bob"], [deaf])
+    lose(town, (Store, Fetched), senders=town.all_boxes)
+    drops = town.network.drops
+    town.network.drops = lambda by, to, *more: drops(by, to, *more) and to.name == deaf
+    town.publish("bob", {ROAD: 0.95})
+    town.until_receipt("bob")
+    assert town.status(deaf).gauges["zones_catching_up"]
+    town.run(10)
+    assert town.says(deaf) != ("ann", None)
+    town.network.drops = None
+    town.run_until(lambda: not town.status(deaf).gauges["zones_catching_up"], 10)
+
+
+@pytest.mark.parametrize("retired", [2, 3])
+def test_retiring_most_boxes_does_not_stop_them_even_after_a_restart(seed, retired):
+    town = Town(4, seed=seed)
+    town.run(10)
+    for box in town.all_boxes[-retired:]:
+        town.retire(box, via="f0")
+    town.run(5)
+    town.kill(*town.all_boxes)
+    for box in town.all_boxes[:-retired]:
+        town.start(box)
+    town.publish("bob", {ROAD: 0.95})
+    town.until_receipt("bob")
+
+
+def test_a_network_that_has_grown_gives_them_without_its_first_boxes(seed):
+    town = Town(2, seed=seed)
+    for n in range(2, 8):
+        town.all_boxes.append(town.add_box(f"f{n}").name)
+    town.said_for(10, "bob")
+    town.kill("f0", "f1")
+    town.publish("bob", {ROAD: 0.95})
+    town.until_receipt("bob")
+
+
+@pytest.mark.parametrize("change", ["retired", "outnumbered"])
+def test_none_is_given_while_boxes_that_have_not_heard_of_a_new_list_can_vouch(seed, change):
+    town = Town(4, seed=seed)
+    town.run(10)
+    heal = town.partition("f2", "f3", "cat")
+    for box in ("f2", "f3") if change == "retired" else ():
+        town.retire(box, via="f0")
+    for n in range(4, 10) if change == "outnumbered" else ():
+        town.add_box(f"f{n}")
+    assert has_no_receipt(town, "bob")
+    assert town.says("f3") == ("ann", None)
+    heal()
+    town.until_receipt("bob")
