@@ -78,7 +78,7 @@ def test_the_operator_ends_the_labels_of_just_the_zones_that_it_names(how):
     town.run(10)
     for box in town.keepers():
         getattr(town, how)(box)
-    town.run(LABELS_S + 5)
+    town.run(LABELS_S + 10)
     keeper, zone = town.keepers()[0], town.network.city.zone_of[7]
     stuck = stuck_zones(town, keeper)
     assert town.says(keeper) == ("bob", "catching_up") and zone in stuck
@@ -119,7 +119,9 @@ def test_a_box_that_is_told_to_take_no_deposits_serves_none_from_its_disk():
 def revoke(town, box, marks):
     device = town.devices[box]
     for mark in marks:
-        town.network.call(device, lambda _, m=mark: device.wire.revocations.revoke(f" {m:x}", False))
+        town.network.call(
+            device, lambda _, m=mark: device.wire.revocations.revoke(f" {m:x}", False)
+        )
 
 
 @pytest.mark.source

@@ -17,7 +17,9 @@ def has_no_receipt(town, name):
 
 @pytest.mark.parametrize("lease_s", [86_400, 0])
 @pytest.mark.parametrize(("boxes", "sides", "dead"), [(2, 2, 0), (3, 3, 0), (6, 2, 1), (12, 3, 2)])
-def test_a_phone_gathers_it_from_sides_that_cannot_reach_each_other(seed, lease_s, boxes, sides, dead):
+def test_a_phone_gathers_it_from_sides_that_cannot_reach_each_other(
+    seed, lease_s, boxes, sides, dead
+):
     town = Town(boxes, lease_s, seed)
     town.run(10)
     town.kill(*town.keepers()[:dead])

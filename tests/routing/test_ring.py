@@ -147,17 +147,22 @@ def test_a_volunteer_that_is_left_over_among_boxes_moves_no_zone():
     assert keepers_of(seating, seating.listed | volunteers) == keepers_of(seating, seating.listed)
 
 
-@pytest.mark.parametrize(
-    ("boxes", "sectors", "most"), [(16, 4, 1), (60, 6, 1), (60, 2, 3), (200, 8, 1)]
-)
+@pytest.mark.parametrize(("boxes", "sectors", "mean"), [(16, 4, 3), (60, 6, 5), (200, 8, 6.5)])
 @any_seed
-def test_keepers_lie_in_different_sectors_in_any_order_of_enrolment(seed, boxes, sectors, most):
+def test_keepers_lie_in_different_sectors_in_any_order_of_enrolment(seed, boxes, sectors, mean):
     seating = listing(
         boxes, sectors=Random(seed).sample([f"s{n % sectors}" for n in range(boxes)], boxes)
     )
-    for keepers in keepers_of(seating, seating.listed).values():
-        counts = Counter(seating.sector_of[seat] for seat in keepers)
-        assert len(keepers) == keepers_among(boxes) and max(counts.values()) == most
+    plain = listing(boxes)
+    spread, by_chance = (
+        [
+            len({seating.sector_of[s] for s in seats})
+            for seats in keepers_of(one, one.listed).values()
+        ]
+        for one in (seating, plain)
+    )
+    assert all(map(int.__ge__, spread, by_chance)) and sum(spread) > sum(by_chance)
+    assert sum(spread) / len(spread) >= mean
 
 
 @pytest.mark.parametrize(

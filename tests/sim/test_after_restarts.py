@@ -12,7 +12,7 @@ from hivewise.routing.params import (
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, both_ways, keepers, listen, mesh_of, named
 
-pytestmark = any_seed, both_ways
+pytestmark = [any_seed, both_ways]
 
 ROAD = Story.context(7)
 ELSEWHERE = {Story.context(segment, hour): 0.9 for segment in (200, 201) for hour in range(8)}

@@ -29,7 +29,7 @@ from tests.sim.town import (
     vouched_for,
 )
 
-pytestmark = any_seed, both_ways
+pytestmark = [any_seed, both_ways]
 
 
 def gauge(story, name, hubs):

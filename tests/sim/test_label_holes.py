@@ -19,7 +19,7 @@ from tests.sim.poor_answers import (
 )
 from tests.sim.town import any_seed, both_ways, entry_of, lose, vouched_for
 
-pytestmark = any_seed, both_ways
+pytestmark = [any_seed, both_ways]
 
 
 def test_an_asker_falls_idle_while_it_is_cut_off_with_an_expert(seed, deposit_s):

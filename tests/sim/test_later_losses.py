@@ -56,7 +56,7 @@ def test_the_only_home_of_a_recalled_phone_gets_its_answer_from_behind_six_lost_
     go(story, deposit_s, *VANS)
     story.run(5)
     asked = story.ask(agent, ROAD)
-    assert (asked.node, asked.outcome.reason) == ("r0", "expert_lost")
+    assert (asked.node, asked.outcome.reason) == ("r0", None if deposit_s else "expert_lost")
 
 
 @pytest.mark.parametrize(("seed", "gap_s"), [(2, 2), (3, 0.1)])

@@ -19,7 +19,7 @@ from tests.sim.town import (
     revoke,
 )
 
-pytestmark = any_seed, both_ways
+pytestmark = [any_seed, both_ways]
 ROAD = Story.context(7)
 
 

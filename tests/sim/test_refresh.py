@@ -5,7 +5,7 @@ from hivewise.routing.hub.messages import Fetched, Pull, Store
 from tests.sim.poor_answers import ROAD, hubs, town
 from tests.sim.town import any_seed, both_ways, listen, lose
 
-pytestmark = any_seed, both_ways
+pytestmark = [any_seed, both_ways]
 
 
 def offers(story, keeper):

@@ -27,7 +27,7 @@ from tests.sim.town import (
     shares,
 )
 
-pytestmark = any_seed, both_ways
+pytestmark = [any_seed, both_ways]
 
 
 def sent(said, kind, by=None, to=None):

@@ -24,7 +24,7 @@ def test_some_order_of_faults_breaks_it_without_any_one_clause(clause):
 
 @pytest.mark.parametrize("module", [RULE, CLOCK])
 def test_every_part_of_the_rule_has_a_clause_that_is_taken_out(module):
-    texts, source = [c.without.text for c in CLAUSES.values() if c.without.text], SOURCES[module]
+    texts, source = [one.text for _, one, _ in CLAUSES.values() if one.text], SOURCES[module]
     parts = [n for n in ast.parse(source).body if isinstance(n, ast.FunctionDef | ast.ClassDef)]
     sources = {part.name: ast.get_source_segment(source, part) for part in parts}
     assert [name for name, part in sources.items() if not any(t in part for t in texts)] == []

@@ -1,7 +1,7 @@
 """Which hubs keep each zone, and which link to each other: pure functions of the list and the map.
 
 Zones and hubs lie on one ring. A zone falls to the nearest listed hubs, present or not, so a death
-moves nothing. It passes by a hub whose sector already has its share of them.
+moves nothing. They are of different sectors where that can be done nearby.
 
 A set of hubs is an integer with a bit for each *seat*. The first seats are for volunteers.
 """
@@ -9,6 +9,7 @@ A set of hubs is an integer with a bit for each *seat*. The first seats are for 
 from bisect import bisect_left
 from collections.abc import Iterator
 from functools import lru_cache
+from itertools import islice
 from typing import Final
 from zlib import crc32
 
@@ -23,8 +24,6 @@ NOTHING: Final[Range] = (0, 0)
 EVERYTHING: Final[Range] = (0, ZONES)
 _SHORT_LIST: Final = 19
 """With six keepers, a hub of so few could hold half of the city's offers."""
-_UNEVEN: Final = 1.25
-"""To spread a zone's keepers, a small sector's boxes may keep about this many fair shares."""
 _GOLDEN: Final = 0x9E3779B9
 
 
@@ -73,21 +72,11 @@ def keepers_among(hubs: int) -> int:
     return min(hubs, 4 if hubs <= _SHORT_LIST else 6 if hubs <= FULL_MESH else 8)
 
 
-def _quotas(sizes: dict[str, int], hubs: int) -> dict[str, int]:
-    """How many of a zone's keepers each sector may have: as few as leave enough for each zone, and
-    overload no small sector. Boxes with no sector have no quota.
+def candidates_among(hubs: int) -> int:
+    """A zone's keepers are among so many nearest hubs. With more they would lie in more sectors,
+    but a hub that has no neighbour of its own sector could become a central index.
     """
-    count, quotas = keepers_among(hubs), dict.fromkeys(sorted(sizes), 1)
-    quotas[""] = count
-    able = {sector: _UNEVEN * count * sizes.get(sector, 0) / max(hubs, 1) for sector in quotas}
-    while sum([min(quotas[one], able[one], size) for one, size in sizes.items()]) < count - 1e-9:
-        room = [
-            (quotas[one], -size, one)
-            for one, size in sizes.items()
-            if quotas[one] < min(able[one], size)
-        ]
-        quotas[min(room)[2]] += 1
-    return quotas
+    return max(keepers_among(hubs), min(2 * keepers_among(hubs), 2 * hubs // 5))
 
 
 class Seating:
@@ -113,10 +102,6 @@ class Seating:
         """For drawing rosters."""
         self.places = [place_of(seat) for seat in self.order]
         self._circle = sorted(self.holders, key=place_of)
-        self._sectors: dict[str, int] = {}
-        for seat, sector in self.sector_of.items():
-            self._sectors[sector] = self._sectors.get(sector, 0) | 1 << seat
-        self._quotas: dict[int, dict[str, int]] = {}
 
     def nearest(self, place: int, members: int) -> Iterator[int]:
         """The members of a list in use, going outward from a place on the ring."""
@@ -133,19 +118,15 @@ class Seating:
                 yield seat
 
     def keepers(self, place: int, members: int) -> list[int]:
-        """Of the zone at that place, by the list with these members. The nearest is first."""
-        hubs, found = members.bit_count(), list[int]()
-        if members not in self._quotas:
-            sizes = {name: (seats & members).bit_count() for name, seats in self._sectors.items()}
-            self._quotas[members] = _quotas(sizes, hubs)
-        quotas, sectors = self._quotas[members], list[str]()
-        for seat in self.nearest(place, members):
-            if len(found) == keepers_among(hubs):
-                break
-            if sectors.count(sector := self.sector_of[seat]) < quotas[sector]:
-                found.append(seat)
-                sectors.append(sector)
-        return found
+        """Of the zone at that place, by the list with these members: the nearest hub of each
+        sector, and then the next of each.
+        """
+        hubs, ranked, sectors = members.bit_count(), [], list[str]()
+        for rank, seat in enumerate(islice(self.nearest(place, members), candidates_among(hubs))):
+            sector = self.sector_of[seat]
+            ranked.append((sectors.count(sector) if sector else 0, rank, seat))
+            sectors.append(sector)
+        return [seat for _, _, seat in sorted(ranked)[: keepers_among(hubs)]]
 
     def lists_since(self, number: int) -> list[int]:
         """The members of that list and of each later one. The newest is first."""

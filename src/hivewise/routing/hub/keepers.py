@@ -4,12 +4,13 @@ So a death moves nothing. Only while too few of those are present do the next hu
 """
 
 from bisect import bisect_left
+from collections.abc import Callable
 from itertools import islice
 
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
 from hivewise.routing.params import FULL_MESH, LIVE_KEEPERS
-from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, place_of, seats_in
+from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, candidates_among, place_of, seats_in
 
 
 class Keepers:
@@ -19,7 +20,7 @@ class Keepers:
         self._seating = mesh.ring.seating
 
     def listed(self, zone: int) -> list[int]:
-        """The nearest first."""
+        """By the list alone, so every hub that has it names the same, in the same order."""
         ring = self._mesh.ring
         if ring.seating is not self._seating:
             self._listed, self._seating = {}, ring.seating
@@ -45,14 +46,26 @@ class Keepers:
         return [*listed, *stand_ins[:lacking]]
 
     def own_zones(self) -> list[int]:
-        """A listed hub's lie together, around its own place on the ring. They are in its order."""
-        city, own = self._host.city, self._mesh.seat
+        own = self._mesh.seat
+        zones = self._host.city.zones if own < FIRST_LISTED else self._around(self._may_keep)
+        return [zone for zone in zones if own in self.of(zone)]
+
+    def own_run(self) -> list[int]:
+        """Those of a listed hub's zones that lie together. Sectors may give it others beyond."""
+        return self._around(lambda zone: self._mesh.seat in self.of(zone))
+
+    def _may_keep(self, zone: int) -> bool:
+        ring, own = self._mesh.ring, self._mesh.seat
+        nearest = ring.seating.nearest(ring.place_of[zone], ring.seating.listed)
+        return own in self.of(zone) or own in islice(nearest, candidates_among(ring.seating.count))
+
+    def _around(self, holds: Callable[[int], bool]) -> list[int]:
+        """The zones on both sides of this hub's place, as far as that holds, in the ring's order."""
+        city = self._host.city
         zones, found = city.zones, list[int]()
-        if own < FIRST_LISTED:
-            return [zone for zone in zones if own in self.of(zone)]
-        start = bisect_left(zones, city.zone_from(place_of(own)))
+        start = bisect_left(zones, city.zone_from(place_of(self._mesh.seat)))
         for index, step in (start, 1), (start - 1, -1):
-            while len(found) < len(zones) and own in self.of(zone := zones[index % len(zones)]):
+            while len(found) < len(zones) and holds(zone := zones[index % len(zones)]):
                 found.append(zone)
                 index += step
             found.reverse()

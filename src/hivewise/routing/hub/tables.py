@@ -88,9 +88,9 @@ class Tables:
                 gained |= self.kept(zone) is None
                 self._take_on(zone)
         self._list_number, self.range = number, NOTHING
-        if zones and self._mesh.seat >= FIRST_LISTED:
-            everything = len(zones) == len(self._host.city.zones)
-            self.range = EVERYTHING if everything else (zones[0], zones[-1] + 1)
+        if self._mesh.seat >= FIRST_LISTED and (run := keepers.own_run()):
+            everything = len(run) == len(self._host.city.zones)
+            self.range = EVERYTHING if everything else (run[0], run[-1] + 1)
         if gained:
             self._announced = 0, False
             self.on_gain()
