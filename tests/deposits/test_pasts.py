@@ -1,4 +1,4 @@
-"""A table that no fellow can make whole: when its labels end by themselves, and when they must not."""
+"""A table that no fellow can make whole: when its labels end, and when they must not."""
 
 from dataclasses import replace
 

@@ -1,9 +1,8 @@
 """A poor answer goes unlabelled, though a better offer has stood in reach for a whole grace."""
 
 import pytest
-from spec.short_cuts import Piles
 
-from hivewise.routing.messages import Deposit
+from hivewise.routing.messages import CheckIn, Deposit
 from hivewise.routing.params import GRACE_S, ROSTER_HUBS, TRUST_S
 from hivewise.routing.rosters import roster_of
 from tests.known.issues import known_issue, should, unless_spared
@@ -50,13 +49,16 @@ def test_a_box_moves_while_a_phone_is_blocked_from_all_the_others(struck):
 
 
 @unless_spared("a phone is not told of a new box in a moment between two cuts")
-def test_a_phone_that_missed_a_new_box_reaches_its_old_one_only_for_a_moment(struck):
-    story = town(1, boxes=1)
+@pytest.mark.parametrize(("deposit_s", "enough_s"), [(0, GRACE_S), (86_400, 70)])
+def test_a_phone_that_missed_a_new_box_reaches_its_old_one_only_for_a_moment(
+    struck, deposit_s, enough_s
+):
+    story = town(1, boxes=1, deposit_s=deposit_s)
     heal = story.partition("ann")
     story.add_box("new")
     story.run(TRUST_S)
     heal()
-    story.run(0.3 if struck else GRACE_S)
+    story.run(0.3 if struck else enough_s)
     story.sever(["ann"], ["f0"])
     story.run(TRUST_S)
     story.publish("ann", {ROAD: 0.9})
@@ -109,27 +111,25 @@ def test_an_expert_is_blocked_from_each_home_that_it_turns_to_before_it_has_deli
     should_label_poor_answers(asked)
 
 
-@unless_spared("cuts that fall between a resting phone's beacons are not seen")
-def test_an_asker_and_an_expert_are_cut_off_together_but_for_the_moment_of_each_beacon(struck):
+@unless_spared("cuts that fall between an asker's check-ins are not seen")
+def test_an_asker_and_an_expert_are_cut_off_together_but_for_the_moment_of_each_check_in(struck):
     story = town(1, boxes=4, links="none")
     story.run(60)
     story.ask("bob", ROAD)
     story.run(6)
-    beacons = []
-    story.network.on_send = lambda _, to, __: beacons.extend([story.now] * (to.name == "bob"))
-    story.run_until(lambda: beacons, 5, step_s=0.001)
-    story.run(0.02)
-    heal = story.partition("bob", "ann")
+    heals = [story.partition("bob", "ann")]
+
+    def let_a_check_in_through(by, to, message):
+        if struck and by == "bob" and isinstance(message, CheckIn):
+            heals.pop()()
+            story.network.at(story.now + 0.01, lambda: heals.append(story.partition("bob", "ann")))
+
+    story.on_sent = let_a_check_in_through
     story.publish("ann", {ROAD: 0.9})
-    for turn in range(1, 7):
-        story.run(beacons[0] + turn * 2.0 - 0.03 - story.now)
-        if struck:
-            heal()
-        story.run(0.06)
-        if struck:
-            heal = story.partition("bob", "ann")
+    story.run(GRACE_S + 0.6)
+    story.on_sent = None
     story.partition("ann")
-    heal()
+    heals.pop()()
     should_label_poor_answers(ask_for(story, "bob", 5))
 
 

@@ -103,7 +103,9 @@ def test_a_keeper_does_not_ask_over_a_link_that_the_expert_left_while_it_was_cut
     story = Story(Peer, seed=seed, deposit_s=deposit_s, links="none")
     story.boxes(f"f{n}" for n in range(16))
     story.phone("ann", {ROAD: 0.8}, dialable=False, live=True)
-    keeper = min({*keepers_once_settled(story)} & {*homes_of(story, "ann")})
+    kept_by = keepers_once_settled(story)
+    story.run(GRACE_S)
+    keeper = min({*kept_by} & {*homes_of(story, "ann")})
     story.sever(["ann"], [keeper])
     story.network.call(
         story.devices["ann"], lambda router: router.parts.links.all[keeper].suspect()

@@ -10,6 +10,7 @@ from hivewise.lab.sim.wire import SimWire
 from hivewise.routing.greetings import Hello
 from hivewise.routing.hub.membership.pinging import PINGS_A_SECOND
 from hivewise.routing.interface import AlreadyInitialised
+from hivewise.routing.messages import CheckIn
 from hivewise.routing.params import (
     FULL_MESH,
     GRACE_S,
@@ -220,10 +221,12 @@ def test_one_dead_box_in_four_labels_nothing_and_keeps_no_phone_awake(seed, depo
         revoke(story, "f3", at="f0")
     story.run(160)
     packets.clear()
+    said = listen(story)
     for _ in range(3):
         story.run(40)
         assert story.ask("bob", ROAD).vouched
-    assert 0 < len(packets) < 120 / 3  # awake, its probes alone would be that many
+    check_ins = [one for by, _, one in said if by == "low" and isinstance(one, CheckIn)]
+    assert 0 < len(packets if deposit_s else check_ins) < 40  # in doubt, it checks in 60 times
     assert gauge(story, "hubs_missing", ["f0", "f1", "f2"]) == {0 if revoked else 1}
 
 
@@ -277,7 +280,8 @@ def test_a_second_init_is_refused_though_every_hub_has_restarted(seed, deposit_s
         story.start(name)
     with pytest.raises(AlreadyInitialised):
         story.network.call(story.devices[hub], lambda router: router.init())
-    assert_poor_answers_are_labelled(ask_for(story, hub, 35))
+    asked = ask_for(story, hub, 35)
+    assert any(one.node for one in asked) and not vouched_for(asked)
 
 
 def test_a_second_init_on_a_wiped_box_excuses_nothing_once_it_meets_the_others(seed, deposit_s):
@@ -364,4 +368,5 @@ def test_hubs_do_not_keep_calling_a_seed_that_is_no_hub(seed, deposit_s):
     story.run(GRACE_S)
     said = listen(story)
     story.run(60)
-    assert not [to for by, to, message in said if by == "rider" and isinstance(message, Hello)]
+    hellos = [to for by, to, message in said if by == "rider" and isinstance(message, Hello)]
+    assert len(hellos) <= bool(deposit_s)  # its own check-in

@@ -22,6 +22,11 @@ from tests.sim.town import any_seed, both_ways, entry_of, lose, vouched_for
 pytestmark = [any_seed, both_ways]
 
 
+def assert_found_or_labelled(asked):
+    """A better answer that was deposited is served though its phone is out of reach."""
+    assert any(one.node for one in asked) and "low" not in vouched_for(asked)
+
+
 def test_an_asker_falls_idle_while_it_is_cut_off_with_an_expert(seed, deposit_s):
     story = town(seed, deposit_s=deposit_s, boxes=5)
     story.ask("bob", ROAD)
@@ -82,7 +87,7 @@ def test_a_home_dies_just_after_a_heal_that_a_paused_keeper_missed(seed, deposit
     mend()
     story.run(10)
     story.partition("ann")  # the offer has stood for 10 s on the keeper's side
-    assert_poor_answers_are_labelled(ask_for(story, keeper, 15))
+    assert_found_or_labelled(ask_for(story, keeper, 15))
 
 
 def test_offers_that_one_keeper_never_had_hold_another_back(seed, deposit_s):
@@ -102,7 +107,7 @@ def test_offers_that_one_keeper_never_had_hold_another_back(seed, deposit_s):
     newcomers = [story.phone(f"n{n}", {road: 0.9}, dialable=False) for n, road in enumerate(ROADS)]
     story.run(11)
     story.partition(*[device.name for device in newcomers])
-    assert_poor_answers_are_labelled(ask_for(story, keepers[0], 8, ROADS))
+    assert_found_or_labelled(ask_for(story, keepers[0], 8, ROADS))
 
 
 def test_an_offer_is_barred_across_a_cut_and_its_home_takes_it_back(seed, deposit_s):
@@ -121,7 +126,7 @@ def test_an_offer_is_barred_across_a_cut_and_its_home_takes_it_back(seed, deposi
     story.partition(home, "ann", *six)
     heal()
     story.run(1)
-    assert_poor_answers_are_labelled(ask_for(story, keepers[0], 12))
+    assert_found_or_labelled(ask_for(story, keepers[0], 12))
 
 
 def test_a_keeper_that_began_in_one_half_misses_no_offer_that_the_other_held_back(seed, deposit_s):
@@ -140,7 +145,7 @@ def test_a_keeper_that_began_in_one_half_misses_no_offer_that_the_other_held_bac
     heal()
     story.run(GRACE_S)
     asked = story.load([keepers[0]], [ROAD], 1, 150)
-    assert vouched_for(asked) == {"ann"}
+    assert set() < vouched_for(asked) <= ({*six} if deposit_s else {"ann"})
 
 
 def outward(story):

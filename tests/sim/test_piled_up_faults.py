@@ -24,11 +24,15 @@ def homes(story, *phones):
 
 
 def begin_alone_with_the_expert(story):
+    """Returns the entry that each of the two had."""
+    story.ask("ann", ROAD)
     keep_asking(story, 8)
+    entries = {name: entry_of(story, name) for name in ("ann", "bob")}
     heal = story.partition("ann", "bob")
     story.publish("ann", {ROAD: 0.9})
     keep_asking(story, 4.6)
     heal()
+    return entries
 
 
 def assert_no_poor_answer_is_vouched_for(asked):
@@ -42,16 +46,14 @@ def test_an_asker_is_alone_with_an_expert_and_then_the_keepers_are_cut_off(seed,
     begin_alone_with_the_expert(story)
     heal = story.partition(*keepers)
     keep_asking(story, 5.6)
-    story.partition("ann", *{entry_of(story, "ann")} - {*keepers})
+    story.partition("ann", *{*homes(story, "ann")} - {*keepers})
     heal()
     assert_no_poor_answer_is_vouched_for(ask_for(story, "bob", 40))
 
 
 def test_an_asker_is_alone_with_an_expert_and_then_with_one_home_too(seed, deposit_s):
     story = town(seed, deposit_s=deposit_s, boxes=4)
-    begin_alone_with_the_expert(story)
-    theirs = [entry_of(story, "ann"), *homes(story, "ann")]
-    home = next(name for name in theirs if name in homes(story, "bob"))
+    home = begin_alone_with_the_expert(story)["bob"]
     heal = story.partition("ann", "bob", home)
     keep_asking(story, 5.5)
     story.partition("ann", home)
@@ -97,7 +99,8 @@ def test_the_keepers_are_back_from_a_cut_but_the_hub_that_had_the_offer_has_rest
     heal = story.partition(*keepers)
     keep_asking(story, 5.6)
     story.partition("ann")
-    story.start(entry_of(story, "ann"))
+    for home in homes(story, "ann"):
+        story.start(home)
     heal()
     assert_no_poor_answer_is_vouched_for(ask_for(story, "bob", 40))
 

@@ -22,7 +22,7 @@ so it serves sleepers only for `SERVE_S` after that, and never on the word of it
 from math import inf
 from typing import Final
 
-from hivewise.routing.params import ACTIVE_S, EPOCH_S, LAST_RESORT_S, PRESENT_S, TRUST_S
+from hivewise.routing.params import ACTIVE_S, EPOCH_S, GRACE_S, LAST_RESORT_S, PRESENT_S, TRUST_S
 from hivewise.routing.ring import Seating, seats_in
 
 SETTLE_S: Final = PRESENT_S
@@ -38,8 +38,11 @@ POLL_S: Final = EPOCH_S
 """Sides that give a receipt together must all speak within this time."""
 SERVE_S: Final = LAST_RESORT_S - PRESENT_S
 """How long a keeper that can hear of no erase goes on answering for sleepers."""
-GAP_S: Final = 6.0
+GAP_S: Final = 6.6
 """An asker that is out of touch for longer labels. An offer needs the rest of the grace."""
+SILENCE_S: Final = 2.6
+"""An asker hears a hub more often, if all is well. Longer silences in one grace add up to a gap,
+since an expert beside it may have missed the moments between them."""
 
 
 # A set of hubs is an integer with a bit for each seat. `lists` has the members of every list that
@@ -262,29 +265,37 @@ class Whereabouts:
     def __init__(self, now: float, doubtful: bool) -> None:
         """It is `doubtful` if its disk says so, or if that is wiped or restored."""
         self.born_at = self.active_until = -inf
-        self._placed_at = now
+        self._placed_at = self._heard_at = now
+        self._silences: list[tuple[float, float]] = []
         self._doubt_at = now if doubtful else -inf
         self._witnesses: dict[int, tuple[float, float]] = {}
 
     def asked(self, now: float) -> None:
         if now > self.active_until:
             self.look(now)
-            self._placed_at = now
+            self._placed_at = self._heard_at = now
         self.active_until = now + ACTIVE_S
 
     def paused(self, since: float, now: float) -> None:
         self.look(since)
         self._placed_at += now - since
+        self._heard_at += now - since
 
     def look(self, now: float) -> None:
         until = min(now, self.active_until)
-        if until > self._placed_at + GAP_S:
+        silent_s = until - self._heard_at
+        for since, ended_at in self._silences if silent_s > SILENCE_S else ():
+            silent_s += max(ended_at - max(since, until - GRACE_S), 0.0)
+        if max(until - self._placed_at, silent_s) > GAP_S:
             self._doubt_at = until
 
     def heard_most(self, at: float, now: float) -> None:
         """A hub has replied that it heard two thirds of the list at that time."""
         self.look(now)
-        self._placed_at = max(self._placed_at, at)
+        self._silences = [one for one in self._silences if one[1] > now - GRACE_S]
+        if self._heard_at + SILENCE_S < now <= self.active_until:
+            self._silences.append((self._heard_at, now))
+        self._placed_at, self._heard_at = max(self._placed_at, at), now
 
     def heard_only(self, seat: int, now: float) -> None:
         """A hub is in reach that may be on a side of its own."""

@@ -60,7 +60,7 @@ class Keepers:
         return own in self.of(zone) or own in islice(nearest, candidates_among(ring.seating.count))
 
     def _around(self, holds: Callable[[int], bool]) -> list[int]:
-        """The zones on both sides of this hub's place, as far as that holds, in the ring's order."""
+        """The zones on both sides of this hub's place, as far as that holds, in order."""
         city = self._host.city
         zones, found = city.zones, list[int]()
         start = bisect_left(zones, city.zone_from(place_of(self._mesh.seat)))

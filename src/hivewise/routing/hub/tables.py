@@ -78,7 +78,8 @@ class Tables:
         number, gained = self._mesh.directory.seating.number, False
         stayed = [zone for zone in zones if self.kept(zone) is not None]
         if number != self._list_number:
-            stayed = keepers.kept_since(stayed, self._list_number)
+            same_hubs = len(self._mesh.directory.seating.lists_since(self._list_number)) == 1
+            stayed = stayed if same_hubs else keepers.kept_since(stayed, self._list_number)
         for zone in self.all.keys() - stayed:
             table = self.all[zone]
             table.left_at, table.standing = min(table.left_at, now), Standing(now, False)
