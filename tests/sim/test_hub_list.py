@@ -1,6 +1,6 @@
 """Hubs are added, retired and lost, and every side still knows what it may vouch for."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import pytest
 from msgspec.structs import replace
@@ -225,8 +225,9 @@ def test_one_dead_box_in_four_labels_nothing_and_keeps_no_phone_awake(seed, depo
     for _ in range(3):
         story.run(40)
         assert story.ask("bob", ROAD).vouched
-    check_ins = [one for by, _, one in said if by == "low" and isinstance(one, CheckIn)]
-    assert 0 < len(packets if deposit_s else check_ins) < 40  # in doubt, it checks in 60 times
+    check_ins = Counter(to for by, to, one in said if by == "low" and isinstance(one, CheckIn))
+    # A live phone keeps its radio awake. In doubt it would check in with one hub 60 times.
+    assert 0 < (len(packets) if deposit_s else max(check_ins.values())) < 40
     assert gauge(story, "hubs_missing", ["f0", "f1", "f2"]) == {0 if revoked else 1}
 
 

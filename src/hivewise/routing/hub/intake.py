@@ -148,7 +148,9 @@ class Intake:
         now, hearing, owed = self._agenda.now, self._hearing, self._owe(one)
         if are_half(one.saved, self._keepers.listed(zone)):
             lacking = [seat for seat in self._keepers.of(zone) if one.lacks(seat)]
-            if one.gathered or hearing.may_give_receipt(lacking, now):
+            # The two thirds that it has just heard may have been of the list before.
+            settled = hearing.lists.settled >= self._mesh.directory.seating.number
+            if one.gathered or (settled and hearing.may_give_receipt(lacking, now)):
                 return Receipt(zone, number, True, one.whole)
             # Only a whole fellow can make it whole again at once.
             if one.whole and (hearing.has_most(now) or one.elsewhere):
