@@ -174,7 +174,9 @@ class Intake:
             if not (outbox.since and self._mesh.is_present(seat)):
                 del self._outboxes[seat]
             elif self._agenda.now >= outbox.due_at:
-                self._send(seat, outbox)
+                link = self._ways.link_to(seat)
+                if not outbox.tries or link is None or link.delivered:  # or it is still on its way
+                    self._send(seat, outbox)
 
     def _send(self, seat: int, outbox: Outbox) -> None:
         now, room, gone, records = self._agenda.now, _BATCH_ITEMS, [], []

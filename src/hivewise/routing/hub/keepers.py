@@ -8,9 +8,10 @@ from collections.abc import Callable
 from itertools import islice
 
 from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.volunteers import volunteers_for
 from hivewise.routing.interface import Host
 from hivewise.routing.params import FULL_MESH, LIVE_KEEPERS
-from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, candidates_among, place_of, seats_in
+from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, candidates_among, place_of
 
 
 class Keepers:
@@ -31,27 +32,23 @@ class Keepers:
         return found
 
     def of(self, zone: int) -> list[int]:
-        """With the stand-ins. Volunteers, which serve where no listed hub is left, come last."""
+        """With the volunteers, which serve where there is no box, and the stand-ins."""
         ring, listed = self._mesh.ring, self.listed(zone)
         present = ring.present
+        if present & VOLUNTEERS and not self._mesh.has_boxes:
+            listed = [*listed, *volunteers_for(ring.place_of[zone], listed, present)]
         lacking = LIVE_KEEPERS - len([seat for seat in listed if present >> seat & 1])
         if lacking <= 0:
             return listed
         nearest = islice(ring.seating.nearest(ring.place_of[zone], ring.seating.listed), FULL_MESH)
         stand_ins = [s for s in nearest if present >> s & 1 and s not in listed]
-        if not present >> FIRST_LISTED:
-            volunteers = list(seats_in(present & VOLUNTEERS))
-            first = zone % len(volunteers)
-            stand_ins = [*volunteers[first:], *volunteers[:first]]
         return [*listed, *stand_ins[:lacking]]
 
     def own_zones(self) -> list[int]:
-        own = self._mesh.seat
-        zones = self._host.city.zones if own < FIRST_LISTED else self._around(self._may_keep)
-        return [zone for zone in zones if own in self.of(zone)]
+        return [zone for zone in self._around(self._may_keep) if self._mesh.seat in self.of(zone)]
 
     def own_run(self) -> list[int]:
-        """Those of a listed hub's zones that lie together. Sectors may give it others beyond."""
+        """Those of its zones that lie together. Sectors may give it others beyond."""
         return self._around(lambda zone: self._mesh.seat in self.of(zone))
 
     def _may_keep(self, zone: int) -> bool:

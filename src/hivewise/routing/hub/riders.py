@@ -1,5 +1,6 @@
 """A hub's phones: it tells them how it stands and which homes to have, and takes their deposits."""
 
+from collections.abc import Callable
 from functools import partial
 from typing import Final
 from zlib import crc32
@@ -41,6 +42,8 @@ class Riders:
         self._ways, self._intake, self._live = ways, intake, live
         self._rosters, self._advice = Rostering(mesh), Advice(host, mesh, keepers, ways)
         self.gathering = Gathering(host, mesh, keepers, hearing, intake)
+        self._started_at = host.agenda.now
+        self.gap_ms: Callable[[], int] = lambda: 0
         self.zones: dict[Neighbour, list[int]] = {}
         """For each phone that has checked in, where it has records."""
 
@@ -69,7 +72,8 @@ class Riders:
         view.absent = self._absent(roster, check_in.former)
         if (count := mesh.directory.seating.count) > ROSTER_HUBS:
             view.missing = min(-(-1000 * mesh.missing.bit_count() // count), 999)
-        if check_in.advise:
+        view.gap_ms = self.gap_ms()
+        if check_in.advise or self._advice.is_due():
             view.homes = self._advice.homes(link.name, zones)
         link.send(view)
         if view.steady:  # this list must count for as long as the phone may go by its roster
@@ -92,19 +96,21 @@ class Riders:
         return sorted([seat for seat in known if absent >> seat & 1])
 
     def needy(self, zones: list[int]) -> list[int]:
-        """Those with no keeper in reach that seems to have been whole all along."""
+        """Those with no keeper in reach that is whole, or may yet become so by merging."""
         now, unsure = self._agenda.now, 0
+        if self._agenda.listened_s(self._started_at) < PRESENT_S:
+            return []  # it has yet to hear the others, and every phone would deposit all again
         if not self._hearing.spell.lasts(now):
             return zones
         for epoch in self._mesh.presence.since(now - PRESENT_S):
             unsure |= epoch.troubled  # a bit for each seat modulo 64
         if self._mesh.directory.seating.count > FULL_MESH and unsure.bit_count() > 32:
             unsure = 0  # they tell nothing now, and every phone in the city would deposit again
-        listed, may_vouch = self._keepers.listed, self._ways.may_vouch
+        listed, is_present = self._keepers.listed, self._mesh.is_present
         return [
             zone
             for zone in zones
-            if all(unsure >> seat % 64 & 1 or not may_vouch(seat) for seat in listed(zone))
+            if all(unsure >> seat % 64 & 1 or not is_present(seat) for seat in listed(zone))
         ]
 
     def on_deposit(self, link: Neighbour, deposit: Deposit) -> None:

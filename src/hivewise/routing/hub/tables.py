@@ -21,7 +21,7 @@ from hivewise.routing.hub.writing import Writing
 from hivewise.routing.interface import LONGEST_LEASE_S, Host
 from hivewise.routing.messages import Record
 from hivewise.routing.records import LIVE_S
-from hivewise.routing.ring import EVERYTHING, FIRST_LISTED, NOTHING
+from hivewise.routing.ring import EVERYTHING, NOTHING
 from hivewise.routing.rule import Hearing, Standing
 
 _HANDOVER_S: Final = 20.0
@@ -89,7 +89,7 @@ class Tables:
                 gained |= self.kept(zone) is None
                 self._take_on(zone)
         self._list_number, self.range = number, NOTHING
-        if self._mesh.seat >= FIRST_LISTED and (run := keepers.own_run()):
+        if run := keepers.own_run():
             everything = len(run) == len(self._host.city.zones)
             self.range = EVERYTHING if everything else (run[0], run[-1] + 1)
         if gained:
