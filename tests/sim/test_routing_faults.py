@@ -170,7 +170,7 @@ def test_a_blamed_hub_is_tested_with_probes_and_a_new_link_earns_it_no_pardon(de
     old, address = links[hub], story.devices["p0"].address
     story.network.call(story.devices[hub], lambda router: router.parts.links.endpoint.dial(address))
     story.run_until(
-        lambda: links.get(hub, old) is not old and links[hub].member, within_s=2, step_s=0.01
+        lambda: links.get(hub, old) is not old and links[hub].member, within_s=3, step_s=0.01
     )
     asked = story.load(["p0"], [road("p4")], 20, 2)
     assert not any(one.visits[1] == hub for one in asked)  # other hubs have yet to learn of it

@@ -23,6 +23,7 @@ _RESENT: Final = 3
 """Of the requests that wait on a silent link. More would only lengthen a stalled peer's queue."""
 _JITTER_S: Final = 0.015
 """The callee's time is shorter by a round trip and this, so that a slow reply is still in time."""
+_SLOW_S: Final = 0.2
 _LEARNING: Final = 0.1
 
 
@@ -145,7 +146,8 @@ class Calls:
         if reply is None or self.is_box or call.link.session.role != "fog":
             return float(reply is None)
         on_link_s = self.agenda.now - call.began_at - reply.held_ms / 1000
-        return 0.5 * (on_link_s > 2 * call.link.usual_rtt_s + _JITTER_S)
+        resent_s = call.link.resend_s + call.link.rtt_s / 2
+        return 0.5 * (on_link_s > min(max(resent_s, call.link.usual_rtt_s), _SLOW_S))
 
     def end_all(self) -> None:
         while self.pending:

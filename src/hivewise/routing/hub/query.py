@@ -34,7 +34,6 @@ class Query:
         self.asked: list[Offer] = []
         self.aside: list[Offer] = []
         """The asks that it has started: as part of itself, and for opinions or later questions."""
-        self.awaited: list[Offer] = []
         self.shortfall = "expert_lost"
         """What to say if the answer is not near the best."""
         self.refused: Reply | None = None
@@ -51,7 +50,6 @@ class Query:
     def wait_for(self, offer: Offer, waiting: "list[Query]") -> None:
         if self not in waiting:
             waiting.append(self)
-            self.awaited.append(offer)
 
     def note(self, chose: str, expected: float, why: str) -> None:
         if self.steps is not None:

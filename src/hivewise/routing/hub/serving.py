@@ -43,6 +43,9 @@ class Serving:
         self._consulting, self._expert = consulting, expert
         self._register = register_of(host.city)
         self.forwards = 0
+        self.ask_first: Callable[[Query, Passed, Callable[[Reply], None]], bool] = (
+            lambda query, passed, done: False
+        )
         self.from_copy: Callable[[Query], Reply | None] = lambda query: None
         self.judged = {f"judged_{one}": 0 for one in ("vouched", "degraded", "unknown", "failed")}
         calls.claims.judge_later_try = self._judge_later_try
@@ -119,7 +122,7 @@ class Serving:
             self._consulting.consult(query)
         elif (reply := self.from_copy(query)) is not None:
             query.finish(reply)
-        else:
+        elif not self.ask_first(query, passed, done):
             self._pass_on(query, passed.to, "no_route")
 
     def _is_filling(self, table: Table) -> bool:
