@@ -52,6 +52,7 @@ def any_presence(seating, random):
 
 def seen_by(seat, seating, present, city=CITY):
     mesh = SimpleNamespace(ring=Ring(city, seating, present), seat=seat)
+    mesh.has_boxes = seating.count > ENOUGH_HUBS and bool(present >> FIRST_LISTED)
     return Keepers(SimpleNamespace(city=city), mesh)
 
 
@@ -181,7 +182,9 @@ def test_a_box_knows_of_the_zones_that_a_list_which_it_never_saw_took_from_it():
     lists = first, first.adding(["new"], 2), first.adding(["new"], 2).retiring("new", 3)
     lost = 0
     for seat in range(FIRST_LISTED, FIRST_LISTED + 8):
-        _, between, last = (seen_by(seat, Seating(HubList(one)), -1) for one in lists)
+        _, between, last = (
+            seen_by(seat, Seating(HubList(one)), -1 << FIRST_LISTED) for one in lists
+        )
         assert set(last.kept_since(last.own_zones(), 1)) == set(between.own_zones())
         lost += len(last.own_zones()) - len(between.own_zones())
     assert lost

@@ -1,16 +1,17 @@
 """The cast of the stories in which a poor answer must be labelled."""
 
 from hivewise.lab.sim.story import Story
-from hivewise.model.context import SLOT_BITS
+from hivewise.routing.interface import LONGEST_LEASE_S
 from hivewise.routing.peer import Peer
+from tests.sim.town import keepers
 
 ROADS = [Story.context(7, hour) for hour in range(8, 12)]
 ROAD = ROADS[0]
 
 
-def town(seed, boxes=0, phones=0, riders=(), links="city"):
+def town(seed, boxes=0, phones=0, riders=(), links="city", deposit_s=LONGEST_LEASE_S):
     """`low` knows the roads best, until `ann` or another learns better. `bob` only asks."""
-    story = Story(Peer, seed=seed, links=links)
+    story = Story(Peer, seed=seed, links=links, deposit_s=deposit_s)
     for n in range(boxes):
         story.fog(f"f{n}")
     for n in range(phones):
@@ -26,10 +27,9 @@ def town(seed, boxes=0, phones=0, riders=(), links="city"):
 
 def hubs(story):
     """The roads' keepers, and the other hubs."""
-    zone = story.network.city.zone_of[ROAD >> SLOT_BITS]
-    running = {name: d.router.hub for name, d in story.devices.items() if d.state == "running"}
-    keepers = [name for name, hub in running.items() if hub and zone in hub.keeper.zones]
-    return keepers, [name for name, hub in running.items() if hub and name not in keepers]
+    running = [name for name, device in story.devices.items() if device.state == "running"]
+    kept_by = [name for name in keepers(story, ROAD) if name in running]
+    return kept_by, [n for n in running if n not in kept_by and story.status(n).role != "leaf"]
 
 
 def ask_for(story, asker, seconds, roads=(ROAD,)):

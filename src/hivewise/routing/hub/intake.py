@@ -12,6 +12,7 @@ from typing import Final
 
 from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import in_ms
+from hivewise.routing.hub.backlogs import Backlogs
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import Store, Stored
@@ -78,7 +79,7 @@ class Intake:
         self._round_trip = RoundTrip(host.random)
         self.pending: dict[tuple[int, str], Pending] = {}
         self.on_stuck: Callable[[list[Pending]], None] = lambda pending: None
-        self._poll_at = -inf
+        self.backlogs, self._poll_at = Backlogs(), -inf
         self._replied_at: dict[int, float] = {}
         self._outboxes: dict[int, Outbox] = {}
         self._unsaved: deque[tuple[int, Stored]] = deque(maxlen=_UNSAVED)
@@ -123,6 +124,8 @@ class Intake:
         for seat, outbox in self._outboxes.items():
             if outbox.since and waited_s(next(iter(outbox.since.values()))) > _OVERDUE_S:
                 seats |= 1 << seat
+        for zone in self.backlogs.overdue(self._agenda.now):
+            seats |= sum([1 << seat for seat in self._keepers.of(zone)])
         return seats
 
     def is_silent(self, seat: int) -> bool:

@@ -53,6 +53,8 @@ class Keepers:
 
     def _may_keep(self, zone: int) -> bool:
         ring, own = self._mesh.ring, self._mesh.seat
+        if ring.present & VOLUNTEERS and not self._mesh.has_boxes:
+            return True  # they spare it some zones, so the rest need not lie together
         nearest = ring.seating.nearest(ring.place_of[zone], ring.seating.listed)
         return own in self.of(zone) or own in islice(nearest, candidates_among(ring.seating.count))
 

@@ -124,6 +124,8 @@ class Riders:
                 taken.append((record, left_ms))
         if refused:
             _tell(link, refused)
+        backlog = [zone for zone in deposit.backlog if taken and zone in self._host.city.place_of]
+        self._intake.backlogs.note(link, backlog, self._agenda.now)
         self._agenda.chore(partial(self._intake.take, taken, partial(_tell, link), link), False)
 
     def parted(self, link: Neighbour) -> None:
