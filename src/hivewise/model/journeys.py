@@ -5,7 +5,8 @@ gap in its legs is no end, as long as the rider can have been on the way through
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from datetime import datetime, timedelta
 from itertools import pairwise
 from math import inf
 from typing import Final
@@ -24,6 +25,7 @@ _CRAWL_M_S: Final = 1.0
 """The app says that a named journey went on, so its gaps may have been crossed this slowly."""
 _MINUTE_S: Final = 60.0
 """Some apps give whole minutes, so a leg may seem to begin this long before the last one ended."""
+_MINUTE: Final = timedelta(minutes=1)
 _SEAMLESS_S: Final = 2.0
 """With no name, only a leg that begins as another ends is surely the same vehicle's."""
 
@@ -92,7 +94,43 @@ def with_exits(batch: Sequence[Observation], city: Streets) -> list[Observation]
                 follows = apart_s - o.seconds < STOP_S
             if follows and o.next_segment is None and _meet(city, o, batch[after]):
                 filled[place] = replace(o, next_segment=batch[after].segment)
+        if batch[places[0]].journey is None and all(_is_whole_minute(times[n]) for n in places):
+            for place, after in _following_by_minutes(batch, places, times, city):
+                if batch[place].next_segment is None:
+                    filled[place] = replace(batch[place], next_segment=batch[after].segment)
     return filled
+
+
+def _is_whole_minute(time: datetime) -> bool:
+    return not (time.second or time.microsecond)
+
+
+def _following_by_minutes(
+    batch: Sequence[Observation], places: list[int], times: list[datetime], city: Streets
+) -> Iterator[tuple[int, int]]:
+    """Each leg and its next. Whole minutes do not put legs in order, so the map must.
+
+    The next is the only one that leaves its junction in a minute in which it may have ended.
+    """
+    leaving: dict[tuple[int, int], int | None] = {}
+    endings = []
+    for place in places:
+        if road := city.segments.get(batch[place].segment):
+            minute = (times[place] - datetime.min) // _MINUTE
+            start = road.from_node, minute
+            leaving[start] = None if start in leaving else place
+            endings.append((place, road.to_node, minute + int(batch[place].seconds // _MINUTE_S)))
+    following: dict[int, int] = {}
+    for place, junction, minute in endings:
+        found = {leaving.get((junction, minute), place), leaving.get((junction, minute + 1), place)}
+        if len(found := found - {place}) == 1 and (after := found.pop()) is not None:
+            following[place] = after
+    for first in sorted(following.keys() - following.values()):
+        row = [first]
+        while row[-1] in following:
+            row.append(following.pop(row[-1]))
+        if times[first] < times[row[-1]]:  # legs that all have one time may be several vehicles'
+            yield from pairwise(row)
 
 
 def _meet(city: Streets, one: Observation, other: Observation) -> bool:
