@@ -140,6 +140,7 @@ async def main() -> None:
     parser.add_argument("trips", type=Path)
     parser.add_argument("--zone", default="Europe/Lisbon")
     parser.add_argument("--fold", type=int, default=0, help="which fifth to hold out")
+    parser.add_argument("--no-rides", action="store_true", help="what the map's priors alone give")
     options = parser.parse_args()
     trips = [fixes for fixes in read_trips(options.trips) if len(fixes) > 1]
     held_out, today = trips[options.fold :: 5], max(fixes[-1].time for fixes in trips).date()
@@ -149,7 +150,7 @@ async def main() -> None:
         roads = Roads(write_map(read_extract(options.extract), folder / "map"), "car")
         boxes = await start_boxes(folder, options.zone, today, stack)
         stored = refused = 0
-        for number, fixes in enumerate(trips):
+        for number, fixes in enumerate([] if options.no_rides else trips):
             try:
                 stored += (await boxes[number % BOXES].ride(fixes, "car")).stored
             except BadRequest:

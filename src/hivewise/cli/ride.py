@@ -91,6 +91,7 @@ def match(
     map: Annotated[Path, typer.Argument(help="A map that was built from OpenStreetMap.")],
     trace: Annotated[Path, typer.Argument(help=_TRACE)],
     mode: Annotated[str, typer.Option(help="car, bus, bike or walk.")] = "car",
+    ids: Annotated[bool, typer.Option("--ids", help="Print the ids alone, for `trip`.")] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Print the roads that a GPS trace follows, with their times. It needs no node."""
@@ -109,6 +110,12 @@ def match(
         legs.append(RideLeg(road.segment, time, seconds))
     if as_json:
         print_json({"legs": legs})
-    for leg in () if as_json else legs:
-        took = "not timed" if leg.seconds is None else f"{leg.seconds:7.1f} s"
-        typer.echo(f"{leg.time:%H:%M:%S}  segment {leg.segment:<16} {took}")
+    elif ids:
+        typer.echo(",".join(str(leg.segment) for leg in legs))
+    else:
+        typer.echo("\n".join(_in_words(leg) for leg in legs))
+
+
+def _in_words(leg: RideLeg) -> str:
+    took = "not timed" if leg.seconds is None else f"{leg.seconds:7.1f} s"
+    return f"{leg.time:%H:%M:%S}  segment {leg.segment:<16} {took}"

@@ -42,7 +42,7 @@ def check_fix(time: dt.datetime, lat: float, lon: float) -> None:
 def _from_csv(path: Path) -> list[Read]:
     fixes: list[Read] = []
     for line, (lat, lon, time) in read_table(path, ("lat", "lon", "time"), measures=()):
-        if not lat and not lon:  # a logger goes on writing rows in a tunnel
+        if {lat.lower(), lon.lower()} <= {"", "nan"}:  # a logger goes on writing rows in a tunnel
             continue
         if len(fixes) == MAX_FIXES:
             raise FileError(path, None, TOO_MANY)

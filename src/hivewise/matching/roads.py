@@ -47,6 +47,7 @@ class _Stretch:
 class Roads:
     def __init__(self, city: CityMap, mode: str) -> None:
         """Raises ValueError for a map with no lines."""
+        self._leaving: dict[int, list[Road]] = {}
         if not city.lines:
             raise ValueError(
                 "this map does not say where its roads run; build one from OpenStreetMap,"
@@ -59,13 +60,18 @@ class Roads:
         self._east_m = DEGREE_M * cos(radians(self._lat))
         self._unread: dict[int, list[tuple[Segment, Line]]] = {}
         """By zone: the roads that no tile has needed yet."""
-        self._leaving: dict[int, list[Road]] = {}
         self._one_way: dict[bytes, Road] = {}
         self._tiles: set[int] = set()
         self._unindexed: list[Road] = []
         self._cells: dict[int, list[_Stretch]] = {}
         self.size = 0
         """How many roads and tiles it holds."""
+
+    def __del__(self) -> None:
+        """Roads refer to each other, and a node's garbage collector seldom looks for such rings."""
+        for roads in self._leaving.values():
+            for road in roads:
+                road.back = road.onward = None
 
     def x_of(self, lon: float) -> float:
         return ((lon - self._lon + 180.0) % 360.0 - 180.0) * self._east_m
