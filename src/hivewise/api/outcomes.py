@@ -62,16 +62,6 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
     return reply
 
 
-def last_quarter(began: float, deadline_ms: float) -> float:
-    return began + 0.75 * deadline_ms / 1000
-
-
-def unless_early(reply: Reply, now: float, quarter: float) -> Reply:
-    """A `stale` answer belongs to the deadline's last quarter. Lag can end a question sooner."""
-    early = reply.reason == "stale" and now < quarter
-    return Reply(reply.id, "refusal", reply.path, "timeout") if early else reply
-
-
 def _nearby(slot: int, answer: Answer, disputed: bool, pooled: model.Consensus | None) -> Nearby:
     estimate = answer.estimate
     times_s = estimate.seconds, estimate.low_s, estimate.high_s

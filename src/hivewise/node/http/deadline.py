@@ -9,9 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Final
 
-from hivewise.api.outcomes import last_quarter, unless_early
 from hivewise.api.questions import MARGIN_S, inside
-from hivewise.api.replies import Reply
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.reactor import clock
 
@@ -55,13 +53,6 @@ class Deadline:
         margin_s = max(self._margin_s, MARGIN_S + WORST_WAITS * lag.worst_s(clock()))
         turns_s = min(_HTTP_TURNS * lag.lately_s(clock()), self._deadline_ms / 4000)
         return self._arrived + inside(self._deadline_ms, margin_s) - turns_s - now
-
-    async def release(self, reply: Reply) -> Reply:
-        """A question ends about when the last quarter begins, so a `stale` answer waits for it."""
-        quarter = last_quarter(self._arrived, self._deadline_ms)
-        while reply.reason == "stale" and 0 < (early_s := quarter - time.monotonic()) < MARGIN_S:
-            await asyncio.sleep(early_s)
-        return unless_early(reply, time.monotonic(), quarter)
 
     @contextmanager
     def watched(self, given_s: float, give_up: Callable[[], None]) -> Iterator[None]:
