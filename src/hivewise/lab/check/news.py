@@ -49,11 +49,11 @@ class News:
         self._served = served.unique(["reply", "device"], keep="last").unique("reply", keep="none")
         """Each `reply` whose hub, the `device`, has recorded what it `pooled`."""
         last = scores.replies["path"].str.extract(r"(\S+)$")
-        self._hub = run.devices(scores.replies["vouched_by"].fill_null(last)).copy()
-        self._hub[self._served["reply"].to_numpy()] = run.devices(self._served["device"])
+        self.hub = run.devices(scores.replies["vouched_by"].fill_null(last)).copy()
+        self.hub[self._served["reply"].to_numpy()] = run.devices(self._served["device"])
         is_known = scores.replies["vouched_by"].is_not_null().to_numpy().copy()
         is_known[self._served["reply"].to_numpy()] = True
-        self._side = np.where(is_known & (self._hub >= 0), self._hub, scores.asked.asker)
+        self._side = np.where(is_known & (self.hub >= 0), self.hub, scores.asked.asker)
         """Whose past a reply is judged by. A heal may bring an asker to a hub that was cut off."""
 
     def _told(self) -> Floats:
@@ -126,6 +126,8 @@ class News:
             overdue[rows[cut]] = (
                 due_s[cut] > self._told_by(devices[cut], self._calm(from_s)) + NEWS_S
             )
+        # One that has started since may have lost the only copy. `revived` judges a receipted one.
+        overdue[rows] &= timeline.next_start(hubs[rows], since_s) > due_s
         return overdue
 
     def _is_revived(self, replies: Ints, offered: Ints) -> Bools:
@@ -138,26 +140,27 @@ class News:
         rows = np.flatnonzero(
             revived & (late_s <= STALE_S) & ~scores.says("degraded", "false")[replies]
         )
-        started_s = self._run.timeline.next_start(self._hub[replies[rows]], safe_s[rows])
+        started_s = self._run.timeline.next_start(self.hub[replies[rows]], safe_s[rows])
         revived[rows] = started_s < scores.asked.due_s[replies[rows]]
         return revived
 
     def superseded(self) -> Bools:
         """The superseded answers, but for changes that were made while cut off from their hub."""
         superseded = self._scores.superseded.copy()
-        rows = np.flatnonzero(superseded & (self._hub >= 0))
+        rows = np.flatnonzero(superseded & (self.hub >= 0))
         changed_s = self._offers.changed_s[self._answers[rows]]
         superseded[rows] = self._run.timeline.reach.throughout(
-            self._scores.node[rows], self._hub[rows], changed_s, changed_s + _TELLING_S
+            self._scores.node[rows], self.hub[rows], changed_s, changed_s + _TELLING_S
         )
         return superseded
 
     @cached_property
     def _pooled_devices(self) -> dict[int, list[int]]:
-        replies, offered, _ = self._pools()
+        replies, offered, _ = self._pools
         pairs = pl.DataFrame({"reply": replies, "device": take(self._offers.device, offered, -1)})
         return dict(pairs.group_by("reply").agg("device").iter_rows())
 
+    @cached_property
     def _pools(self) -> tuple[Ints, Ints, Bools]:
         """For all that hubs say they pooled: the reply, the offer, and if its device came twice."""
         scores, words = self._scores, pl.col("pooled").str.extract_groups(r"^(.*):(\d+)$")
@@ -170,25 +173,37 @@ class News:
         twice = each.select("reply", "1").is_duplicated().to_numpy()
         return replies, self._offers.row_of(devices, versions, *when), twice
 
+    def outdated(self) -> dict[str, tuple[Ints, Ints]]:
+        """For each kind, the replies that show an offer which has long ended, and those offers."""
+        deposited, superseded = map(np.flatnonzero, (self._scores.deposited, self.superseded()))
+        shown = {
+            "outdated_deposit": (deposited, self._answers[deposited]),
+            "outdated_pool": self._pools[:2],
+            "outdated_nearby": (self._nearby["reply"].to_numpy(), self._nearby["offer"].to_numpy()),
+        }
+        found = {"superseded": (superseded, self._answers[superseded])}
+        for kind, (replies, offered) in shown.items():
+            overdue = self._is_overdue(replies, offered)
+            found[kind] = replies[overdue], offered[overdue]
+        return found
+
     def faults(self) -> dict[str, Bools]:
         scores = self._scores
-        stale, deposited = np.flatnonzero(scores.stale), np.flatnonzero(scores.deposited)
+        stale = np.flatnonzero(scores.stale)
         others = np.flatnonzero(scores.answered & (scores.node != scores.asked.asker))
-        pooling, in_pool, twice = self._pools()
+        pooling, in_pool, twice = self._pools
         replies, offered = self._nearby["reply"].to_numpy(), self._nearby["offer"].to_numpy()
         if unknown := int((self._unserved & (scores.column("consensus_experts") > 1)).sum()):
             self._run.unchecked.append(f"the opinions in {unknown:,} replies: {NO_OFFERS}")
         showing = np.concatenate([others, pooling, replies])
         shown = np.concatenate([self._answers[others], in_pool, offered])
         found = {
-            "outdated_deposit": deposited[self._is_overdue(deposited, self._answers[deposited])],
-            "outdated_pool": pooling[self._is_overdue(pooling, in_pool)],
+            **{kind: its[0] for kind, its in self.outdated().items() if kind != "superseded"},
             "false_pool": pooling[in_pool < 0],
             "pooled_twice": pooling[twice],
             "revived": showing[self._is_revived(showing, shown)],
             "outdated_stale": stale[self._is_overdue(stale, self._answers[stale])],
             "false_nearby": replies[offered < 0],
-            "outdated_nearby": replies[self._is_overdue(replies, offered)],
         }
         size = len(scores.stale)
         return {kind: np.bincount(rows, minlength=size) > 0 for kind, rows in found.items()}

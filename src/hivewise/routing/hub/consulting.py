@@ -27,7 +27,7 @@ from hivewise.routing.hub.table import Offer, Table
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.interface import Answer, Host
 from hivewise.routing.messages import Reply
-from hivewise.routing.params import LEASE_S, OPINION_S
+from hivewise.routing.params import GRACE_S, LEASE_S, OPINION_S
 from hivewise.routing.records import confidence_of, is_near, is_of_its_day
 from hivewise.routing.rule import Hearing
 
@@ -129,6 +129,8 @@ class Consulting:
             due = [one.offer for one in ahead if one.offer is not None]
             if due and self._waits(query, self._ask_better(query, due, 0)):
                 return None
+            if len(due) == len(verdict.winners) and self._agenda.now >= query.deadline:
+                return Reply(0, reason="timeout", best=best)  # a retry beats an outvoted answer
             self._give(verdict, voices, reply, query)
             if (observer := self._host.observer) is not None:
                 behind = [voices[place].answer for place in verdict.behind]
@@ -200,7 +202,8 @@ class Consulting:
         """Whether a live expert's last answer may still be pooled."""
         now = self._agenda.now
         watched = offer.asked_at > offer.held.failed_at and table.standing.is_whole(now)
-        watched &= any(self._hearing.has_been_with(home, now) for home in offer.held.record.homes)
+        since, homes = offer.asked_at - GRACE_S, offer.held.record.homes
+        watched = watched and any(self._hearing.was_with(home, since, now, now) for home in homes)
         return watched or now < offer.asked_at + OPINION_S
 
     # Live experts
