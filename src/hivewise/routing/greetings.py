@@ -124,6 +124,17 @@ class Roster(Part, frozen=True):
     """Whether it is drawn from a quorum at least. A wiped box on an island knows only itself."""
 
 
+class FormerMemory(Part, frozen=True):
+    """What 0.6.0 kept on its disk."""
+
+    partitioned: msgspec.Raw
+    initialised: msgspec.Raw
+    oldest_list: int
+    homes: msgspec.Raw
+    roster: msgspec.Raw
+    members: list[Member]
+
+
 class Message(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
     pass
 

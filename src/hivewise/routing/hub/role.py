@@ -14,12 +14,14 @@ from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
 from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
+from hivewise.routing.copies.hub import HubCopies
 from hivewise.routing.greetings import MAX_STANDBYS, Heartbeat, Member, Members, Sync, encode
 from hivewise.routing.hub import messages as h
 from hivewise.routing.hub.consulting import Consulting
 from hivewise.routing.hub.intake import Intake
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.live import Live
+from hivewise.routing.hub.lodgers import Lodgers
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
 from hivewise.routing.hub.membership.versions import Versions, hubs_before_upgrade
@@ -63,6 +65,13 @@ class Hub:
         consulting = Consulting(host, hearing, tables, live, expert)
         self._serving = Serving(host, mesh, tables, ways, calls, visits, consulting, expert)
         self._riders = Riders(host, links, mesh, keepers, hearing, tables, ways, intake, live)
+        self.copies = HubCopies(
+            parts, mesh, keepers, hearing, tables, ways, live, consulting, self._serving, answering
+        )
+        self._serving.from_copy = self.copies.reply
+        self._riders.gap_ms = lambda: visits.spacing.gap_ms
+        self._lodgers = Lodgers(host, own.seat, calls, self._serving)
+        self._serving.ask_first = self._lodgers.ask_first
         self._door = Door(host.agenda, host.wire)
         ways.deliver, mesh.on_presence = self._deliver, self._presence_changed
         self._versions = Versions(host, directory, parts.protocol)
@@ -88,7 +97,7 @@ class Hub:
         return {
             m.Question: partial(self._timely, self._serving.on_question),
             m.CheckIn: partial(self._timely, self._riders.on_check_in),
-            m.Deposit: self._riders.on_deposit,
+            m.Deposit: self._on_deposit,
             m.Carry: partial(self._timely, self._riders.gathering.on_carry),
             h.Speaks: self._on_speaks,
             h.Passed: partial(from_hub, self._serving.on_passed),
@@ -97,6 +106,7 @@ class Hub:
             Heartbeat: partial(from_hub, self.mesh.on_heartbeat),
             Sync: partial(self._put_off, directory.on_sync),
             Members: directory.on_members,
+            **{kind: partial(self._timely, one) for kind, one in self.copies.handlers().items()},
         }
 
     def ask(self, question: m.Question, deadline: float, done: Callable[[m.Reply], None]) -> None:
@@ -123,6 +133,7 @@ class Hub:
 
     def stop(self) -> None:
         cancel(self._timer)
+        self.copies.stop()
         self._parts.depositing.on_change = lambda: None
 
     def memory(self) -> Memory:
@@ -165,6 +176,7 @@ class Hub:
         gauges["zones_kept"], gauges["zones_catching_up"] = len(tables), len(self.tables.unsure)
         gauges["contexts_kept"] = sum([len(table.rows) for table in tables])
         gauges["records_kept"] = sum([len(table.held) for table in tables])
+        self.copies.report(gauges)
         gauges["direct_links"] = len(self._ways.direct)
         gauges["other_protocols"] = self._versions.others()
         counters["forwards"] = self._serving.forwards
@@ -204,6 +216,7 @@ class Hub:
             for seat in [seat for seat, one in direct.items() if one is link]:
                 del direct[seat]
         self._riders.parted(link)
+        self._lodgers.parted(link)
         self.mesh.parted(link)
 
     def doubted(self, link: Neighbour) -> None:
@@ -213,6 +226,10 @@ class Hub:
         self.mesh.linking.answered(address)
 
     # Messages
+
+    def _on_deposit(self, link: Neighbour, deposit: m.Deposit) -> None:
+        self._lodgers.note(link, deposit)
+        self._riders.on_deposit(link, deposit)
 
     def _timely(self, handler: Callable[[Neighbour, Any], None], link: Neighbour, one: Any) -> None:
         self.mesh.catch_up_with_clock()
@@ -280,6 +297,7 @@ class Hub:
             self.tables.place()
         self._deposit()
         self._intake.tick()
+        self.copies.tick()
         if now >= self._review_at:
             self._review_at = now + EPOCH_S / 2
             self.tables.review()

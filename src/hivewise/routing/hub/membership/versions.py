@@ -5,10 +5,8 @@ Their phones' answers never reach this half of the network, so it labels while a
 
 from typing import Final
 
-from msgspec import Raw
-
 from hivewise.routing import saved
-from hivewise.routing.greetings import Member, Part
+from hivewise.routing.greetings import FormerMemory, Member
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
@@ -18,20 +16,9 @@ _GONE_S: Final = 15.0
 """A hub pings each missing neighbour and seed more often than this."""
 
 
-class _FormerMemory(Part, frozen=True):
-    """What 0.6.0 kept on its disk."""
-
-    partitioned: Raw
-    initialised: Raw
-    oldest_list: int
-    homes: Raw
-    roster: Raw
-    members: list[Member]
-
-
 def hubs_before_upgrade(memory: bytes) -> list[Member]:
     """A hub of 0.6.0 cannot link to this one, so only the disk says where to look for it."""
-    former = saved.read(memory, _FormerMemory)
+    former = saved.read(memory, FormerMemory)
     return [] if former is None else [one for one in former.members if one.seat >= FIRST_LISTED]
 
 
