@@ -17,6 +17,7 @@ from hivewise.lab.check.durability import READY_WITHIN_S, describe_start, late_s
 from hivewise.lab.check.findings import Finding, Findings, listed
 from hivewise.lab.check.news import NO_OFFERS
 from hivewise.lab.check.run import Run
+from hivewise.lab.sim import untold
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.device import Device as Machine
 from hivewise.lab.sim.faults import Fault, brief, draw_fault, next_edition, seeds_of, some
@@ -294,6 +295,8 @@ class Schedule:
             findings["late_receipt"] = late_without_cause(run, late, self.happening, ways, known)
         if any(findings[kind]["count"] for kind in (LABEL, PERIOD, UNPOOLED)):
             findings |= self._without_cause(Breaches(run), known)
+        losses = [cut for cuts in self.lossy_links().values() for cut in cuts]
+        findings |= untold.without_cause(run, findings, losses, known)
         wrong = [
             f"{name}: {finding['count']}, such as {finding['examples'][0]}"
             for name, finding in findings.items()
