@@ -1,4 +1,4 @@
-"""The kernel drops a surge of new questions, and nothing else."""
+"""The kernel drops a surge of new questions and callers, and nothing else."""
 
 import sys
 
@@ -10,17 +10,12 @@ from hivewise.links.session import SHEDDABLE
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.datagrams import open_socket
 from hivewise.node.runtime.driver import Driver
-from hivewise.node.runtime.shortbuffer import MOST_PLACES, places_for
+from hivewise.node.runtime.shortbuffer import FIRST_FLIGHTS, MOST_PLACES, places_for
 from tests.client.town import eventually
 
 on_linux = pytest.mark.skipif(sys.platform != "linux", reason="it needs Linux's socket filters")
 QUESTION = HEADER.pack(1 << 31, SHEDDABLE + 1) + bytes(60)
 REPLY = HEADER.pack(1 << 31, 2) + bytes(60)
-
-
-def resume(question):
-    note = handshake.sized(bytes(60 + len(question) + handshake.padding_bytes(question)))
-    return handshake.packet(handshake.Kind.RESUME, bytes(8), bytes(16) + note + bytes(150))
 
 
 async def read_after_a_stall(packets):
@@ -52,9 +47,11 @@ async def test_a_reply_is_read_before_a_surge_of_which_most_is_dropped_and_count
 
 
 @on_linux
-async def test_a_first_packet_waits_with_the_questions_only_if_it_has_one():
-    others = [resume(b""), handshake.knock(bytes(8)), b"x"]
-    assert await read_after_a_stall([resume(b"?"), *others]) == ([*others, resume(b"?")], 0)
+async def test_a_crowd_of_callers_keeps_out_no_question_and_no_handshake_that_is_under_way():
+    calls = [handshake.packet(kind, bytes(8)) for kind in FIRST_FLIGHTS]
+    others = [handshake.packet(handshake.Kind.FINISH, bytes(8)), b"x"]
+    read, shed = await read_after_a_stall([*calls * 3 * MOST_PLACES, QUESTION, *others])
+    assert read[:3] == [*others, QUESTION] and set(read[3:]) == {*calls} and shed
 
 
 @on_linux

@@ -373,7 +373,7 @@ class Network(Medium):
 
     def _take_turn(self, device: Device, processor: Processor) -> None:
         """As a real node's driver does: a batch of packets, the app's calls, then the timers."""
-        now, clock_s, inbox = self.now, device.clock_s, processor.inbox or processor.questions
+        now, clock_s, inbox = self.now, device.clock_s, processor.waiting()
         agenda, router = device.agenda, device.router
         if processor.free_at > now:  # the alarm was set before its last turn
             return self._set_alarm(device)
@@ -384,6 +384,8 @@ class Network(Medium):
         processor.begin(now)
         router.cork()
         agenda.shed, began_at = processor.shed, processor.free_at
+        if processor.shed_callers:
+            agenda.dropped_at, processor.shed_callers = now + clock_s, False
         for packet in processor.batch():
             waited_s = began_at - packet[0]
             agenda.now = processor.free_at + clock_s
@@ -408,7 +410,7 @@ class Network(Medium):
     def _set_alarm(self, device: Device) -> None:
         when = device.agenda.due() - device.clock_s + _ROUNDING_S
         if (processor := device.processor) is not None and (
-            processor.inbox or processor.questions or device.calls or when < processor.free_at
+            processor.waiting() or device.calls or when < processor.free_at
         ):
             when = processor.free_at
         if when < device.wakes_at and device.state == "running":

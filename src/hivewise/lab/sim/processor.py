@@ -10,8 +10,14 @@ from typing import Any, Final
 
 from hivewise.api.lag import Lag
 from hivewise.links.handshake import Kind
-from hivewise.node.runtime.driver import BATCH, QUESTION_BATCH
-from hivewise.node.runtime.shortbuffer import places_for
+from hivewise.node.runtime.driver import BATCH
+from hivewise.node.runtime.shortbuffer import (
+    CALLER_BATCH,
+    CALLERS_A_PLACE,
+    FIRST_FLIGHTS,
+    QUESTION_BATCH,
+    places_for,
+)
 
 # Seconds of one server core, which is a speed of 1.
 WAKE_S: Final = 20e-6
@@ -49,18 +55,14 @@ class Sheddable(bytes):
     """The payload of a packet whose header would have that bit."""
 
 
-def _is_question(packet: Any) -> bool:
-    return type(packet[5]) is Sheddable or (packet[4] == -Kind.RESUME and bool(packet[5][2]))
-
-
 class Processor:
     __slots__ = (
-        "buffer_bytes", "busy_s", "free_at", "held_bytes", "inbox", "lag", "lost",
-        "questions", "shed", "short", "speed",
+        "buffer_bytes", "busy_s", "callers", "free_at", "held_bytes", "inbox", "lag", "lost",
+        "questions", "shed", "shed_callers", "short", "speed",
     )  # fmt: skip
 
     def __init__(self, speed: float = 1.0, short: bool = False) -> None:
-        """With `short` it has a fog box's second buffer, for new questions."""
+        """With `short` it has a fog box's two short buffers, for new questions and callers."""
         if not speed > 0:
             raise ValueError(f"a processor's speed must be above 0, not {speed}")
         self.speed, self.short, self.buffer_bytes = speed, short, BUFFER_BYTES
@@ -77,7 +79,8 @@ class Processor:
         self.inbox: deque[Any] = deque()
         self.held_bytes = 0
         self.questions: deque[Any] = deque()
-        self.shed = 0
+        self.callers: deque[Any] = deque()
+        self.shed, self.shed_callers = 0, False
         self.lag = Lag()
 
     def begin(self, now: float) -> None:
@@ -98,11 +101,17 @@ class Processor:
         return max(self.free_at, now)
 
     def queue(self, packet: Any) -> None:
-        if self.short and _is_question(packet):
+        if self.short and type(packet[5]) is Sheddable:
             if len(self.questions) < places_for(_QUESTION_S / self.speed):
                 self.questions.append(packet)
             else:
                 self.shed += 1
+            return
+        if self.short and -packet[4] in FIRST_FLIGHTS:
+            if len(self.callers) < CALLERS_A_PLACE * places_for(_QUESTION_S / self.speed):
+                self.callers.append(packet)
+            else:
+                self.shed, self.shed_callers = self.shed + 1, True
             return
         held_bytes = self.held_bytes + _ROOM_BYTES[packet[8] > _SMALL_BYTES]
         if held_bytes > self.buffer_bytes:
@@ -117,9 +126,14 @@ class Processor:
         for _ in range(count):
             self.held_bytes -= _ROOM_BYTES[self.inbox[0][8] > _SMALL_BYTES]
             yield self._read(self.inbox.popleft())
-        if self.questions and count < BATCH:
-            for _ in range(min(len(self.questions), QUESTION_BATCH)):
-                yield self._read(self.questions.popleft())
+        if count < BATCH:
+            for queue, most in (self.questions, QUESTION_BATCH), (self.callers, CALLER_BATCH):
+                for _ in range(min(len(queue), most)):
+                    yield self._read(queue.popleft())
+
+    def waiting(self) -> deque[Any]:
+        """The queue that is read next, which is empty only if all are."""
+        return self.inbox or self.questions or self.callers
 
     def _read(self, packet: Any) -> Any:
         # A flight's bytes are keys and padding, which `FLIGHT_S` pays for if they are ever used.

@@ -173,7 +173,7 @@ class SimWire:
             self._hello(call, 0)
 
     def ask(self, address: Address, question: bytes) -> str | None:
-        ticket = self._disk.tickets.get(address)
+        ticket = self._disk.tickets[address] if self.has_ticket(address) else 0
         if not ticket or self._call_to(address) or not 0 < len(question) <= MAX_EARLY:
             return None
         call = _Call(next(self._ids), address, self.agenda.now, brief=True, question=question)
@@ -186,7 +186,7 @@ class SimWire:
         return next((call for call in self._calls.values() if call.address == address), None)
 
     def has_ticket(self, address: Address) -> bool:
-        return address in self._disk.tickets
+        return address in self._disk.tickets and self._disk.names[address] not in self._disk.revoked
 
     def is_outdated(self, address: Address) -> bool:
         return False  # every simulated wire has one version

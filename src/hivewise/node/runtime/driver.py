@@ -17,19 +17,17 @@ from hivewise.api.lag import BEHIND_S, Lag
 from hivewise.links.agenda import Agenda
 from hivewise.links.session import AnyAddress
 from hivewise.node.hooks import Hooks
-from hivewise.node.runtime import reactor, shortbuffer
+from hivewise.node.runtime import reactor
 from hivewise.node.runtime.datagrams import Datagrams, Incoming, arrival_of
 from hivewise.node.runtime.reactor import TICK_S
 from hivewise.node.runtime.reactor import clock as clock
-from hivewise.node.runtime.syscalls import handle_of
+from hivewise.node.runtime.shortbuffer import CALLER_BATCH, QUESTION_BATCH, ShortBuffer, open_beside
 from hivewise.routing.interface import Router
 
 BATCH: Final = 128
 """Packets in one turn. More would keep the timers and the local API waiting."""
-QUESTION_BATCH: Final = 16
-"""The same from the short buffer. Each may bring a reply, which is to be read before the next."""
 _COUNT_S: Final = 0.1
-"""Between two looks at its drops."""
+"""Between two looks at the short buffers' drops."""
 _wall_clock: Final = time.time
 _log: Final = logging.getLogger(__name__)
 
@@ -54,8 +52,8 @@ class Driver:
         self.reactor = reactor.of_this_loop()
         self._socket = sock
         self._datagrams = Datagrams(sock, self.counters)
-        self._short: tuple[socket.socket, object] | None = None
-        self._drops, self._count_at, self._cost_s = 0, 0.0, shortbuffer.USUAL_COST_S
+        self._short: list[ShortBuffer] = []
+        self._count_at = 0.0
         self._cork: Callable[[], None] | None = None
         self._uncork: Callable[[], None] | None = None
         self._to_wire: Callable[[bytes, AnyAddress], None] | None = None
@@ -76,12 +74,11 @@ class Driver:
         if sys.platform != "linux":
             return
         try:
-            sock = shortbuffer.open_beside(self._socket)
+            self._short = open_beside(self._socket)
         except OSError as error:
             _log.warning("this kernel cannot drop a surge of questions: %s", error)
-        else:
-            self._short = sock, handle_of(sock)
-            self.reactor.watch(sock.fileno(), self._read)
+        for short in self._short:
+            self.reactor.watch(short.socket.fileno(), self._read)
 
     def attach(
         self, router: Router | None, agenda: Agenda, to_wire: Callable[[bytes, AnyAddress], None]
@@ -108,10 +105,10 @@ class Driver:
         self.reactor.forget(self._alarm)
         self.reactor.unwatch(self._socket.fileno())
         self._socket.close()
-        if self._short is not None:
-            self.reactor.unwatch(self._short[0].fileno())
-            self._short[0].close()
-            self._short = None
+        for short in self._short:
+            self.reactor.unwatch(short.socket.fileno())
+            short.socket.close()
+        self._short = []
 
     def __enter__(self) -> None:
         self.begin()
@@ -196,32 +193,32 @@ class Driver:
         self.begin()
         try:
             self._take(self._datagrams.receive(BATCH), BATCH)
-            if self._short is not None and not self._backlogged:
-                self._read_questions(*self._short)
+            if self._short and not self._backlogged:
+                self._read_new_work(self._short[0], self._short[1])
         finally:
             self.end()
 
     def _take(self, datagrams: list[Incoming], limit: int) -> None:
         arrived = self._arrived
         self._packets += len(datagrams)
-        self._backlogged = len(datagrams) == limit
+        self._backlogged |= len(datagrams) == limit
         for datagram in datagrams:
             arrived(datagram[0], datagram[1], arrival_of(datagram))
 
-    def _read_questions(self, sock: socket.socket, handle: object) -> None:
-        datagrams = self._datagrams.receive(QUESTION_BATCH, handle)
-        if self.agenda.now < self._count_at or not datagrams:
-            self._take(datagrams, QUESTION_BATCH)
-            return
-        before, self._drops = self._drops, shortbuffer.drops(sock)
-        self.agenda.shed += (self._drops - before) % (1 << 32)
-        self._count_at, began_s = self.agenda.now + _COUNT_S, time.thread_time()
-        self._take(datagrams, QUESTION_BATCH)
-        cost_s = (time.thread_time() - began_s) / len(datagrams)
-        # A packet that finds the box idle also finds its caches cold, and so seems dear.
-        if cost_s < self._cost_s or self._drops != before:
-            self._cost_s += (min(cost_s, 2 * self._cost_s) - self._cost_s) / 4
-            shortbuffer.resize(sock, shortbuffer.places_for(self._cost_s))
+    def _read_new_work(self, questions: ShortBuffer, callers: ShortBuffer) -> None:
+        agenda, asked = self.agenda, self._datagrams.receive(QUESTION_BATCH, questions.handle)
+        if agenda.now < self._count_at:
+            self._take(asked, QUESTION_BATCH)
+        else:
+            shed, kept_out = questions.new_drops(), callers.new_drops()
+            agenda.shed += shed + kept_out
+            agenda.dropped_at = agenda.now if kept_out else agenda.dropped_at
+            self._count_at, began_s = agenda.now + _COUNT_S, time.thread_time()
+            self._take(asked, QUESTION_BATCH)
+            if asked:
+                cost_s = (time.thread_time() - began_s) / len(asked)
+                callers.resize(questions.fit(cost_s, bool(shed)))
+        self._take(self._datagrams.receive(CALLER_BATCH, callers.handle), CALLER_BATCH)
 
     def _on_timer(self, due: float) -> None:
         self.begin()

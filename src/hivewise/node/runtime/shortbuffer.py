@@ -1,26 +1,33 @@
-"""A fog box's second socket, for new questions. Its buffer is short, so the kernel drops a surge.
+"""A fog box's sockets for new work. Their buffers are short, so the kernel drops a surge.
 
 Reading and refusing a question costs a hub a good part of answering it. And in one long queue, the
 replies that would finish earlier questions wait behind the new ones. So a filter in the kernel
-steers new questions here, and the node reads them only when it has read everything else.
-journal/short-buffer.md has the figures.
+steers new questions to one socket, and new callers to another. The node reads a few of each, once
+it has read everything else. journal/short-buffer.md has the figures.
 """
 
 import ctypes
 import socket
 import struct
+from contextlib import ExitStack
 from typing import Final
 
-from hivewise.links import handshake
+from hivewise.links.handshake import Kind
 from hivewise.links.session import SHEDDABLE
 from hivewise.node.runtime.datagrams import open_socket
+from hivewise.node.runtime.syscalls import handle_of
 
 MOST_PLACES: Final = 256
-"""Packets. So many ride out a stall, or many riders' trips at once."""
+"""Packets of questions. So many ride out a stall, or many riders' trips at once."""
 _LEAST_PLACES: Final = 4
 _WAIT_S: Final = 0.02
 """A slower box keeps only as many as it can take in this time."""
-USUAL_COST_S: Final = _WAIT_S / MOST_PLACES
+CALLERS_A_PLACE: Final = 4
+"""Callers come in crowds, and those that have waited are told cheaply when to call again."""
+FIRST_FLIGHTS: Final = Kind.KNOCK, Kind.HELLO, Kind.RESUME
+QUESTION_BATCH: Final = 16
+CALLER_BATCH: Final = 2
+"""Read in one turn. Each leads to more packets, which are to be read before the next."""
 _PACKET_BYTES: Final = 832
 """What Linux counts against a buffer for a small packet."""
 _SO_ATTACH_REUSEPORT_CBPF: Final = 51
@@ -29,17 +36,18 @@ _MEMINFO: Final = struct.Struct("9I")
 """The last of these is the count of drops."""
 
 # Classic BPF, which sees the UDP payload: (operation, skip if true, skip if false, operand).
-_WORD, _HALF, _EQUALS, _AT_LEAST, _HAS_BIT, _RETURN = 0x20, 0x28, 0x15, 0x35, 0x45, 0x06
+# It returns a socket's place in the order of binding.
+_WORD, _BYTE, _EQUALS, _HAS_BIT, _RETURN = 0x20, 0x30, 0x15, 0x45, 0x06
 _STEERING: Final = (
     (_WORD, 0, 0, 0),
-    (_HAS_BIT, 0, 2, 1 << 31),  # a session's packet
+    (_HAS_BIT, 0, 3, 1 << 31),  # a session's packet
     (_WORD, 0, 0, 4),
-    (_HAS_BIT, 3, 4, SHEDDABLE),
-    (_EQUALS, 0, 3, int.from_bytes(handshake.packet(handshake.Kind.RESUME, b""))),
-    (_HALF, 0, 0, handshake.HEADER_BYTES + handshake.NONCE_BYTES),
-    (_AT_LEAST, 0, 1, handshake.padding_bytes(b"?")),  # only a question makes its note so long
+    (_HAS_BIT, 0, 5, SHEDDABLE),
     (_RETURN, 0, 0, 1),
+    (_BYTE, 0, 0, 3),
+    *[(_EQUALS, 3 - place, 0, kind) for place, kind in enumerate(FIRST_FLIGHTS)],
     (_RETURN, 0, 0, 0),
+    (_RETURN, 0, 0, 2),
 )
 
 
@@ -48,26 +56,42 @@ def places_for(cost_s: float) -> int:
     return min(max(int(_WAIT_S / cost_s), _LEAST_PLACES), MOST_PLACES)
 
 
-def open_beside(first: socket.socket) -> socket.socket:
+class ShortBuffer:
+    def __init__(self, sock: socket.socket, places: int) -> None:
+        self.socket, self.handle = sock, handle_of(sock)
+        self._drops, self._cost_s = 0, _WAIT_S / MOST_PLACES
+        self.resize(places)
+        self.new_drops()
+
+    def resize(self, places: int) -> None:
+        """Linux doubles the size that it is given."""
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, places * _PACKET_BYTES // 2)
+
+    def new_drops(self) -> int:
+        memory = self.socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMINFO.size)
+        before, self._drops = self._drops, _MEMINFO.unpack(memory)[-1]
+        return (self._drops - before) % (1 << 32)
+
+    def fit(self, cost_s: float, overflowed: bool) -> int:
+        """Takes what a packet has just cost, and returns how many it now has places for."""
+        # A packet that finds the box idle also finds its caches cold, and so seems dear.
+        if overflowed or cost_s < self._cost_s:
+            cost_s = min(max(cost_s, _WAIT_S / MOST_PLACES), 2 * self._cost_s)
+            self._cost_s += (cost_s - self._cost_s) / 4
+        self.resize(places := places_for(self._cost_s))
+        return places
+
+
+def open_beside(first: socket.socket) -> list[ShortBuffer]:
     """On Linux. The first was bound unshared, so a second node still finds the port taken."""
     first.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
-    second = open_socket(first.getsockname()[:2], shared=True)
     program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *one) for one in _STEERING))
-    try:
+    with ExitStack() as opened:
+        buffers = []
+        for places in MOST_PLACES, CALLERS_A_PLACE * MOST_PLACES:
+            sock = opened.enter_context(open_socket(first.getsockname()[:2], shared=True))
+            buffers.append(ShortBuffer(sock, places))
         pointer = struct.pack("HP", len(_STEERING), ctypes.addressof(program))
-        second.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_REUSEPORT_CBPF, pointer)
-        resize(second, MOST_PLACES)
-        drops(second)
-    except OSError:
-        second.close()
-        raise
-    return second
-
-
-def resize(sock: socket.socket, places: int) -> None:
-    sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, places * _PACKET_BYTES // 2)  # it doubles
-
-
-def drops(sock: socket.socket) -> int:
-    count: int = _MEMINFO.unpack(sock.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMINFO.size))[-1]
-    return count
+        first.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_REUSEPORT_CBPF, pointer)
+        opened.pop_all()
+    return buffers
