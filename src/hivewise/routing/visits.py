@@ -6,12 +6,16 @@ from typing import Final
 from hivewise.routing.calls import refusal
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.interface import MAX_DEADLINE_S, Host
-from hivewise.routing.messages import Reply, Request
+from hivewise.routing.messages import Ping, Reply, Request
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.pressure import NEW, Load, Spacing
 from hivewise.routing.recent import Recent
 
 _REMEMBERED_S: Final = 3 * MAX_DEADLINE_S
+_PINGS: Final = 0.02
+_PING_BURST_S: Final = 3.0
+"""Sessions for pings may be this share of a hub's capacity, which is about 6% of its processor,
+and so many seconds' worth may come at once."""
 
 
 class Visit:
@@ -41,7 +45,19 @@ class Visits:
         self.on_request: Callable[[Neighbour, Request], None] | None = None
         self.served = self.busy = 0
         self._recent: Recent[Visit] = Recent()
-        self._turn_at = host.agenda.now
+        self._turn_at = self._pinged_until = host.agenda.now
+        self._pings_a_second = max(_PINGS * host.settings.capacity, 1.0)
+
+    def takes_call_for(self, request: object) -> bool:
+        """Whether to open a session for the request in a first packet. That costs as much as ten
+        questions, and slow hubs draw pings for second tries, which would make them slower still.
+        """
+        if not isinstance(request, Ping):
+            return True
+        now = self.agenda.now
+        allowed = self._pinged_until < now + _PING_BURST_S
+        self._pinged_until = max(self._pinged_until, now) + allowed / self._pings_a_second
+        return allowed
 
     def admit(self, link: Neighbour, request: Request, query: int, reserve: float) -> Visit | None:
         """None if it has been dealt with. `query` is the id that the lab knows it by."""
