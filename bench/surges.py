@@ -27,6 +27,8 @@ from hivewise.routing.peer import Peer
 
 BOXES: Final = [f"f{n}" for n in range(6)]
 SPEED: Final = 1 / 60
+CAPACITY: Final = 200
+"""More than such a processor can serve, so that it is the limit."""
 ROADS: Final = [Story.context(segment) for segment in range(0, 256, 2)]
 PHONES: Final = {"flood": 200, "ninefold": 3000}
 CALM_RATE: Final = {"flood": 170, "ninefold": 60}
@@ -50,7 +52,7 @@ class City:
     def __init__(self, kind: str, seed: int) -> None:
         self.kind, self.story = kind, (story := Story(Peer, seed=seed))
         self.phones = [f"p{n}" for n in range(PHONES[kind])]
-        story.boxes(BOXES)
+        story.boxes(BOXES, capacity=CAPACITY)
         for number, name in enumerate(self.phones):
             story.phone(name, {ROADS[number % len(ROADS)]: 0.8}, dialable=False, seeds=BOXES)
             story.run(0.002)

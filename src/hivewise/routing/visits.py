@@ -55,7 +55,7 @@ class Visits:
         if not isinstance(request, Ping):
             return True
         now = self.agenda.now
-        allowed = self._pinged_until < now + _PING_BURST_S
+        allowed = self._pinged_until < now + _PING_BURST_S and not self.agenda.behind
         self._pinged_until = max(self._pinged_until, now) + allowed / self._pings_a_second
         return allowed
 

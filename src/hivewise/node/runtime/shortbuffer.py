@@ -69,7 +69,7 @@ class ShortBuffer:
 
     def new_drops(self) -> int:
         memory = self.socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMINFO.size)
-        before, self._drops = self._drops, _MEMINFO.unpack(memory)[-1]
+        before, self._drops = self._drops, int(_MEMINFO.unpack(memory)[-1])
         return (self._drops - before) % (1 << 32)
 
     def fit(self, cost_s: float, overflowed: bool) -> int:
