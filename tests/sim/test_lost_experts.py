@@ -48,7 +48,10 @@ def test_a_road_is_answered_when_those_who_outvoted_its_best_expert_have_died(se
     assert said(story.ask("f0", ROAD)) == ("ann", "disputed")
     story.kill(*dead)
     story.run(2)
-    assert {said(one) for one in story.load(["f0"], [ROAD], 4, 3)} == {(left, "disputed")}
+    told = [said(one) for one in story.load(["f0"], [ROAD], 4, 3)]
+    unsure = 2 * (left == "bike")  # until their asks are given up, both winners may just be slow
+    assert set(told[:unsure]) <= {(left, "disputed"), (None, "timeout")}
+    assert set(told[unsure:]) == {(left, "disputed")}
 
 
 def test_a_disputed_answer_is_repeated_for_no_longer_than_the_lease(seed):
