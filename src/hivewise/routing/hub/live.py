@@ -143,8 +143,10 @@ class Live:
             if reply.digest:
                 self.renew_zone(held, reply, fetching.began_at)
             offer.answer, offer.asked_at, held.failed_at = answer, fetching.began_at, -inf
-            if fetching.starter is not None:
-                fetching.starter.reached.append(offer.node)
+            if (starter := fetching.starter) is not None:
+                starter.reached.append(offer.node)
+                if answer is not None and not held.logged and fetching.context == starter.context:
+                    starter.known = [*starter.known, answer]  # its record was replaced meanwhile
         elif reply is not None and reply.reason in ("busy", TAKEN):
             for query in fetching.waiting:
                 query.shortfall = reply.reason if query is fetching.starter else query.shortfall
