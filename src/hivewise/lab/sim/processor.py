@@ -10,6 +10,7 @@ from typing import Any, Final
 
 from hivewise.api.lag import Lag
 from hivewise.links.handshake import Kind
+from hivewise.links.session import SHEDDABLE
 from hivewise.node.runtime.driver import BATCH
 from hivewise.node.runtime.shortbuffer import (
     CALLER_BATCH,
@@ -49,10 +50,6 @@ _ROOM_BYTES: Final = 832, 2304
 _COLD_S: Final = 0.001
 _QUESTION_S: Final = PACKET_IN_S + 90 * BYTE_IN_S + PACKET_OUT_S + 160 * BYTE_OUT_S
 """A real box measures this, to size its short buffer."""
-
-
-class Sheddable(bytes):
-    """The payload of a packet whose header would have that bit."""
 
 
 class Processor:
@@ -101,7 +98,7 @@ class Processor:
         return max(self.free_at, now)
 
     def queue(self, packet: Any) -> None:
-        if self.short and type(packet[5]) is Sheddable:
+        if self.short and packet[4] >= SHEDDABLE:
             if len(self.questions) < places_for(_QUESTION_S / self.speed):
                 self.questions.append(packet)
             else:

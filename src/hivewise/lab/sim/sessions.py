@@ -9,9 +9,8 @@ from dataclasses import dataclass, field
 from typing import Final, Protocol
 
 from hivewise.lab.sim.medium import Medium, Packet, Station
-from hivewise.lab.sim.processor import Sheddable
 from hivewise.links.early import HubClock
-from hivewise.links.session import OVERHEAD_BYTES, PROVEN, WINDOW
+from hivewise.links.session import OVERHEAD_BYTES, PROVEN, SHEDDABLE, WINDOW
 from hivewise.links.wire import MAX_PAYLOAD, Address, Early, Receiver
 
 _WINDOW_MASK: Final = (1 << WINDOW) - 1
@@ -131,8 +130,10 @@ class SimSession:
             self.allowance -= size
         if self.id in wire.sessions:
             self._sent += 1
-            payload = Sheddable(payload) if sheddable else bytes(payload)
-            wire.medium.send(wire.station, self.address, self.their_id, self._sent, payload, size)
+            number = self._sent + SHEDDABLE * sheddable
+            wire.medium.send(
+                wire.station, self.address, self.their_id, number, bytes(payload), size
+            )
 
     def close(self) -> None:
         self._wire.sessions.pop(self.id, None)
@@ -147,11 +148,11 @@ class SimSession:
             receiver.lost()
 
     def accept(self, packet: Packet) -> None:
-        ahead = packet[4] - self._newest
+        ahead = packet[4] % SHEDDABLE - self._newest
         if ahead > 0:
             if ahead > 1 or self._missing:
                 self._missing = (self._missing << ahead | (1 << ahead) - 2) & _WINDOW_MASK
-            self._newest = packet[4]
+            self._newest += ahead
             self.address, self.allowance = packet[6], PROVEN
         elif self._missing >> -ahead & 1:
             self._missing ^= 1 << -ahead
