@@ -56,7 +56,7 @@ def streets_of(extract: Extract) -> Iterator[Street]:
                     leaving.setdefault(nodes[end], []).append(Edge(way, end, start, length_m))
         for chain in _chains(extract, leaving, driven):
             yield from _grouped(chain)
-        driven = set(leaving)
+        driven.update(leaving if is_driven else ())
 
 
 def _met(extract: Extract) -> set[int]:

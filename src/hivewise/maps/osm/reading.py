@@ -10,7 +10,7 @@ from typing import Any, Final, NamedTuple, TypeAlias
 import osmium
 
 from hivewise.files.table import FileError
-from hivewise.maps.osm.tags import KEYS, Use, use_of
+from hivewise.maps.osm.tags import Use, keys_for, kinds_for, use_of
 from hivewise.maps.sources import extract_format
 from hivewise.model.citymap import MAX_LATITUDE
 from hivewise.model.context import Mode
@@ -75,10 +75,12 @@ def read_ways(path: Path, modes: frozenset[Mode], progress: Progress) -> Extract
     """Raises `FileError`."""
     if (format := extract_format(path)) is None:
         raise FileError(path, None, "it is not an OpenStreetMap extract in PBF or XML")
+    if ".osh" in path.suffixes:
+        raise FileError(path, None, _HISTORY)
     # With a relative name such as http:x, libosmium would run curl.
     file = osmium.io.File(str(path.absolute()), format)
     try:
-        extract = _read(file, modes, progress)
+        extract = _read(file, modes, progress, by_nodes=not _ways_have_places(file))
     except _SeveralVersions:
         raise FileError(path, None, _HISTORY) from None
     except (RuntimeError, ValueError, osmium.InvalidLocationError) as error:
@@ -95,7 +97,9 @@ class _SeveralVersions(Exception):
     pass
 
 
-def _read(file: osmium.io.File, modes: frozenset[Mode], progress: Progress) -> Extract:
+def _read(
+    file: osmium.io.File, modes: frozenset[Mode], progress: Progress, by_nodes: bool
+) -> Extract:
     """Nodes are read in a pass of their own, since Overpass may write them after their ways."""
     extract = Extract()
     places = osmium.NodeLocationsForWays(osmium.index.create_map("flex_mem"))
@@ -107,7 +111,8 @@ def _read(file: osmium.io.File, modes: frozenset[Mode], progress: Progress) -> E
             extract.signals[node.id] = _FACING.get(node.tags.get("traffic_signals:direction"), 0)
     versions: dict[int, int] = {}
     drawn: dict[int, _Node] | None = None
-    for way in _objects(file, osmium.osm.WAY, osmium.filter.KeyFilter("highway", "route"), places):
+    keys, usable = keys_for(modes), osmium.filter.TagFilter(*kinds_for(modes))
+    for way in _objects(file, osmium.osm.WAY, usable, *[places] * by_nodes):
         if (id := way.id) in versions:  # as where two extracts that overlap were put together
             if versions[id] != way.version:
                 raise _SeveralVersions
@@ -115,7 +120,7 @@ def _read(file: osmium.io.File, modes: frozenset[Mode], progress: Progress) -> E
         versions[id] = way.version
         if not len(versions) % 10_000:
             progress(f"{len(versions):,} ways read")
-        if (use := use_of(tuple(map(way.tags.get, KEYS)), modes)) is None:
+        if (use := use_of(tuple(map(way.tags.get, keys)), modes)) is None:
             continue
         nodes = [(node.ref, node.x, node.y) for node in way.nodes]
         if min(nodes, default=(0,))[0] < 0:
@@ -127,8 +132,16 @@ def _read(file: osmium.io.File, modes: frozenset[Mode], progress: Progress) -> E
     return extract
 
 
+def _ways_have_places(file: osmium.io.File) -> bool:
+    """As from Overpass's `out geom`, which leaves the nodes themselves out."""
+    for way in _objects(file, osmium.osm.WAY):
+        return any(node.location.valid() for node in way.nodes)
+    return False
+
+
 def _objects(file: osmium.io.File, kind: Any, *steps: Any) -> Iterator[Any]:
-    with osmium.io.Reader(file, kind) as reader:
+    threads = osmium.io.ThreadPool(2)  # more only fill the memory, since Python is the slow part
+    with osmium.io.Reader(file, kind, threads) as reader:
         if reader.header().has_multiple_object_versions:
             raise _SeveralVersions
         yield from osmium.OsmFileIterator(reader, *steps)

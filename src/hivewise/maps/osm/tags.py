@@ -34,14 +34,13 @@ _ACCESS: Final[dict[Mode, tuple[str, ...]]] = {
 """The first that a way has decides."""
 _INVITED: Final = {"bus": ("bus", "psv"), "bike": ("bicycle",), "walk": ("foot",)}
 """These can also open a kind of way that is not meant for the mode."""
-_CONTRAFLOW: Final = {
+_CONTRAFLOW: Final[dict[Mode, tuple[str, ...]]] = {
     "bus": ("oneway:bus", "oneway:psv", "busway"),
     "bike": ("oneway:bicycle", "cycleway"),
 }
-KEYS: Final = (
+_FOR_ALL: Final = (
     *("highway", "route", "area", "service", "oneway", "junction", "bridge", "duration"),
     *("maxspeed", "maxspeed:forward", "maxspeed:backward"),
-    *dict.fromkeys(key for keys in (*_ACCESS.values(), *_CONTRAFLOW.values()) for key in keys),
 )
 _UNITS: Final = {None: 1, "mph": 1.609344, "knots": 1.852}
 
@@ -59,10 +58,21 @@ class Use(NamedTuple):
     """What a ferry takes from end to end, or 0."""
 
 
+def kinds_for(wanted: frozenset[Mode]) -> list[tuple[str, str]]:
+    """The tags of which a usable way has one. No other tag opens a kind of way to cars."""
+    kinds = [kind for kind, (_, modes) in _KINDS.items() if wanted != {"car"} or "car" in modes]
+    return [("route" if kind == "ferry" else "highway", kind) for kind in kinds]
+
+
+def keys_for(wanted: frozenset[Mode]) -> list[str]:
+    own = (key for mode in wanted for key in _ACCESS[mode] + _CONTRAFLOW.get(mode, ()))
+    return sorted({*_FOR_ALL, *own})
+
+
 @lru_cache(maxsize=1 << 14)
 def use_of(values: tuple[str | None, ...], wanted: frozenset[Mode]) -> Use | None:
-    """`values` are of the `KEYS`. None for a way that none of the wanted modes may use."""
-    tags = {key: value for key, value in zip(KEYS, values, strict=True) if value}
+    """`values` are of `keys_for(wanted)`. None for a way that no wanted mode may use."""
+    tags = {key: value for key, value in zip(keys_for(wanted), values, strict=True) if value}
     kind = "ferry" if tags.get("route") == "ferry" else tags.get("highway", "")
     is_yard = kind == "service" and tags.get("service") in ("driveway", "parking_aisle")
     if kind not in _KINDS or tags.get("area") == "yes":

@@ -1,0 +1,77 @@
+"""The operator exports the network's speeds for a routing engine."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+from typer.testing import CliRunner
+
+from hivewise import Area, BadRequest, NotAllowed
+from hivewise.cli.app import app
+from hivewise.maps.mapfile import write_map
+from hivewise.maps.osm import read_extract
+from tests.client.town import answered, eventually, trips
+from tests.maps.extracts import grid, way, write_extract
+
+
+@pytest.fixture
+async def streets(town):
+    """A box on a map of over a page, its client, and the roads by their junctions."""
+    nodes, ways = grid(13)
+    nodes, ways = nodes | {1: (200, -100), 2: (200, -400)}, ways | {50: way(2, 1, 101)}
+    city = write_map(read_extract(write_extract("town.osm", nodes, ways)), town.folder / "map")
+    node, client = await town.start("box", map=city.path)
+    return node, client, {(road.from_node, road.to_node): road for road in city.segments.values()}
+
+
+async def export(options):
+    command = f"export --osrm {options} --config box/node.toml"
+    return await asyncio.to_thread(CliRunner().invoke, app, command, catch_exceptions=False)
+
+
+async def exported(pairs):
+    """Speeds by pair of nodes, once there are so many. A busy machine may miss a deadline."""
+
+    async def check():
+        rows = [row.split(",") for row in (await export("08:10 rain")).stdout.splitlines()]
+        return len(rows) == pairs and {(int(a), int(b)): float(kmh) for a, b, kmh in rows}
+
+    return await eventually(check, 120)
+
+
+@pytest.mark.long
+async def test_each_pair_of_nodes_on_a_known_road_gets_its_mean_speed(streets):
+    _, client, roads = streets
+    steady, lights = roads[101, 2].segment, roads[1312, 1313].segment
+    waits = [replace(o, id=f"{o.id}-red") for o in trips(lights, 80.0, count=40)[28:]]
+    await client.observe(trips(steady, 60.0, count=30) + trips(lights, 20.0, count=28) + waits)
+    at_60_s, at_38_s = pytest.approx(36, rel=0.05), pytest.approx(3.6 * 200 / 38, rel=0.15)
+    assert await exported(3) == {(101, 1): at_60_s, (1, 2): at_60_s, (1312, 1313): at_38_s}
+
+
+@pytest.mark.long
+async def test_a_road_that_the_device_withholds_is_not_exported(streets):
+    _, client, roads = streets
+    secret, shared = roads[1312, 1313], roads[101, 102]
+    await client.set_private_areas([Area(x=secret.x, y=secret.y, radius_m=300)])
+    await client.observe(trips(secret.segment) + trips(shared.segment))
+    await answered(client, secret.segment)
+    assert (await exported(1)).keys() == {(101, 102)}
+
+
+@pytest.mark.long
+async def test_an_hour_that_nobody_knows_leaves_the_last_file(streets):
+    await streets[1].wait_until_ready()
+    Path("speeds.csv").write_text("1,2,30\n")
+    result = await export("03:00 snow --out speeds.csv")
+    assert result.exit_code == 1 and "no car segment has an answer" in result.output
+    assert Path("speeds.csv").read_text() == "1,2,30\n"
+
+
+async def test_it_needs_the_owners_token_and_a_map_from_openstreetmap(town, box):
+    node, owner = box
+    with pytest.raises(NotAllowed, match="only questions"):
+        await (await town.client(node.api, node.ask_token)).speeds("08:10", "rain")
+    with pytest.raises(BadRequest, match="build it from an extract"):
+        await owner.speeds("08:10", "rain")
