@@ -11,6 +11,7 @@ from hivewise import Area, BadRequest, NotAllowed
 from hivewise.cli.app import app
 from hivewise.maps.mapfile import write_map
 from hivewise.maps.osm import read_extract
+from hivewise.model.citymap import unproject
 from tests.client.town import answered, eventually, trips
 from tests.maps.extracts import grid, way, write_extract
 
@@ -54,7 +55,8 @@ async def test_each_pair_of_nodes_on_a_known_road_gets_its_mean_speed(streets):
 async def test_a_road_that_the_device_withholds_is_not_exported(streets):
     _, client, roads = streets
     secret, shared = roads[1312, 1313], roads[101, 102]
-    await client.set_private_areas([Area(x=secret.x, y=secret.y, radius_m=300)])
+    lon, lat = unproject(secret.x, secret.y)
+    await client.set_private_areas([Area(lon=lon, lat=lat, radius_m=300)])
     await client.observe(trips(secret.segment) + trips(shared.segment))
     await answered(client, secret.segment)
     assert (await exported(1)).keys() == {(101, 102)}

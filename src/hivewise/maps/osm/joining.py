@@ -73,7 +73,7 @@ def _chains(extract: Extract, leaving: dict[int, list[Edge]], ends: set[int]) ->
     taken = bytearray(len(extract.nodes))
     # What is left after the true junctions is rings that meet nothing.
     for node in (*sorted(leaving.keys() - passed), *sorted(passed)):
-        for edge in leaving[node]:
+        for edge in leaving[node] if node in passed else leaving.pop(node):
             chain = []
             while not taken[first := min(edge.start, edge.end)]:
                 taken[first] = True

@@ -1,7 +1,7 @@
 """Reads the usable ways of an extract, with pyosmium."""
 
 from array import array
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from itertools import groupby
 from math import cos, hypot, radians, remainder
 from pathlib import Path
@@ -50,11 +50,11 @@ class Extract:
         """By node: 1 if they stop only traffic along the way, -1 if against it, or else 0."""
         self.crossings: set[int] = set()
 
-    def add(self, id: int, use: Use, nodes: Iterable[_Node], is_whole: bool) -> None:
+    def add(self, id: int, use: Use, nodes: list[_Node], is_whole: bool) -> None:
+        if len(nodes := [node for node, _ in groupby(nodes)]) < 2:
+            return
         first, metres, before = len(self.nodes), 0.0, None
         for node in nodes:
-            if node == before:
-                continue
             ref, lon, lat = node
             if before:
                 east = remainder(lon - before[1], 360 * STEPS)
@@ -67,8 +67,7 @@ class Extract:
             before = node
         if use.crossing_s and is_whole and metres:
             use = use._replace(kmh=(3.6 * metres / use.crossing_s,) * 2)
-        if len(self.nodes) - first > 1:
-            self.ways.append(Way(id, use, first, len(self.nodes) - 1))
+        self.ways.append(Way(id, use, first, len(self.nodes) - 1))
 
 
 def read_ways(path: Path, modes: frozenset[Mode], progress: Progress) -> Extract:
