@@ -12,6 +12,7 @@ from hivewise.cli.app import app
 from hivewise.maps.mapfile import write_map
 from hivewise.maps.osm import read_extract
 from hivewise.model.citymap import unproject
+from hivewise.node.folder import Folder
 from tests.client.town import answered, eventually, trips
 from tests.maps.extracts import grid, way, write_extract
 
@@ -73,7 +74,8 @@ async def test_an_hour_that_nobody_knows_leaves_the_last_file(streets):
 
 async def test_it_needs_the_owners_token_and_a_map_from_openstreetmap(town, box):
     node, owner = box
+    token = Folder(node.device.config.data).token("ask-token")
     with pytest.raises(NotAllowed, match="only questions"):
-        await (await town.client(node.api, node.ask_token)).speeds("08:10", "rain")
+        await (await town.client(node.api, token)).speeds("08:10", "rain")
     with pytest.raises(BadRequest, match="build it from an extract"):
         await owner.speeds("08:10", "rain")
