@@ -34,6 +34,10 @@ class _Road(NamedTuple):
     ways: frozenset[int]
     points: list[Point]
 
+    @property
+    def step_m(self) -> float:
+        return self.length_m / max(self.length_m // _STEP_M, _LEAST_STEPS)
+
 
 class _Piece(NamedTuple):
     """A straight part of a line. `east` and `north` are the heading, as a unit vector."""
@@ -77,16 +81,23 @@ def overlay(old: CityMap, new: CityMap) -> Comparison:
         if is_alone and as_long(length_m, after[now].length_m):
             kept[was] = now
         else:
-            successors[was] = tuple(_successor(before[was], after[n], m) for n, m in some.items())
+            successors[was] = _successors(before[was], [(after[n], m) for n, m in some.items()])
     return Comparison(kept, successors, {})
 
 
-def _successor(was: _Road, now: _Road, shared_m: float) -> Successor:
-    """Steps measure it only roughly, so nearly all of the shorter road counts as all of it."""
-    shorter_m = min(was.length_m, now.length_m)
-    if shared_m >= min(_ALL * shorter_m, shorter_m - 2 * _STEP_M):
-        shared_m = shorter_m
-    return Successor(now.id, round(shared_m / was.length_m, 6), round(shared_m / now.length_m, 6))
+def _successors(was: _Road, shared: list[tuple[_Road, float]]) -> tuple[Successor, ...]:
+    """Steps measure only roughly, so nearly all of the shorter road counts as all of it."""
+    parts = []
+    for now, metres in shared:
+        shorter_m, slack_m = min(was.length_m, now.length_m), was.step_m + now.step_m
+        parts.append((now, shorter_m if metres >= shorter_m - slack_m else metres))
+    whole_m = max(was.length_m, sum(metres for _, metres in parts))
+    return tuple(
+        Successor(
+            now.id, round(m / whole_m, 6), round(m / whole_m * was.length_m / now.length_m, 6)
+        )
+        for now, m in parts
+    )
 
 
 def _roads(city: CityMap, ids: set[int]) -> dict[int, _Road]:
@@ -107,7 +118,7 @@ def _lying_on(roads: dict[int, _Road], others: dict[int, _Road]) -> dict[int, di
     grid = _Grid(others.values())
     found: dict[int, dict[int, float]] = {}
     for road in roads.values():
-        step_m = road.length_m / max(road.length_m // _STEP_M, _LEAST_STEPS)
+        step_m = road.step_m
         metres, along_m = found.setdefault(road.id, {}), step_m / 2
         for piece in _pieces(road.points):
             while along_m < piece.length_m:
