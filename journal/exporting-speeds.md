@@ -23,5 +23,5 @@ Only the last alternative was built.
 On the demo of 40 devices over Leipzig's 36,864 segments for cars, with city links, an export took 5.5 s from a box and
 46 s from a phone. Both had the same count: 966 segments in 3,243 lines.
 
-`osrm-customize` 26.10 loaded every line and used 3,222. On 100 random routes, 3,944 steps were in the file. OSRM's
+`osrm-customize` 26.10 loaded every line and used 3,222. On 100 random routes, 2,186 steps were in the file. OSRM's
 duration matched the exported speed on all of them, to within its tenth of a second and 0.5%.

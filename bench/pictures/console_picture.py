@@ -17,7 +17,7 @@ from hivewise.lab.world import write_world
 from hivewise.lab.world.generate import generate
 
 OFFLINE = ["--disable-background-networking", "--disable-component-update", "--disable-sync"]
-STORY = (("Kill a hub", 40), ("Start rain", 30))
+STORY = (("Kill a hub", 25), ("Start rain", 20), ("Phones sleep", 25))
 """Each button, and the seconds to wait before it."""
 
 

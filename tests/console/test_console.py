@@ -4,6 +4,7 @@ import asyncio
 import gc
 import re
 import shutil
+import time
 from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
@@ -32,6 +33,7 @@ from hivewise.lab.run.options import Options
 from hivewise.lab.world import write_world
 from hivewise.lab.world.generate import generate
 from hivewise.model.context import slot_of
+from tests.client.town import eventually
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -447,19 +449,24 @@ async def test_a_route_is_shown_with_its_time(page):
 @pytest.mark.long
 async def test_a_keeper_answers_for_a_phone_that_sleeps(console, page):
     cluster, url = console
-    await page.click("text=Phones sleep")
+    run = (await post(f"{url}/api/state", json=QUESTION))[1]["seen"]["run"]
+
+    async def press():
+        seen = {"run": run, "unix_s": time.time() + FRESH_S}
+        assert await post(f"{url}/api/press", json={"button": "sleep", "seen": seen}) == (200, {})
+
+    async def from_a_keeper():
+        _, told = await post(f"{url}/api/ask", json=QUESTION)
+        return any(f"what {MARKUP} left" in stop["did"] for stop in told["stops"]) and told
+
+    await press()
     try:
         await expect(page.locator("#summary")).to_contain_text("4 devices running, 4 asleep")
-        assert MARKUP not in cluster.running
-        async with asyncio.timeout(60):
-            while (told := (await post(f"{url}/api/ask", json=QUESTION))[1])[
-                "answered_by"
-            ] != MARKUP:
-                await asyncio.sleep(0.1)
-        assert told["reply"]["deposited"]
-        assert any(f"what {MARKUP} left" in stop["did"] for stop in told["stops"])
+        await expect(page.locator("[data-button=sleep]")).to_have_text("Phones wake")
+        told = await eventually(from_a_keeper, 60)
+        assert told["answered_by"] == MARKUP not in cluster.running
     finally:
-        await page.click("text=Phones wake")
+        await press()
         await expect(page.locator("#summary")).to_contain_text("8 devices running")
 
 

@@ -244,6 +244,12 @@ def test_a_node_that_is_given_an_extract_says_to_build_it():
         import_map(write_extract("town.osm", *grid(2)), Path("map"))
 
 
+def test_one_modes_lines_can_be_read_alone():
+    city = built(ROW, {7: way(1, 2, oneway="yes")})
+    for each in (city, write_map(city, Path("map"))):
+        assert [line.nodes() for _, line in each.lines_in(city.zones[0], "car")] == [[1, 2]]
+
+
 def test_a_built_map_has_every_line_and_exports_it():
     city = built(*grid(5))
     file = write_map(city, Path("map"))

@@ -17,11 +17,13 @@ from hivewise.cli.progress import progress_shown
 from hivewise.lab.run.options import Options
 from hivewise.maps.sources import extract_format, open_map
 from hivewise.model.context import Weather
+from hivewise.routing.interface import MAX_DEADLINE_S
 
 if TYPE_CHECKING:
     from hivewise.lab.run.cluster.cluster import Cluster
 
 QUESTION: Final[tuple[int, str, Weather]] = (8812, "08:10", "rain")
+_PATIENCE_MS: Final = round(1000 * MAX_DEADLINE_S)
 
 
 def demo(
@@ -75,7 +77,7 @@ async def _time_a_route(cluster: "Cluster", segment: int, time: str, weather: We
     typer.echo(f"\nAnd a route through it, of {len(route)} segments and {km:.1f} km?")
     try:
         async with Client(rider.api, rider.token) as client:
-            trip = await client.trip(route, time, weather, deadline_ms=2000)
+            trip = await client.trip(route, time, weather, deadline_ms=_PATIENCE_MS)
     except Unavailable as error:
         typer.echo(f"No reply: {error}")
     else:

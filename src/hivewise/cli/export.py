@@ -18,8 +18,8 @@ from hivewise.cli.progress import progress_shown
 from hivewise.files.observations import parse_mode, parse_weather
 from hivewise.pki.disk import replacing
 
-_LEAST_KMH: Final = 0.1
-"""OSRM closes a road whose speed is 0."""
+_LEAST_KMH: Final = 1
+"""OSRM closes a road whose speed is 0, and its older releases read only whole numbers."""
 
 
 def export(
@@ -63,5 +63,5 @@ def export(
 
 def osrm_rows(speed: Speed) -> str:
     """OSRM cannot read the negative id of a node that was drawn in an editor."""
-    kmh, pairs = max(speed.kmh, _LEAST_KMH), pairwise(speed.osm_nodes)
-    return "".join(f"{start},{end},{kmh:.1f}\n" for start, end in pairs if min(start, end) >= 0)
+    kmh, pairs = max(round(speed.kmh), _LEAST_KMH), pairwise(speed.osm_nodes)
+    return "".join(f"{start},{end},{kmh}\n" for start, end in pairs if min(start, end) >= 0)

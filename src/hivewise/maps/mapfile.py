@@ -92,11 +92,12 @@ class MapFile(CityMap):
         found = [ROW.unpack_from(rows, n * ROW.size) for n, y in ys if south <= y <= north]
         return [_segment(row) for row in found if not row[8]]
 
-    def lines_in(self, zone: int) -> list[tuple[Segment, Line]]:
+    def lines_in(self, zone: int, mode: str | None = None) -> list[tuple[Segment, Line]]:
         part, found, end = self.part_of(zone), [], 0
         for row in ROW.iter_unpack(part.rows):
             start, end = end, end + row[-1]
-            if end > start and (line := _DETAILS(part.details[start:end]).line):
+            is_wanted = end > start and (mode is None or mode in traits_in(row[7])[3])
+            if is_wanted and (line := _DETAILS(part.details[start:end]).line):
                 found.append((_segment(row), line))
         return found
 

@@ -286,8 +286,9 @@ class CityMap:
                 if distance_m(road, x, y, self.geographic) <= reach_m + road.length_m / 2:
                     yield road
 
-    def lines_in(self, zone: int) -> list[tuple[Segment, Line]]:
-        return [(road, self.lines[road.segment]) for road in self.in_zone(zone) if self.lines]
+    def lines_in(self, zone: int, mode: str | None = None) -> list[tuple[Segment, Line]]:
+        roads = [road for road in self.in_zone(zone) if mode is None or mode in road.modes]
+        return [(road, self.lines[road.segment]) for road in roads if self.lines]
 
     def around(self, x: float, y: float, reach_m: float) -> Iterator[Segment]:
         """The roads whose midpoints are so near."""

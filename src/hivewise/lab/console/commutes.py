@@ -22,11 +22,11 @@ def driven_at(world: World, hour: int) -> Counter[int]:
 
 
 def first_road(world: World) -> int:
-    """One that riders know at 08:10."""
+    """One that riders know at 08:10, and that is long enough to see."""
     if LANDMARK in world.city.segments:
         return LANDMARK
     driven = driven_at(world, 8)
-    return max(driven, key=driven.__getitem__, default=world.segments[0].segment)
+    return max(world.segments, key=lambda s: driven[s.segment] * min(s.length_m, 300)).segment
 
 
 def route_through(world: World, segment: int, hour: int) -> list[int]:
