@@ -2,7 +2,8 @@
 
     python -m bench.phones waking|nats|notices [--links mobile] [--seed 1]
 
-Simulated. `e` phones are each the only expert for one road, and `r` phones know nothing.
+Simulated, with every phone asked live, since nobody needs to reach one that deposits.
+`e` phones are each the only expert for one road, and `r` phones know nothing.
 """
 
 import argparse
@@ -23,9 +24,15 @@ def road(expert: str) -> int:
 
 
 def city(
-    experts: int, riders: int, links: str, seed: int, hubs: int = HUBS, **phone: float
+    experts: int,
+    riders: int,
+    links: str,
+    seed: int,
+    hubs: int = HUBS,
+    deposit_s: float = 0,
+    **phone: float,
 ) -> Story:
-    story = Story(Peer, seed=seed, links=links)
+    story = Story(Peer, seed=seed, links=links, deposit_s=deposit_s)
     story.boxes(f"f{n}" for n in range(hubs))
     story.phone("busy", {BUSY_ROAD: 0.8}, dialable=False)
     for name in [f"e{n}" for n in range(experts)]:
@@ -134,7 +141,6 @@ def waking(links: str, seed: int) -> None:
 def nats(links: str, seed: int) -> None:
     for nat_s in 15, 20, 25, 30, 60:
         story = city(40, 0, links, seed, nat_s=nat_s)
-        story.run(4000)  # until it has tried a longer period
         radios = [radio for name, radio in listen(story, 7200).items() if name[0] == "e"]
         print(
             f"{nat_s} s: {mean(radio.megabytes_a_day for radio in radios):.2f} MB a day,"

@@ -1,4 +1,4 @@
-"""Experts that are asked while they learn how long their NATs remember them."""
+"""Live experts whose NATs soon forget them."""
 
 from functools import partial
 
@@ -11,8 +11,8 @@ ROADS = [Story.context(20 * n) for n in range(10)]
 
 
 def asked_every(gaps_s, nat_s):
-    """For ten minutes, after half a minute of asks that come too often for any trial."""
-    story = Story(Peer)
+    """For ten minutes, after half a minute of frequent asks."""
+    story = Story(Peer, deposit_s=0)
     story.fog("f0")
     for n, road in enumerate(ROADS):
         story.phone(f"e{n}", {road: 0.8}, nat_s=nat_s)
@@ -34,13 +34,6 @@ def test_an_expert_that_is_asked_every_20_s_soon_misses_next_to_no_ask(nat_s):
     assert late.count(False) <= 0.02 * len(late)
 
 
-def test_an_expert_that_has_been_asked_tries_no_long_period_before_a_shorter_one():
-    story, periods = Story(Peer), set()
-    story.fog("f0")
-    story.phone("ann", {ROADS[0]: 0.8}, nat_s=15)
-    story.settle()
-    story.load(["f0"], ROADS[:1], 0.2, 60)
-    for _ in range(200):
-        story.run(1)
-        periods.add(story.status("ann").gauges["keep_alive_seconds"])
-    assert periods == {13, 18}
+@pytest.mark.parametrize("nat_s", [15, 35])
+def test_an_expert_that_is_asked_every_30_s_misses_no_ask(nat_s):
+    assert all(vouched for _, vouched in asked_every((27, 33), nat_s))

@@ -22,14 +22,10 @@ def test_idle_phones_let_their_radios_sleep(seed):
     # Half an hour is a noisy sample of one phone's day.
     assert max(radio.megabytes_a_day for radio in experts) <= 1.1
     assert share_of_time_in(experts, 20) >= 0.95
-    held_back, with_no_offer = others[1::2], others[::2]
-    assert not any(radio.megabytes_a_day for radio in with_no_offer)
-    # Any offer may come to be the best, so these must stay in reach as the experts do.
-    assert max(radio.megabytes_a_day for radio in held_back) <= 1.1
-    assert 0 < mean(radio.megabytes_a_day for radio in held_back) <= 1.05
-    assert share_of_time_in(held_back, 12) >= 0.95
-    assert share_of_time_in(held_back, 17) >= 0.85
-    assert mean(2 * len(radio.silences_s) for radio in held_back) <= 210  # wakings an hour
+    assert not any(radio.megabytes_a_day for radio in others[::2]), "these have no offer"
+    assert max(radio.megabytes_a_day for radio in others) <= 1.1
+    assert share_of_time_in(others[1::2], 55) >= 0.95
+    assert mean(2 * len(radio.silences_s) for radio in others) <= 60  # wakings an hour
 
 
 @any_seed

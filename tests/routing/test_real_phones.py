@@ -8,12 +8,8 @@ from bench import phones
 from bench.network.idle import listen
 from bench.phones import BUSY_ROAD, back_after_s, city, first_answers, named, notify, reached_share
 from hivewise.lab.citylinks import Nat
-from hivewise.routing.params import KEEP_ALIVE_S, USUAL_KEEP_ALIVE_S
-from tests.sim.town import any_seed, road
-
-
-def periods(story):
-    return {story.status(name).gauges["keep_alive_seconds"] for name in named(story, "e")}
+from hivewise.routing.interface import LONGEST_LEASE_S
+from tests.sim.town import any_seed, both_ways
 
 
 def forget_after(story, nat_s):
@@ -22,66 +18,45 @@ def forget_after(story, nat_s):
 
 
 @any_seed
-@pytest.mark.parametrize(
-    ("nat_s", "period_s"), [(15, 13), (16, 13), (20, 18), (26, 18), (60, USUAL_KEEP_ALIVE_S)]
-)
-def test_an_idle_expert_learns_how_long_its_nat_remembers_it(seed, nat_s, period_s):
+@pytest.mark.parametrize("nat_s", [15, 16, 20, 26, 60])
+def test_an_idle_live_expert_is_reached_however_soon_its_nat_forgets(seed, nat_s):
     story = city(6, 0, "city", seed, hubs=3, nat_s=nat_s)
-    assert periods(story) == {period_s}
     assert reached_share(story, rounds=7) >= 0.95
 
 
 @any_seed
-def test_paging_is_not_taken_for_a_nat_that_forgets(seed):
-    story = city(6, 0, "mobile", seed, hubs=3, nat_s=60)
+def test_paging_does_not_make_a_depositing_phone_talk(seed):
+    story = city(6, 0, "mobile", seed, hubs=3, nat_s=60, deposit_s=LONGEST_LEASE_S)
     radios = [radio for name, radio in listen(story, 900).items() if name[0] == "e"]
-    assert periods(story) == {USUAL_KEEP_ALIVE_S}
     assert mean(radio.megabytes_a_day for radio in radios) <= 1
-    assert mean(gap_s for radio in radios for gap_s in radio.silences_s) > USUAL_KEEP_ALIVE_S - 1
+    assert mean(gap_s for radio in radios for gap_s in radio.silences_s) > 55
 
 
 @any_seed
 @pytest.mark.parametrize("after_s", [24, 26.5])
-def test_a_freeze_is_not_taken_for_a_nat_that_forgets(seed, after_s):
+def test_a_live_expert_is_reached_after_a_short_freeze(seed, after_s):
     story = city(1, 0, "city", seed, hubs=3, nat_s=60)
     notify(story, "e0", "network_changed")
-    story.run_until(lambda: periods(story) == {USUAL_KEEP_ALIVE_S}, 20)  # a trial has begun
     story.run(after_s)
     story.pause("e0")
     story.run(6)
     story.resume("e0")
-    story.run(120)
-    assert periods(story) == {USUAL_KEEP_ALIVE_S}
+    assert reached_share(story, rounds=3) == 1
 
 
 @any_seed
-def test_it_learns_anew_on_another_network_and_sooner_if_it_is_told(seed):
+def test_it_is_reached_on_a_network_that_forgets_sooner_though_it_is_not_told(seed):
     story = city(3, 0, "city", seed, hubs=2, nat_s=60)
     forget_after(story, 20)
-    story.run(700)
-    assert periods(story) == {18}
-    forget_after(story, 60)
-    for name in named(story, "e"):
-        notify(story, name, "network_changed")
-    story.run(60)
-    assert periods(story) == {USUAL_KEEP_ALIVE_S}
-
-
-@any_seed
-@pytest.mark.parametrize(("nat_s", "period_s"), [(30, USUAL_KEEP_ALIVE_S), (60, 30.5)])
-def test_it_tries_a_longer_period_after_an_hour_and_keeps_it_if_it_may(seed, nat_s, period_s):
-    story = city(1, 0, "city", seed, hubs=1, nat_s=nat_s)
-    story.run(3400)
-    assert periods(story) == {USUAL_KEEP_ALIVE_S}
-    story.run(800)
-    assert periods(story) == {period_s}
+    assert reached_share(story, rounds=15) == 1
 
 
 @any_seed
 @pytest.mark.parametrize("frozen_s", [20, 200])
 @pytest.mark.long
-def test_the_first_answer_after_a_freeze_is_in_time_and_seldom_labelled(seed, frozen_s):
-    story = city(80, 20, "city", seed, hubs=4)
+@both_ways
+def test_the_first_answer_after_a_freeze_is_in_time_and_seldom_labelled(seed, frozen_s, deposit_s):
+    story = city(80, 20, "city", seed, hubs=4, deposit_s=deposit_s)
     asked = [one for each in first_answers(story, frozen_s).values() for one in each]
     assert sum(one.node == "busy" for one in asked) >= 99
     assert sum(one.degraded for one in asked) <= 8
@@ -98,14 +73,14 @@ def test_an_expert_that_is_told_is_reachable_at_once(seed, event, hubs):
 
 
 @any_seed
-def test_an_expert_that_says_that_it_will_sleep_keeps_its_links_for_a_whole_period(seed):
+def test_an_expert_that_says_that_it_will_sleep_keeps_its_links_for_half_a_minute(seed):
     story = city(8, 0, "city", seed, hubs=3)
     experts = named(story, "e")
     for name in experts:
         notify(story, name, "will_sleep")
     story.run(0.5)
     story.pause(*experts)
-    story.run(KEEP_ALIVE_S + 5)
+    story.run(38)
     assert all(set(experts) <= set(story.status(hub).neighbours) for hub in named(story, "f"))
 
 
@@ -122,29 +97,18 @@ def test_a_phone_that_was_frozen_while_it_dialled_dials_again(seed):
     assert sum(one.node == "busy" for one in asked) >= 59
 
 
-@pytest.mark.parametrize("nat_s", [30.2, 31, 32])
-def test_a_phone_uses_no_period_that_is_longer_than_it_has_tried(nat_s):
+@pytest.mark.parametrize("nat_s", [30, 30.2, 31, 32])
+@pytest.mark.sweep(quick_every=4)
+def test_it_is_still_reached_after_an_hour(nat_s):
     story = city(1, 0, "city", 1, hubs=1, nat_s=nat_s)
     story.kill("busy")
     story.run(4500)
-    assert USUAL_KEEP_ALIVE_S <= max(periods(story)) < nat_s
     assert reached_share(story, rounds=20) == 1
-
-
-def test_an_expert_that_is_asked_often_learns_its_nat_too():
-    story = city(3, 0, "city", 1, hubs=1, nat_s=15)
-    for name in named(story, "e"):
-        notify(story, name, "network_changed")
-    for _ in range(20):
-        for name in named(story, "e"):
-            story.send("f0", road(name))
-        story.run(8)
-    assert periods(story) == {13}
 
 
 @any_seed
 @pytest.mark.parametrize("nat_s", [15, 60])
-def test_an_expert_misses_few_asks_as_they_grow_rarer_and_then_learns_its_nat(seed, nat_s):
+def test_an_expert_misses_few_asks_as_they_grow_rarer(seed, nat_s):
     story, asked = city(6, 0, "city", seed, hubs=1, nat_s=nat_s), []
     for name in named(story, "e"):
         notify(story, name, "network_changed")
@@ -152,5 +116,3 @@ def test_an_expert_misses_few_asks_as_they_grow_rarer_and_then_learns_its_nat(se
         asked += [(name, story.send("f0", phones.road(name))) for name in named(story, "e")]
         story.run(gap_s)
     assert sum(one.node == name and not one.degraded for name, one in asked) >= 0.9 * len(asked)
-    story.run(150)
-    assert periods(story) == {13 if nat_s == 15 else USUAL_KEEP_ALIVE_S}
