@@ -245,7 +245,7 @@ def test_a_hub_that_floods_a_keeper_costs_it_bounded_work_and_memory():
     story.set_speed("f0", speed=1)
     boast = replace(record, offers=[replace(record.offers[0], confidence=900)])
     ghosts = [(replace(boast, node=f"ghost{n}"), int(1000 * LIVE_S)) for n in range(900)]
-    tell(story, "f1", "f0", replace(pull, body=Store(ghosts)))
+    tell(story, "f1", "f0", replace(pull, body=Store(ghosts, 0)))
     story.run(3)
     assert story.ask("f0", road("p0")).outcome.reason is not None
     assert story.ask("p2", road("p1")).node == "p1"

@@ -8,6 +8,7 @@ rule.py         when a receipt may be given, and when an answer needs a label
 """
 
 from collections.abc import Callable, Iterable
+from math import inf
 from typing import Any, Final
 
 from msgspec.structs import replace
@@ -40,7 +41,7 @@ from hivewise.routing.interface import AlreadyInitialised, Event, Host, Outcome,
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import ENOUGH_HUBS
 from hivewise.routing.parts import Parts
-from hivewise.routing.phone.role import Phone
+from hivewise.routing.phone.role import QUIET_S, Phone
 from hivewise.routing.ring import FIRST_LISTED, seating_of
 
 _READY_S: Final = 2.6
@@ -261,7 +262,11 @@ class Peer:
             role.copies.volunteer.report(gauges)
             gauges["labelling"], name = int(role.labelling), "leaf"
         settled = ready and (alone or (role.settled and not depositing.unsettled))
-        status = Status(ready, settled, name, sorted(parts.links.all), gauges, counters)
+        since = -inf if isinstance(role, Hub) else host.agenda.now - QUIET_S
+        neighbours = sorted(
+            [link.name for link in links if link.heard_at > since or not link.session.dialled]
+        )
+        status = Status(ready, settled, name, neighbours, gauges, counters)
         status.shared_s = depositing.shared_s()
         if isinstance(role, Hub):
             status.warnings += role.tables.warnings()

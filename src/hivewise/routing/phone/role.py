@@ -27,7 +27,7 @@ from hivewise.routing.phone.homes import Home, Homes
 from hivewise.routing.phone.questions import Questions
 from hivewise.routing.phone.search import TURN_S
 from hivewise.routing.phone.spares import Spares
-from hivewise.routing.rosters import roster_of
+from hivewise.routing.rosters import better_roster, roster_of
 from hivewise.routing.rule import Whereabouts
 from hivewise.routing.saved import Memory
 
@@ -36,10 +36,13 @@ _TOUCH_S: Final = 2.0
 _LIVE_TOUCH_S: Final = RADIO_IDLE_S - 1.0
 """The same for a phone that is asked live. Its radio stays awake, so no ask waits for paging."""
 _CHECK_IN_S: Final = 60.0
+_NEWS_S: Final = 3600.0
+"""The same for a phone that no hub can need. It only keeps its roster up to date."""
 _TRYING_S: Final = 5.0
 """A check-in that finds no hub for this long is given up until the next."""
-_LINK_LASTS_S: Final = 15.0
-"""A link that has been quiet for longer is resumed anew, which shows whether its hub is there."""
+QUIET_S: Final = 15.0
+"""A link that has been quiet for longer serves only the next check-in. A question goes in the first
+packet of a new one, which a hub that has restarted meanwhile can take too."""
 _TICK_S: Final = 0.5
 _PAUSE_S: Final = 1.0
 """A timer that is this late shows that the phone was frozen."""
@@ -51,7 +54,8 @@ class Phone:
         self._parts, self._agenda, self._step_up = parts, parts.host.agenda, step_up
         now = self._due_at = self._check_in_at = self._agenda.now
         self._where = Whereabouts(now, memory.doubtful)
-        if memory.asking:
+        # The app may have asked while the node was down.
+        if memory.asking or not parts.host.settings.newcomer:
             self._where.asked(now)
         self.homes = Homes(parts, memory, self._where)
         self._entries: list[Home] = []
@@ -66,6 +70,7 @@ class Phone:
         self.copies = PhoneCopies(parts, self._where)
         self._timer: Timer | None = self._agenda.at(now, self._tick)
         parts.depositing.on_change = self._soon
+        parts.links.endpoint.on_nudge = self._nudged
 
     @property
     def _live(self) -> bool:
@@ -86,6 +91,9 @@ class Phone:
         self._notice_pause()
         was_asking = self._agenda.now <= self._where.active_until
         self._where.asked(self._agenda.now)
+        if deadline <= self._agenda.now:  # it came during a pause, but the phone has still asked
+            done(m.Reply(0, reason="timeout"))
+            return self._soon()
         if not was_asking:
             self._drop_quiet_links()
         asked = question, deadline, partial(self._replied, done), self._live
@@ -107,12 +115,16 @@ class Phone:
             return
         self._notice_pause()
         self.joined, self._viewed_at = True, self._agenda.now
-        self._check_in_at = self._viewed_at + _CHECK_IN_S
+        needed = bool(self._parts.depositing.zones) or self._parts.links.willing
+        self._check_in_at = self._viewed_at + (_CHECK_IN_S if needed else _NEWS_S)
         self._parts.calls.pace.heard(link, view.gap_ms)
         self.copies.volunteer.placed()
         self.homes.on_view(home, view, self._live)
         if not roster_of(self.homes.search.roster).complete:  # it could not find every side
             self._check_in_at = self._agenda.now + _TRYING_S
+        for caller in self._parts.links.all.values() if view.roster else ():
+            if not caller.session.dialled:
+                caller.send(m.Elsewhere(self.homes.search.roster))
         if view.steady:
             self._ahead_s = home.ahead_s
             if self._memory.doubted_by is not None:
@@ -120,7 +132,8 @@ class Phone:
         self._soon()
 
     def _on_elsewhere(self, link: Neighbour, elsewhere: m.Elsewhere) -> None:
-        self.homes.search.roster = self.homes.search.roster or elsewhere.roster
+        if not self.homes.usable():
+            self.homes.search.roster = better_roster(elsewhere.roster, self.homes.search.roster, -1)
 
     def _deposit(self) -> None:
         sides = self.homes.sides()
@@ -165,20 +178,23 @@ class Phone:
             self.homes.search.end()
             self._drop_quiet_links()
 
-    def _drop_quiet_links(self) -> float:
+    def _drop_quiet_links(self, keep_homes: bool = False) -> float:
         """Without a word. Returns when the next will have been quiet for long enough."""
-        next_at = inf
+        next_at, kept = inf, [home.link for home in self._entries if keep_homes]
         for link in [link for link in self._parts.links.all.values() if link.session.dialled]:
-            if self._agenda.now >= link.heard_at + _LINK_LASTS_S:
+            until = link.heard_at + (_CHECK_IN_S + _TRYING_S if link in kept else QUIET_S)
+            if self._agenda.now >= until:
                 self._parts.links.endpoint.drop(link)
             else:
-                next_at = min(next_at, link.heard_at + _LINK_LASTS_S)
+                next_at = min(next_at, until)
         return next_at
 
     def _tick(self) -> None:
         self._notice_pause()
         self._set_timer(self._agenda.now + _TICK_S)  # so that an error does not end the ticking
-        quiet_at = self._drop_quiet_links()
+        quiet_at = self._drop_quiet_links(
+            not self._live and self._agenda.now > self._where.active_until
+        )
         now, depositing, homes = self._agenda.now, self._parts.depositing, self.homes
         if now > max(self._check_in_at + _TRYING_S, self._called_at + GRACE_S):
             self._check_in_at = now + _CHECK_IN_S
@@ -259,12 +275,20 @@ class Phone:
 
     def parted(self, link: Neighbour) -> None:
         now = self._agenda.now
-        if self.homes.parted(link) and now < link.heard_at + _LINK_LASTS_S:
+        if self.homes.parted(link) and now < link.heard_at + QUIET_S:
             self._check_in_at = min(self._check_in_at, now)  # its hub has sent it away
         self._set_timer(min(self._due_at, self._agenda.now))
 
     def doubted(self, link: Neighbour) -> None:
         self._soon()
+
+    def _nudged(self, address: Address, token: int) -> None:
+        """Its entry's side needs its deposits again. Anyone can forge that, so it is rationed."""
+        if self.homes.link_at(address) is not None:
+            self._check_in_at = min(
+                self._check_in_at, max(self._agenda.now, self._viewed_at + _TRYING_S)
+            )
+            self._soon()
 
     def answered(self, address: Address) -> None:
         self.homes.search.answered(address)
@@ -278,6 +302,8 @@ class Phone:
             home.checked_at = -inf
             home.link.nudge()
         self.homes.search.end()
+        if self._live:  # keepers may have given it up, until they have its records anew
+            self._parts.depositing.hubs_changed(list(self._parts.depositing.zones))
         self._soon()
 
     def stop(self) -> None:
