@@ -48,6 +48,7 @@ def test_a_live_expert_is_reached_after_a_short_freeze(seed, after_s):
 def test_it_is_reached_on_a_network_that_forgets_sooner_though_it_is_not_told(seed):
     story = city(3, 0, "city", seed, hubs=2, nat_s=60)
     forget_after(story, 20)
+    story.run(10)
     assert reached_share(story, rounds=15) == 1
 
 

@@ -38,7 +38,7 @@ class Call:
     ) -> None:  # fmt: skip
         self._calls, self._deadline = calls, deadline
         self.link, self.request, self.done = link, request, done
-        self.began_at, self.tries = calls.agenda.now, 0
+        self.began_at, self.tries, self.timed = calls.agenda.now, 0, True
         self._wired = calls.is_box and link.session.role == "fog"
         self._queued = link.calls >= _RESENT
         self.timer: Timer | None = None
@@ -100,7 +100,7 @@ class Calls:
     ) -> None:  # fmt: skip
         """As `make`, for a request that went in the first packet of this link's dial."""
         call = self._begin(link, request, deadline, done)
-        call.tries = 1  # its reply must not be taken for a round trip from now
+        call.timed = False
         call.sent()
 
     def ping_for(self, claim: Claim) -> Ping:
@@ -130,7 +130,7 @@ class Calls:
             return
         if not isinstance(call.request, Ping):
             link.told_load(reply.load)
-        if call.tries == 1:
+        if call.timed:  # after a resend too, or a link that has slowed would never be measured
             link.measured(max(self.agenda.now - call.began_at - reply.held_ms / 1000, 0.0))
         self.end(call, reply)
 

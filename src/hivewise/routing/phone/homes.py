@@ -270,7 +270,7 @@ class Homes:
             self.search.roster = better_roster(view.roster, self.search.roster, unheard)
         if view.homes:
             moved = bool(self.advised) and self.advised != view.homes[:MOST_HOMES]
-            self._review_at = now + TRUST_S + PRESENT_S if moved else inf
+            self._review_at = now + TRUST_S + _STALL_S + PRESENT_S if moved else inf
             self.advised, self._absent_then = view.homes[:MOST_HOMES], len(view.absent)
             for address in self._wanted(live):
                 self._moved_at = now if self.search.dial(address) else self._moved_at

@@ -180,7 +180,7 @@ class Phone:
 
     def _drop_quiet_links(self, keep_homes: bool = False) -> float:
         """Without a word. Returns when the next will have been quiet for long enough."""
-        next_at, kept = inf, [home.link for home in self._entries if keep_homes]
+        next_at, kept = inf, [home.link for home in self.homes.sides()] if keep_homes else []
         for link in [link for link in self._parts.links.all.values() if link.session.dialled]:
             until = link.heard_at + (_CHECK_IN_S + _TRYING_S if link in kept else QUIET_S)
             if self._agenda.now >= until:

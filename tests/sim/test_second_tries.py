@@ -1,0 +1,140 @@
+"""A question whose first try goes silent gets a second, and the two share no node.
+
+A story fails by itself at any second visit, and at any hop past the limit.
+"""
+
+import pytest
+
+from hivewise.routing.messages import Ping, Question
+from hivewise.routing.phone.spares import SPARES
+from tests.deposits.town import ROAD, Town
+from tests.sim.town import any_seed, entry_of, listen
+
+pytestmark = any_seed
+
+
+def asking_town(seed, boxes=12, **more):
+    """`cat` has just asked, by way of an entry that does not keep the road."""
+    town = Town(boxes, seed=seed, links="none", **more)
+    town.run(10)
+    town.ask("cat", ROAD)
+    entry = entry_of(town, "cat")
+    town.road = next(c for c in map(town.context, range(256)) if entry not in town.keepers(c))
+    town.publish("ann", {town.road: 0.8})
+    town.publish("bob", {town.road: 0.5})
+    town.run(2)
+    return town, entry, town.ask("cat", town.road).path[2]
+
+
+@pytest.mark.parametrize("asleep_s", [0, 200])
+@pytest.mark.parametrize("dead", ["entry", "keeper", "both"])
+def test_the_question_that_meets_a_dead_hub_is_still_vouched_for(seed, dead, asleep_s):
+    town, entry, keeper = asking_town(seed, boxes=8)
+    town.pause("cat")
+    town.run(asleep_s)
+    town.kill(*{"entry": [entry], "keeper": [keeper], "both": [entry, keeper]}[dead])
+    town.resume("cat")
+    asked = town.ask("cat", town.road)
+    assert asked.node == "ann" and asked.vouched and asked.wait_s < 0.25
+
+
+def test_a_box_that_asks_tries_another_keeper(seed):
+    town, entry, keeper = asking_town(seed)
+    town.kill(keeper)
+    asked = town.ask(entry, town.road)
+    assert asked.node == "ann" and asked.vouched and asked.wait_s < 0.15
+
+
+def test_every_leg_of_a_long_route_gets_its_second_try(seed):
+    town, entry, _ = asking_town(seed)
+    town.kill(entry)
+    asked = [town.send("cat", town.road) for _ in range(80)]
+    town.run(0.4)
+    assert {one.node for one in asked} == {"ann"}
+
+
+@pytest.mark.parametrize("expert", ["deposit", "live phone", "box", "another list"])
+def test_both_tries_go_all_the_way_and_visit_no_node_twice(seed, expert):
+    """The first try's replies are lost, so that it only seems dead."""
+    town, entry, keeper = asking_town(seed, live=expert == "live phone")
+    for box in town.others(town.road) if expert == "box" else ():
+        town.publish(box, {town.road: 0.3 if box == entry else 0.95})
+    town.run(2)
+    if expert == "another list":
+        town.retire(next(box for box in town.keepers(town.road) if box != keeper), via=keeper)
+    town.cut([entry], ["cat"])
+    said = listen(town)
+    asked = town.ask("cat", town.road)
+    assert {entry, keeper} <= set(asked.visits) and any(isinstance(m, Ping) for *_, m in said)
+    assert expert == "another list" or len(asked.visits) > 3 + (expert != "deposit")
+    assert not (asked.vouched and asked.node == "bob")
+
+
+def test_a_hub_that_restarts_between_two_tries_takes_only_one(seed):
+    """It is the expert, and has forgotten that the first try asked it."""
+    town, entry, _ = asking_town(seed)
+    box = next(box for box in town.others(town.road) if box != entry)
+    town.publish(box, {town.road: 0.95})
+    town.run(2)
+    town.cut([entry], ["cat"])
+    mend = town.cut(["cat"], [one for one in town.all_boxes if one != entry])
+    asked = town.send("cat", town.road, deadline_ms=3000)
+    town.run(0.05)
+    assert box in asked.visits
+    town.start(box)
+    town.run(0.35)
+    mend()
+    town.run(3)
+    assert asked.node == "ann" and asked.visits.count(box) == 1
+
+
+def test_a_woken_phone_has_its_answer_after_one_round_trip(seed):
+    town, _, _ = asking_town(seed)
+    town.pause("cat")
+    town.run(100)
+    town.impair("cat", delay_s=0.03)
+    town.resume("cat")
+    asked = town.ask("cat", town.road)
+    assert asked.vouched and asked.wait_s < 0.07
+
+
+def test_a_first_packet_that_a_restarted_hub_declines_is_sent_again(seed):
+    town = Town(1, seed=seed, links="none")
+    town.publish("f0", {ROAD: 0.95})
+    town.pause("cat")
+    town.start("f0")
+    town.run(30)
+    town.resume("cat")
+    assert town.ask("cat", ROAD).node == "f0"
+
+
+def test_boxes_that_are_all_too_slow_to_reply_draw_few_more_tries(seed):
+    town, _, _ = asking_town(seed)
+    town.impair(*town.all_boxes, delay_s=0.06)
+    said = listen(town)
+    asked = town.load(["cat"], [town.road], 200, 10)
+    sent = [one for by, _, one in said if by == "cat"]
+    pinged = {one.claim.query for one in sent if isinstance(one, Ping)}
+    again = {
+        one.id for one in sent if isinstance(one, Question) and one.attempt and one.attempt.number
+    }
+    assert again <= pinged and 0 < len(pinged) <= 100 + len(asked) / 5
+
+
+def test_a_phone_keeps_tickets_for_its_spares_and_no_links(seed):
+    town = Town(12, seed=seed, links="none")
+    assert SPARES < len(town.devices["cat"].wire_disk.tickets) <= SPARES + 2
+    assert len(town.status("cat").neighbours) == 1
+
+
+@pytest.mark.long
+def test_on_a_long_list_an_asker_pings_few_of_the_missing_hubs(seed):
+    town = Town(110, seed=seed, links="none")
+    known = set(town.devices["cat"].wire_disk.names.values())
+    dead = [box for box in town.all_boxes if box not in known][:12]
+    town.kill(*dead)
+    town.said_for(6)
+    pinged = []
+    town.network.on_send = lambda by, to, _: by.name == "cat" and pinged.append(to.name in dead)
+    town.said_for(15)
+    assert 0 < sum(pinged) <= 45
