@@ -22,14 +22,20 @@ OLDEST, *_, NEWEST = re.findall(r"Python :: (3\.\d+)", " ".join(PROJECT["classif
 MOST_BYTES = 40_000_000
 
 APP = """
-import importlib, pkgutil, sys
+import importlib, pkgutil, sys, urllib.request
 import hivewise
 
 for module in pkgutil.walk_packages(hivewise.__path__, "hivewise."):
-    importlib.import_module(module.name)
+    if not module.name.endswith(".metrics"):  # an extra
+        importlib.import_module(module.name)
 with hivewise.BlockingClient(hivewise.embed(sys.argv[1])) as node:
     node.wait_until_ready()
     print(node.trip([1], "08:10", "rain", deadline_ms=5000).legs[0].reply.node)
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        direct.open(node.url + "/metrics")
+    except urllib.error.HTTPError as refusal:
+        print(b"[metrics]" in refusal.read())
 """
 
 pytestmark = pytest.mark.timeout(1200)
@@ -108,4 +114,4 @@ async def test_the_node_alone_is_small_and_joins_a_network(clone, python, pip, t
     assert size <= MOST_BYTES
     await answered(box[1])
     config = town.configure("phone", seeds=(box[0].peer,))
-    assert await asyncio.to_thread(run, python, "-c", APP, config) == "box\n"
+    assert await asyncio.to_thread(run, python, "-c", APP, config) == "box\nTrue\n"
