@@ -189,7 +189,7 @@ async def test_the_loop_turns_while_a_new_map_s_offers_are_made(town, monkeypatc
     node, client = await town.start("box")
     await client.observe([trip for segment in range(1, 91) for trip in trips(segment)])
     write_map(town, "segments.csv", {id: ROADS[id] for id in range(1, 100)})
-    desk, made = node.device.desk, []
+    desk, made = node.device.desk, [0]
     old, reload = desk.router, asyncio.create_task(node.device.reload())
     while not (reload.done() and node.device.status().ready):
         await asyncio.sleep(0)
@@ -197,5 +197,4 @@ async def test_the_loop_turns_while_a_new_map_s_offers_are_made(town, monkeypatc
             zones = desk.router.parts.depositing.zones.values()
             made.append(sum(len(own.contexts) for own in zones if own.digest != -1))
     await reload
-    assert made[0] <= 20  # a new router's own turn, and its first timer's
     assert made[-1] == 90 and max(b - a for a, b in pairwise(made)) < 20

@@ -94,6 +94,7 @@ class Device:
         self._reloaded: list[str] = []
         """The settings that the last reload changed."""
         self._hooks = hooks
+        self._dating = self.desk.doubted, calendar, False
         self._changing = asyncio.Lock()
         self._moving = asyncio.Lock()
         """Held to join, and by a suspension to leave: that cannot wait for `_changing`."""
@@ -466,7 +467,9 @@ class Device:
     def _doubt(self, days: frozenset[int]) -> None:
         """Also called once a calendar is adopted. Records say by which one they were dated."""
         self.desk.doubt(days)
-        asyncio.get_running_loop().call_soon(self._tell_router, ())
+        if (dating := (days, self.desk.calendar, self.editions.may_misfile())) != self._dating:
+            self._dating = dating
+            asyncio.get_running_loop().call_soon(self._tell_router, ())
 
     def _tell_router(self, contexts: Iterable[Context]) -> None:
         if self.desk.router is not None:

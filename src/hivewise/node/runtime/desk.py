@@ -46,6 +46,8 @@ from hivewise.routing.interface import Reason as RoutingReason
 WAIT_BUCKETS_S: Final = [0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 1.0]
 MAX_PENDING: Final = 20_000
 _NO_TIME_S: Final = 0.0005
+_FROZEN_S: Final = 1.0
+"""A question that has waited longer still goes to the router, whose labels depend on its asking."""
 _ID_BITS: Final = 53  # what JavaScript keeps exact
 _WITH_NEARBY: Final = ("unknown", "catching_up", "expert_lost")  # as keepers give it
 
@@ -224,9 +226,9 @@ class Desk:
         refusal: RoutingReason
         if router is None:
             refusal = "unavailable"
-        elif left_s <= waited_s:
+        elif left_s <= waited_s <= _FROZEN_S:
             refusal = "timeout"
-        elif waited_s > left_s / 2 and self.driver.behind_s():
+        elif left_s / 2 < waited_s < left_s and self.driver.behind_s():
             # It would probably run out of time on the way, after taking the processor from others.
             refusal = "busy"
         elif len(self._pending) >= MAX_PENDING and not self._make_room():
@@ -234,7 +236,8 @@ class Desk:
         else:
             self._pending[query_id] = asked
             try:
-                left_s, day = left_s - waited_s, self._day if date is None else date.toordinal()
+                left_s = max(left_s - waited_s, 0.0)
+                day = self._day if date is None else date.toordinal()
                 router.ask(query_id, context, left_s, hop_limit, asked, explain, exit, day)
             except Exception as error:
                 self.driver.fault(error)
