@@ -37,8 +37,8 @@ class Advice:
         mesh = self._mesh
         if self._host.agenda.behind:
             return False
-        forming = not mesh.age.initialised and mesh.is_young(mesh.seat)
-        due = forming or self._host.random.random() < _UNASKED
+        young = mesh.is_young(mesh.seat)  # then it may know few others, unless all are new
+        due = not mesh.age.initialised if young else self._host.random.random() < _UNASKED
         return (due and 2 * mesh.load < FILLING) or is_relieved(mesh, mesh.seat)
 
     def homes(self, phone: str, known: list[int]) -> list[tuple[int, Address]]:
