@@ -62,6 +62,8 @@ def ask(network: Network, question: Question) -> None:
                 question.explain,
                 question.exit,
             )
+        else:  # a phone must know that it has asked
+            router.ask(question.id, question.context, 0.0, question.hop_limit, lambda _: None)
 
     if question.asker.state == "down" or question.asker.leaving:
         return give_up()

@@ -28,6 +28,8 @@ _HANDOVER_S: Final = 20.0
 """A hub that no longer keeps a zone holds its table this long, for the keepers to pull from."""
 _STUCK_S: Final = 30.0
 """A table that is not whole so long into a spell needs disks that are not there."""
+_THIN_S: Final = 50.0
+"""A record is sifted a row at a time, so the disk follows only this often."""
 _DRIFT_S: Final = 1.0
 """The disk is dated anew once a clock has moved this far against it."""
 
@@ -57,6 +59,7 @@ class Tables:
         self.checked_by = self.seals.checksum
         """The revocations that the tables have been checked against."""
         self._compact_at = self.cursor = 0
+        self._thin_at = -inf
         self._sound_on_disk: dict[int, int] = {}
         self._unread = {key: data for key, data in shelved.items() if key[:1] != saved.OWN}
         header = saved.read(shelved.get(saved.HEADER, b""), saved.Header)
@@ -184,6 +187,11 @@ class Tables:
                 standing.merged(hearing, now, -inf, disk, table.keepers)
                 standing.review(hearing, self.lease_s, now)
                 self.unsure.append(table)
+        if now >= self._thin_at:
+            self._thin_at = now + _THIN_S
+            for held in [held for table in self.all.values() for held in table.resifted()]:
+                if held.logged:
+                    self._shelve(held)
         if len(self._log) >= self._compact_at:
             self._log = self.changes(0, len(self._log))
             self._places = [held.logged for held in self._log]
