@@ -28,7 +28,7 @@ from hivewise.routing.rule import Hearing
 
 LEAST_TO_OFFER: Final = 1
 """The oldest level of phone whose confidences can be ranked with today's."""
-_SILENT_S: Final = 45.0
+_SILENT_S: Final = 70.0
 """A phone's link is forgotten after this long. The phone has given it up by then."""
 
 
@@ -44,6 +44,8 @@ class Riders:
         self.gathering = Gathering(host, mesh, keepers, hearing, intake)
         self._started_at = host.agenda.now
         self.gap_ms: Callable[[], int] = lambda: 0
+        self._told: dict[Neighbour, list[int]] = {}
+        """The needy zones in each phone's last view."""
         self.zones: dict[Neighbour, list[int]] = {}
         """For each phone that has checked in, where it has records."""
 
@@ -76,6 +78,7 @@ class Riders:
         if check_in.advise or self._advice.is_due():
             view.homes = self._advice.homes(link.name, zones)
         link.send(view)
+        self._told[link] = view.needy
         if view.steady:  # this list must count for as long as the phone may go by its roster
             host.hubs.note_use()
             if not mesh.age.initialised:
@@ -133,9 +136,15 @@ class Riders:
             if self._live.phones.get(alias := link.public(zone)) is link:
                 del self._live.phones[alias]
         self.zones.pop(link, None)
+        self._told.pop(link, None)
 
     def sweep(self) -> None:
-        """Forgets silent phones without a word, which would only wake a radio."""
+        """Forgets silent phones without a word, which would only wake a radio. It calls those
+        whose zones have become needy, since their next check-in may be a minute away.
+        """
+        for link, zones in self.zones.items() if self._mesh.missing or self._mesh.troubled else ():
+            if set(self.needy(zones)).difference(self._told.get(link, ())):
+                self._host.wire.nudge(link.session.address, 0)
         for link in list(self._links.all.values()):
             if link.member is None and self._agenda.listened_s(link.heard_at) > _SILENT_S:
                 self._links.endpoint.drop(link)
