@@ -1,10 +1,11 @@
 """Measures what each part of Hivewise buys, by taking it out. Prints a line of JSON for each run.
 
     python -m bench.ablations homes rows            two studies, simulated
-    python -m bench.ablations links --real          on 1,000 processes
-    python -m bench.ablations leases --seeds 1 2 3 --jobs 4 --processes 2
+    python -m bench.ablations homes --real          on real processes
+    python -m bench.ablations asking --seeds 1 2 3 --jobs 4 --processes 2
 
-A variant is names from `ablations_variants.VARIANTS`, `lease-MS` or `sick-hubs`, joined by `+`.
+A variant is names from `ablations_variants.VARIANTS`, `live`, `lease-MS` or `sick-hubs`, joined
+by `+`.
 """
 
 import argparse
@@ -37,39 +38,22 @@ class Run(NamedTuple):
     rate: int
     seconds: int
     variant: str
-    devices: int = 1000
+    devices: int = 400
     seed: int = SEED
 
 
-def _runs(scenario: str, rate: int, seconds: int, variants: str, devices: int = 1000) -> list[Run]:
-    return [Run(scenario, rate, seconds, variant, devices) for variant in variants.split()]
+def _runs(scenario: str, rate: int, seconds: int, variants: str, prefix: str = "") -> list[Run]:
+    return [Run(scenario, rate, seconds, prefix + variant) for variant in variants.split()]
 
 
-_HOMES: Final = "shipped random-homes three-links all-links"
-_FEEDBACK: Final = "shipped no-feedback no-silence no-loss no-delay"
+_FEEDBACK: Final = "shipped no-silence no-loss no-delay no-feedback one-try one-try+no-feedback"
 STUDIES: Final = {
-    "homes": _runs("rush-hour", 20_000, 15, _HOMES),
-    "many-hubs": _runs("rush-hour", 20_000, 15, _HOMES, 10_000),
-    "links": [
-        *_runs("rush-hour", 20_000, 30, "shipped three-links all-links"),
-        *_runs("blackout", 10_000, 180, "shipped three-links all-links"),
-    ],
-    "rows": _runs(
-        "storm", 2000, 90, "shipped stale-summaries no-corrections stale-summaries+no-corrections"
-    ),
-    "dead-hubs": _runs("blackout", 2000, 90, _FEEDBACK),
-    "sick-hubs": _runs(
-        "rush-hour", 5000, 30, " ".join(f"sick-hubs+{v}" for v in _FEEDBACK.split())
-    ),
-    "full-hubs": _runs("weak-hubs", 5000, 30, "shipped no-load"),
-    "keepers": _runs("blackout", 1000, 180, "keepers-3 shipped keepers-5"),
-    "leases": _runs(
-        "rush-hour", 20_000, 15, "shipped context-leases lease-0 no-repeats-at-homes no-opinions"
-    ),
-    "tail": [
-        *_runs("rush-hour", 20_000, 15, "shipped no-asking-ahead always-twice second-home"),
-        *_runs("no-fog", 2000, 30, "shipped never-twice"),
-    ],
+    "rows": _runs("storm", 500, 90, "shipped stale-summaries"),
+    "dead-hubs": _runs("blackout", 500, 90, _FEEDBACK),
+    "sick-hubs": _runs("rush-hour", 1000, 30, _FEEDBACK, "sick-hubs+"),
+    "full-hubs": _runs("weak-hubs", 2000, 30, "shipped no-load no-copies"),
+    "homes": _runs("rush-hour", 2000, 15, "shipped random-homes live live+random-homes"),
+    "asking": _runs("rush-hour", 2000, 15, "shipped live live+lease-0"),
 }
 
 
@@ -78,19 +62,23 @@ def measure(run: Run, processes: int | None) -> dict[str, Any]:
     parts = run.variant.split("+")
     leases = [int(part.removeprefix("lease-")) for part in parts if part.startswith("lease-")]
     lease_ms = leases[0] if leases else Options().lease_ms
+    deposit_s = 0 if "live" in parts else Options().deposit_s
     router = Ablated(tuple(part for part in parts if part in VARIANTS))
     if "sick-hubs" in parts and not processes:
         raise ValueError(f"{run.variant} needs the simulator")
-    world = generate(run.scenario, run.devices, run.rate, run.seconds, run.seed)
+    world = generate(
+        run.scenario, run.devices, run.rate, run.seconds, run.seed, fog=-(-run.devices // 20)
+    )
     counts: list[Any] = []
     with TemporaryDirectory(prefix="hivewise-ablations-") as scratch:
         world_dir, out = Path(scratch, "world"), Path(scratch, "run")
         write_world(world, world_dir)
+        how = {"router": router, "lease_ms": lease_ms, "deposit_s": deposit_s}
         if processes:
-            how = {"seed": run.seed, "lease_ms": lease_ms, "processes": processes, "waits": False}
-            counts = simulate(world_dir, out, router=router, script=partial(_script, run), **how)
+            how |= {"seed": run.seed, "processes": processes, "waits": False}
+            counts = simulate(world_dir, out, script=partial(_script, run), **how)
         else:
-            replay(world_dir, out, Options(router=router, lease_ms=lease_ms))
+            replay(world_dir, out, Options(**how))
         report = check_run(out)
     packets = {f"{kind}_packets": n / report["asked"] for kind, n in sum(counts, Counter()).items()}
     return run._asdict() | {"simulated": bool(processes)} | _figures(report) | packets

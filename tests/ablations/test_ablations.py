@@ -10,7 +10,7 @@ import pytest
 from bench.ablations import STUDIES
 from bench.ablations_variants import VARIANTS
 from hivewise.lab.sim.story import Story
-from hivewise.routing.next_hop import KEEPS, Way, score
+from hivewise.routing.messages import Ask
 from hivewise.routing.peer import Peer
 
 ROAD = Story.context(7)
@@ -32,14 +32,15 @@ def test_every_variant_still_fits_the_routing_and_finds_an_expert(name, monkeypa
 
 def test_every_study_names_known_variants():
     names = {name for runs in STUDIES.values() for run in runs for name in run.variant.split("+")}
-    assert names - {"lease-0", "sick-hubs"} == VARIANTS.keys()
+    assert names - {"live", "lease-0", "sick-hubs"} == VARIANTS.keys()
 
 
-def ablated(monkeypatch, name):
+def ablated(monkeypatch, name, **options):
     for patch in VARIANTS[name]:
         monkeypatch.setattr(*patch)
-    story = Story(Peer, seed=1, links="none")
+    story = Story(Peer, seed=1, links="none", **options)
     story.fog("keeper")
+    story.fog("fellow")
     story.phone("ann", {ROAD: 0.8}, relay=False)
     story.phone("bob", {ROAD: 0.4}, relay=False)
     story.settle()
@@ -54,18 +55,24 @@ def test_only_a_fresh_summary_finds_a_new_expert(name, expert, monkeypatch):
     assert story.ask("keeper", ROAD).node == expert
 
 
-@pytest.mark.parametrize(("name", "expert"), [("shipped", "bob"), ("no-corrections", "ann")])
-def test_only_its_answer_shows_that_an_expert_s_offer_is_too_high(name, expert, monkeypatch):
-    story = ablated(monkeypatch, name)
-    story.models["ann"].publish({ROAD: 0.2})  # no agent hears
-    assert story.ask("keeper", ROAD).node == expert
+def test_a_live_expert_s_answer_shows_that_its_offer_is_too_high(monkeypatch):
+    story = ablated(monkeypatch, "shipped", deposit_s=0)
+    story.models["ann"].publish({ROAD: 0.2})  # its router does not hear
+    assert story.ask("keeper", ROAD).node == "bob"
+
+
+def lose_a_call(story, link):
+    calls = story.devices["keeper"].router.parts.calls
+    calls.make(link, Ask(1, 0, 7, 0), calls.agenda.now + 1, lambda reply: None)
+    calls.agenda.now += 0.3
+    calls.end_all()
 
 
 LESSONS = {
-    "silence": lambda link: link.doubt(),
-    "loss": lambda link: setattr(link, "fault", 0.2),
-    "delay": lambda link: link.measured(1.0),
-    "load": lambda link: link.told_load(200),
+    "silence": lambda story, link: link.doubt(),
+    "loss": lose_a_call,
+    "delay": lambda story, link: [link.measured(1.0) for _ in range(20)],
+    "load": lambda story, link: link.told_load(200),
 }
 
 
@@ -73,18 +80,18 @@ LESSONS = {
 @pytest.mark.parametrize("out", [*LESSONS, "feedback"])
 def test_each_kind_of_feedback_is_taken_out_by_its_own_variant_alone(out, lesson, monkeypatch):
     story = ablated(monkeypatch, f"no-{out}")
-    ann = story.devices["ann"]
-    way = Way(ann.router.links.all["keeper"], KEEPS)
-    before = score(way, ann.agenda.now, lambda: 0.5)
-    LESSONS[lesson](way.link)
-    assert (score(way, ann.agenda.now, lambda: 0.5) == before) == (out in (lesson, "feedback"))
+    router = story.devices["keeper"].router
+    link, ways = router.parts.links.all["fellow"], router.role._ways
+    before = ways._cost(link.seat, 0)
+    LESSONS[lesson](story, link)
+    assert (ways._cost(link.seat, 0) == before) == (out in (lesson, "feedback"))
 
 
 @pytest.mark.long
-def test_leases_by_expert_need_fewer_asks_than_leases_by_context():
-    runs = "[Run('rush-hour', 400, 4, variant, 12) for variant in ('shipped', 'context-leases')]"
+def test_deposits_need_fewer_asks_than_leases_and_those_fewer_than_none():
+    runs = "[Run('rush-hour', 400, 4, v, 12) for v in ('shipped', 'live', 'live+lease-0')]"
     script = f"from bench.ablations import Run, measure_all; measure_all({runs}, 1, 1)"
     root = Path(__file__).parents[2]
     printed = subprocess.check_output([sys.executable, "-c", script], cwd=root, text=True)
-    by_expert, by_context = (json.loads(line)["asks"] for line in printed.splitlines())
-    assert by_expert < 0.9 * by_context
+    deposited, leased, unleased = (json.loads(line)["asks"] for line in printed.splitlines())
+    assert deposited < 0.9 * leased and leased < 0.9 * unleased

@@ -20,11 +20,8 @@ def with_sleep(schedule: Schedule) -> Schedule:
     for drawn in *_erase_and_restore(random, schedule, end_s), *_sleep(random, schedule, end_s):
         if (fault := without_clashes(drawn.rounded(), faults)).names:
             faults.append(fault)
-    saved = {name for fault in faults if fault.kind == "save" for name in fault.names}
     faults = [
-        replace(fault, kind="crash")
-        if fault.kind == "old_disk" and not saved.issuperset(fault.names)
-        else fault
+        replace(fault, kind="crash") if _lacks_its_backup(fault, faults) else fault
         for fault in faults
     ]
     devices = [
@@ -32,6 +29,15 @@ def with_sleep(schedule: Schedule) -> Schedule:
         for device in schedule.devices
     ]
     return replace(schedule, devices=devices, faults=sorted(faults, key=lambda fault: fault.at_s))
+
+
+def _lacks_its_backup(fault: Fault, faults: list[Fault]) -> bool:
+    """One from before a wipe has a key that is revoked."""
+    if fault.kind != "old_disk":
+        return False
+    earlier = [f for f in faults if fault.names[0] in f.names and f.at_s < fault.at_s]
+    disks = sorted((f.at_s, f.kind) for f in earlier if f.kind in ("save", "wipe"))
+    return not disks or disks[-1][1] == "wipe"
 
 
 def _erase_and_restore(random: Random, schedule: Schedule, end_s: float) -> Iterator[Fault]:
