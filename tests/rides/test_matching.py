@@ -119,6 +119,6 @@ def test_a_time_that_the_mode_cannot_have_taken_is_left_out():
 def test_only_the_part_of_the_map_near_the_ride_is_read(tmp_path, monkeypatch):
     city, read = write_map(grid(40, 40), tmp_path / "map"), []
     lines_in = city.lines_in
-    monkeypatch.setattr(city, "lines_in", lambda zone: read.append(zone) or lines_in(zone))
+    monkeypatch.setattr(city, "lines_in", lambda *what: read.append(what) or lines_in(*what))
     assert matched(drive(ZIGZAG), city) == (segments(ZIGZAG), inner(8))
     assert 0 < len(read) < len(city.zones) / 10

@@ -115,7 +115,7 @@ class Roads:
         for zone in self.city.zones_near(x, y, half_m):
             unread = self._unread.get(zone)
             if unread is None:
-                unread = [pair for pair in self.city.lines_in(zone) if self._mode in pair[0].modes]
+                unread = self.city.lines_in(zone, self._mode)
                 self.size += len(unread)
             left = self._unread[zone] = []
             for pair in unread:

@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterator
 from contextlib import AsyncExitStack, contextmanager, nullcontext, suppress
 from functools import partial
+from importlib import import_module
 from typing import Annotated, Any, Final
 
 import msgspec
@@ -26,7 +27,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.node.config import ConfigError, PublicApi, join_address, split_address
 from hivewise.node.device import Device
 from hivewise.node.folder import Folder
-from hivewise.node.http import bodies, metrics, openapi
+from hivewise.node.http import bodies, openapi
 from hivewise.node.http.calls import CALLS, SHORT_BODY_BYTES, Call, Upload, read_upload
 from hivewise.node.http.connections import Connection, Listener
 from hivewise.node.http.deadline import arrival
@@ -35,6 +36,7 @@ from hivewise.node.http.traces import read_recording
 from hivewise.node.rides import Recording
 from hivewise.node.runtime.ask_stream import AskStream
 from hivewise.node.store.database import StoreError, StoreUnwritable
+from hivewise.node.threads import in_thread
 from hivewise.pki.certs import CertificateError
 
 MAX_UPLOADS: Final = 4
@@ -215,6 +217,12 @@ class Server:
         with suppress(NotAllowed):
             for_owner = self._check_token(request, public=True)
         with self._admitted(request, public=True) if self._token is None else nullcontext():
+            try:  # at the first scrape, since most nodes never have one
+                metrics = await in_thread(import_module, "hivewise.node.http.metrics")
+            except ModuleNotFoundError:
+                raise BadRequest(
+                    "metrics need a library; install hivewise-embed[metrics]"
+                ) from None
             return web.Response(body=metrics.render(self._device, for_owner), headers=headers)
 
     async def _openapi(self, _: web.Request) -> web.Response:
