@@ -86,6 +86,7 @@ class Recorder(Observer):
         self._disclosed: set[object] = set()
         self._offered_before: set[Context] = set()
         """In earlier lives. After a restore, the model that is loaded may lack some or all."""
+        self._sent_at: dict[int, tuple[float, ...]] = {}
         self._messages = self._packets = self._sent_bytes = 0
 
     @classmethod
@@ -114,10 +115,16 @@ class Recorder(Observer):
         self._write(records.Hub(self._clock(), is_hub))
 
     def deposited(self, zone: int) -> None:
-        self._write(records.Receipt(self._clock(), zone))
+        now = self._clock()
+        self._sent_at[zone] = (*self._sent_at.get(zone, ())[-7:], now)
+        self._write(records.Receipt(now, zone))
 
     def receipted(self, zone: int, sent_ago_s: float, lasts_s: float) -> None:
-        self._write(records.Receipt(self._clock(), zone, sent_ago_s, lasts_s))
+        """A busy router's clock is not quite this one, so the sending is found in the record."""
+        now = self._clock()
+        ages_s = [now - at for at in self._sent_at.get(zone, ())] or [sent_ago_s]
+        age_s = min(ages_s, key=lambda one: abs(one - sent_ago_s))
+        self._write(records.Receipt(now, zone, age_s, lasts_s))
 
     def pooled(self, query_id: int, zone: int, answers: list[Answer]) -> None:
         models = [(answer.node, answer.version) for answer in answers]
