@@ -158,7 +158,7 @@ def test_a_heartbeat_fits_a_packet_however_many_hubs_are_missing(seats):
     presence.list_number = 1 << 40
     for second in range(1000):
         presence.advance(second * EPOCH_S)
-    beat = m.Heartbeat(9999, 255, 1 << 20, True, 1 << 31, presence.message(1000.0), 1 << 39, True)
+    beat = m.Heartbeat(9999, 255, True, 1 << 31, presence.message(1000.0), 1 << 39, True)
     beat.founding = True
     assert beat.epochs and len(m.encode(beat)) + 2 <= MAX_PAYLOAD
     assert len(presence.epochs) <= 3 * m.MAX_EPOCHS

@@ -180,7 +180,6 @@ class Heartbeat(Message, tag=15):
     heard_ms: Milliseconds
     """How long ago the sender last heard the receiver."""
     load: Percent
-    phones: Count
     steady: bool
     digest: Count
     """Of the sender's directory."""

@@ -9,7 +9,6 @@ from hivewise.links.wire import Session
 from hivewise.model.aliases import alias
 from hivewise.routing.greetings import Hello, Member
 
-UNUSABLE: Final = 10.0
 _RETEST_S: Final = 2.0
 _JITTER_S: Final = 0.02
 _FORGIVING: Final = 0.7
@@ -24,7 +23,7 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 class Neighbour(Link):
     __slots__ = (
         "alias_key", "answered_at", "answers_since", "beat_at", "calls", "fault", "foreign",
-        "hello", "late", "leaving", "linked", "load", "load_at", "member", "phones", "retest_at",
+        "hello", "late", "linked", "load", "load_at", "member", "retest_at",
         "seat", "spares", "steady", "usual_rtt_s",
     )  # fmt: skip
 
@@ -44,9 +43,7 @@ class Neighbour(Link):
         """The hubs to which it says that it has links."""
         self.late = False
         """Whether other hubs have lately not heard it either."""
-        self.leaving = False
-        """Whether it is to be closed once it has no calls."""
-        self.steady, self.spares, self.phones, self.beat_at = False, False, 0, -inf
+        self.steady, self.spares, self.beat_at = False, False, -inf
         self.answered_at = self.answers_since = -inf
         """The latest and the first of the present run of heartbeats which show that it hears."""
         # Learned from its replies
@@ -81,10 +78,3 @@ class Neighbour(Link):
             self.fault, self.retest_at = self.fault * _FORGIVING, now + _RETEST_S
             self.probe()
         return due
-
-    def cost(self) -> float:
-        """What an estimate through it is discounted by. A second's delay costs all of it."""
-        if not self.open:
-            return UNUSABLE
-        cost = 3 * self.fault + self.rtt_s + self.late
-        return cost if self.suspect_since is None and not self.leaving else cost + UNUSABLE / 2

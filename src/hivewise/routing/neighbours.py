@@ -160,7 +160,6 @@ class Links:
         self.role.greeted(link)
 
     def on_goodbye(self, link: Neighbour, goodbye: Goodbye) -> None:
-        link.leaving = True
         self.endpoint.drop(link)
 
     def on_revoked(self, link: Neighbour, revoked: Revoked) -> None:

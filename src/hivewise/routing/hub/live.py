@@ -18,6 +18,7 @@ from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Answer, Host
 from hivewise.routing.messages import Ask, Reply
 from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.params import LEASE_S
 from hivewise.routing.records import is_sound
 from hivewise.routing.visits import Visit
 
@@ -41,7 +42,7 @@ class Fetching:
         self.waiting: list[Query] = []
         self.seats = [] if starter is None else starter.seats
         """The hubs that it may not pass, since it or its question has."""
-        self.retries = 0
+        self.retries, self.asked_at = 0, began_at
 
 
 class Live:
@@ -141,8 +142,8 @@ class Live:
         genuine = answer is None or (answer.node == offer.node and is_sound(answer))
         if reply is not None and not reply.reason and genuine:
             if reply.digest:
-                self.renew_zone(held, reply, fetching.began_at)
-            offer.answer, offer.asked_at, held.failed_at = answer, fetching.began_at, -inf
+                self.renew_zone(held, reply, fetching.asked_at)
+            offer.answer, offer.asked_at, held.failed_at = answer, fetching.asked_at, -inf
             if (starter := fetching.starter) is not None:
                 starter.reached.append(offer.node)
                 if answer is not None and not held.logged and fetching.context == starter.context:
@@ -180,7 +181,9 @@ class Live:
 
     def _retry(self, offer: Offer, context: Context, retries: int) -> None:
         if offer.held.logged and offer.held.failed_at > -inf:
-            fetching = self.fetching.get(offer) or self.fetch(offer, context, None)
+            fetching = self.fetching.get(offer)
+            if fetching is None and (fetching := self.fetch(offer, context, None)) is not None:
+                fetching.asked_at -= LEASE_S  # no question led to it, so it is only an opinion
             if fetching is None:
                 self._retry_later(offer, context, retries)
             else:

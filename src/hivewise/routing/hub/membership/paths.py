@@ -39,7 +39,7 @@ class Paths:
             return found
         others = [link for link in mesh.peers if link.linked and link.may_reach(seat)]
         others = [link for link in others if link.usable and link.seat >= 0]
-        return sorted(others, key=lambda link: link.cost())[:2]
+        return sorted(others, key=lambda link: 3 * link.fault + link.rtt_s + link.late)[:2]
 
     def _source(self, seat: int) -> Neighbour | None:
         """When a hub dies, all have word of it from about then. Only later word shows a way."""
