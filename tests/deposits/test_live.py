@@ -97,3 +97,16 @@ def test_an_entry_that_is_a_live_phone_s_only_home_asks_it_before_the_keeper_doe
     if freezes:
         town.pause("ann")
     assert town.says(home) == (("bob", "expert_lost") if freezes else ("ann", None))
+
+
+def test_a_box_that_missed_an_ask_is_waited_for_as_soon_as_it_is_heard_again():
+    town = Town(8, links="none")
+    box, keeper = town.others()[0], town.keepers()[0]
+    town.publish(box, {ROAD: 0.95})
+    town.until_receipt(box)
+    town.pause(box)
+    assert town.says(keeper) == ("ann", "timeout")
+    town.run(0.3)
+    town.resume(box)
+    town.run(0.1)
+    assert town.says(keeper) == (box, None)

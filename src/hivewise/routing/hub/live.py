@@ -42,6 +42,7 @@ class Fetching:
         self.waiting: list[Query] = []
         self.seats = [] if starter is None else starter.seats
         """The hubs that it may not pass, since it or its question has."""
+        self.link: Neighbour | None = None
         self.retries, self.asked_at = 0, began_at
 
 
@@ -54,6 +55,8 @@ class Live:
         self.phones: dict[str, Neighbour] = {}
         """The live phones that are linked here, by each of their aliases."""
         self.fetching: dict[Offer, Fetching] = {}
+        self._lost: dict[Neighbour, set[Held]] = {}
+        """Those that missed an ask because its link was silent."""
         self.asks_direct = self.asks_via_home = 0
         self.on_news: Callable[[Query], None] = lambda query: None
 
@@ -92,6 +95,7 @@ class Live:
         elif offer.answer is None and 1 < len(held.contexts) <= _FEW:
             ask.digest = 0
         fetching.seats += via
+        fetching.link = self._link(offer.node, via)
         done = partial(self._answered, offer, fetching)
         self._carry(offer.node, ask, via, fetching.began_at + patience_s, done)
         return True
@@ -154,6 +158,8 @@ class Live:
         elif reply is not None or self._agenda.listened_s(fetching.began_at) > _PATIENCE_S / 2:
             if fetching.retries or held.failed_at == -inf:
                 self._retry_later(offer, fetching.context, fetching.retries)
+            if (link := fetching.link) is not None and link.open and not link.usable:
+                self._lost.setdefault(link, set()).add(held)
             held.failed_at, held.failures = self._agenda.now, held.failures + 1
         for query in fetching.waiting:
             self.on_news(query)
@@ -173,6 +179,10 @@ class Live:
                 offer.answer, offer.asked_at = answer, asked_at
             elif offer.answer is not None:
                 offer.asked_at = max(offer.asked_at, asked_at) if stands else -inf
+
+    def link_changed(self, link: Neighbour) -> None:
+        for held in self._lost.pop(link, ()):
+            held.failed_at = -inf if link.usable else held.failed_at
 
     def _retry_later(self, offer: Offer, context: Context, retries: int) -> None:
         if retries < len(_RETRIES_S):
@@ -204,11 +214,14 @@ class Live:
         else:
             visit.reply(refusal("no_route"))
 
+    def _link(self, node: str, via: list[int]) -> Neighbour | None:
+        return self._ways.link_to(via[0]) if via else self.phones.get(node)
+
     def _carry(
         self, node: str, ask: Ask, via: list[int], deadline: float,
         done: Callable[[Reply | None], None],
     ) -> None:  # fmt: skip
-        link = self._ways.link_to(via[0]) if via else self.phones.get(node)
+        link = self._link(node, via)
         if link is None:
             self._agenda.at(self._agenda.now, partial(done, refusal("no_route")))
         else:

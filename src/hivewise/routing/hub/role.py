@@ -217,10 +217,12 @@ class Hub:
                 del direct[seat]
         self._riders.parted(link)
         self._lodgers.parted(link)
+        self._live.link_changed(link)
         self.mesh.parted(link)
 
     def doubted(self, link: Neighbour) -> None:
         self.mesh.changes += link.member is not None
+        self._live.link_changed(link)
 
     def answered(self, address: Address) -> None:
         self.mesh.linking.answered(address)
