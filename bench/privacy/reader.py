@@ -249,6 +249,14 @@ def report_trips(trips: list[Trip]) -> None:
         print(f"Legs timed to 2% from {name}: {fmean(abs(errors) < 0.02):.1%} of {len(true)}.")
 
 
+def report(cities: list[tuple[list[Piece], Clues]]) -> None:
+    print("| The reader reads | Linked | In the worst city |\n" + "| --- " * 3 + "|")
+    for name in cities[0][1]:
+        pairs = (linking.pairs_of(p, linking.every_field, *clues[name]) for p, clues in cities)
+        counts = linking.most_linked([next(pairs)], pairs)
+        print(f"| {name} | {fmean(counts) / RIDERS:.1%} | {max(counts) / RIDERS:.1%} |", flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--boxes", type=int, default=24)
@@ -265,11 +273,7 @@ def main() -> None:
         later, moved = working_days(town, pieces, args.days)
         cities.append((pieces, clues | later))
         trips += moved
-    print("| The reader reads | Linked | In the worst city |\n" + "| --- " * 3 + "|")
-    for name in cities[0][1]:
-        pairs = (linking.pairs_of(p, linking.every_field, *clues[name]) for p, clues in cities)
-        counts = linking.most_linked([next(pairs)], pairs)
-        print(f"| {name} | {fmean(counts) / RIDERS:.1%} | {max(counts) / RIDERS:.1%} |", flush=True)
+    report(cities)
     report_trips(trips)
 
 
