@@ -309,6 +309,10 @@ class Depositing:
         zones = [(zone, self.zones[zone]) for zone in sorted(self.unsettled)]
         return [zone for zone, own in zones if own.changed and own.contexts and not own.tries]
 
+    def send_again(self) -> None:
+        """Keepers that have given this device up ask it again once they have its records anew."""
+        self._bring_forward(self.zones, 0.0)
+
     def entry_changed(self) -> None:
         self._has_new_side = True
         self._resend_within(_SOONEST_S)

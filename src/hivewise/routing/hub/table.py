@@ -15,6 +15,7 @@ from hivewise.model.choosing import MOST_POOLED, outline, worth_hearing, worth_k
 from hivewise.model.context import SLOTS, Context, context_of
 from hivewise.model.estimate import Estimate
 from hivewise.model.news import Verdict
+from hivewise.model.rounding import PERIOD_DAYS
 from hivewise.routing.clock import AGREED_S
 from hivewise.routing.interface import Answer
 from hivewise.routing.messages import Item, Offered, Record
@@ -25,6 +26,8 @@ _MOST_LIVE: Final = 32
 """Of a context's live offers, so many of the most confident are ranked. Most may be dead."""
 _MOST_CONFIDENT: Final = 6
 """So many of those are asked for their opinions, beside the pool's, as each may come to lead."""
+_ALIKE: Final = 1.3
+"""Times within this factor are too close for either to be news against the other."""
 _SLACK: Final = 48
 """A row is sifted whenever it has grown by this many offers."""
 
@@ -177,7 +180,7 @@ class Table:
         if held is not None and held.until > until + AGREED_S:
             record, until = _outlasting(record, round(1000 * (held.until - until))), held.until
         if held is not None and self._says_the_same(held, record):
-            if record.homes != held.record.homes:
+            if record.number > held.record.number:  # so its device is running
                 held.failed_at = -inf
             held.record, held.until = record, until
         else:
@@ -185,6 +188,8 @@ class Table:
                 self.remove(held)
             held = self.held[record.node] = Held(record, until)
             self._index(held)
+        if any(item.day % PERIOD_DAYS for item in record.items):
+            self._resifted[record.node] = held  # its news may yet meet what it contradicts
         heappush(self._due, (held.lapses_at, record.node))
         for left_ms, _ in record.coming:
             heappush(self._due, (until - left_ms / 1000, record.node))
@@ -308,9 +313,25 @@ class Table:
         self._crowded = []
 
     def resifted(self) -> list[Held]:
-        """The records that have lost figures since it was last called, for the disk to follow."""
+        """The records whose `for_disk` may have changed since this was last called."""
         found, self._resifted = list(self._resifted.values()), {}
         return found
+
+    def for_disk(self, held: Held) -> Record:
+        """Exact days would help a thief to join aliases, so only those of possible news are kept."""
+        items = held.record.items
+        if not any(item.day % PERIOD_DAYS for item in items):
+            return held.record
+        return replace(held.record, items=[self._undated(item) for item in items])
+
+    def _undated(self, item: Item) -> Item:
+        row, seconds = self.rows.get(_context(item)), item.estimate.seconds
+        if row is None or not item.day % PERIOD_DAYS:
+            return item
+        first = min(row.offers.values(), key=_rank, default=None)
+        if first is not None and not seconds / _ALIKE <= first.outline.seconds <= seconds * _ALIKE:
+            return item
+        return replace(item, day=item.day - item.day % PERIOD_DAYS)
 
     def best_sifted(self, context: Context) -> int:
         return self.rows[context].best_sifted if context in self.rows else 0
