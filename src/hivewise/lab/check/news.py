@@ -126,8 +126,12 @@ class News:
             overdue[rows[cut]] = (
                 due_s[cut] > self._told_by(devices[cut], self._calm(from_s)) + NEWS_S
             )
-        # One that has started since may have lost the only copy. `revived` judges a receipted one.
-        overdue[rows] &= timeline.next_start(hubs[rows], since_s) > due_s
+        # So is a hub that was not running. One that has stopped since may have lost the only copy.
+        # `revived` judges both, once the change has a receipt.
+        back_s = timeline.next_running(hubs[rows], since_s)
+        overdue[rows] &= timeline.running_since(hubs[rows], np.minimum(back_s, due_s), due_s) < inf
+        told_s = self._told_by(devices, self._calm(back_s))
+        overdue[rows] &= (back_s <= since_s) | (due_s > told_s + NEWS_S)
         return overdue
 
     def _is_revived(self, replies: Ints, offered: Ints) -> Bools:
@@ -186,6 +190,10 @@ class News:
             overdue = self._is_overdue(replies, offered)
             found[kind] = replies[overdue], offered[overdue]
         return found
+
+    def pooled_twice(self) -> tuple[Ints, Ints]:
+        replies, offered, twice = self._pools
+        return replies[twice], offered[twice]
 
     def faults(self) -> dict[str, Bools]:
         scores = self._scores

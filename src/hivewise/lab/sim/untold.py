@@ -15,6 +15,7 @@ from hivewise.lab.check.tally import Judge
 from hivewise.lab.world import Event
 
 KINDS: Final = ("superseded", "outdated_deposit", "outdated_pool", "outdated_nearby")
+_TWICE: Final = "pooled_twice"
 _CHANCE_S: Final = 2.0
 """For a phone that has just started to find that its home is dead, and to tell another."""
 
@@ -24,7 +25,7 @@ def without_cause(
 ) -> Findings:
     """Those whose device has had its chance. `losses` are cuts that stand for heavy loss."""
     kinds = [kind for kind in KINDS if findings[kind]["count"]]
-    if not kinds:
+    if not (kinds or findings[_TWICE]["count"]):
         return {}
     judge, left = Judge(Run(folder, supposed=losses)), {}
     news = News(judge.run, judge.offers, judge.scores, judge.receipts)
@@ -37,7 +38,16 @@ def without_cause(
         left[kind] = found(wrong, judge.scores.describe)
         if ended := findings[kind]["count"] - left[kind]["count"]:
             known[f"limit, a change that its device could not tell: {kind}"] += ended
-    return left
+    # Only the revocation of its old key shows that a wiped phone's two aliases are one device.
+    replies, offered = news.pooled_twice()
+    offers, due_s = judge.offers, judge.scores.asked.due_s
+    wiped_s = judge.run.timeline.next_wipe(offers.device[offered], offers.at_s[offered])
+    excused = np.unique(replies[abs(due_s[replies] - wiped_s) < _CHANCE_S])
+    known += Counter(
+        {f"limit, a new key that outran the old one's revocation: {_TWICE}": len(excused)}
+    )
+    wrong = np.isin(np.arange(len(due_s)), np.setdiff1d(replies, excused))
+    return left | {_TWICE: found(wrong, judge.scores.describe)}
 
 
 def _had_a_chance(judge: Judge, offer: int, reply: int, hub: int) -> bool:
@@ -57,6 +67,7 @@ def _had_a_chance(judge: Judge, offer: int, reply: int, hub: int) -> bool:
     window, devices = (from_s, from_s + _CHANCE_S), np.full(len(from_s), device)
     able = timeline.running_since(devices, *window) < inf
     able &= timeline.reach.throughout(devices, np.full(len(from_s), hub), *window)
+    able &= timeline.running_since(np.full(len(from_s), hub), *window) < inf
     added = {one for event in timeline.events if event.action == "absent" for one in event.devices}
     for box in set(np.flatnonzero(judge.run.is_fog).tolist()) - added:
         its = np.full(len(from_s), box), *window

@@ -318,7 +318,7 @@ class Table:
         return found
 
     def for_disk(self, held: Held) -> Record:
-        """Exact days would help a thief to join aliases, so only those of possible news are kept."""
+        """Exact days would help a thief to join aliases, so only possible news keeps them."""
         items = held.record.items
         if not any(item.day % PERIOD_DAYS for item in items):
             return held.record
