@@ -28,6 +28,8 @@ _BUSY: Final[int] = records.BUSY
 _pack_visit: Final = VISIT.pack
 _WITHDRAWN: Final = Estimate(0.0, 0.0, 0.0, 0.0, 0, 0.0, 0.0)
 _WITNESSES: Final = 8
+_TURN_S: Final = 0.5
+"""The most by which a router's clock, which is read once a turn, can be out."""
 _REMEMBERED: Final = 100_000
 """Claims that a recorder keeps in mind. Forgetting costs only a repeated record."""
 SILENT: Final = frozenset({messages.Ask, *greetings.Message.__subclasses__()})
@@ -122,7 +124,8 @@ class Recorder(Observer):
     def receipted(self, zone: int, sent_ago_s: float, lasts_s: float) -> None:
         """A busy router's clock is not quite this one, so the sending is found in the record."""
         now = self._clock()
-        ages_s = [now - at for at in self._sent_at.get(zone, ())] or [sent_ago_s]
+        ages_s = [now - at for at in self._sent_at.get(zone, ())]
+        ages_s = [age_s for age_s in ages_s if abs(age_s - sent_ago_s) < _TURN_S] or [sent_ago_s]
         age_s = min(ages_s, key=lambda one: abs(one - sent_ago_s))
         self._write(records.Receipt(now, zone, age_s, lasts_s))
 
