@@ -12,6 +12,7 @@ from hivewise import BadRequest, Reply
 from hivewise.api.questions import Route
 from hivewise.api.trips import ask_arrival, ask_trip
 from hivewise.api.when import When
+from hivewise.model.calendar import USUAL
 from hivewise.model.citymap import Segment
 from hivewise.model.context import context_of, describe_slot, slot_of, split
 from tests.client.town import MONDAY, http
@@ -23,6 +24,7 @@ FEATURE = {"type": "Feature", "properties": {}, "geometry": SHAPE}
 OWN = {"weather": "clear", "hop_limit": 0, "deadline_ms": 5000}
 ROADS = [Segment(n, n, n + 1, 0, 0, 500, 36) for n in range(30)]
 SPREAD = 0.25
+TUESDAY = MONDAY + dt.timedelta(1)
 
 
 async def test_a_line_in_any_form_is_the_same_trip_as_its_segments(box):
@@ -146,6 +148,12 @@ async def test_the_hour_that_the_clocks_skip_is_no_time_to_travel_in():
 @pytest.mark.parametrize("field", ["time", "arrive_by"])
 @pytest.mark.parametrize(("time", "days"), [("00:05", [-1, 0]), ("23:55", [0, 1])])
 def test_hours_round_midnight_are_asked_for_their_own_dates(field, time, days):
-    when = When.of(Route(weather="clear", **{field: time}), MONDAY, dt.UTC)
+    when = When.of(Route(weather="clear", **{field: time}), TUESDAY, dt.UTC)
     contexts = [context_of(1, slot_of("weekday", hour, "clear")) for hour in (23, 0)]
-    assert [(when.date_of(context) - MONDAY).days for context in contexts] == days
+    assert [(when.date_of(USUAL, context) - TUESDAY).days for context in contexts] == days
+
+
+def test_a_whole_mondays_departures_tell_its_last_hour_from_sundays():
+    when = When.of(Route(weather="clear", time="00:00", also_at=["23:30"]), MONDAY, dt.UTC)
+    contexts = [context_of(1, slot_of(days, 23, "clear")) for days in ("weekend", "weekday")]
+    assert [(when.date_of(USUAL, context) - MONDAY).days for context in contexts] == [-1, 0]

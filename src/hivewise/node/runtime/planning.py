@@ -1,6 +1,7 @@
 """A trip, from the app's route to the JSON that goes back, within its one deadline."""
 
-from collections.abc import Mapping, Sequence
+import datetime as dt
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, Final
 
@@ -49,7 +50,8 @@ async def _plan(
     passage = await _passage(desk, route, ends)
     roads, tries = passage.roads, 1 + len(when.also_at) if route.time else _ARRIVAL_TRIES
     async with desk.workload.admit(len(roads), tries, ends) as job:
-        ask = partial(_ask_all, desk, job, route, arrived, by_rider, when, passage.exits)
+        date_of = partial(when.date_of, calendar)
+        ask = partial(_ask_all, desk, job, route, arrived, by_rider, date_of, passage.exits)
         work = partial(ask_trip, also_at=when.also_at) if route.time else partial(ask_arrival)
         try:
             trip = await work(
@@ -106,13 +108,13 @@ async def _ask_once(
 
 
 async def _ask_all(
-    desk: Desk, job: Job, route: Route, arrived: float, by_rider: bool, when: When,
-    exits: Mapping[int, int], contexts: Sequence[Context],
+    desk: Desk, job: Job, route: Route, arrived: float, by_rider: bool,
+    date_of: Callable[[Context], dt.date], exits: Mapping[int, int], contexts: Sequence[Context],
 ) -> dict[Context, Reply]:  # fmt: skip
     deadline = Deadline(desk.driver, arrived - job.will_ask(len(contexts)), route.allowed_ms)
     batch = Batch(desk, deadline, route.hop_limit, by_rider)
     for start in range(0, len(contexts), CONTEXTS_A_TURN):
-        batch.ask(contexts[start : start + CONTEXTS_A_TURN], when.date_of, exits)
+        batch.ask(contexts[start : start + CONTEXTS_A_TURN], date_of, exits)
         await job.pause()
     job.working = False
     replies = await batch.replies()
