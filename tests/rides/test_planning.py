@@ -24,7 +24,6 @@ FEATURE = {"type": "Feature", "properties": {}, "geometry": SHAPE}
 OWN = {"weather": "clear", "hop_limit": 0, "deadline_ms": 5000}
 ROADS = [Segment(n, n, n + 1, 0, 0, 500, 36) for n in range(30)]
 SPREAD = 0.25
-TUESDAY = MONDAY + dt.timedelta(1)
 
 
 async def test_a_line_in_any_form_is_the_same_trip_as_its_segments(box):
@@ -146,11 +145,11 @@ async def test_the_hour_that_the_clocks_skip_is_no_time_to_travel_in():
 
 
 @pytest.mark.parametrize("field", ["time", "arrive_by"])
-@pytest.mark.parametrize(("time", "days"), [("00:05", [-1, 0]), ("23:55", [0, 1])])
-def test_hours_round_midnight_are_asked_for_their_own_dates(field, time, days):
-    when = When.of(Route(weather="clear", **{field: time}), TUESDAY, dt.UTC)
-    contexts = [context_of(1, slot_of("weekday", hour, "clear")) for hour in (23, 0)]
-    assert [(when.date_of(USUAL, context) - TUESDAY).days for context in contexts] == days
+@pytest.mark.parametrize("time", ["2027-01-04T00:05", "2027-01-03T23:55"])
+def test_hours_round_midnight_are_asked_for_their_own_dates(field, time):
+    when = When.of(Route(weather="clear", **{field: time}), MONDAY, dt.UTC)
+    slots = slot_of("weekend", 23, "clear"), slot_of("weekday", 0, "clear")
+    assert [when.date_of(USUAL, context_of(1, slot)).day for slot in slots] == [3, 4]
 
 
 def test_a_whole_mondays_departures_tell_its_last_hour_from_sundays():
