@@ -45,6 +45,7 @@ def main() -> None:
                 (context, today.toordinal() - n, slower * s, True, False, None) for n, s in times
             ]
             models.append(Model.from_history(new, today))
+        models = [model for model in models if context in model.estimates]
         models.sort(key=lambda model: -model.estimates[context].confidence)
         said, days = [m.estimates[context] for m in models], [m.day_of(context) for m in models]
         road = roads[context >> SLOT_BITS]
