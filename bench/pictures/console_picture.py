@@ -44,7 +44,7 @@ async def photograph(folder: Path, devices: int, out: Path) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--devices", type=int, default=140)
+    parser.add_argument("--devices", type=int, default=80)
     parser.add_argument("--out", type=Path, default=Path("docs/img/console.png"))
     args = parser.parse_args()
     with TemporaryDirectory() as scratch:
