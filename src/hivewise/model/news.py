@@ -61,7 +61,8 @@ def _witnesses(
     ]
     errors, least = TWO_AGAINST
     for direction in 1, -1:
-        against = [one for one in newer if side(first, one, (0.0, least)) == direction]
+        # Three trips are rounded coarsely, so each rider need show only half of the change.
+        against = [one for one in newer if side(first, one, (0.0, least / 2)) == direction]
         if len(against) >= STEP:
             since = min([days[one.place] for one in against])
             before = median(sorted([one.time for one in others if days[one.place] < since]))

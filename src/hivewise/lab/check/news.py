@@ -128,7 +128,7 @@ class News:
             )
         # So is a hub that was not running. One that has stopped since may have lost the only copy.
         # `revived` judges both, once the change has a receipt.
-        back_s = timeline.running_since(hubs[rows], due_s, due_s)
+        back_s = timeline.running_since(hubs[rows], due_s, due_s).clip(min=since_s)
         told_s = self._told_by(devices, self._calm(back_s))
         overdue[rows] &= (back_s <= since_s) | (due_s > told_s + NEWS_S)
         return overdue
