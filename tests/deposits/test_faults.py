@@ -55,6 +55,20 @@ def test_after_a_power_cut_the_disks_bring_the_sleepers_back_though_a_clock_was_
     assert town.says() == ("ann", None)
 
 
+def test_clocks_that_were_all_reset_alike_are_not_trusted_while_any_box_has_kept_running():
+    town = Town(16)
+    town.pause("ann", "bob")
+    town.run(10)
+    keepers = town.keepers()
+    fellows = {seat for box in keepers for seat in town.devices[box].router.role.tables.fellows}
+    for box in town.all_boxes:
+        if town.devices[box].router.role.mesh.seat in fellows:
+            town.devices[box].wall_ahead_s = 4 * 86_400
+            town.start(box)
+    town.run(10)
+    assert {town.says(box) for box in keepers} == {("ann", "catching_up")}
+
+
 def test_a_lease_runs_on_through_a_power_cut():
     town = Town(4, lease_s=1000)
     town.kill("ann", *town.all_boxes)

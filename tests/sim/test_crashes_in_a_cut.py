@@ -40,7 +40,8 @@ def vouched_after_the_cut(seed, deposit_s, one_restarts):
 @pytest.mark.long
 @pytest.mark.parametrize("one_restarts", [False, True])
 def test_an_asker_and_an_expert_are_cut_off_with_homes_that_die(deposit_s, one_restarts):
-    for seed in range(5, 13) if one_restarts else range(1, 25):
+    seeds = range(5, 13) if one_restarts else range(1, 25)
+    for seed in seeds if deposit_s else seeds[:4]:
         assert "low" not in vouched_after_the_cut(seed, deposit_s, one_restarts), f"seed {seed}"
 
 

@@ -269,9 +269,9 @@ def test_an_island_s_roster_does_not_replace_the_whole_one(seed, deposit_s):
 @pytest.mark.long
 def test_a_phone_that_has_long_been_alone_dials_a_hub_before_any_standby(seed, deposit_s, lost):
     story = town(seed, deposit_s=deposit_s, phones=40, links="none")
-    standbys = roster_of(story.devices["bob"].router.role.homes.search.roster).standbys
     story.run(25)
-    idle = [name for name in named(story, "p") if not story.status(name).neighbours]
+    standbys = roster_of(story.devices["bob"].router.role.homes.search.roster).standbys
+    idle = [name for name in named(story, "p") if story.status(name).role == "leaf"]
     assert sum(story.devices[name].address in standbys for name in idle) > 3
     heal = story.partition("bob", *idle)
     story.load(["bob"], [ROAD], 1, 20)

@@ -1,7 +1,7 @@
 """The hubs' common clock, by which a keeper that returns tells how old its disk is.
 
 Leases travel as durations, so only disks need it. It runs on each hub's steady clock, and passes
-from keeper to keeper. Wall clocks, which may be wrong or reset, count only when no fellow in reach
+from keeper to keeper. Wall clocks, which may be wrong or reset, count only when no neighbour
 has it. Most of the fellows must then agree. That begins a new *era*, and an earlier era wins.
 """
 

@@ -12,6 +12,8 @@ from hivewise.routing.hub.messages import Changes, Fetch, Fetched, Pull
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
+from hivewise.routing.params import GRACE_S
+from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rule import Hearing
 
 _PULL_S: Final = 4.0
@@ -54,8 +56,8 @@ class Merging:
 
     def tick(self) -> None:
         now, tables = self._agenda.now, self._tables
-        if now >= self._started_at + _GUESS_AFTER_S:
-            tables.clock.guess(len(tables.fellows))
+        if not tables.clock.known:
+            self._find_clock()
         hopeful = bool(tables.unsure) and self._hearing.spell.lasts(now)
         gap_s = _UNSURE_PULL_S if hopeful or not tables.clock.known else _PULL_S
         if (succession := self._hearing.lists.told()) != self._succession:
@@ -66,6 +68,14 @@ class Merging:
             wait_s = gap_s if fellow.fetching is None else _PULL_S
             if now >= fellow.pulled_at + wait_s and self._mesh.is_present(seat):
                 self._pull(seat, fellow)
+
+    def _find_clock(self) -> None:
+        """Wall clocks count only if no neighbour has kept running, be it a fellow or not."""
+        steady = [link.seat for link in self._mesh.peers if link.steady and link.usable]
+        for seat in [seat for seat in steady if seat >= FIRST_LISTED][:2]:
+            self._ways.post(seat, Pull(0, 0, 0, [], self._clock(), self._succession, False, True))
+        if self._agenda.now >= self._started_at + (GRACE_S / 2 if steady else _GUESS_AFTER_S):
+            self._tables.clock.guess(len(self._tables.fellows))
 
     def _pull(self, seat: int, fellow: Fellow) -> None:
         now, tables = self._agenda.now, self._tables
@@ -87,6 +97,9 @@ class Merging:
         now, tables = self._agenda.now, self._tables
         self._hear_clock(seat, pull.clock)
         self._hearing.lists.hear(pull.succession)
+        if pull.only_clock:
+            self._ways.post(seat, Changes(0, 0, 0, self._clock(), self._succession))
+            return
         if pull.handing_over:
             self._fellow(seat).guest_until = now + 2 * _PULL_S
         page = tables.changes(pull.cursor if pull.run == self._run else 0, _PAGE)
@@ -105,7 +118,7 @@ class Merging:
     def on_changes(self, seat: int, changes: Changes) -> None:
         self._hear_clock(seat, changes.clock)
         self._hearing.lists.hear(changes.succession)
-        if changes.stamp / 1000 < self._gained_at - 0.001:
+        if not changes.run or changes.stamp / 1000 < self._gained_at - 0.001:
             return
         wanted = []
         for zone, node, number in changes.heads:

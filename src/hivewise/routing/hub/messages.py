@@ -85,6 +85,7 @@ class Pull(Message, tag=101):
     succession: Settled
     handing_over: bool = False
     """Whether the sender has tables that it no longer keeps, and should be pulled from."""
+    only_clock: bool = False
 
 
 class Changes(Message, tag=102):
