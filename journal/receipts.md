@@ -19,8 +19,8 @@ a reset clock, erases, and an asker. With only the fractions changed from quarte
 held in 4,000 runs and 515,038 receipts. The rule below, with claims for (a), (b), (c), erases and
 leases, held in 5,000 runs and 430,213 receipts. That model was a throw-away, and is not in the repository.
 
-Then exhaustively, in `spec/`, on the shipped `deposits/rule.py` and `clock.py`. `python -m spec --without CLAUSE`
-prints the counterexample for each of 36 clauses. Neither model has (d): the asker simply remembers what it was given (`asking.py`).
+Then exhaustively, in `spec/`, on the shipped `routing/rule.py` and `clock.py`. `python -m spec --without CLAUSE`
+prints the counterexample for each clause. Neither model has (d): the asker simply remembers what it was given (`asking.py`).
 
 ## The rule that holds
 
@@ -43,7 +43,7 @@ prints the counterexample for each of 36 clauses. Neither model has (d): the ask
   when it last heard a third. Merging only makes a table whole, and repairs it. So a stalled fellow labels nothing.
 - **Old keepers need not be fellows after a new list.** It is enough that no spell goes on, and no receipt is given, under an outdated
   list. The price: a zone whose keepers are *all* replaced at once is labelled for a lease. So let a list at most double at a time.
-- **Short absences are not added up.** Any absence that presence notices, 3 s, is a break. 0.6.0 could not afford that, since a break labelled
+- **A hub's short absences are not added up.** Any absence that presence notices, 3 s, is a break. 0.6.0 could not afford that, since a break labelled
   the city. Here a young hub is only routed around. That removes suspects, flapping, wariness and introductions.
 - **No trouble is city-wide,** except hubs with another map or protocol.
 
@@ -52,13 +52,34 @@ The rule is about 240 lines, where 0.6.0's `routing/labels.py` has 574.
 ## Two limits, where the promise asks for more than any rule can know
 
 The promise lets keepers trust their clocks, and trust that no disk image was rolled back, "only after all of a zone's keepers were down at once".
-Keepers cannot tell a fellow that is down from one that is cut off. So they trust both **whenever no fellow in reach has kept running**, in the
-case of clocks, or **none in reach is whole**, in the case of disks.
+Keepers cannot tell a fellow that is down from one that is cut off. So they trust their clocks **whenever no neighbouring hub has kept running**,
+and their disks **whenever no fellow in reach is whole**.
 
 1. Of four keepers, A and B have an erase. A is cut off, and B's whole image is rolled back. If C and D have also lost their spells, B, C and D rebuild without it.
-2. Three of four restart with clocks that were reset alike, while the fourth is cut off.
+2. Three of four restart with clocks that were reset alike, while the fourth is cut off, and so is every other hub that kept running.
 
 The only other choice is to wait for every keeper. One dead box would then keep a zone labelled, and its sleepers unheard, for three days after each power cut.
+
+Nothing narrower will do. Take a run in which all four lose power and A never returns, and another in which A is cut off as the others lose power.
+B, C and D have the same disks, clocks and packets in both. The promise lets them trust those in the first run and not in the second, so a rule
+that keeps it to the letter trusts them in neither. Even waiting for all is not enough: if A and B restart while C is cut off, C can never tell
+whether they gave a receipt meanwhile and were then rolled back. Every restart of two boxes in three would cost three days.
+
+Clocks were at first trusted whenever no *fellow* had kept running. A keeper now asks any neighbour that has, which up to 128 hubs is every hub.
+So a district whose boxes all come back with one wrong time is put right by the rest of the city, which is more than the promise asks.
+
+## What the first router's stories found
+
+Each of these was a poor answer with no label, once those stories were told through this rule.
+
+| Hole | Mended by |
+| --- | --- |
+| An asker caught moments of contact between cuts of 2.5 s, which an expert beside it missed | Its silences within one grace add up, as they did in 0.6.0. |
+| A home that had been away carried a live ask, and so relayed the query | It is a witness too. |
+| A live expert's answer was better than its record, and the keeper later went by the record | The better of the two counts. |
+| A question came while the node was paused or down, so the phone did not know that it had asked | It is told on waking, and a restart counts as a question. |
+| A new phone had met only a wiped box on an island, and called itself ready | It needs a roster with a quorum, and tries other seeds. |
+| The first box, enrolled before the others, took itself for the whole network | A phone hands it the list from its credentials. |
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # 376. A phone that can reach only a box outside its roster is missed, with no label
 
-**Status:** open
+**Status:** limit
 
 **Found by:** the independent test under load, fourth pass
 
@@ -18,3 +18,5 @@ then have to try all 4,000 boxes every few seconds. A longer roster only moves t
 
 **Test.** Expected to fail: `tests/known/test_missing_labels.py::test_a_phone_is_blocked_from_every_box_on_its_roster`. It passes if
 the box that is left is on the roster.
+
+**Why it is a limit.** To be sure of finding one box in a city, a phone would have to hold every address and ping them all within the grace.

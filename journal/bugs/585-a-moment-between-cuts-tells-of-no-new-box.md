@@ -1,6 +1,6 @@
 # 585. A phone is not told of a new box in the moments between cuts
 
-**Status:** open
+**Status:** limit
 
 **Found by:** the random schedules, with seed 940023
 
@@ -29,3 +29,5 @@ With `--skip 1 5 6 7 9` the gaps last 1.75 s and 3.51 s, and the same number of 
 
 **Test.** `tests/known/test_missing_labels.py::test_a_phone_that_missed_a_new_box_reaches_its_old_one_only_for_a_moment`, expected to fail.
 It passes with a gap of 10 s. `python -m bench.schedules 940023` still fails.
+
+**Why it is a limit.** A phone that is silent at rest sends nothing in such a moment, and its NAT lets nothing in. It is then the phone of [bug 86](86-box-never-heard-of.md).

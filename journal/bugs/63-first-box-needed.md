@@ -1,6 +1,6 @@
 # 63. A network that had grown needed its first box for ever
 
-**Status:** partly fixed
+**Status:** limit
 
 **Found by:** the independent test of the operator's tools
 
@@ -32,3 +32,5 @@ Only the operator can know better.
 `tests/secure/test_upgrade.py::test_boxes_of_0_3_0_make_one_first_list_until_it_is_published`;
 `test_a_network_that_has_just_grown_can_do_without_its_first_box` is expected to fail. Its scripts pass on an
 installed build.
+
+**Why the rest is a limit.** No hub can tell that every phone has heard of the later boxes. The share that must be up is now over a third. Receipts [no longer wait](../late-receipts.md) for the first boxes.

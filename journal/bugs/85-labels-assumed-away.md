@@ -1,6 +1,6 @@
 # 85. Labels go missing in the cases that the model check assumes away
 
-**Status:** open
+**Status:** limit
 
 **Found by:** reading `spec/README.md` against the promise
 
@@ -57,3 +57,6 @@ Killing an expert's homes in turn, four or six of 20, showed no missing label: w
 
 **Test.** `tests/known/test_missing_labels.py`, expected to fail. Each story passes with its trigger left out.
 A rolled-back image also shares erased trips again: `tests/store/test_known_limits.py::test_erased_trips_are_not_shared_after_the_disk_image_is_rolled_back`.
+
+**With deposits.** The argument above holds for any router. Two cases are gone: cuts of 3 s in a row, and one flapping hub among over 100. Any absence of 3 s now ends
+that hub's own spell, and an entry marks a keeper that it cannot get to. Both are told in `tests/sim/test_piled_up_faults.py`. An offer that has a receipt counts whatever becomes of its device.

@@ -1,6 +1,6 @@
 # 86. A phone cannot find a box that was added or moved while it was cut off
 
-**Status:** partly fixed
+**Status:** limit
 
 **Found by:** the random schedules, and then the independent test under load
 
@@ -32,3 +32,5 @@ not called by a new box. The digest has 16 bits, so one move in 65,536 goes unno
 **Test.** `tests/sim/test_rosters.py`. Its test of a former home, which fails without that fix, is for the last row. In `tests/known/test_missing_labels.py`, expected to fail:
 `test_a_box_is_added_while_a_phone_is_blocked_from_all_the_others` and `test_a_box_moves_while_a_phone_is_blocked_from_all_the_others`.
 They pass if the box is added before the cut, or keeps its address.
+
+**With deposits.** An idle phone hears of a new box at its next check-in, within a minute. What it deposited before is still served.

@@ -269,7 +269,7 @@ class Tables:
 
     def _shelve(self, held: Held) -> None:
         if self._dated_by is not None:
-            record, until = held.record, held.until + self._dated_by
+            record, until = self.all[held.record.zone].for_disk(held), held.until + self._dated_by
             key = saved.key_of(saved.RECORD, record.zone, record.node)
             self.writing.put(key, encode(saved.Shelved(record, until)))
 
