@@ -2,11 +2,12 @@
 
 import json
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
-from hivewise import Client
+from hivewise import Client, Unavailable
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.options import Options
 from hivewise.pki.authority import Authority
@@ -67,17 +68,19 @@ async def test_lost_makes_the_tables_of_wiped_boxes_whole_on_real_processes(tmp_
         return [one.split("`")[1].split()[1:] for one in told if "ca lost" in one]
 
     async def both_warn():
-        return len(found := await commands()) == len(boxes) and found
+        with suppress(Unavailable):  # they are still starting
+            return len(found := await commands()) == len(boxes) and found
 
     async def are_whole():
-        return not any([(await status_of(box)).gauges["zones_catching_up"] for box in boxes])
+        with suppress(Unavailable):
+            return not any([(await status_of(box)).gauges["zones_catching_up"] for box in boxes])
 
     async with Cluster(tmp_path / "world", tmp_path / "run", Options(links="none")) as cluster:
         await cluster.until(0)
         await cluster.apply("kill", boxes)
         await cluster.apply("wipe", boxes)
         command, _ = await eventually(both_warn, WITHIN_S)
-        authority, box = tmp_path / "run" / "authority", cluster.nodes[boxes[0]]
+        authority, box = cluster.site.authority, cluster.nodes[boxes[0]]
         assert not hivewise(*[authority if word == "CA" else word for word in command]).returncode
         shutil.copy(authority / "revoked.pem", box.credentials)
         assert not hivewise("reload", "--config", box.config).returncode
