@@ -70,6 +70,18 @@ def test_both_tries_go_all_the_way_and_visit_no_node_twice(seed, expert):
     assert not (asked.vouched and asked.node == "bob")
 
 
+@pytest.mark.parametrize("new_list", [False, True])
+def test_there_is_no_second_try_if_the_only_spare_is_the_reserved_keeper(seed, new_list):
+    town, entry, keeper = asking_town(seed, boxes=6)
+    town.cut([box for box in town.all_boxes if box != keeper], ["cat"])
+    asked = town.send("cat", town.road)
+    town.run(0.01)
+    if new_list:
+        town.retire(next(box for box in town.keepers(town.road) if box != keeper), via=keeper)
+    town.run(0.4)
+    assert asked.visits == ["cat", entry, keeper]
+
+
 def test_a_hub_that_restarts_between_two_tries_takes_only_one(seed):
     """It is the expert, and has forgotten that the first try asked it."""
     town, entry, _ = asking_town(seed)
@@ -86,6 +98,16 @@ def test_a_hub_that_restarts_between_two_tries_takes_only_one(seed):
     mend()
     town.run(3)
     assert asked.node == "ann" and asked.visits.count(box) == 1
+
+
+def test_a_live_phone_that_could_be_a_hub_is_claimed_like_one(seed):
+    """It may change its role at any moment, and the other try may have it as an entry."""
+    town, _, _ = asking_town(seed)
+    town.phone("van", {town.road: 0.95}, live=True)
+    town.run(5)
+    said = listen(town)
+    assert town.ask("cat", town.road).node == "van"
+    assert any(to == "van" and isinstance(one, Ping) for _, to, one in said)
 
 
 def test_a_woken_phone_has_its_answer_after_one_round_trip(seed):

@@ -88,7 +88,7 @@ class Calls:
         """
         if self.agenda.now >= deadline or not link.open or (link, request.id) in self.pending:
             self.agenda.at(self.agenda.now, partial(done, None))
-        elif claim is None or (isinstance(request, Ask) and asks_unannounced(claim)):
+        elif claim is None or (link.session.role == "phone" and asks_unannounced(claim)):
             self._begin(link, request, deadline, done).send()
         else:
             claimed = partial(self._claimed, link, request, deadline, done)

@@ -34,7 +34,7 @@ def may_ask_phones(claim: Claim | None) -> bool:
 
 
 def asks_unannounced(claim: Claim) -> bool:
-    """Whether it may ask a live phone with no ping."""
+    """Whether it needs no ping to ask a phone that could never be a hub, and take another try."""
     return not (claim.attempt.claims_phones or claim.attempt.number)
 
 

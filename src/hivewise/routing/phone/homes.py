@@ -269,8 +269,10 @@ class Homes:
             unheard = sum([1 << seat for seat in view.absent])
             self.search.roster = better_roster(view.roster, self.search.roster, unheard)
         if view.homes:
-            moved = bool(self.advised) and self.advised != view.homes[:MOST_HOMES]
-            self._review_at = now + TRUST_S + _STALL_S + PRESENT_S if moved else inf
+            if self.advised and self.advised != view.homes[:MOST_HOMES]:
+                self._review_at = now + TRUST_S + _STALL_S + PRESENT_S
+            elif now > self._review_at:
+                self._review_at = inf
             self.advised, self._absent_then = view.homes[:MOST_HOMES], len(view.absent)
             for address in self._wanted(live):
                 self._moved_at = now if self.search.dial(address) else self._moved_at

@@ -61,6 +61,7 @@ class Phone:
         self._entries: list[Home] = []
         """The homes that deposits last went to."""
         self.joined, self._viewed_at, self._called_at = False, -inf, -inf
+        self._was_away = False
         self._memory, self._started_at = memory, now
         self._ahead_s: float | None = None
         """Of the hubs' common clock, once a steady hub has told it."""
@@ -125,6 +126,9 @@ class Phone:
         for caller in self._parts.links.all.values() if view.roster else ():
             if not caller.session.dialled:
                 caller.send(m.Elsewhere(self.homes.search.roster))
+        if self._was_away:
+            self._was_away = False
+            self._parts.depositing.send_again()
         if view.steady:
             self._ahead_s = home.ahead_s
             if self._memory.doubted_by is not None:
@@ -302,8 +306,9 @@ class Phone:
             home.checked_at = -inf
             home.link.nudge()
         self.homes.search.end()
-        if self._live:  # keepers may have given it up, until they have its records anew
-            self._parts.depositing.hubs_changed(list(self._parts.depositing.zones))
+        if self._live:  # and again at its next view, since its links may have ended
+            self._was_away = True
+            self._parts.depositing.send_again()
         self._soon()
 
     def stop(self) -> None:
