@@ -57,8 +57,9 @@ def test_every_leg_of_a_long_route_gets_its_second_try(seed):
 def test_both_tries_go_all_the_way_and_visit_no_node_twice(seed, expert):
     """The first try's replies are lost, so that it only seems dead."""
     town, entry, keeper = asking_town(seed, live=expert == "live phone")
-    for box in town.others(town.road) if expert == "box" else ():
-        town.publish(box, {town.road: 0.3 if box == entry else 0.95})
+    if expert == "box":
+        spares = town.devices["cat"].wire_disk.names.values()
+        town.publish(next(box for box in town.others(town.road) if box not in spares), {town.road: 0.95})
     town.run(2)
     if expert == "another list":
         town.retire(next(box for box in town.keepers(town.road) if box != keeper), via=keeper)

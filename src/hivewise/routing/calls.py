@@ -10,7 +10,7 @@ from hivewise.links.agenda import Timer, cancel
 from hivewise.routing.claims import Claims, asks_unannounced, is_granted
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Ask, Claim, Ping, Reply, Request
+from hivewise.routing.messages import Claim, Ping, Reply, Request
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.pressure import Pace
 from hivewise.routing.tries import Budget

@@ -4,6 +4,7 @@ A depositing phone has one home, its *entry*, and only while it has something to
 keeps three. Either also keeps a home on each other side that it can reach.
 """
 
+from collections.abc import Callable
 from math import ceil, inf, log
 from typing import Final
 from zlib import crc32
@@ -83,6 +84,7 @@ class Homes:
         """Of the last that a hub sent. The phone's own may have more."""
         self._absent_then = 0
         """How many hubs were absent when it was last advised."""
+        self.spares_besides: Callable[[Address], list[Address]] = lambda entry: []
         self._faults: dict[Address, float] = {}
         """Of the advised homes whose links have ended. A new link makes no slow hub fast."""
         self._review_at = inf
@@ -194,6 +196,8 @@ class Homes:
                 home.link.session.address for home in self.all.values() if not home.link.usable
             ]
             addresses = [address for _, address in self.advised]
+            if addresses and self.take_deposits:  # it may have no tickets for the others
+                addresses[1:] = self.spares_besides(addresses[0])[:HOMES]
             addresses.sort(key=lambda one: one in silent)
             next_at = self.search.for_a_home(addresses, not self.all, hurried)
             if not self.usable():
@@ -262,6 +266,10 @@ class Homes:
         home.view, home.viewed_at, home.ahead_s = view, sent_at, view.clock_ms / 1000 - now
         if now < sent_at + 2 * home.link.usual_rtt_s:
             home.link.fault *= _FORGIVING
+        if view.steady and old is not None and not old.steady:  # so may the others be by now
+            for other in self.all.values():
+                if other.view is not None and not other.view.steady:
+                    other.checked_at = -inf
         if view.born_ms is not None:
             self._where.born_at = sent_at - view.born_ms / 1000
         if view.roster:

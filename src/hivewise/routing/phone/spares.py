@@ -22,7 +22,7 @@ _SPREAD: Final = 2654435761
 class Spares:
     def __init__(self, parts: Parts, homes: Homes) -> None:
         self._host, self._agenda, self._links = parts.host, parts.host.agenda, parts.links
-        self._homes = homes
+        self._homes, homes.spares_besides = homes, self.besides
         self._hubs: dict[Address, int] = {}
         """With their seats: the advised homes, and then the roster in this phone's own order."""
         self._held: list[Address] = []
