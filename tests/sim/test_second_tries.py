@@ -59,7 +59,9 @@ def test_both_tries_go_all_the_way_and_visit_no_node_twice(seed, expert):
     town, entry, keeper = asking_town(seed, live=expert == "live phone")
     if expert == "box":
         spares = town.devices["cat"].wire_disk.names.values()
-        town.publish(next(box for box in town.others(town.road) if box not in spares), {town.road: 0.95})
+        town.publish(
+            next(box for box in town.others(town.road) if box not in spares), {town.road: 0.95}
+        )
     town.run(2)
     if expert == "another list":
         town.retire(next(box for box in town.keepers(town.road) if box != keeper), via=keeper)
