@@ -1,6 +1,6 @@
 # 122. An expert with one home does not learn its NAT while it is asked often
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of a cluster under load, second pass
 
@@ -37,3 +37,6 @@ rhythms it meets an ask that it did not before. Only never trying would avoid it
 `test_an_expert_misses_few_asks_as_they_grow_rarer_and_then_learns_its_nat`. `tests/known/test_nat_trials.py` is expected to fail.
 
 A second reader found the moved test as strict as before.
+
+**With [deposits](../deposits.md).** There are no trials now. Nobody needs to reach a depositing phone, and a live one checks in every 8.5 s.
+The story that was expected to fail is `test_an_expert_that_is_asked_every_30_s_misses_no_ask`.

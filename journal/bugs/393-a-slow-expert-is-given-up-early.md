@@ -1,6 +1,6 @@
 # 393. An expert on a slow link was given up long before the deadline
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a tester's lead, in the simulator
 
@@ -19,3 +19,6 @@ the runner-up's answer only at its deadline.
 **What failed.** It does not help an expert that was paused for half a second or more. That refuses the old ask as `busy`, which is worth a retry.
 
 **Test.** `tests/sim/test_slow_experts.py`. `tests/known/test_slow_links.py` is expected to fail.
+
+**With [deposits](../deposits.md).** An ask now stays on its link for up to 1.5 s, and is not sent by another home meanwhile.
+The story that was expected to fail passes on its seven seeds, in `tests/sim/test_long_deadlines.py`.

@@ -1,6 +1,6 @@
 # 402. An expert left the homes that it had reported, and did not say so
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the random schedules
 
@@ -24,3 +24,6 @@ reported at most every 3 s, each round can still hide the expert for that long.
 **Test.** `tests/sim/test_reported_homes.py::test_an_expert_that_is_back_with_its_agent_corrects_the_homes_that_it_reported`,
 which plants the report, since no short story led to it. Expected to fail:
 `tests/known/test_coming_back.py::test_a_phone_stays_with_the_box_that_a_volunteer_advised`.
+
+**With [deposits](../deposits.md).** A phone no longer has usual homes to go back to. It keeps those that it was last advised.
+The story that was expected to fail passes both ways, in `tests/sim/test_aftermaths.py`.

@@ -1,6 +1,6 @@
 # 404. With a deadline of 2 s, a frozen expert's roads can be refused though the runner-up is running
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the independent test of the calendar and routing fixes
 
@@ -20,3 +20,6 @@ query remember the experts that answered it changed no count in the simulator, a
 for a query that relied on another's ask.
 
 **Test.** `tests/known/test_long_deadlines.py` is expected to fail.
+
+**With [deposits](../deposits.md).** A query now keeps the answer to its own ask for as long as it is open.
+The story that was expected to fail passes, in `tests/sim/test_long_deadlines.py`.

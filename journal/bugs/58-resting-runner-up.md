@@ -1,6 +1,6 @@
 # 58. When a road's six experts leave, resting phones cannot be recalled
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of a cluster under load
 
@@ -51,3 +51,6 @@ within 130 s. An agent keeps ten tokens for each rest.
 
 A second reader found two tests weaker than need be. The second runner-up is again behind NATs of 20 s, as well as 30, and
 `test_idle.py` now also bounds a held-back phone's mean bytes and its wakings.
+
+**With [deposits](../deposits.md).** Nobody rests under a cut-off now. Keepers hold every depositing phone's answers, and a live phone keeps three homes.
+The two stories that were expected to fail pass both ways, in `tests/sim/test_idle_runners_up.py`.

@@ -1,6 +1,6 @@
 # 79. Four random schedules failed, and nobody had traced them
 
-**Status:** partly fixed
+**Status:** limit
 
 **Found by:** the random schedules
 
@@ -38,3 +38,10 @@ before. 60% of the first 5 s of questions were answered, against 57 and 59%, and
 **Test.** `tests/sim/test_rosters.py::test_a_phone_that_is_back_from_a_cut_learns_of_the_boxes_that_were_added`. In
 `tests/known/test_coming_back.py`, expected to fail: `test_an_idle_expert_is_found_again_soon_after_every_box_is_wiped`,
 `test_an_idle_expert_s_first_question_is_answered_after_every_box_is_wiped` and `test_a_crowd_of_wiped_devices_that_reach_one_seed_is_ready_in_time`. Each passes with its trigger left out.
+
+**With [deposits](../deposits.md).** An idle expert is no longer missed when its boxes stop or restart, since its answers are on their disks. Its first
+question is answered even after every box is wiped, and a live expert is found again within 15 s (`tests/sim/test_aftermaths.py`).
+
+Two limits are left, in `tests/known/test_coming_back.py`. A wiped box knows no phone's address, so an idle phone that deposits learns
+that *all* of a zone's keepers were wiped only at its next check-in, up to a minute later. To learn it within 15 s, it would have to keep its radio on.
+And each wiped device needs a whole handshake with the seed that it can reach, which one slow seed cannot give dozens in 5 s.

@@ -1,6 +1,6 @@
 # 83. Refusals outlast a flood, and labels outlast a few quick restarts
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test under load, and `bench.rollout`
 
@@ -26,3 +26,6 @@ passed that model. It was undone, since those labels also cover one case of [bug
 
 **Test.** `tests/sim/test_coming_back.py::test_no_question_is_refused_as_busy_once_the_boxes_have_room_again`. In
 `tests/known/test_coming_back.py`, expected to fail: `test_two_boxes_of_twenty_restart_and_most_answers_are_soon_unlabelled`.
+
+**With [deposits](../deposits.md).** No trouble is city-wide now. A box that has restarted is routed around, and labels only what passes through it.
+The story of the two boxes passes both ways, in `tests/sim/test_aftermaths.py`.
