@@ -48,6 +48,7 @@ class Serving:
         )
         self.from_copy: Callable[[Query], Reply | None] = lambda query: None
         self.judged = {f"judged_{one}": 0 for one in ("vouched", "degraded", "unknown", "failed")}
+        self.judged["forwards_corrected"] = 0  # to another keeper than the list alone would give
         calls.claims.judge_later_try = self._judge_later_try
 
     # This hub's own questions
@@ -193,6 +194,7 @@ class Serving:
         ways, zone = self._ways, query.zone
         ways.want_direct(to)
         self.forwards += 1
+        self.judged["forwards_corrected"] += to != ways.reserved(zone, self._mesh.seat)
         direct = link is ways.link_to(to)
         query.note(link.public(zone), 1.0, "keeps the zone" if direct else "leads to a keeper")
         question, own = query.question, self._expert.answer(query.context)

@@ -199,7 +199,10 @@ class Homes:
             if addresses and self.take_deposits:  # it may have no tickets for the others
                 addresses[1:] = self.spares_besides(addresses[0])[:HOMES]
             addresses.sort(key=lambda one: one in silent)
+            at_once = self._wanted(live) if live and self.resumable() is not None else []
             next_at = self.search.for_a_home(addresses, not self.all, hurried)
+            for address in at_once:
+                self.search.dial(address)
             if not self.usable():
                 return next_at
         self.search.end()
