@@ -1,10 +1,10 @@
-"""The protocol's page gives every message's tag, and its fields in their order on the wire."""
+"""The protocol's page gives each frozen message's tag, and its fields in their order on the wire."""
 
 import re
 from pathlib import Path
 
-from hivewise.routing.greetings import Roster
-from tests.routing.garble import KINDS, fields_within
+from tests.deposits.samples import KINDS
+from tests.routing.garble import fields_within
 
 PAGE = (Path(__file__).parents[2] / "docs" / "protocol.md").read_text(encoding="utf-8")
 
@@ -15,10 +15,14 @@ def documented():
         yield name, (int(tag) if tag else None, re.findall(r"`(\w+)`", fields))
 
 
-def test_the_page_has_every_message_and_part_as_it_is_sent():
+def sent():
     actual = {kind.__name__: (kind.__struct_config__.tag, []) for kind in KINDS}
-    for name, field in fields_within(*KINDS, Roster):
+    for name, field in fields_within(*KINDS):
         _, fields = actual.setdefault(name, (None, []))
         if field.name not in fields:
             fields.append(field.name)
-    assert dict(documented()) == actual
+    return actual
+
+
+def test_the_page_has_every_frozen_message_and_part_as_it_is_sent():
+    assert dict(documented()) == sent()
