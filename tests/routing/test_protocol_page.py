@@ -1,4 +1,4 @@
-"""The protocol's page gives each frozen message's tag, and its fields in their order on the wire."""
+"""The protocol's page gives each frozen message's tag, and its fields in their order."""
 
 import re
 from pathlib import Path

@@ -88,7 +88,7 @@ def test_a_device_certified_as_a_phone_gets_nothing_of_a_hub_s_whatever_it_claim
     story.run(15)
     assert survey(story) >= 0.98
     heard = [message for _, to, message in said if to == "fake"]
-    harmless = g.Hello | g.Goodbye | m.View | m.Receipts
+    harmless = g.Hello | g.Goodbye | m.View | m.Elsewhere | m.Receipts
     assert heard and [message for message in heard if not isinstance(message, harmless)] == []
     for sender, _, message in [sent for sent in said if sent[1] == "fake"]:
         others = set(named(story, "p")) - {sender}  # a hub's own key is in its certificate
@@ -198,8 +198,8 @@ def test_hubs_that_return_take_phones_back_gradually_and_cost_no_answers(seed, d
     asked, links = [], [0]
     for _ in range(90):
         asked += story.load(phones, roads, 20, 1.6)
-        homes = [home for phone in phones for home in story.status(phone).neighbours]
-        links.append(sum(home in away for home in homes))
+        homes = [to for phone in phones for _, to in story.devices[phone].router.role.homes.advised]
+        links.append(sum(homes.count(story.devices[box].address) for box in away))
     assert links[-1] >= len(phones) / (6 if deposit_s else 2)  # a depositor has one home, not three
     assert max(after - before for before, after in pairwise(links)) <= links[-1] / 2
     assert shares(asked)[None] <= 0.01

@@ -224,7 +224,7 @@ def test_among_far_keepers_a_live_expert_s_homes_keep_its_roads(city):
     city.phone(
         "bob", knows([8, 70, 140, 200, 254], 0.9) | knows([33], 0.01), seeds=["f198"], live=True
     )
-    city.run(4)
+    city.run(GRACE_S)  # by then it has left its seed
     ann, bob = (set(city.status(name).neighbours) for name in ("ann", "bob"))
     assert len(ann) == HOMES and ann & set(keepers(city, Story.context(250)))
     assert (

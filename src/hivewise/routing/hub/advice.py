@@ -44,9 +44,9 @@ class Advice:
     def homes(self, phone: str, known: list[int]) -> list[tuple[int, Address]]:
         """The best first. A live phone needs several, since a question may have visited one."""
         luck, zones = crc32(phone.encode()), self._host.city.zones
-        most = HOMES if self._mesh.has_boxes else MOST_HOMES
+        most = 1 if self._mesh.forming else HOMES if self._mesh.has_boxes else MOST_HOMES
         wanted = [*known[:most], *[zones[luck * n % len(zones)] for n in (1, 7, 49)]]
-        seats = [] if self._mesh.has_boxes else self._cover(wanted[0])
+        seats = self._cover(wanted[0]) if most == MOST_HOMES else []
         for zone in wanted:
             if len(seats) < most and (fit := self._fit(zone, seats)):
                 seats.append(max(fit, key=partial(self._draw, luck)))

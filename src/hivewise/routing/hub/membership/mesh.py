@@ -56,6 +56,8 @@ class Mesh:
         """The links to hubs, in the order of their next heartbeats."""
         self.has_boxes = not directory.own.alias_key
         """Whether a listed fog box is present."""
+        self.forming = not (self.has_boxes or memory.initialised or strangers)
+        """Whether a new network of phones is still choosing its hubs."""
         self.outdated = False
         """Whether this volunteer has found the listed hubs again, and lacks their map."""
         # The hub sets these before each tick.

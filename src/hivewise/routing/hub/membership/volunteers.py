@@ -60,7 +60,7 @@ class Volunteers:
         """A need must last a while. By then stronger phones may have called."""
         mesh, now, best, capacity = self._mesh, self._agenda.now, None, 0
         if mesh.has_boxes:
-            self._due_at = inf
+            self._due_at, mesh.forming = inf, False
             return
         if mesh.present != self._present:
             self._present, self._moved_at = mesh.present, now
@@ -72,7 +72,10 @@ class Volunteers:
         if best is not None and now >= self._due_at:
             members = list(mesh.directory.members.values())
             best.send(Recruit(seat, self._hubs.current.signed, members))
-            self._due_at = inf
+            self._due_at, self._moved_at = inf, now
+        if mesh.forming and self._due_at == inf and now > self._moved_at + PRESENT_S:
+            mesh.forming, self._moved_at = False, now
+        mesh.forming &= not mesh.age.initialised
 
     def _seat_for(self, capacity: int) -> int:
         """-1 if such a phone is not needed. Where nobody can vouch yet, a change costs no label."""
