@@ -31,6 +31,8 @@ _AT_HUBS_S: Final = 0.02
 _FIRST_PINGS: Final = 2
 _STEP_S: Final = 0.06
 """If neither of those spares has answered by then, the others are pinged."""
+_IN_VAIN_S: Final = 1.0
+"""If none has answered they are probably all crowded, and are left alone for this long."""
 _SIDE_HOPS: Final = 2
 """The fewest that are worth giving to another side."""
 _LIST_KNOWN_S: Final = 60.0
@@ -163,6 +165,7 @@ class Questions:
         place: int, reason: str,
     ) -> None:  # fmt: skip
         if place < 0:
+            self._calls.budget.close(_IN_VAIN_S)
             tries.ended(refusal(reason))
             return
         link = heard[place]

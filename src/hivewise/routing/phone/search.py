@@ -17,6 +17,8 @@ PATIENCE_S: Final = 0.09
 """Some 19 replies in 20 come sooner. With less, a calm network would have many more calls."""
 _WAKING_S: Final = 0.1
 """What an idle radio adds to that, on some carriers."""
+_WAITS: Final = 12
+"""A slow hub is allowed so many of its mean waits. A question may wait five times, and unevenly."""
 _UNHURRIED_S: Final = 0.6
 """And so much more is allowed when nothing waits but a check-in."""
 _PINGS_AFTER_S: Final = 0.35
@@ -27,6 +29,8 @@ _BURST: Final = 34
 """A longer roster is pinged a part at a time, or the answers could overflow a queue."""
 _DIALS: Final = 2
 """Of the hubs that answer a round of pings."""
+_HEARD_S: Final = 1.5 * PING_S
+"""If a hub has answered so lately, a round has only a few pings."""
 TURN_S: Final = 2.0
 """Between standbys stepping up. In less, the next would not have heard that one has."""
 
@@ -37,7 +41,7 @@ class Search:
         self.roster, self.slow_radio = roster, slow_radio
         self.alone_at = inf
         """Since when it has looked for a home."""
-        self.hub_heard_at = -inf
+        self.hub_heard_at, self.hub_wait_s = -inf, 0.0
         self.answering: dict[Address, tuple[float, float]] = {}
         """When each address first and last answered the present run of pings."""
         self.aside: set[Address] = set()
@@ -52,7 +56,8 @@ class Search:
 
     def patience_s(self, rested: bool) -> float:
         """How long its entry may take to reply before others are called."""
-        return PATIENCE_S + _WAKING_S * (rested and self.slow_radio)
+        slow_s = min(_WAITS * self.hub_wait_s, _UNHURRIED_S)
+        return PATIENCE_S + _WAKING_S * (rested and self.slow_radio) + slow_s
 
     def linked(self, address: Address) -> None:
         if address == self._woke_for and self.alone_at < inf:
@@ -66,7 +71,7 @@ class Search:
             resumes = rested and bool(homes) and self._host.wire.has_ticket(homes[0])
             wait_s = self.patience_s(True) if resumes else 2 * PATIENCE_S
             self.alone_at, self._others_at = now, now + wait_s + _UNHURRIED_S * (not hurried)
-            self._called, self._ping_at = 0, self._others_at + _PINGS_AFTER_S - wait_s
+            self._called, self._ping_at = 0, self._others_at + max(_PINGS_AFTER_S - wait_s, 0.0)
             self._backoffs, self._woke_for = {}, homes[0] if resumes else None
         if hurried and self._others_at > now + 2 * _WAKING_S:  # a question has come meanwhile
             self._others_at, self._ping_at = now + PATIENCE_S, now + _PINGS_AFTER_S
@@ -78,9 +83,12 @@ class Search:
             self.dial(address)
         self._called = due
         if now >= self._ping_at:
-            addresses, first = self.everyone(), now < self._others_at + _PINGS_AFTER_S
-            if first and len(addresses) > _FIRST_PINGS:
-                addresses = random.sample(addresses, _FIRST_PINGS)
+            first, heard = now < self._others_at + _PINGS_AFTER_S, now < self.hub_heard_at + _HEARD_S
+            addresses, few = self._hubs(), _DIALS if heard else _FIRST_PINGS
+            if first or heard:  # hubs that answer and take no call are busy, and pings keep them so
+                addresses = random.sample(addresses, min(len(addresses), few))
+            elif now > self.alone_at + PING_S:
+                addresses += self._standbys()
             addresses = list(dict.fromkeys([*addresses, *homes]))
             parts, self._turn = len(addresses) // _BURST + 1, self._turn + 1
             wait_s = _PINGS_AFTER_S if first else PING_S / parts
@@ -89,9 +97,14 @@ class Search:
             self._call_standbys()
         return self._ping_at if due == len(homes) else self._others_at
 
+    def _standbys(self) -> list[Address]:
+        """The strongest first, and three times as many in each turn."""
+        turn = min(int((self._agenda.now - self.alone_at) / TURN_S), 4)
+        return roster_of(self.roster).standbys[::-1][: 2 * 3**turn]
+
     def _call_standbys(self) -> None:
         """All phones turn to the same few, and to one more in each turn that none steps up."""
-        standbys = [to for to in reversed(roster_of(self.roster).standbys) if to in self.answering]
+        standbys = [to for to in self._standbys() if to in self.answering]
         for address in standbys[: _DIALS + int((self._agenda.now - self.alone_at) / TURN_S)]:
             self.dial(address)
 
@@ -112,8 +125,10 @@ class Search:
             self._ping([*each, *drawn, *[to for to in some if to in self.answering]], ROUND_S)
 
     def everyone(self) -> list[Address]:
-        known = roster_of(self.roster)
-        return [*self._host.settings.seeds, *[to for _, to in known.hubs], *known.standbys]
+        return [*self._hubs(), *roster_of(self.roster).standbys]
+
+    def _hubs(self) -> list[Address]:
+        return [*self._host.settings.seeds, *[to for _, to in roster_of(self.roster).hubs]]
 
     def _ping(self, addresses: list[Address], wait_s: float) -> None:
         now = self._agenda.now
