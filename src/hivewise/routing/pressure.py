@@ -36,6 +36,8 @@ _SILENT_GAP_S: Final = 0.25
 """A phone keeps this gap once most of its questions have gone unanswered for so many seconds."""
 _OVERLOAD_S: Final = 10.0
 """Questions may still time out for this long after a phone last heard of a crowd."""
+STRAINED: Final = 65
+"""From this load a hub is spared second tries, and hands phones to hubs that have more room."""
 MAX_WAIT_S: Final = 0.15
 """What has waited longer behind other requests is refused, since its reply would be late. Work with
 a reserve is refused sooner."""

@@ -7,10 +7,10 @@ from typing import Final, TypeAlias
 from hivewise.model.context import context_of
 from hivewise.routing.asking import label
 from hivewise.routing.copies.messages import Copy, Ready, WantCopy
-from hivewise.routing.interface import Host
+from hivewise.routing.interface import Answer, Host
 from hivewise.routing.messages import Question, Reply
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import LEASE_S, PRESENT_S
+from hivewise.routing.params import GRACE_S, LEASE_S, PRESENT_S
 from hivewise.routing.records import is_of_its_day
 
 WANT_S: Final = 1.0
@@ -40,7 +40,9 @@ class Holding:
 
     @property
     def lasts(self) -> bool:
-        return self.lender.open and self._agenda.now < self._heard_at + PRESENT_S
+        """A large first copy may take a while to come from a busy keeper."""
+        until = min(self.lender.heard_at + PRESENT_S, self._heard_at + GRACE_S)
+        return self.lender.open and self._agenda.now < until
 
     def want(self, zones: list[int], demand: int = 0) -> None:
         self.lender.send(WantCopy(int(self._agenda.now * 1000), zones, demand, self._run))
@@ -84,6 +86,9 @@ class Holding:
             label(reply)
         if not zone.vouches or now > zone.watermark + _VOUCH_S or question.witnesses:
             label(reply)
-        if self._host.observer is not None:
-            self._host.observer.pooled(question.id ^ question.salt, number, ready.pooled)
+        if self._host.observer is not None and reply.answer is not None:
+            pooled = [
+                Answer(node, version, reply.answer.estimate) for node, version in ready.pooled
+            ]
+            self._host.observer.pooled(question.id ^ question.salt, number, pooled)
         return reply

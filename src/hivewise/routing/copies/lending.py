@@ -130,8 +130,10 @@ class Lending:
                 reply, pooled = self._consulting.ready(lent.table, key[0], key[1])
                 reply.keeper, reply.age_ms = "", reply.age_ms * reply.deposited
                 if reply.answer is not None:  # or the keeper has a nearby one to look for
-                    in_the_lab = self._host.observer is not None
-                    ready = Ready(segment, slot, key[1], reply, pooled if in_the_lab else [])
+                    behind = [] if self._host.observer is None else pooled
+                    ready = Ready(
+                        segment, slot, key[1], reply, [(a.node, a.version) for a in behind]
+                    )
             if old[key][1] != ready if key in old else ready.reply is not None:
                 old[key] = lent.changes, ready
         lent.made_at, lent.made_from = self._agenda.now, self._sources(lent)

@@ -29,8 +29,8 @@ class Ready(Part, frozen=True):
     exit: int | None
     reply: Reply | None = None
     """None takes it out of the copy."""
-    pooled: list[Answer] = []
-    """Only in the lab, whose records name the answers behind each consensus."""
+    pooled: list[tuple[str, int]] = []
+    """Only in the lab, whose records name each node and version behind each consensus."""
 
 
 class ZoneCopy(Part, frozen=True):

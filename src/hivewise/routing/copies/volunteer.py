@@ -43,13 +43,13 @@ class Volunteer:
         """
         now, where = self._agenda.now, self._where
         if now <= where.active_until:
-            if now > max(self._placed_at, where.born_at) + GAP_S:
+            if now > self._placed_at + GAP_S:
                 self._strayed_at = now
             self._placed_at = now
 
     def _may_vouch(self) -> bool:
         now, where = self._agenda.now, self._where
-        watched = self._strayed_at <= max(now - TRUST_S, where.born_at)
+        watched = self._strayed_at <= max(now - TRUST_S, where.born_at + GAP_S)
         return watched and now <= self._placed_at + GAP_S and not where.is_doubtful(now)
 
     # The duty

@@ -83,7 +83,10 @@ class Search:
             self.dial(address)
         self._called = due
         if now >= self._ping_at:
-            first, heard = now < self._others_at + _PINGS_AFTER_S, now < self.hub_heard_at + _HEARD_S
+            first, heard = (
+                now < self._others_at + _PINGS_AFTER_S,
+                now < self.hub_heard_at + _HEARD_S,
+            )
             addresses, few = self._hubs(), _DIALS if heard else _FIRST_PINGS
             if first or heard:  # hubs that answer and take no call are busy, and pings keep them so
                 addresses = random.sample(addresses, min(len(addresses), few))
@@ -148,7 +151,8 @@ class Search:
         elif link is None:
             self.hub_heard_at = now
         if self._dials_left and self.dial(address):
-            self._dials_left -= 1
+            # A second full handshake is mostly wasted, and a crowd's are dear.
+            self._dials_left = self._dials_left - 1 if self._host.wire.has_ticket(address) else 0
 
     def set_aside(self, address: Address) -> None:
         """Before it is dialled as a spare."""
