@@ -13,7 +13,7 @@ from hivewise.routing.params import ACTIVE_S, ENOUGH_HUBS, GRACE_S, LEASE_S, PRE
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, both_ways, entry_of, keepers, listen, named, vouched_for
 
-pytestmark = any_seed
+pytestmark = [any_seed, pytest.mark.long]
 
 ROAD = [Story.context(7, hour, weather) for hour in range(24) for weather in ("clear", "rain")]
 """So many contexts that repeating replies is not enough. One lease covers them all."""
@@ -210,7 +210,6 @@ def test_a_volunteer_passes_on_that_an_answer_is_disputed(seed, deposit_s):
 
 
 @both_ways
-@pytest.mark.long
 def test_the_rush_is_carried_on_after_a_volunteer_or_its_hub_is_killed(seed, deposit_s):
     story, volunteer, hub = in_a_rush(seed, deposit_s)
     other = next(box for box in volunteers(story).values() if box != hub)
@@ -266,7 +265,6 @@ def test_a_phone_that_was_idle_cannot_tell_where_it_has_been_and_so_labels(seed,
     assert not vouched_for(asked)
 
 
-@pytest.mark.long
 def test_a_hub_keeps_an_idle_phone_that_labels_and_does_not_try_them_all(seed):
     story = city(seed)
     for n in range(16, 100):

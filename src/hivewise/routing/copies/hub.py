@@ -26,7 +26,7 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FILLING, load_of
 from hivewise.routing.params import PRESENT_S
 from hivewise.routing.parts import Parts
-from hivewise.routing.pressure import PASSED_ON
+from hivewise.routing.pressure import PASSED_ON, STRAINED
 from hivewise.routing.rule import Hearing
 
 _WORTH_A_COPY: Final = 20
@@ -196,7 +196,7 @@ class HubCopies:
         links = [self._ways.link_to(seat) for seat in self._keepers.listed(zone)]
         keepers = [link for link in links if link is not None and not link.foreign]
         fullest = max([load_of(link, self._agenda.now) for link in keepers], default=-inf)
-        if not keepers or not (fullest >= FILLING or self._load.is_full):
+        if not keepers or not (fullest >= STRAINED or self._load.is_full):
             return None
         others = [link for link in keepers if link is not tried and link.steady]
         return self._host.random.choice(others or keepers)
