@@ -32,6 +32,9 @@ class Talker(End):
         if session.dialled and session.early is not Early.TAKEN:
             session.send(PAYLOAD)
 
+    def wants(self, question):
+        return True
+
     def asked(self, session, question):
         self.receive(question)
 

@@ -31,8 +31,8 @@ class Agenda:
     """The driver sets `now` before each input, and calls `run` once `due()` has come."""
 
     __slots__ = (
-        "_chores", "_count", "_phase", "_timers", "_young", "_young_due", "dropped_at", "lag_s",
-        "now", "shed", "stalled_at", "waited_s",
+        "_chores", "_count", "_phase", "_timers", "_young", "_young_due", "busy_s", "dropped_at",
+        "lag_s", "now", "shed", "stalled_at", "waited_s",
     )  # fmt: skip
 
     def __init__(self, now: float) -> None:
@@ -42,6 +42,8 @@ class Agenda:
         """How long the input that is being handled has waited for the processor."""
         self.lag_s = 0.0
         """How long this node's input has lately waited for the processor."""
+        self.busy_s = 0.0
+        """All the processor time that this node has used. Only a fog box's driver counts it."""
         self.shed = 0
         """How many packets of new questions have found the short buffer full."""
         self.dropped_at = self.stalled_at = -inf

@@ -120,6 +120,8 @@ class Answerer:
         key = resume_key(ticket.secret, dial_id, nonce)
         if (note := unseal_fields(key, Kind.RESUME, sealed_note, Note)) is None:
             return self._refuse_ticket(dial_id, address)
+        if note.question and not host.wants(note.question):
+            return None
         own_nonce = secrets.token_bytes(NONCE_BYTES)
         keys = resumed_secrets(ticket.secret, nonce, own_nonce)
         session = host.admit(ticket.peer, keys, address, dialled=False)

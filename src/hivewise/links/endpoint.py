@@ -56,6 +56,7 @@ class Endpoint(Shared, Generic[L]):
         self.dialling: set[Address] = set()
         self.early_kinds: tuple[type, ...] = ()
         """The messages that a first packet may carry. None of them may change anything."""
+        self.takes_call_for: Callable[[object], bool] = lambda message: True
         self.on_answer: Callable[[Address], None] = lambda address: None
         self.on_nudge: Callable[[Address, int], None] = lambda address, token: None
         self.on_link: Callable[[str, bool], None] = lambda peer, is_open: None
@@ -91,11 +92,17 @@ class Endpoint(Shared, Generic[L]):
                 self.tap(hub, question)
         return hub
 
-    def asked(self, session: Session, question: bytes) -> None:
+    def _read_early(self, question: bytes) -> Any:
         try:
-            message = self.decode(question)
+            return self.decode(question)
         except UNREADABLE:
-            message = None
+            return None
+
+    def wants(self, question: bytes) -> bool:
+        return self.takes_call_for(self._read_early(question))
+
+    def asked(self, session: Session, question: bytes) -> None:
+        message = self._read_early(question)
         if type(message) not in self.early_kinds:
             self.malformed += 1
         elif (link := self._link_on(session)) is not None:

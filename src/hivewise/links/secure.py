@@ -237,6 +237,9 @@ class SecureWire:
         else:
             self.listener.opened(session)
 
+    def wants(self, question: bytes) -> bool:
+        return self.listener is None or self.listener.wants(question)
+
     def asked(self, session: SecureSession, question: bytes) -> None:
         if self.listener is not None and session.receiver is not None:
             self.listener.asked(session, question)

@@ -66,6 +66,10 @@ class Stream(Frames):
         """The same but for probes, of which a large network always has some on their way."""
         return not self._backlog and not any(chunk for _, chunk in (self._flight or {}).values())
 
+    @property
+    def backlog_bytes(self) -> int:
+        return len(self._backlog or b"")
+
     def send(self, message: msgspec.Struct) -> None:
         """Deliver once and in order, unless the link ends first."""
         endpoint = self._endpoint

@@ -72,6 +72,9 @@ class Listener(Protocol):
         the other end of a resumed session opens on its first payload. That end may never open.
         """
 
+    def wants(self, question: bytes) -> bool:
+        """Whether to answer a first packet that has this. If not, it is as if it were lost."""
+
     def asked(self, session: Session, question: bytes) -> None:
         """Follows `opened` at once, if the first packet had a question and it was taken.
 

@@ -91,6 +91,10 @@ class View(Message, tag=65):
     """As in a `Reply`."""
     missing: Thousandths = 1000
     """The share of the listed hubs that is absent, if the list is longer than a roster."""
+    load: Count = 0
+    """As in a `Reply`."""
+    wait_ms: Milliseconds = 0
+    """How long its input has lately waited for the processor."""
 
 
 class Elsewhere(Message, tag=73):

@@ -70,6 +70,7 @@ class Peer:
         self._asking = Asking(host, self.parts.expert, self.parts.calls.pace)
         host.wire.disowns = True  # most links have no heartbeats to show that a hub has restarted
         self.parts.links.endpoint.early_kinds = _NEW_WORK
+        self.parts.links.endpoint.takes_call_for = self.parts.visits.takes_call_for
         self._ready = False
         self._last_memory: bytes | None = None
         self._be_phone(_recall(host))

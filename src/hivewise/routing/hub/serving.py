@@ -18,8 +18,8 @@ from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Claim, Question, Reply
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.next_hop import FULL
-from hivewise.routing.params import GRACE_S
+from hivewise.routing.next_hop import FILLING, FULL
+from hivewise.routing.params import GRACE_S, TRUST_S
 from hivewise.routing.pressure import NEW, PASSED_ON
 from hivewise.routing.records import is_sound, register_of
 from hivewise.routing.tries import Race, Tries
@@ -129,7 +129,9 @@ class Serving:
     def _is_filling(self, table: Table) -> bool:
         """Whether it is so new that a fellow's table probably has more."""
         now, standing = self._agenda.now, table.standing
-        return now < standing.kept_at + GRACE_S and not standing.is_whole(now)
+        if standing.is_whole(now):
+            return False
+        return now < standing.kept_at + (TRUST_S if self._mesh.load > FILLING else GRACE_S)
 
     def _pass_on(self, query: Query, to: int, otherwise: str) -> None:
         """To that keeper, if the sender chose one and it can be had."""

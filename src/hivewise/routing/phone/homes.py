@@ -13,10 +13,11 @@ from hivewise.links.wire import Address
 from hivewise.routing.carrying import Carrying
 from hivewise.routing.messages import LEVEL, CheckIn, View
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.next_hop import FILLING, FULL, load_of
+from hivewise.routing.next_hop import FULL, load_of
 from hivewise.routing.params import HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.search import ROUND_S, Search
+from hivewise.routing.pressure import STRAINED
 from hivewise.routing.records import MOST_HOMES
 from hivewise.routing.ring import FIRST_LISTED, holds
 from hivewise.routing.rosters import better_roster, roster_of
@@ -117,9 +118,12 @@ class Homes:
 
     def has_room(self) -> bool:
         """Whether the hubs seem to have time for what is not pressing."""
-        now, pace = self._agenda.now, self._parts.calls.pace
-        loads = [load_of(home.link, now) for home in self.usable() if home.view is not None]
-        return bool(loads) and loads[0] < FILLING and not pace.overloaded
+        loads = [home.view.load for home in self.usable() if home.view is not None]
+        return bool(loads) and loads[0] < FULL // 2 and not self._parts.calls.pace.overloaded
+
+    def are_strained(self) -> bool:
+        loads = [home.view.load for home in self.usable() if home.view is not None]
+        return bool(loads) and loads[0] >= STRAINED
 
     def _rank(self, home: Home) -> tuple[int, bool, bool, int]:
         view, link = home.view, home.link

@@ -33,6 +33,8 @@ from hivewise.routing.saved import Memory
 
 _TOUCH_S: Final = 2.0
 """Between check-ins while it must know its side. With more, a home's death would be a gap."""
+_STRAINED_TOUCH_S: Final = 4.5
+"""The same while its hub is nearly full, since check-ins are then much of the load."""
 _LIVE_TOUCH_S: Final = RADIO_IDLE_S - 1.0
 """The same for a phone that is asked live. Its radio stays awake, so no ask waits for paging."""
 _CHECK_IN_S: Final = 60.0
@@ -119,6 +121,7 @@ class Phone:
         needed = bool(self._parts.depositing.zones) or self._parts.links.willing
         self._check_in_at = self._viewed_at + (_CHECK_IN_S if needed else _NEWS_S)
         self._parts.calls.pace.heard(link, view.gap_ms)
+        self.homes.search.hub_wait_s = view.wait_ms / 1000
         self.copies.volunteer.placed()
         self.homes.on_view(home, view, self._live)
         if not roster_of(self.homes.search.roster).complete:  # it could not find every side
@@ -211,6 +214,8 @@ class Phone:
             period_s = _LIVE_TOUCH_S if self._live and not watchful else _TOUCH_S
             if watchful and homes.look_around():
                 period_s /= 2  # so that it can tell a second side within the grace
+            elif homes.are_strained():
+                period_s = max(period_s, _STRAINED_TOUCH_S)
             next_at = homes.tend(self._live, period_s, _LIVE_TOUCH_S, watchful or self._live)
             self._deposit()
             if self.joined and not self.knows_the_hubs:  # its hub was wiped, and is on an island
