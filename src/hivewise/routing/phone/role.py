@@ -24,6 +24,7 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.homes import Home, Homes
+from hivewise.routing.phone.ping_first import PING_FIRST, PingFirst
 from hivewise.routing.phone.questions import Questions
 from hivewise.routing.phone.search import TURN_S
 from hivewise.routing.phone.spares import Spares
@@ -70,6 +71,8 @@ class Phone:
         self._lease_s = parts.depositing.longest_s
         self._spares = Spares(parts, self.homes)
         self._questions = Questions(parts, self.homes, self._spares, self._where)
+        if PING_FIRST:
+            self._questions = PingFirst(parts, self.homes, self._spares, self._where)
         self.copies = PhoneCopies(parts, self._where)
         self._timer: Timer | None = self._agenda.at(now, self._tick)
         parts.depositing.on_change = self._soon
