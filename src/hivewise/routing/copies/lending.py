@@ -1,6 +1,6 @@
 """A keeper makes the replies of the zones that it lends, and sends each borrower what has changed.
 
-A borrower is sent nothing until it has the last message. So a slow one is sent less, and not more.
+A borrower is sent nothing while much is still to go to it. So a slow one is sent less.
 """
 
 from heapq import nlargest
@@ -24,6 +24,7 @@ _CONTEXTS: Final = 512
 """A copy has so many of a zone's best known contexts, and so many others that have been asked."""
 _BATCH: Final = 500
 """About so many replies are made in one tick, or sent in one message."""
+_BACKLOG_BYTES: Final = 30_000
 _BEAT_S: Final = 0.2
 """The least time between two messages to a borrower, or two makings of a zone's replies."""
 _REMAKE_S: Final = 3.0
@@ -104,7 +105,7 @@ class Lending:
                 one.stood_at = min(now, one.made_at + _REMAKE_S)
                 one.asked = [(h.record.node, e.asked_at) for h, e in one.experts.items()]
         for link, borrower in self.borrowers.items():
-            if link.delivered and now >= borrower.sent_at + _BEAT_S:
+            if link.backlog_bytes < _BACKLOG_BYTES and now >= borrower.sent_at + _BEAT_S:
                 self._send(link, borrower)
 
     def _sources(self, lent: _Lent) -> object:
@@ -118,7 +119,9 @@ class Lending:
 
     def _make(self, lent: _Lent) -> None:
         rows, earlier, old = lent.table.rows, lent.experts, lent.replies
-        best = nlargest(_CONTEXTS, rows, key=lambda context: len(rows[context].offers))
+        # The best known few draw most of the questions, so every zone's are sent first.
+        most = _CONTEXTS if lent.changes else min(len(rows), _CONTEXTS) // 4 + 1
+        best = nlargest(most, rows, key=lambda context: len(rows[context].offers))
         keys: dict[Key, None] = {(context, None): None for context in best} | lent.asked_for
         lent.experts, lent.changes = {}, lent.changes + 1
         for expert in earlier.values():
@@ -136,7 +139,8 @@ class Lending:
                     )
             if old[key][1] != ready if key in old else ready.reply is not None:
                 old[key] = lent.changes, ready
-        lent.made_at, lent.made_from = self._agenda.now, self._sources(lent)
+        lent.made_at = self._agenda.now
+        lent.made_from = self._sources(lent) if most == _CONTEXTS else None
 
     def _has_heard(self, lent: _Lent, context: int, earlier: dict[Held, Watched]) -> bool:
         """Whether the keeper would ask no live expert before it replied. It notes them all."""

@@ -12,7 +12,7 @@ from hivewise.routing.params import GRACE_S, PRESENT_S, TRUST_S
 from hivewise.routing.parts import Parts
 
 _MOST: Final = 12
-_HEADROOM: Final = 1.8
+_HEADROOM: Final = 2.5
 """Volunteers' capacity over their demand. Askers choose among them by chance."""
 _HOT: Final = 0.2
 """A zone that takes this share of a keeper's capacity is lent by it, whoever keeps it first."""
