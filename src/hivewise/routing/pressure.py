@@ -17,6 +17,7 @@ _SLICES: Final = 21
 _SLICE_S: Final = 0.05
 """Together, a second and the slice that is under way."""
 _SMOOTHING: Final = 0.15
+_BUSY_OVER_S: Final = 3.0
 _FLOODED: Final = 120
 _WINDOW_S: Final = 0.5
 """A window times its round trip. With more, a crowd's repair fills every queue."""
@@ -221,11 +222,6 @@ class Door:
 
 
 class Load:
-    __slots__ = (
-        "_agenda", "_asked", "_capacity", "_ends_at", "_even_room", "_handled_at", "_queue_at",
-        "_room", "_served", "_shed", "_starved_at", "demand", "percent",
-    )  # fmt: skip
-
     def __init__(self, agenda: Agenda, capacity: int) -> None:
         self._agenda, self._capacity = agenda, capacity
         self._served: list[int] = []
@@ -236,7 +232,10 @@ class Load:
         self._ends_at = self._starved_at = self._handled_at = self._queue_at = -inf
         """The last is since when each request has come before the one ahead of it was handled."""
         self.demand, self.percent = 0.0, 0
-        """Recent requests a second, refusals included, and those against the capacity."""
+        """Recent requests a second, refusals included. Then those against the capacity, or the
+        share of the processor that is in use, if that is more."""
+        self._busy, self._busy_s, self._advanced_at = 0.0, agenda.busy_s, -inf
+        self.wait_s = 0.0
 
     @property
     def is_full(self) -> bool:
@@ -282,4 +281,10 @@ class Load:
             now + _SLICE_S if slices >= 2 * _SLICES else self._ends_at + slices * _SLICE_S
         )
         self._asked = 0
-        self.percent = min(255, int(100 * self.demand / self._capacity))
+        agenda, span_s = self._agenda, now - self._advanced_at
+        weight = min(span_s / _BUSY_OVER_S, 1.0)
+        if self._busy_s:
+            self._busy += ((agenda.busy_s - self._busy_s) / span_s - self._busy) * weight
+        self.wait_s += (agenda.lag_s - self.wait_s) * min(weight, 0.1)  # one stall says little
+        self._advanced_at, self._busy_s = now, agenda.busy_s
+        self.percent = min(255, int(100 * max(self.demand / self._capacity, min(self._busy, 1.0))))

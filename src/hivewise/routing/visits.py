@@ -6,7 +6,7 @@ from typing import Final
 from hivewise.routing.calls import refusal
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.interface import MAX_DEADLINE_S, Host
-from hivewise.routing.messages import Ping, Reply, Request
+from hivewise.routing.messages import Ping, Reply, Request, View
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.pressure import NEW, Load, Spacing
 from hivewise.routing.recent import Recent
@@ -47,6 +47,10 @@ class Visits:
         self._recent: Recent[Visit] = Recent()
         self._turn_at = self._pinged_until = host.agenda.now
         self._pings_a_second = max(_PINGS * host.settings.capacity, 1.0)
+
+    def add_load(self, view: View) -> None:
+        view.load, view.wait_ms = self.load.percent, in_ms(self.load.wait_s)
+        view.gap_ms = self.spacing.gap_ms
 
     def takes_call_for(self, request: object) -> bool:
         """Whether to open a session for the request in a first packet. That costs as much as ten

@@ -383,7 +383,7 @@ class Network(Medium):
             agenda.lag_s = processor.lag.mean_s
         processor.begin(now)
         router.cork()
-        agenda.shed, began_at = processor.shed, processor.free_at
+        agenda.shed, agenda.busy_s, began_at = processor.shed, processor.busy_s, processor.free_at
         if processor.shed_callers:
             agenda.dropped_at, processor.shed_callers = now + clock_s, False
         for packet in processor.batch():

@@ -385,6 +385,8 @@ class SimWire:
             self.turned_away += 1
         elif revoked or own_id != self._disk.ticket_key:
             self._send_flight(source, their_id, Kind.NO_TICKET, 0)
+        elif question and self.listener is not None and not self.listener.wants(question):
+            return
         elif (verdict := self.guard.judge(stamp, has_question=bool(question))) == TAKEN:
             self._take(sender, their_id, source, question)
         else:

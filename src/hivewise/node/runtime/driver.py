@@ -214,6 +214,7 @@ class Driver:
             agenda.shed += shed + kept_out
             agenda.dropped_at = agenda.now if kept_out else agenda.dropped_at
             self._count_at, began_s = agenda.now + _COUNT_S, time.thread_time()
+            agenda.busy_s = began_s
             self._take(asked, QUESTION_BATCH)
             if asked:
                 cost_s = (time.thread_time() - began_s) / len(asked)

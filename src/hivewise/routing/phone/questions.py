@@ -107,7 +107,7 @@ class Questions:
         return True
 
     def _may_try_twice(self) -> bool:
-        return self._homes.take_deposits and self._spares.exist
+        return self._homes.take_deposits and self._spares.exist and not self._homes.are_strained()
 
     def _send_in_first_packet(self, tries: Tries) -> bool:
         address = self._homes.resumable()
