@@ -52,7 +52,7 @@ def tell(story: str, source: Path) -> int:
     words = set(story.split()) - {"and", "or", "not"}
     files = [
         path
-        for folder in ("routing", "links", "sim")
+        for folder in ("routing", "links", "sim", "deposits")
         for path in sorted((ROOT / "tests" / folder).glob("test_*.py"))
         if any(word in path.read_text(encoding="utf-8") for word in words)
     ]
