@@ -45,7 +45,10 @@ class Advice:
         """The best first. A live phone needs several, since a question may have visited one."""
         luck, zones = crc32(phone.encode()), self._host.city.zones
         most = 1 if self._mesh.forming else HOMES if self._mesh.has_boxes else MOST_HOMES
-        wanted = [*known[:most], *[zones[luck * n % len(zones)] for n in (1, 7, 49)]]
+        wanted = [
+            *(HOMES * known[:most])[:most],
+            *[zones[luck * n % len(zones)] for n in (1, 7, 49)],
+        ]
         seats = self._cover(wanted[0]) if most == MOST_HOMES else []
         for zone in wanted:
             if len(seats) < most and (fit := self._fit(zone, seats)):
