@@ -48,7 +48,7 @@ def test_a_depositing_phone_at_rest_calls_only_its_entry(seed):
     story.run(ACTIVE_S + 1)
     said = listen(story)
     story.run(TRUST_S)
-    assert set(sent_to(said, "ann", Hello)) == {entry}
+    assert set(sent_to(said, "ann", Hello | CheckIn)) == {entry}
 
 
 @any_seed
@@ -79,7 +79,7 @@ def test_a_resting_phone_whose_home_has_died_is_answered_by_a_spare(seed):
     called = set()
     story.network.on_send = lambda by, to, _: by.name == "ann" and called.add(to.name)
     asked = story.ask("ann", MAIN_ROAD)
-    assert asked.vouched and asked.wait_s < 0.2 and entry in called and len(called) <= 3
+    assert asked.vouched and asked.wait_s < 0.2 and entry in called and len(called) <= 1 + HOMES
 
 
 @any_seed

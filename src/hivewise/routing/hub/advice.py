@@ -7,7 +7,7 @@ deadline. A phone then has enough homes to keep every zone between them.
 
 from bisect import bisect_left
 from functools import partial
-from itertools import groupby
+from itertools import groupby, product
 from typing import Final
 from zlib import crc32
 
@@ -17,12 +17,14 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.volunteers import is_relieved
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
-from hivewise.routing.next_hop import FILLING, load_of
+from hivewise.routing.next_hop import FILLING, FULL, load_of
 from hivewise.routing.params import HOMES
+from hivewise.routing.pressure import STRAINED
 from hivewise.routing.records import MOST_HOMES
 
 _SPREAD: Final = 2654435761
 """Multiplying by this spreads checksums that are nearly alike."""
+_LIGHTER: Final = 15
 _UNASKED: Final = 1 / 16
 """The share of check-ins that are advised anyway. So hubs that return get phones back gradually."""
 
@@ -39,23 +41,41 @@ class Advice:
             return False
         young = mesh.is_young(mesh.seat)  # then it may know few others, unless all are new
         due = not mesh.age.initialised if young else self._host.random.random() < _UNASKED
-        return (due and 2 * mesh.load < FILLING) or is_relieved(mesh, mesh.seat)
+        due &= 2 * mesh.load < FILLING or (mesh.load >= STRAINED and bool(self._lighter(mesh.seat)))
+        return due or is_relieved(mesh, mesh.seat)
 
     def homes(self, phone: str, known: list[int]) -> list[tuple[int, Address]]:
         """The best first. A live phone needs several, since a question may have visited one."""
         luck, zones = crc32(phone.encode()), self._host.city.zones
         most = 1 if self._mesh.forming else HOMES if self._mesh.has_boxes else MOST_HOMES
-        wanted = [
-            *(HOMES * known[:most])[:most],
-            *[zones[luck * n % len(zones)] for n in (1, 7, 49)],
-        ]
+        wanted = (HOMES * known[:most])[:most] + [zones[luck * n % len(zones)] for n in (1, 7, 49)]
         seats = self._cover(wanted[0]) if most == MOST_HOMES else []
-        for zone in wanted:
-            if len(seats) < most and (fit := self._fit(zone, seats)):
+        for choosy, zone in product((True, False), wanted):  # any steady hub beats a young keeper
+            fit = self._fit(zone, seats) if len(seats) < most else []
+            if fit := [seat for seat in fit if not (choosy and self._doubt(seat))]:
                 seats.append(max(fit, key=partial(self._draw, luck)))
         seats.sort(key=self._doubt)
+        if seats and (lighter := self._lighter(seats[0])):
+            own = self._mesh.seat
+            first = own if own in lighter else max(lighter, key=partial(self._draw, luck))
+            seats = list(dict.fromkeys([first, *seats]))[:most]
         members = self._mesh.directory.members
         return [(seat, members[seat].address) for seat in seats[:MOST_HOMES] or [self._mesh.seat]]
+
+    def _lighter(self, seat: int) -> list[int]:
+        """The boxes with far more room than that one, if it is over half full. Riders who all
+        know the same roads would otherwise fill those roads' keepers.
+        """
+        mesh, load = self._mesh, self._load(seat)
+        if 2 * load < FULL or not mesh.has_boxes:
+            return []
+        seats = [mesh.seat, *[link.seat for link in mesh.peers if link.usable and link.seat >= 0]]
+        fit = [one for one in seats if self._doubt(one) <= self._doubt(seat)]
+        return [one for one in fit if self._load(one) < min(load - _LIGHTER, STRAINED)]
+
+    def _load(self, seat: int) -> int:
+        link, now = self._ways.link_to(seat), self._host.agenda.now
+        return self._mesh.load if seat == self._mesh.seat else load_of(link, now) if link else 0
 
     def _cover(self, first: int) -> list[int]:
         """Few hubs that keep every zone between them, going round from the `first`."""
@@ -81,14 +101,12 @@ class Advice:
 
     def _fit(self, zone: int, taken: list[int]) -> list[int]:
         """Its other keepers that are there. If some are neither young nor full, only those."""
-        mesh, now, choice = self._mesh, self._host.agenda.now, []
+        mesh, choice = self._mesh, []
         seats = [seat for seat in self._keepers.of(zone) if seat in mesh.directory.members]
         seats = [seat for seat in seats if seat not in taken and not mesh.is_late(seat)]
         seats = [seat for seat in seats if not is_relieved(mesh, seat)]
         for seat in seats:
-            link = self._ways.link_to(seat)
-            load = mesh.load if seat == mesh.seat else 0 if link is None else load_of(link, now)
-            if not self._doubt(seat) and load < FILLING:
+            if not self._doubt(seat) and self._load(seat) < FILLING:
                 choice.append(seat)
         return choice or seats
 
