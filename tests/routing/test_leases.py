@@ -101,8 +101,8 @@ def test_a_pause_between_asking_and_hearing_does_not_stretch_a_lease():
     story.run(0.005)
     story.pause("keeper")
     story.run(1.1)
-    story.resume("keeper")
     said = listen(story)
+    story.resume("keeper")
     asked = story.ask("keeper", ROAD)
     assert ("keeper", "ann", Ask) in [(by, to, type(message)) for by, to, message in said]
     assert asked.node == "ann" and asked.outcome.age_ms < 100

@@ -66,9 +66,8 @@ def test_a_device_that_has_gone_stops_voting(seed, deposit_s, how, context):
     if how == "erased":
         story.publish("bob", {SPARE: 0})
     elif how == "suspended":
-        if deposit_s:  # as a node does, since keepers answer for one that has merely stopped
-            story.publish("bob", {SPARE: 0})
-            story.run_until(lambda: story.status("bob").shared_s is None, 1)
+        story.publish("bob", {SPARE: 0})  # as a node does before it leaves
+        story.run_until(lambda: story.status("bob").shared_s is None, 1)
         story.leave("bob")
     else:
         revoke(story, "bob", at="f0")

@@ -33,8 +33,14 @@ MAPS = {
 def test_a_hub_that_keeps_callers_out_makes_the_keepers_label(seed, deposit_s):
     story = town(seed, boxes=8, deposit_s=deposit_s)
     keepers, (door, *_) = hubs(story)
+    story.phone("best", dialable=False, seeds=[door])
+    story.sever(["best"], [box for box in named(story, "f") if box != door])
+    story.run(GRACE_S)  # a phone that has never joined is not ready, and its offers do not count
+    story.kill("best")
     story.devices[door].agenda.waited_s = 0.2
-    story.phone("best", {ROAD: 0.9}, dialable=False, seeds=[door])
+    story.models["best"].publish({ROAD: 0.9})
+    story.start("best")
+    story.run_until(lambda: story.status("best").ready, 5)
     story.run(GRACE_S)
     assert_poor_answers_are_labelled(story.load(["bob", *keepers], [ROAD], 4, 20))
     story.devices[door].agenda.waited_s = 0.0

@@ -246,11 +246,11 @@ def test_a_foreign_phone_s_ids_are_not_used_until_it_has_the_boxes_map(
     assert replies(story, ["rider"], RETIRED) == {("van", None)}
 
 
-def test_a_foreign_phone_stays_linked_so_that_it_can_fetch_the_map(seed, deposit_s):
+def test_a_foreign_phone_links_each_minute_so_that_it_can_fetch_the_map(seed, deposit_s):
     story = town(seed, deposit_s, 1, rider=FOREIGN["renumbered"])
-    for _ in range(round(REST_S / GRACE_S)):
-        story.run(GRACE_S)
-        assert story.status("rider").gauges["other_maps"] == 1
+    for _ in range(3):
+        story.run_until(lambda: story.status("rider").gauges["other_maps"] == 1, 60)
+        story.run(2 * GRACE_S)
 
 
 def test_a_question_that_overtakes_a_foreign_phone_s_greeting_is_refused(seed, deposit_s):

@@ -53,7 +53,7 @@ def test_an_ask_of_a_lost_run_does_not_hide_the_opinion_of_the_present_one(depos
         zone, alias(b"old key!" * 4, zone), b"", 1, [], offers, [mesh_of(story, "f1").seat]
     )
     tables = story.devices["f0"].router.role.tables
-    story.network.call(story.devices["f0"], lambda _: tables.take(tables.kept(zone), lost, 100))
+    story.network.call(story.devices["f0"], lambda _: tables.take(tables.kept(zone), lost, 100, 0))
     assert story.ask("f0", ROAD, deadline_ms=150).outcome.consensus.experts == 2
 
 

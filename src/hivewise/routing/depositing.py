@@ -71,8 +71,6 @@ class Own:
         """When all that has been sent will have lapsed."""
         self.spread = self.safe = False
         """Whether the latest record has reached the keepers of one side, and has a receipt."""
-        self.whole = True
-        """Whether some keeper's table was, when it last had a receipt."""
         self.changed = True
         """Whether no record with the present answers has had a receipt."""
         self.earlier: saved.Sent | None = None
@@ -320,8 +318,7 @@ class Depositing:
     def hubs_changed(self, needy: list[int]) -> None:
         """Other keepers are in reach. The `needy` zones may have none that has their records."""
         self._resend_within(_RESEND_S)
-        unsure = [zone for zone, own in self.zones.items() if own.safe and not own.whole]
-        self._bring_forward([*needy, *unsure], _RESEND_S)
+        self._bring_forward(needy, _RESEND_S)
 
     def _resend_within(self, gap_s: float) -> None:
         """For the records that have no receipt."""
@@ -372,7 +369,6 @@ class Depositing:
         now, zone, (sent_at, lasts_s) = self._agenda.now, receipt.zone, own.tries[receipt.number]
         own.tries = {number: one for number, one in own.tries.items() if number > receipt.number}
         own.spread, own.safe, own.changed, self.refused = True, True, False, ""
-        own.whole = receipt.whole
         self.unsettled.discard(zone)
         lease_s = 0.0 if self._terms is None else self._terms[0]
         if self._host.observer is not None:
@@ -382,7 +378,6 @@ class Depositing:
             del self.zones[zone]
             return None
         wait_s = own.renewal * lease_s or _REFRESH_S
-        wait_s = wait_s if receipt.whole else min(wait_s, _REFRESH_S)
         if receipt.number == own.number:
             own.due_at = sent_at + wait_s
         self.due_at = min(self.due_at, own.due_at)

@@ -184,7 +184,9 @@ class Consulting:
             if offer.answer is not None and (fresh or self._stands(table, offer)):
                 voices.append(Voice(offer.answer, offer.day, offer, fresh))
         voices.sort(key=_rank)
-        best = max(unheard[0].confidence if unheard else 0, table.best_sifted(context))
+        best = table.best_sifted(context)
+        for offer in unheard:  # its last answer may have been better than its record yet says
+            best = max(best, offer.confidence, confidence_of(offer.answer))
         for leader in voices:
             if leader.fresh:
                 others = [one for one in voices if one is not leader and not one.answer.outdated]

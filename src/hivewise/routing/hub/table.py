@@ -171,6 +171,7 @@ class Table:
         self._due: list[tuple[float, str]] = []
         """When each record lapses, or reaches a midnight."""
         self._crowded: list[Context] = []
+        self._half_sifted: set[Context] = set()
         self._resifted: dict[str, Held] = {}
         self._calendar: Calendar | None = None
 
@@ -272,6 +273,9 @@ class Table:
                 found[held.record.node] = held
             elif held is not None:
                 self._pass_midnight(held, now)
+        if self._half_sifted and self.standing.is_whole(now):
+            self._crowded += sorted(self._half_sifted)
+            self._half_sifted = set()
         if self._crowded:
             self._sift(self.standing.is_whole(now))
         return list(found.values())
@@ -310,6 +314,7 @@ class Table:
             held.record = replace(held.record, items=items, offers=bare)
             held.contexts = [c for c in held.contexts if held.record.node in self.rows[c].offers]
             self._resifted[held.record.node] = held
+        self._half_sifted.update([] if whole else self._crowded)
         self._crowded = []
 
     def resifted(self) -> list[Held]:
