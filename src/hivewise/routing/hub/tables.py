@@ -22,12 +22,14 @@ from hivewise.routing.interface import LONGEST_LEASE_S, Host
 from hivewise.routing.messages import Record
 from hivewise.routing.records import LIVE_S
 from hivewise.routing.ring import EVERYTHING, NOTHING
-from hivewise.routing.rule import Hearing, Standing
+from hivewise.routing.rule import Hearing, Spell, Standing
 
 _HANDOVER_S: Final = 20.0
 """A hub that no longer keeps a zone holds its table this long, for the keepers to pull from."""
 _STUCK_S: Final = 30.0
 """A table that is not whole so long into a spell needs disks that are not there."""
+_CALM_S: Final = 5.0
+"""While every table is whole, they are gone over only this often."""
 _THIN_S: Final = 50.0
 """A record is sifted a row at a time, so the disk follows only this often."""
 _DRIFT_S: Final = 1.0
@@ -59,7 +61,8 @@ class Tables:
         self.checked_by = self.seals.checksum
         """The revocations that the tables have been checked against."""
         self._compact_at = self.cursor = 0
-        self._thin_at = -inf
+        self._thin_at = self._go_over_at = -inf
+        self._calm_in: Spell | None = None
         self._sound_on_disk: dict[int, int] = {}
         self._unread = {key: data for key, data in shelved.items() if key[:1] != saved.OWN}
         header = saved.read(shelved.get(saved.HEADER, b""), saved.Header)
@@ -98,6 +101,7 @@ class Tables:
         if gained:
             self._announced = 0, False
             self.on_gain()
+        self._calm_in = None
         self.review()
 
     def _take_on(self, zone: int) -> None:
@@ -167,13 +171,23 @@ class Tables:
     # Each second
 
     def review(self) -> None:
-        now, hearing, own = self._agenda.now, self._hearing, self._mesh.seat
+        now, spell = self._agenda.now, self._hearing.spell
         self._announce()
         if self._past.has_news_of_loss():
             self.clock.guess(0)  # the fellows whose clocks it has waited for are gone
         if self.clock.known and self._dated_by is None:
             self._load()
         self._follow_revocations()
+        calm = spell is self._calm_in and spell.lasts(now)
+        if not calm or now >= self._go_over_at:
+            self._go_over()
+            busy = self.unsure or self.handing_over or not self.saving
+            self._calm_in, self._go_over_at = None if busy else spell, now + _CALM_S
+        self._past.save()
+        self.writing.flush()
+
+    def _go_over(self) -> None:
+        now, hearing, own = self._agenda.now, self._hearing, self._mesh.seat
         self.unsure, self.handing_over = [], False
         for zone, table in list(self.all.items()):
             standing = table.standing
@@ -200,8 +214,6 @@ class Tables:
             self._past.annals.checked_by = self.checked_by
             self._past.review(self.unsure)
             self._save_standing(self._dated_by)
-        self._past.save()
-        self.writing.flush()
 
     def warnings(self) -> list[str]:
         now, spell = self._agenda.now, self._hearing.spell
