@@ -218,7 +218,7 @@ class Tables:
 class Races:
     """A second at a time, a keeper comes and goes while another gives a receipt without it. Word
     of the first takes up to two seconds to reach the giver. Either may restart. If the keeper is
-    `deaf`, the giver may pass it over, and word of that is as late.
+    `deaf`, the giver may pass it over instead, and word of that is as late.
 
     The claim: a keeper that the receipt left out does not stay whole for the grace.
     """
@@ -262,10 +262,12 @@ class Races:
             carried = s.told and age_s <= self.rule.PRESENT_S
             after = self.State(heard, ran, in_touch, age_s, passed, carried)
             yield ("a second in touch" if here else "a second apart", "late by", lag_s), after
-        yield "the keeper restarts", s._replace(keeper=keeper.do(s.keeper, "restart", True))
+        if not self.deaf:
+            yield "the keeper restarts", s._replace(keeper=keeper.do(s.keeper, "restart", True))
         if age_s < 0:
             started, unheard = giver.do(s.giver, "restart", True), (False,) * len(s.in_touch)
-            yield "the giver restarts", s._replace(giver=started, in_touch=unheard)
+            if not self.deaf:
+                yield "the giver restarts", s._replace(giver=started, in_touch=unheard)
             for name, *told in (("a whole fellow", 0, 0), ("most disks", inf, 0b11)):
                 if s.in_touch[0]:
                     merged = keeper.do(s.keeper, "merge", *told, 3)

@@ -24,6 +24,7 @@ def stuck_zones(town, box):
 
 
 @pytest.mark.parametrize(("one_by_one", "within_s"), [(False, LABELS_S), (True, 260)])
+@pytest.mark.long
 def test_a_new_network_vouches_though_init_is_never_called(one_by_one, within_s):
     story, boxes = Story(Peer), [f"f{n}" for n in range(8)]
     for box in boxes:
@@ -60,6 +61,7 @@ def test_a_new_register_begins_afresh_but_an_earlier_one_has_lost_its_deposits()
     assert reasons == [("ann", None), ("ann", "catching_up")]
 
 
+@pytest.mark.long
 def test_new_boxes_do_not_take_their_empty_disks_for_a_new_network():
     town = Town(4)
     town.pause("ann")
@@ -72,6 +74,7 @@ def test_new_boxes_do_not_take_their_empty_disks_for_a_new_network():
 
 
 @pytest.mark.parametrize("how", ["wipe", "kill"])
+@pytest.mark.long
 def test_the_operator_ends_the_labels_of_just_the_zones_that_it_names(how):
     town = Town(12)
     town.pause("ann")
