@@ -12,7 +12,7 @@ from hivewise.routing.params import (
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, both_ways, keepers, listen, mesh_of, named
 
-pytestmark = [any_seed, both_ways]
+pytestmark = [any_seed, both_ways, pytest.mark.sweep(quick_every=3)]
 
 ROAD = Story.context(7)
 ELSEWHERE = {Story.context(segment, hour): 0.9 for segment in (200, 201) for hour in range(8)}
@@ -77,6 +77,7 @@ def mesh_with_gaps(seed, deposit_s):
     return story, kept_by, others
 
 
+@pytest.mark.long
 def test_a_query_takes_no_detour_to_a_keeper_that_must_label_too(seed, deposit_s):
     story, kept_by, others = mesh_with_gaps(seed, deposit_s)
     story.pause(*kept_by)

@@ -46,21 +46,20 @@ def test_an_asker_and_an_expert_are_cut_off_with_homes_that_die(deposit_s, one_r
 
 
 @pytest.mark.parametrize(
-    ("cut", "homes_then", "vouched"),
-    [(True, "die", False), (True, "restart", False), (True, "stay", True), (False, "die", True)],
+    ("cut", "homes_then"), [(True, "die"), (True, "restart"), (True, "stay"), (False, "die")]
 )
-def test_a_short_silence_is_a_break_only_in_a_cut_that_its_home_does_not_outlast(
-    deposit_s, cut, homes_then, vouched
-):
+def test_a_short_silence_hides_no_offer_and_by_itself_costs_no_label(deposit_s, cut, homes_then):
     story = town(1, deposit_s=deposit_s, boxes=12)
     story.load(["bob"], [ROAD], 0.2, 10)
     homes = list(links_of(story, "bob").values())
     heard = [link.heard_at for link in homes]
     story.run_until(lambda: heard != [link.heard_at for link in homes], 4)
-    heal = story.partition("bob") if cut else lambda: None
+    heal = story.partition("ann", "bob") if cut else lambda: None
+    story.publish("ann", {ROAD: 0.9})
     for link in () if homes_then == "stay" else homes:
         story.kill(link.name) if homes_then == "die" else story.start(link.name)
     story.run(4.4)
     heal()
     story.run(20)
-    assert story.ask("bob", ROAD).vouched == vouched
+    asked = story.ask("bob", ROAD)
+    assert asked.node == "ann" and (asked.vouched or (cut and homes_then != "stay"))

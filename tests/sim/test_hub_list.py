@@ -30,7 +30,7 @@ from tests.sim.town import (
     vouched_for,
 )
 
-pytestmark = [any_seed, both_ways]
+pytestmark = [any_seed, both_ways, pytest.mark.sweep(quick_every=3)]
 
 
 def gauge(story, name, hubs):
@@ -94,6 +94,7 @@ def test_volunteers_give_a_lone_box_no_quorum_however_long_the_cut(seed, deposit
     assert_poor_answers_are_labelled(ask_for(story, "bob", 60))
 
 
+@pytest.mark.long
 def test_boxes_that_are_added_during_a_cut_give_the_small_side_no_quorum(seed, deposit_s):
     """Three of ten would be one. But a phone on the old list would know only one of them."""
     story = town(seed, deposit_s=deposit_s, boxes=8)
@@ -113,6 +114,7 @@ def test_boxes_that_are_added_during_a_cut_give_the_small_side_no_quorum(seed, d
 
 
 @pytest.mark.parametrize("stays", [True, False], ids=["reaches both sides", "changes sides"])
+@pytest.mark.long
 def test_boxes_that_are_retired_during_a_cut_still_count_as_a_side(seed, deposit_s, stays):
     """They have a quorum of their own list, so an expert that reaches them must tell them."""
     story = town(seed, deposit_s=deposit_s, boxes=8)
@@ -172,6 +174,7 @@ def test_a_new_phone_goes_on_to_another_seed_if_its_first_knows_no_other_hub(see
     story.run_until(lambda: all(story.status(name).ready for name in new), within_s=5)
 
 
+@pytest.mark.long
 def test_an_asker_trusts_no_hub_whose_list_is_forgotten(seed, deposit_s):
     """Once the authority has dropped that list, the other side has a supermajority without it."""
     story = town(seed, deposit_s=deposit_s, boxes=8)
@@ -231,6 +234,7 @@ def test_one_dead_box_in_four_labels_nothing_and_keeps_no_phone_awake(seed, depo
     assert gauge(story, "hubs_missing", ["f0", "f1", "f2"]) == {0 if revoked else 1}
 
 
+@pytest.mark.long
 def test_retired_boxes_do_not_return_with_a_box_that_was_away(seed, deposit_s):
     story = town(seed, deposit_s=deposit_s, boxes=16)
     story.leave("f15")
@@ -285,6 +289,7 @@ def test_a_second_init_is_refused_though_every_hub_has_restarted(seed, deposit_s
     assert any(one.node for one in asked) and not vouched_for(asked)
 
 
+@pytest.mark.long
 def test_a_second_init_on_a_wiped_box_excuses_nothing_once_it_meets_the_others(seed, deposit_s):
     story = town(seed, deposit_s=deposit_s, boxes=8)
     half = ["f4", "f5", "f6", "f7"]

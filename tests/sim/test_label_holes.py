@@ -19,7 +19,7 @@ from tests.sim.poor_answers import (
 )
 from tests.sim.town import any_seed, both_ways, entry_of, lose, vouched_for
 
-pytestmark = [any_seed, both_ways]
+pytestmark = [any_seed, both_ways, pytest.mark.sweep(quick_every=3)]
 
 
 def assert_found_or_labelled(asked):
@@ -53,6 +53,7 @@ def test_a_lone_hub_recruits_its_way_to_a_quorum(seed, deposit_s):
     assert_poor_answers_are_labelled(ask_for(story, "bob", 15))
 
 
+@pytest.mark.long
 def test_a_hub_that_asked_in_one_half_comes_back_as_a_phone_in_the_other(seed, deposit_s):
     story = town(seed, deposit_s=deposit_s, phones=20)
     keepers, others = hubs(story)
@@ -90,6 +91,7 @@ def test_a_home_dies_just_after_a_heal_that_a_paused_keeper_missed(seed, deposit
     assert_found_or_labelled(ask_for(story, keeper, 15))
 
 
+@pytest.mark.long
 def test_offers_that_one_keeper_never_had_hold_another_back(seed, deposit_s):
     six = [f"e{n}" for n in range(6)]
     story = town(seed, deposit_s=deposit_s, boxes=8, riders=six)
@@ -110,6 +112,7 @@ def test_offers_that_one_keeper_never_had_hold_another_back(seed, deposit_s):
     assert_found_or_labelled(ask_for(story, keepers[0], 8, ROADS))
 
 
+@pytest.mark.long
 def test_an_offer_is_barred_across_a_cut_and_its_home_takes_it_back(seed, deposit_s):
     six = [f"e{n}" for n in range(6)]
     story = town(seed, deposit_s=deposit_s, boxes=8, riders=six)
@@ -129,6 +132,7 @@ def test_an_offer_is_barred_across_a_cut_and_its_home_takes_it_back(seed, deposi
     assert_found_or_labelled(ask_for(story, keepers[0], 12))
 
 
+@pytest.mark.long
 def test_a_keeper_that_began_in_one_half_misses_no_offer_that_the_other_held_back(seed, deposit_s):
     """Its unaided wait ends soon after the heal, when those that set the cut-off have gone."""
     six = [f"e{n}" for n in range(6)]
@@ -158,6 +162,7 @@ def outward(story):
 
 
 @pytest.mark.parametrize("place", [4, 11], ids=["stands in", "relays"])
+@pytest.mark.long
 def test_a_hub_that_was_in_an_expert_s_half_takes_no_certainty_from_the_other(
     seed, deposit_s, place
 ):
@@ -174,6 +179,7 @@ def test_a_hub_that_was_in_an_expert_s_half_takes_no_certainty_from_the_other(
     assert_poor_answers_are_labelled(ask_for(story, witness, 60))
 
 
+@pytest.mark.long
 def test_a_keeper_that_was_owed_an_offer_hands_over_no_certainty(seed, deposit_s):
     story = town(seed, deposit_s=deposit_s, boxes=12)
     boxes = outward(story)

@@ -19,7 +19,7 @@ from tests.sim.town import (
     revoke,
 )
 
-pytestmark = [any_seed, both_ways]
+pytestmark = [any_seed, both_ways, pytest.mark.sweep(quick_every=3)]
 ROAD = Story.context(7)
 
 
@@ -173,6 +173,7 @@ def test_a_phone_with_another_map_that_erases_at_a_new_agent_stops_voting(seed, 
     assert_bob_is_forgotten(story, keeper)
 
 
+@pytest.mark.long
 def test_an_idle_expert_drops_its_links_to_homes_that_crashed_and_are_back(seed, deposit_s):
     story, roads = (
         Story(Peer, seed=seed, deposit_s=deposit_s),

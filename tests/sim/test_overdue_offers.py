@@ -21,6 +21,7 @@ from tests.sim.town import (
 @any_seed
 @both_ways
 @pytest.mark.parametrize("lost", [Store, Stored], ids=["records", "their confirmations"])
+@pytest.mark.long
 def test_a_new_offer_at_any_agent_is_found_or_labelled_for(seed, deposit_s, lost):
     story = town(seed, deposit_s=deposit_s, boxes=12)
     keepers, others = hubs(story)

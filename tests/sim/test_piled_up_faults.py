@@ -8,7 +8,7 @@ from hivewise.routing.params import (
 from tests.sim.poor_answers import ROAD, ask_for, assert_poor_answers_are_labelled, hubs, town
 from tests.sim.town import both_ways, entry_of, vouched_for
 
-pytestmark = [pytest.mark.parametrize("seed", [1, 2]), both_ways]
+pytestmark = [pytest.mark.parametrize("seed", [1, 2]), both_ways, pytest.mark.sweep(quick_every=3)]
 
 
 def keep_asking(story, seconds):

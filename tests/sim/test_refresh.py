@@ -1,5 +1,7 @@
 """Keepers that agree send each other no records, and one that differs is mended."""
 
+import pytest
+
 from hivewise.model.context import SLOT_BITS
 from hivewise.routing.hub.messages import Fetched, Pull, Store
 from tests.sim.poor_answers import ROAD, hubs, town
@@ -15,6 +17,7 @@ def offers(story, keeper):
     return sorted(offer.confidence for offer in table.rows[ROAD].offers.values())
 
 
+@pytest.mark.long
 def test_offers_that_stand_are_remembered_without_being_sent_again(seed, deposit_s):
     story = town(seed, boxes=6, deposit_s=deposit_s)
     story.run(90)

@@ -27,7 +27,7 @@ from tests.sim.town import (
     shares,
 )
 
-pytestmark = [any_seed, both_ways]
+pytestmark = [any_seed, both_ways, pytest.mark.sweep(quick_every=3)]
 
 
 def sent(said, kind, by=None, to=None):

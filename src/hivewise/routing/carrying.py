@@ -4,6 +4,7 @@ Together they may be able to give the receipt that none can give alone. The phon
 so the rule for receipts can change without it. hub/gathering.py has the hubs' part.
 """
 
+from itertools import combinations
 from math import inf
 from typing import Final
 
@@ -15,6 +16,7 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.records import HELD_S
 
+_PING_S: Final = 0.9
 _DIAL_S: Final = 0.7
 """Between calls to further hubs. The first may lead to all the others that were named."""
 
@@ -28,35 +30,43 @@ class Carrying:
     def __init__(self, agenda: Agenda, links: Links) -> None:
         self._agenda, self._links = agenda, links
         self._deposited: dict[int, Deposited] = {}
-        self._entries: dict[Address, float] = {}
-        """The hubs that have been given records or were named, each with when."""
+        self._apart: dict[Address, dict[Address, float]] = {}
+        """For each hub, those that it may be unable to reach, each with when that last showed."""
+        self._pinged_at: dict[Address, float] = {}
         self._noted_at = self._dialled_at = -inf
 
     def deposited(self, records: list[Leased], entries: list[Neighbour]) -> None:
         now = self._agenda.now
         for record, left_ms in records:
             self._deposited[record.zone] = Deposited(record, left_ms, now, list(entries))
-        for link in entries if records else ():
-            self._entries[link.session.address] = now
+        for one, other in combinations(entries if records else [], 2):
+            self._note_apart(one.session.address, other.session.address)
+
+    def _note_apart(self, one: Address, other: Address) -> None:
+        self._apart.setdefault(one, {})[other] = self._agenda.now
+        self._apart.setdefault(other, {})[one] = self._agenda.now
 
     def needs(self, address: Address) -> bool:
         """Whether a link to that hub should stay open, though it is no home."""
-        return self._agenda.now < min(self._noted_at, self._entries.get(address, -inf)) + HELD_S
+        shown_at = max(self._apart.get(address, {}).values(), default=-inf)
+        return self._agenda.now < min(self._noted_at, shown_at) + HELD_S
 
     def on_carry(self, sender: Neighbour, carry: Carry) -> None:
         if sender.member is None:
             return
         now = self._noted_at = self._agenda.now
-        self._entries = {to: at for to, at in self._entries.items() if self.needs(to)}
-        self._entries.update(dict.fromkeys(carry.hubs, now))
+        self._apart = {to: others for to, others in self._apart.items() if self.needs(to)}
+        self._pinged_at = {to: at for to, at in self._pinged_at.items() if now < at + _PING_S}
         hubs = {one.session.address: one for one in self._links.all.values() if one.member}
-        for address, link in hubs.items():
-            if link is not sender and link.usable and address in self._entries:
+        for address in carry.hubs:
+            self._note_apart(sender.session.address, address)
+            if not (address in self._pinged_at or (address in hubs and hubs[address].usable)):
+                self._pinged_at[address] = now
+                self._links.ping(address)
+        for address, at in self._apart.get(sender.session.address, {}).items():
+            if (link := hubs.get(address)) is not None and link.usable and now < at + HELD_S:
                 self._give_records(link)
                 link.send(Carry(carry.note))
-        for address in carry.hubs:
-            if address not in hubs or not hubs[address].usable:
-                self._links.ping(address)
 
     def answered(self, address: Address) -> None:
         now, links = self._agenda.now, self._links.all.values()

@@ -95,8 +95,10 @@ class Succession:
 
 
 def _matters(at: float, born_at: float, now: float) -> bool:
-    """Whether a break that ended then may still hide an offer. None did before `init`."""
-    return at > max(now - TRUST_S, born_at + EPOCH_S)
+    """Whether a break that ended then may still hide an offer. None can count until a grace
+    after `init`, and that leaves the time to deliver it.
+    """
+    return at > max(now - TRUST_S, born_at + GRACE_S - PRESENT_S)
 
 
 class Spell:

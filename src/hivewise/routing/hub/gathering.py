@@ -17,10 +17,12 @@ from hivewise.routing.messages import Carry
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S
 from hivewise.routing.ring import FIRST_LISTED
-from hivewise.routing.rule import POLL_S, Hearing, are_half
+from hivewise.routing.rule import LISTEN_S, POLL_S, Hearing, are_half
 
 _STUCK_S: Final = 1.0
 """A sound network has given the receipt by then."""
+_SLOWER: Final = 3
+"""Polls are so much rarer where no other side answers them, as when those boxes are dead."""
 _NAMED: Final = 4
 """Of the keepers that an entry cannot get to, the phone tries so many at a time."""
 
@@ -41,6 +43,7 @@ class Gathering:
         self._host, self._agenda, self._mesh = host, host.agenda, mesh
         self._keepers, self._hearing, self._intake = keepers, hearing, intake
         self._rounds: dict[int, Round] = {}
+        self._turn = 0
         intake.on_stuck = self._poll_all
 
     def _poll_all(self, pending: list[Pending]) -> None:
@@ -51,6 +54,10 @@ class Gathering:
             can_alone = (
                 self._hearing.has_listened(now) and are_half(one.saved, listed) and one.whole
             )
+            # Keepers that are merely slow would be given every record once more, by another entry.
+            can_alone |= self._hearing.has_most(now) and not any(
+                map(self._intake.is_silent, listed)
+            )
             if (
                 link is not None
                 and link.usable
@@ -59,8 +66,12 @@ class Gathering:
             ):
                 stuck.setdefault(link, []).append(one)
         heard, company = self._side() if stuck else (0, 0)
+        self._turn += 1
+        unsettled = now < self._hearing.most_at + LISTEN_S
         for link, asked in stuck.items():
-            self._poll(link, Round(now, asked, heard, company))
+            hopeful = any(one.answered or now < one.began_at + _STUCK_S for one in asked)
+            if hopeful or unsettled or not self._turn % _SLOWER:
+                self._poll(link, Round(now, asked, heard, company))
 
     def _poll(self, link: Neighbour, round: Round) -> None:
         random, members = self._host.random, self._mesh.directory.members
@@ -122,7 +133,7 @@ class Gathering:
             if place < len(round.asked) and (one := round.asked[place]).sender.link is link:
                 one.elsewhere.update(have)
                 one.saved.update(on_disk)
-                one.whole |= whole
+                one.whole, one.answered = one.whole or whole, True
                 round.hubs[place] |= 0 if waits else unpack_seats(word.company)
                 zone = one.record.zone
                 lacking = any(one.lacks(seat) for seat in self._keepers.of(zone))

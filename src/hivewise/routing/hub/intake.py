@@ -53,7 +53,7 @@ class Pending:
         self.elsewhere: set[int] = set()
         """The keepers that have it by their own word, and by another side's."""
         self.saved: set[int] = set()
-        self.whole = self.told_spread = self.gathered = False
+        self.whole = self.told_spread = self.answered = self.gathered = False
 
     def lacks(self, seat: int) -> bool:
         return seat not in self.have and seat not in self.elsewhere

@@ -20,6 +20,7 @@ _PULL_S: Final = 4.0
 """No label waits for a whole keeper's pulls. They only spread changes that have no receipt."""
 _UNSURE_PULL_S: Final = 1.0
 _PAGE: Final = 400
+_BACKLOG_BYTES: Final = 100_000
 _GUESS_AFTER_S: Final = 2.0
 """By then a fellow that knows the common clock would have told it."""
 
@@ -43,6 +44,7 @@ class Merging:
         self._fellows: dict[int, Fellow] = {}
         self._started_at = self._gained_at = self._fetch_at = host.agenda.now
         self._succession = hearing.lists.told()
+        self._fetch_s = _UNSURE_PULL_S
         tables.on_gain = self._start_over
 
     def _start_over(self) -> None:
@@ -129,11 +131,14 @@ class Merging:
         if not wanted:
             self._merged(seat, changes)
         elif self._agenda.now >= self._fetch_at:  # or each fellow would send the same records
-            self._fellow(seat).fetching, self._fetch_at = changes, self._agenda.now + _UNSURE_PULL_S
+            self._fellow(seat).fetching, self._fetch_at = changes, self._agenda.now + self._fetch_s
+            self._fetch_s = min(2 * self._fetch_s, 2 * _PULL_S)  # a slow fellow is still sending
             self._ways.post(seat, Fetch(changes.stamp, wanted))
 
     def on_fetch(self, seat: int, fetch: Fetch) -> None:
-        now, records = self._agenda.now, []
+        now, records, link = self._agenda.now, [], self._ways.link_to(seat)
+        if link is not None and link.backlog_bytes > _BACKLOG_BYTES:
+            return  # the last are still on their way
         for zone, node in fetch.wanted:
             table = self._tables.all.get(zone)
             held = None if table is None else table.held.get(node)
@@ -147,7 +152,7 @@ class Merging:
                 self._tables.take(table, record, left_ms / 1000, fetched.checked_by)
         changes = self._fellow(seat).fetching
         if changes is not None and (changes.stamp, changes.run) == (fetched.stamp, fetched.run):
-            self._fetch_at = -inf
+            self._fetch_at, self._fetch_s = -inf, _UNSURE_PULL_S
             self._merged(seat, changes)
 
     def _merged(self, seat: int, changes: Changes) -> None:

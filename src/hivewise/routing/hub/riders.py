@@ -43,6 +43,7 @@ class Riders:
         self._rosters, self._advice = Rostering(mesh), Advice(host, mesh, keepers, ways)
         self.gathering = Gathering(host, mesh, keepers, hearing, intake)
         self._started_at = host.agenda.now
+        self.add_load: Callable[[View], None] = lambda view: None
         self.gap_ms: Callable[[], int] = lambda: 0
         self._told: dict[Neighbour, list[int]] = {}
         """The needy zones in each phone's last view."""
@@ -75,6 +76,7 @@ class Riders:
         if (count := mesh.directory.seating.count) > ROSTER_HUBS:
             view.missing = min(-(-1000 * mesh.missing.bit_count() // count), 999)
         view.gap_ms = self.gap_ms()
+        self.add_load(view)
         if check_in.advise or self._advice.is_due():
             view.homes = self._advice.homes(link.name, zones)
         link.send(view)
