@@ -8,7 +8,7 @@ from math import ceil, exp, inf, log
 from random import Random
 from typing import Final
 
-from hivewise.links.agenda import Agenda
+from hivewise.links.agenda import BEHIND_S, Agenda
 from hivewise.links.link import Link
 from hivewise.links.wire import Wire
 from hivewise.routing.params import EPOCH_S, OVERDUE_S, RETRY_S, SEARCH_S
@@ -283,8 +283,10 @@ class Load:
         self._asked = 0
         agenda, span_s = self._agenda, now - self._advanced_at
         weight = min(span_s / _BUSY_OVER_S, 1.0)
+        if agenda.behind and self.wait_s > BEHIND_S:  # it need not wait for the mean to show that
+            self._busy = max(self._busy, STRAINED / 100 * bool(self._busy_s))
         if self._busy_s:
             self._busy += ((agenda.busy_s - self._busy_s) / span_s - self._busy) * weight
-        self.wait_s += (agenda.lag_s - self.wait_s) * min(weight, 0.1)  # one stall says little
+        self.wait_s += (agenda.lag_s - self.wait_s) * min(span_s, 0.1)  # one stall says little
         self._advanced_at, self._busy_s = now, agenda.busy_s
         self.percent = min(255, int(100 * max(self.demand / self._capacity, min(self._busy, 1.0))))

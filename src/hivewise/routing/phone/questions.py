@@ -132,7 +132,8 @@ class Questions:
             self._race(tries, question, first.session.address, [home.link.session.address])
 
     def _ping_spares(self, tries: Tries, entry: str, address: Address) -> None:
-        if not self._stopped and (spares := self._spares.besides(address)):
+        spared = self._stopped or self._homes.are_strained()  # it may have learned that meanwhile
+        if not spared and (spares := self._spares.besides(address)):
             self._race(tries, tries.add(1, entry), address, spares)
 
     def _race(self, tries: Tries, question: Question, first: Address, hubs: list[Address]) -> None:
