@@ -52,7 +52,7 @@ class Renewing:
         leaders = [one for one in experts[: 1 + int(0.6 * rate * _RENEW_S)] if one.leads]
         for group, gap_s in (leaders, _RENEW_S), (experts, _OPINION_S):
             for one in group:
-                if self._credit >= 1 and now >= one.sent_at + gap_s:
+                if self._credit >= 1 and now >= one.sent_at + gap_s and one.held.contexts:
                     self._ask(one)
 
     def _ask(self, one: Watched) -> None:
