@@ -136,7 +136,7 @@ def test_a_hub_says_when_it_vouches_for_phones_and_when_nobody_remembers_init(in
     assert not noted
     if init:
         story.init()
-    story.run_until(lambda: noted and story.status("a").gauges["steady"], 400)
+    story.run_until(lambda: story.status("a").gauges["steady"], 400)
     story.ask("p", Story.context(1))
     story.run(1)
     assert noted == ({"use"} if init else {"use", "past"})

@@ -30,7 +30,7 @@ MAPS = {
 }
 
 
-def test_a_hub_that_keeps_callers_out_makes_the_keepers_label(seed, deposit_s):
+def test_an_offer_that_a_hub_kept_out_is_found_once_it_has_room(seed, deposit_s):
     story = town(seed, boxes=8, deposit_s=deposit_s)
     keepers, (door, *_) = hubs(story)
     story.phone("best", dialable=False, seeds=[door])
@@ -42,7 +42,7 @@ def test_a_hub_that_keeps_callers_out_makes_the_keepers_label(seed, deposit_s):
     story.start("best")
     story.run_until(lambda: story.status("best").ready, 5)
     story.run(GRACE_S)
-    assert_poor_answers_are_labelled(story.load(["bob", *keepers], [ROAD], 4, 20))
+    assert "low" not in vouched_for(story.load([door], [ROAD], 4, 20))
     story.devices[door].agenda.waited_s = 0.0
     story.run(TRUST_S + GRACE_S)
     assert vouched_for(story.load(keepers, [ROAD], 4, 2)) == {"best"}

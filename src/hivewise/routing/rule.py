@@ -40,9 +40,9 @@ SERVE_S: Final = LAST_RESORT_S - PRESENT_S
 """How long a keeper that can hear of no erase goes on answering for sleepers."""
 GAP_S: Final = 6.6
 """An asker that is out of touch for longer labels. An offer needs the rest of the grace."""
-SILENCE_S: Final = 2.6
-"""An asker hears a hub more often, if all is well. Longer silences in one grace add up to a gap,
-since an expert beside it may have missed the moments between them."""
+LATE_S: Final = 0.6
+"""A check-in that is answered so late ends a *silence*. The silences of one grace add up to a gap,
+since an expert beside the asker may have missed the moments between them."""
 
 
 # A set of hubs is an integer with a bit for each seat. `lists` has the members of every list that
@@ -268,6 +268,8 @@ class Whereabouts:
         """It is `doubtful` if its disk says so, or if that is wiped or restored."""
         self.born_at = self.active_until = -inf
         self._placed_at = self._heard_at = now
+        self.touch_s = 2.0
+        """How often it checks in while it is asking."""
         self._silences: list[tuple[float, float]] = []
         self._doubt_at = now if doubtful else -inf
         self._witnesses: dict[int, tuple[float, float]] = {}
@@ -286,7 +288,7 @@ class Whereabouts:
     def look(self, now: float) -> None:
         until = min(now, self.active_until)
         silent_s = until - self._heard_at
-        for since, ended_at in self._silences if silent_s > SILENCE_S else ():
+        for since, ended_at in self._silences if silent_s > self.touch_s + LATE_S else ():
             silent_s += max(ended_at - max(since, until - GRACE_S), 0.0)
         if max(until - self._placed_at, silent_s) > GAP_S:
             self._doubt_at = until
@@ -295,7 +297,7 @@ class Whereabouts:
         """A hub has replied that it heard two thirds of the list at that time."""
         self.look(now)
         self._silences = [one for one in self._silences if one[1] > now - GRACE_S]
-        if self._heard_at + SILENCE_S < now <= self.active_until:
+        if self._heard_at + self.touch_s + LATE_S < now <= self.active_until:
             self._silences.append((self._heard_at, now))
         self._placed_at, self._heard_at = max(self._placed_at, at), now
 
