@@ -8,7 +8,7 @@ from hivewise import _build as _build  # first, so that compiled modules are fou
 if TYPE_CHECKING:
     from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Stored, Withheld
     from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
-    from hivewise.api.replies import Consensus, Leg, Nearby, Reply, Step, Stops, Trip
+    from hivewise.api.replies import Consensus, Leg, Nearby, Now, Reply, Step, Stops, Trip
     from hivewise.api.rides import Fix, Ride, RideLeg, read_trace
     from hivewise.blocking import BlockingClient
     from hivewise.client import Client
@@ -32,6 +32,7 @@ __all__ = [
     "Leg",
     "Nearby",
     "NotAllowed",
+    "Now",
     "Observation",
     "Reply",
     "Ride",

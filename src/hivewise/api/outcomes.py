@@ -5,10 +5,11 @@ from typing import Any, Final
 
 from msgspec.structs import astuple
 
-from hivewise.api.replies import Consensus, Nearby, Reply, Step, Stops
+from hivewise.api.replies import Consensus, Nearby, Now, Reply, Step, Stops
 from hivewise.model import estimate as model
 from hivewise.model.consensus import interval
 from hivewise.model.context import describe_slot
+from hivewise.model.now import Now as Timing
 from hivewise.model.stops import is_sound
 from hivewise.routing.interface import Answer, Outcome
 
@@ -60,6 +61,10 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
     if steps is not None:
         reply.steps = [Step(s.node, s.chose, s.expected, s.why) for s in steps]
     return reply
+
+
+def now_of(now: Timing) -> Now:
+    return Now(now.seconds, now.age_ms, now.vehicles, now.node)
 
 
 def _nearby(slot: int, answer: Answer, disputed: bool, pooled: model.Consensus | None) -> Nearby:

@@ -58,6 +58,18 @@ class Nearby(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     consensus: Consensus | None = None
 
 
+class Now(msgspec.Struct, frozen=True, gc=False):
+    """What the vehicles took that a fog box, `node`, has just timed. The last left `age_ms` ago.
+
+    It is worth so many `vehicles`, of which earlier ones count for less.
+    """
+
+    seconds: float
+    age_ms: int
+    vehicles: int
+    node: str
+
+
 class Step(msgspec.Struct, frozen=True, gc=False):
     """One node's decision. `chose` is empty where the node replied."""
 
@@ -99,6 +111,8 @@ class Reply(msgspec.Struct, omit_defaults=True, gc=False):
     """Beside the refusal `retired`: the segments that replace the one asked about."""
     deposited: bool | None = None
     """Of an answer: whether a keeper gave it in the name of a phone that had left it there."""
+    now: Now | None = None
+    """For a question about the present hour, if a fog box is timing the road."""
 
     @property
     def worth_a_retry(self) -> bool:
@@ -115,6 +129,8 @@ class Leg(msgspec.Struct, frozen=True):
     low_s: float
     high_s: float
     reply: Reply
+    now_factor: float = 1.0
+    """What the road's `now` has multiplied the three times by."""
 
 
 class Trip(msgspec.Struct, frozen=True):

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from hivewise.api.allowances import widened
 from hivewise.api.legs import KnownLegs, Times, between, pace_of, part_of, times_of, unhindered_s
+from hivewise.api.present import now_factor, slowed
 from hivewise.api.replies import Leg, Reply, Trip
 from hivewise.api.sums import total
 from hivewise.model.calendar import USUAL, Calendar
@@ -51,6 +52,7 @@ class _Walked(NamedTuple):
     """Between those of its own hour and the other."""
     own: Times
     other: Times
+    now_factor: float
 
 
 class _Departure:
@@ -61,9 +63,11 @@ class _Departure:
         calendar: Calendar,
         zone: dt.tzinfo,
         mode: Mode,
+        present_s: float,
     ) -> None:
         # Time is added in UTC, because the city's clock may change during the trip.
         self._start = departs.replace(tzinfo=zone).astimezone(dt.UTC)
+        self._ahead_s = self._start.timestamp() - present_s
         self._weather: Weather = weather
         self._first_slot = with_mode(0, mode)
         self._calendar, self._zone = calendar, zone
@@ -113,9 +117,12 @@ class _Departure:
                     times_of(segment, entry.other_slot, replies[other], rest, marks_stops),
                 )
                 times = between(*hours, entry.weight)
+                factor = now_factor(times, replies[own].now, self._ahead_s + after_s)
+                if factor != 1:
+                    times = slowed(times, factor)
                 if place in shares:
                     times, free_s = part_of(times, shares[place]), shares[place] * free_s
-                legs.append(_Walked(segment, free_s, entry, times, *hours))
+                legs.append(_Walked(segment, free_s, entry, times, *hours, factor))
                 after_s += times.with_delay_s
             else:
                 missing += [context for context in contexts if context not in replies]
@@ -148,6 +155,7 @@ async def ask_trip(
     mode: Mode = "car",
     marks_stops: bool = False,
     shares: Mapping[int, float] = _ALL_WHOLE,
+    present_s: float = math.inf,
 ) -> Trip:
     """When a leg begins depends on the answers before it, but there is no time to ask in turn.
 
@@ -156,10 +164,10 @@ async def ask_trip(
     `pause` is awaited between departures, so that a node can serve others meanwhile.
     `marks_stops` says that the map marks its signals and crossings, so other roads have none.
     `shares` says, by their places in the route, how much is driven of roads that are not whole.
+    `present_s` is the Unix time. Legs that begin within half an hour of it use their roads' `now`.
     """
-    waiting = dict(
-        enumerate(_Departure(d, weather, calendar, zone, mode) for d in (departs, *also_at))
-    )
+    how = weather, calendar, zone, mode, present_s
+    waiting = dict(enumerate(_Departure(time, *how) for time in (departs, *also_at)))
     wanted: list[Context] = []
     for departure in waiting.values():
         wanted += departure.likely(route)
@@ -191,6 +199,7 @@ async def ask_arrival(
     mode: Mode = "car",
     marks_stops: bool = False,
     shares: Mapping[int, float] = _ALL_WHOLE,
+    present_s: float = math.inf,
 ) -> Trip:
     """The latest trip whose `high_s` ends by then, so that 9 riders in 10 are on time.
 
@@ -203,7 +212,7 @@ async def ask_arrival(
         return (end - dt.timedelta(0, lead_s)).astimezone(zone).replace(tzinfo=None)
 
     def departure(lead_s: float) -> _Departure:
-        return _Departure(leaving(lead_s), weather, calendar, zone, mode)
+        return _Departure(leaving(lead_s), weather, calendar, zone, mode, present_s)
 
     free_s = sum([unhindered_s(road, with_mode(0, mode)) for road in route])
     replies: dict[Context, Reply] = {}
@@ -306,10 +315,10 @@ def _shown(leg: _Walked) -> tuple[float, float, float]:
 
 def _total(walked: list[_Walked], replies: Mapping[Context, Reply]) -> Trip:
     every, legs = [leg.times for leg in walked], []
-    for segment, free_s, entry, times, _, _ in walked:
+    for segment, free_s, entry, times, _, _, factor in walked:
         reply = replies[context_of(segment.segment, entry.slot)]
         times_s = widened(times.whole, [times.allowance], free_s)
-        legs.append(Leg(segment.segment, entry.clock, times.source, *times_s, reply))
+        legs.append(Leg(segment.segment, entry.clock, times.source, *times_s, reply, factor))
     sources = [times.source for times in every]
     whole_s = sum([times.with_delay_s for times in every])
     vouched_s = sum([times.with_delay_s * times.vouched for times in every])

@@ -36,6 +36,8 @@ def describe_reply(reply: Reply) -> str:
         if (pooled := reply.consensus) is not None and pooled.experts > 1:
             times = _times(pooled.seconds, pooled.low_s, pooled.high_s)
             lines.append(f"  {pooled.experts} devices together say {times}")
+    if (now := reply.now) is not None:
+        lines.append(f"  now: {now.seconds:g} s, timed by {now.node} {now.age_ms // 1000} s ago")
     if (near := reply.nearby) is not None:
         lines.append(
             f"  nearest known: {near.days} {near.hour:02}:00, {near.weather}: "
@@ -80,6 +82,8 @@ def _leg(leg: Leg) -> str:
         origin = f"{reply.node}{f', degraded ({reply.reason})' if reply.degraded else ''}"
     else:
         origin = f"refused ({reply.reason}), so {_SOURCES[leg.source]}"
+    if leg.now_factor != 1:
+        origin += f"; now {leg.now_factor:.1f} times the typical time"
     return f"{leg.enters:%H:%M:%S}  segment {leg.segment:<8} {leg.seconds:7.1f} s  {origin}"
 
 

@@ -116,6 +116,7 @@ class Asking:
         """To its own app a node goes by its name."""
         name, answer, pooled = self._host.settings.name, reply.answer, reply.consensus
         outcome = Outcome([name, *reply.reached], reason=cast(Reason | None, reply.reason or None))
+        outcome.now = reply.now
         if reply.steps is not None:
             outcome.steps = [
                 Step(name, s.chose, s.expected, s.why) if s.node == alias else s

@@ -14,6 +14,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.consensus import Consensus
 from hivewise.model.context import Context
 from hivewise.model.estimate import Estimate, Published
+from hivewise.model.now import Now
 from hivewise.pki.hublist import KnownList
 
 Kind: TypeAlias = Literal["phone", "fog"]
@@ -26,6 +27,8 @@ LONGEST_LEASE_S: Final = 3 * 86_400.0
 OWN_ROWS: Final = b"o"
 """On a `Shelf`, the keys of the rows about this device's own deposits begin with this."""
 Event: TypeAlias = Literal["woke", "will_sleep", "network_changed"]
+Timed: TypeAlias = tuple[int, int, Now]
+"""A segment, a mode's place in `MODES`, and how long that takes at present."""
 
 Reason: TypeAlias = Literal[
     "unknown",  # refusal: nobody offers this context. Not worth a retry.
@@ -102,6 +105,7 @@ class Outcome(msgspec.Struct, gc=False):
     """Beside a degraded answer: the highest offer that its keeper or its asker knows of."""
     nearby_disputed: bool = False
     deposited: bool = False
+    now: Now | None = None
 
 
 class AlreadyInitialised(Exception):
@@ -184,6 +188,8 @@ class Host:
     """The one in force. It is the same object until it changes."""
     today: Callable[[], int] = lambda: 0
     """The city's date, as an ordinal."""
+    timed: Callable[[], list[Timed]] = list
+    """The roads on which this device has just timed vehicles. Only a fog box is asked."""
 
 
 @dataclass(slots=True)

@@ -19,6 +19,7 @@ from msgspec import Meta
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.context import Context, context_of
 from hivewise.model.estimate import Consensus, Estimate
+from hivewise.model.now import Now
 from hivewise.routing.greetings import Count, Dialable, Milliseconds, Range, Salt, Thousandths, Zone
 from hivewise.routing.interface import Answer, Step
 
@@ -305,6 +306,7 @@ class Reply(Response, tag=69):
     digest: Count = 0
     items: list[Item] = []
     """For an ask with a digest."""
+    now: Now | None = None
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
         if self.answer is not None:

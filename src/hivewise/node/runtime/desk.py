@@ -11,7 +11,8 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from hivewise.api.outcomes import reply_to
+from hivewise.api.outcomes import now_of, reply_to
+from hivewise.api.present import is_at_hand
 from hivewise.api.questions import Question, check_question, time_of_day
 from hivewise.api.replies import Reason, Reply
 from hivewise.model.calendar import Calendar
@@ -23,6 +24,7 @@ from hivewise.model.context import (
     Context,
     Mode,
     Weather,
+    describe_slot,
     slot_distance,
     slot_of,
     split,
@@ -71,12 +73,14 @@ class _Asked:
         """What was asked, if the rider's own knowledge may be added to the outcome."""
         self.date: dt.date | None = None
         """None for today."""
+        self.context = 0
         self._desk, self._query_id, self._calendar = desk, query_id, desk.calendar
         self._done: Callable[[Reply], None] | None = done
 
     def __call__(self, outcome: Outcome) -> None:
         done, self._done = self._done, None
         if done is not None:
+            now = outcome.now
             if outcome.answer is None and self.own is None and self.riders_context is not None:
                 outcome = self._with_own_nearby(outcome, self.riders_context)
             if self.own is not None:
@@ -84,10 +88,16 @@ class _Asked:
             if self._desk.doubted or self._desk.calendar is not self._calendar:
                 outcome = self._desk.for_its_date(outcome, self.date, self._calendar)
             reply = reply_to(self._query_id, outcome)
+            if now is not None and self._is_about_now():
+                reply.now = now_of(now)
             if not self._desk.admitted():
                 _shut_out(reply)
             self._desk.ended(self.began, reply)
             done(reply)
+
+    def _is_about_now(self) -> bool:
+        hour = describe_slot(split(self.context)[1])[1]
+        return is_at_hand(self.date, hour, self._calendar.local(_wall_clock()))
 
     def _with_own_nearby(self, refusal: Outcome, context: Context) -> Outcome:
         """The nearer of the two stand-ins. The network's wins a tie."""
@@ -220,7 +230,7 @@ class Desk:
         """
         router = self.router
         asked = _Asked(self, query_id, self.driver.agenda.now - waited_s, done)
-        asked.date = date
+        asked.date, asked.context = date, context
         if by_rider and hop_limit and router is not None:
             asked.own, asked.riders_context = self.withheld(context), context
         refusal: RoutingReason

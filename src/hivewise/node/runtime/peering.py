@@ -340,6 +340,7 @@ class Peering:
             tickets=self._tickets,
         )
         wire.answering = self._is_callable(relay)
+        host: routing.Host
         host = self._host = routing.Host(
             settings,
             self._desk.ids.city,
@@ -358,6 +359,7 @@ class Peering:
             wall=time.time,
             calendar=lambda: self._desk.calendar,
             today=lambda: self._desk.today.toordinal(),
+            timed=lambda: [] if host.model is _NO_MODEL else self._archive.store.timed(),
         )
         router = self._make_router(host)
         if isinstance(endpoint := wire.listener, Endpoint):

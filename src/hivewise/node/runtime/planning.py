@@ -1,6 +1,7 @@
 """A trip, from the app's route to the JSON that goes back, within its one deadline."""
 
 import datetime as dt
+import time
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, Final
@@ -57,7 +58,7 @@ async def _plan(
             trip = await work(
                 roads, when.time, route.weather, partial(_ask_once, ask, heard), calendar,
                 calendar.clock, pause=job.pause, mode=route.mode,
-                marks_stops=ids.city.marks_stops, shares=passage.shares,
+                marks_stops=ids.city.marks_stops, shares=passage.shares, present_s=time.time(),
             )  # fmt: skip
         except OverflowError:
             raise BadRequest("the trip must lie within the years 1 to 9999") from None

@@ -50,6 +50,7 @@ from hivewise.node.store.tally import Tally, new_line
 from hivewise.node.store.trip_table import Receipt as Receipt
 from hivewise.node.store.trip_table import Trip, count_trips, index_again
 from hivewise.node.store.wishes import Wishes, past_the_gap
+from hivewise.routing.interface import Timed
 
 _log = logging.getLogger(__name__)
 
@@ -275,6 +276,10 @@ class Store:
         contexts = filter(model.estimates.__contains__, range(first, first + slots))
         known = {c: estimate for c in contexts if (estimate := model.estimates.get(c))}
         return Snapshot(model.version, known, model.secret)
+
+    def timed(self) -> list[Timed]:
+        """The roads that have a `now`. Any thread may call this."""
+        return self._stored.timing.roads(self._stored.model.private)
 
     def _may_use(self, segment: int) -> bool:
         doomed = self._to_erase

@@ -37,6 +37,7 @@ from hivewise.node.store.relearning import Samples
 from hivewise.node.store.roads import AppIds, RoadKey, Roads
 from hivewise.node.store.sampling import samples_of
 from hivewise.node.store.store_state import State
+from hivewise.node.store.timing import Timing
 from hivewise.node.store.trip import on_clock
 from hivewise.node.store.trip_ends import TripEnds
 from hivewise.node.store.trip_table import Receipt, Trip, TripTable
@@ -76,6 +77,7 @@ class StoredModel:
         self._private, self._freshness = private, freshness
         self._saved: State | None = None
         self.roads = Roads(database, city)
+        self.timing = Timing()
         self._load(calendar)
         self.state = replace(self._with_set_backs(today), revision=REVISION)
         if today != state.today or state.revision != REVISION:
@@ -193,6 +195,8 @@ class StoredModel:
             self._follow_ends(ends)  # legs that are not stored must not move an end
             raise
         self._commit(state, lesson)
+        if self._freshness is None:
+            self.timing.add(new, self.calendar, state.mode, self.model.private)
         if retold:
             with suppress(StoreError):
                 self.work()
@@ -407,6 +411,7 @@ class StoredModel:
             with self.roads.on_trial(), self._database.transaction():
                 whole = self.ends.plus([self.table.numbered(sorted(held.unended()))])
                 for trips in filter(None, found):
+                    self.timing.erase(trips, self.state.mode)
                     self.table.delete(trips)
                     record(trips)
                     count += len(trips)
@@ -471,6 +476,7 @@ class StoredModel:
 
     def forget_all(self) -> None:
         """In memory only."""
+        self.timing = Timing()
         self._cache.drop_all()
         self.roads.forget_all()
         self.ends = TripEnds(self._secret, self.roads, self.table.zone)

@@ -10,6 +10,7 @@ from hivewise.routing.copies.messages import Copy, Ready, WantCopy
 from hivewise.routing.interface import Answer, Host
 from hivewise.routing.messages import Question, Reply
 from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.now import Told, newest
 from hivewise.routing.params import GRACE_S, LEASE_S, PRESENT_S
 from hivewise.routing.records import is_of_its_day
 
@@ -28,6 +29,7 @@ class _Zone:
         self.replies: dict[Key, Ready] = {}
         self.watermark, self.vouches = -inf, False
         self.asked: dict[str, int] = {}
+        self.timed: list[Told] = []
 
 
 class Holding:
@@ -56,6 +58,7 @@ class Holding:
             zone = self.zones[one.zone]
             zone.watermark, zone.vouches = one.watermark / 1000, one.vouches
             zone.asked = dict(one.asked)
+            zone.timed = [Told(node, at_ms / 1000, roads) for node, at_ms, roads in one.timed]
             for ready in one.changes:
                 zone.replies[context_of(ready.segment, ready.slot), ready.exit] = ready
         if self._host.observer is not None and self._agenda.now >= self._report_at:
@@ -82,6 +85,8 @@ class Holding:
                 return None
             reply.age_ms = max(int(now * 1000) - asked_ms, 1)
         reply.keeper = name
+        if zone.timed:
+            reply.now = newest(zone.timed, question.segment, question.slot, now)
         if not is_of_its_day(self._host.calendar(), question.slot, question.day):
             label(reply)
         if not zone.vouches or now > zone.watermark + _VOUCH_S or question.witnesses:

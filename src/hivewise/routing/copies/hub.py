@@ -48,7 +48,7 @@ class HubCopies:
         self._mesh, self._keepers, self._tables = mesh, keepers, tables
         self._ways, self._serving = ways, serving
         renewing = Renewing(host, live, answering)
-        self._lending = Lending(host, hearing, tables, consulting, renewing)
+        self._lending = Lending(host, hearing, tables, consulting, renewing, serving.timing)
         self._recruiting = Recruiting(parts, mesh, keepers, tables, self._lending)
         self._heat: dict[int, float] = {}
         self._passing: Counter[int] = Counter()

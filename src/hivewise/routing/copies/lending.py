@@ -15,6 +15,7 @@ from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.consulting import Consulting
 from hivewise.routing.hub.table import Held, Table
 from hivewise.routing.hub.tables import Tables
+from hivewise.routing.hub.timing import Timing
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import LEASE_S, PRESENT_S
@@ -61,10 +62,10 @@ class _Lent:
 class Lending:
     def __init__(
         self, host: Host, hearing: Hearing, tables: Tables, consulting: Consulting,
-        renewing: Renewing,
+        renewing: Renewing, timing: Timing,
     ) -> None:  # fmt: skip
         self._host, self._agenda, self._hearing, self._tables = host, host.agenda, hearing, tables
-        self._consulting, self._renewing = consulting, renewing
+        self._consulting, self._renewing, self._timing = consulting, renewing, timing
         self.borrowers: dict[Neighbour, Borrower] = {}
         self._lent: dict[int, _Lent] = {}
 
@@ -74,7 +75,8 @@ class Lending:
             borrower = self.borrowers[link] = Borrower(want.run)
             link.send(Copy(want.run, []))  # it may have copies that this hub has forgotten
         borrower.zones, borrower.demand = want.zones, want.demand
-        borrower.heard_at, borrower.ahead_s = self._agenda.now, want.stamp / 1000 - self._agenda.now
+        stamp = min(max(want.stamp, -(1 << 49)), 1 << 49)  # so that times by it fit the wire
+        borrower.heard_at, borrower.ahead_s = self._agenda.now, stamp / 1000 - self._agenda.now
         return borrower
 
     def add(self, zone: int, key: Key) -> None:
@@ -173,7 +175,9 @@ class Lending:
             fresh = [(node, at) for node, at in lent.asked if now < at + LEASE_S]
             asked = [(node, int((at + ahead_s) * 1000)) for node, at in fresh]
             watermark = int((lent.stood_at + ahead_s) * 1000)
-            zones.append(ZoneCopy(zone, watermark, trusted, changes, asked))
+            words = self._timing.zones.get(zone, {}).values()
+            timed = [(one.node, int((one.asked_at + ahead_s) * 1000), one.roads) for one in words]
+            zones.append(ZoneCopy(zone, watermark, trusted, changes, asked, timed))
             borrower.has[zone], room = (lent, lent.changes), room - len(changes)
         borrower.sent_at = now if room > 0 else -inf
         link.send(Copy(borrower.run, zones, in_ms(self._host.settings.lease_s)))

@@ -6,7 +6,7 @@ from typing import Final
 
 from hivewise.model.context import Context, context_of
 from hivewise.routing.greetings import Count, Dialable, Milliseconds, Zone
-from hivewise.routing.interface import Answer
+from hivewise.routing.interface import Answer, Timed
 from hivewise.routing.messages import Message, Part, Question, Reading, Reply, Request, Seat
 
 
@@ -41,6 +41,8 @@ class ZoneCopy(Part, frozen=True):
     changes: list[Ready] = []
     asked: list[tuple[str, Reading]] = []
     """When each live expert was last asked whether its answers stand."""
+    timed: list[tuple[str, Reading, list[Timed]]] = []
+    """Each box that is timing vehicles there, when it was asked, and what it said."""
 
 
 class Copy(Message, tag=76):

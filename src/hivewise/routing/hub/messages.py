@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from hivewise.model.context import Context
 from hivewise.routing.greetings import Count, Milliseconds, Seat, Zone
-from hivewise.routing.interface import Answer
+from hivewise.routing.interface import Answer, Timed
 from hivewise.routing.messages import Ask, Leased, Message, Question, Reading, Request
 
 PROTOCOL: Final = 1
@@ -116,7 +116,26 @@ class Fetched(Message, tag=104):
     checked_by: Count
 
 
-Letter: TypeAlias = Store | Stored | Pull | Changes | Fetch | Fetched
+class HasNow(Message, tag=110):
+    """From a box that is timing vehicles in these zones, or has just ceased to."""
+
+    zones: list[Zone]
+
+
+class AskNow(Message, tag=111):
+    stamp: Reading
+    zones: list[Zone]
+
+
+class NowIs(Message, tag=112):
+    stamp: Reading
+    zone: Zone
+    roads: list[Timed]
+    earlier_ms: Milliseconds
+    """How long before the ask the box had looked."""
+
+
+Letter: TypeAlias = Store | Stored | Pull | Changes | Fetch | Fetched | HasNow | AskNow | NowIs
 
 
 class Post(Message, tag=105):

@@ -3,6 +3,7 @@
 serving.py, consulting.py, live.py    a question: to a keeper, at the keeper, to a live expert
 riders.py, intake.py                  phones' check-ins, and their deposits
 tables.py, merging.py                 what it keeps, and how it catches up
+timing.py                             roads' present times, from boxes to keepers
 """
 
 from collections.abc import Callable
@@ -30,6 +31,7 @@ from hivewise.routing.hub.merging import Merging
 from hivewise.routing.hub.riders import Riders
 from hivewise.routing.hub.serving import Serving
 from hivewise.routing.hub.tables import Tables
+from hivewise.routing.hub.timing import Timing
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, PRESENT_S
@@ -63,7 +65,8 @@ class Hub:
         answering = Answering(host, visits, expert, parts.depositing)
         self._live = live = Live(host, mesh, tables, ways, calls, answering)
         consulting = Consulting(host, hearing, tables, live, expert)
-        self._serving = Serving(host, mesh, tables, ways, calls, visits, consulting, expert)
+        self._timing = timing = Timing(host, mesh, keepers, ways)
+        self._serving = Serving(host, mesh, tables, ways, calls, visits, consulting, expert, timing)
         self._riders = Riders(host, links, mesh, keepers, hearing, tables, ways, intake, live)
         self.copies = HubCopies(
             parts, mesh, keepers, hearing, tables, ways, live, consulting, self._serving, answering
@@ -254,6 +257,8 @@ class Hub:
             return  # the mere offers that a volunteer was given must not replace phones' deposits
         if isinstance(letter, h.Stored):
             self._intake.on_stored(origin, letter)
+        elif isinstance(letter, h.HasNow | h.AskNow | h.NowIs):
+            self._timing.on_letter(origin, letter)
         else:
             self._agenda.chore(partial(self._repair, origin, letter), True)
 
@@ -299,6 +304,7 @@ class Hub:
             self.tables.place()
         self._deposit()
         self._intake.tick()
+        self._timing.tick()
         self.copies.tick()
         if now >= self._review_at:
             self._review_at = now + EPOCH_S / 2

@@ -14,6 +14,7 @@ from hivewise.routing.hub.messages import Passed
 from hivewise.routing.hub.query import Query
 from hivewise.routing.hub.table import Table
 from hivewise.routing.hub.tables import Tables
+from hivewise.routing.hub.timing import Timing
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Claim, Question, Reply
@@ -36,11 +37,11 @@ _STEP_S: Final = 0.015
 class Serving:
     def __init__(
         self, host: Host, mesh: Mesh, tables: Tables, ways: Ways, calls: Calls, visits: Visits,
-        consulting: Consulting, expert: Expert,
+        consulting: Consulting, expert: Expert, timing: Timing,
     ) -> None:  # fmt: skip
         self._host, self._agenda, self._mesh, self._tables = host, host.agenda, mesh, tables
         self._ways, self._calls, self._visits = ways, calls, visits
-        self._consulting, self._expert = consulting, expert
+        self._consulting, self._expert, self.timing = consulting, expert, timing
         self._register = register_of(host.city)
         self.forwards = 0
         self.ask_first: Callable[[Query, Passed, Callable[[Reply], None]], bool] = (
@@ -116,6 +117,8 @@ class Serving:
         if zone is None or question.register != self._register or question.slot >= SLOTS:
             done(refusal("no_route"))
             return
+        if zone in self.timing.zones:
+            done = partial(self.timing.add_now, zone, question, done)
         passed.known = [answer for answer in passed.known if is_sound(answer)]
         query = Query(passed, zone, self._expert.name_in(zone), own, deadline, done, self.judged)
         table, chosen = self._tables.kept(zone), bool(passed.seats) and passed.to == own

@@ -1,0 +1,119 @@
+"""How much of the typical time's error `now` removes, on real traffic.
+
+    python -m bench.model.now OBSERVATIONS.csv.gz
+    python -m bench.model.now TRIPS.csv.gz --extract MAP.osm.pbf    (as bench.rides.predicting)
+
+One box times every vehicle on every road. Each vehicle's time is forecast from those that had left
+the road some minutes before it entered. The typical time is the median of the road's others:
+those of the same hour and kind of day on other dates, or all of them in a set of under a week.
+"""
+
+import argparse
+import csv
+import datetime as dt
+import gzip
+from bisect import bisect_left
+from collections import defaultdict
+from functools import cache
+from math import exp, log
+from pathlib import Path
+
+import numpy as np
+
+from bench.rides.predicting import read_trips
+from hivewise.maps.osm import read_extract
+from hivewise.matching.course import finished
+from hivewise.matching.rides import match_ride
+from hivewise.matching.roads import Roads
+from hivewise.model.confidence import NORMAL_90
+from hivewise.model.now import factor_over, with_vehicles
+
+DAY_S = 86_400
+FEWEST = 6
+
+
+def read(path, extract=None):
+    """For each road, when its vehicles entered it and what they took."""
+    roads = defaultdict(list)
+    if extract is None:
+        with gzip.open(path, "rt") as file:
+            for row in csv.DictReader(file):
+                time = dt.datetime.fromisoformat(row["time"]).replace(tzinfo=dt.UTC)
+                roads[row["segment"]].append((time.timestamp(), float(row["seconds"])))
+        return roads
+    streets = Roads(read_extract(extract), "car")
+    for fixes in [fixes for fixes in read_trips(path) if len(fixes) > 1]:
+        points = [(fix.time.timestamp(), fix.lat, fix.lon) for fix in fixes]
+        for leg in finished(match_ride(streets, points, "car")):
+            if leg.seconds:
+                roads[leg.road.segment].append((leg.enters_s, leg.seconds))
+    return roads
+
+
+def typical(passings, by_hour):
+    """For each vehicle, the median and the spread of the others' log times, or None."""
+    times, logs = np.array([at for at, _ in passings]), np.log([s for _, s in passings])
+    days = times // DAY_S if by_hour else np.arange(len(times))
+    slots = by_hour * (times % DAY_S // 3600 + 24 * ((days + 3) % 7 > 4))
+
+    @cache
+    def others(slot, day):
+        if len(rest := logs[(slots == slot) & (days != day)]) < FEWEST:
+            return None
+        low, middle, high = np.quantile(rest, [0.1, 0.5, 0.9]).tolist()
+        return middle, min((high - low) / (2 * NORMAL_90), 1.0)
+
+    return list(map(others, slots.tolist(), days.tolist()))
+
+
+def forecasts(passings, usual, aheads_s, vehicles):
+    """For each vehicle: when it entered, its log delay, and each forecast of that."""
+    level, waiting, times, levels = None, [], [], [None]
+    for left_at, seconds in sorted((at + seconds, seconds) for at, seconds in passings):
+        level, waiting = with_vehicles(level, waiting + [(left_at, seconds)] * vehicles, left_at)
+        times.append(left_at)
+        levels.append(level)
+
+    def said(at, ahead_s, middle, spread):
+        level = levels[bisect_left(times, at - ahead_s)]
+        if (now := level and level.as_of(at - ahead_s)) is None:
+            return 0.0
+        ratio = now.seconds / exp(middle)
+        return log(factor_over(ratio, spread, now.vehicles, now.age_ms / 1000, ahead_s))
+
+    return [
+        (at, log(seconds) - known[0], *[said(at, ahead_s, *known) for ahead_s in aheads_s])
+        for (at, seconds), known in zip(passings, usual, strict=True)
+        if known
+    ]
+
+
+def report(name, delay, said):
+    error, left, jam = abs(delay), abs(delay - said), delay >= log(1.5)
+    alarms = delay[said >= log(1.3)]
+    print(
+        f"{name}: error {error.mean():.1%}, of which {1 - left.mean() / error.mean():.2%} goes, and"
+        f" {1 - left[jam].mean() / error[jam].mean():.1%} for vehicles at 1.5 times or more;"
+        f" {len(alarms)} alarms, {(alarms < log(1.1)).sum()} false"
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("observations", type=Path)
+    parser.add_argument("--extract", type=Path)
+    parser.add_argument("--vehicles", type=int, default=1, help="how many each row stands for")
+    options = parser.parse_args()
+    roads, minutes = read(options.observations, options.extract).values(), (0, 5, 15)
+    times = [at for passings in roads for at, _ in passings]
+    by_hour, aheads_s = max(times) - min(times) > 7 * DAY_S, [60 * m for m in minutes]
+    each = [forecasts(one, typical(one, by_hour), aheads_s, options.vehicles) for one in roads]
+    rows = np.array([row for road in each for row in road])
+    rows = rows[rows[:, 0] > max(times) - 7 * DAY_S]
+    print(f"{len(rows):,} vehicles in the last week")
+    for place, ahead in enumerate(minutes):
+        report(f"{ahead:2} minutes ahead", rows[:, 1], rows[:, 2 + place])
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,100 @@
+"""How long a road takes at present, from the vehicles that a fog box has just timed.
+
+Each vehicle joins one batch, and a batch gives one rounded *level*. All that is published comes
+from the levels, so comparing successive values shows no more than those. journal/now.md has the
+measurements behind the constants.
+"""
+
+from math import exp, log
+from typing import Annotated, Final
+
+import msgspec
+
+from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
+from hivewise.model.posterior import STEP
+
+LASTS_S: Final = 900.0
+"""A vehicle that left the road longer ago starts nothing, and a road this quiet has no `now`."""
+AHEAD_S: Final = 1800.0
+"""It says nothing of a leg that begins later than this."""
+FIRST_BATCH: Final = 5
+_GRID: Final = 0.1  # in log time, as are the next three
+_LONE: Final = 0.2
+"""A batch's slowest counts as at most this far behind the next, so that one long wait is hidden."""
+_LEAP: Final = 0.55
+"""A level this far from the earlier ones replaces them: a jam has begun, or has cleared."""
+_USUAL: Final = 0.1
+"""Even a steady road strays by this much with no lasting cause."""
+_TOGETHER: Final = 2.0
+"""Vehicles that follow each other share their luck, so it takes this many to be worth one."""
+_FADE_S: Final = 900.0
+_MOST_VEHICLES: Final = 24
+"""All earlier levels weigh at most as much as these, so a busy road follows a change too."""
+
+Passing = tuple[float, float]
+"""When a vehicle left the road, and the seconds that it took."""
+
+
+class Now(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    seconds: Annotated[float, msgspec.Meta(ge=MIN_SECONDS / 2, le=2 * MAX_SECONDS)]
+    vehicles: Annotated[int, msgspec.Meta(ge=1, le=1 << 20)]
+    """How many it is worth. Earlier ones count for less."""
+    age_ms: Annotated[int, msgspec.Meta(ge=0, le=1 << 40)]
+    """Since its last batch."""
+    node: str = ""
+
+
+class Level(msgspec.Struct, frozen=True, gc=False):
+    """One road's batches so far. Times are by any clock that nobody can set."""
+
+    log_s: float
+    vehicles: float
+    at: float
+
+    def as_of(self, at: float) -> Now | None:
+        if at >= self.at + LASTS_S:
+            return None
+        seconds = float(f"{exp(self.log_s):.3g}")
+        return Now(seconds, round(self.vehicles), int(1000 * max(at - self.at, 0.0)))
+
+
+def with_vehicles(
+    level: Level | None, waiting: list[Passing], at: float
+) -> tuple[Level | None, list[Passing]]:
+    """The level once these are in batches, and those of them that are too few for one."""
+    waiting = sorted([one for one in waiting if at < one[0] + LASTS_S], key=lambda one: one[0])
+    if level is not None and at >= level.at + LASTS_S:
+        level = None
+    if len(waiting) < (FIRST_BATCH if level is None else STEP):
+        return level, waiting
+    start = 0
+    for end in range(STEP + len(waiting) % STEP, len(waiting) + 1, STEP):
+        level, start = _with_batch(level, waiting[start:end], at), end
+    return level, []
+
+
+def _with_batch(before: Level | None, batch: list[Passing], at: float) -> Level:
+    logs = sorted([log(seconds) for _, seconds in batch])
+    logs[-1] = min(logs[-1], logs[-2] + _LONE)
+    # Whole minutes, or its age would say when the last vehicle left.
+    left_at = at - max(at - batch[-1][0], 0.0) // 60 * 60
+    new = Level(round(sum(logs) / len(logs) / _GRID) * _GRID, len(logs), left_at)
+    if before is None or (abs(new.log_s - before.log_s) > _LEAP and left_at > before.at - 60):
+        return new
+    latest = max(new.at, before.at)
+    old, added = (one.vehicles * exp((one.at - latest) / _FADE_S) for one in (before, new))
+    log_s = (old * before.log_s + added * new.log_s) / (old + added)
+    return Level(log_s, min(old + added, _MOST_VEHICLES), latest)
+
+
+def factor_over(ratio: float, spread: float, vehicles: int, age_s: float, ahead_s: float) -> float:
+    """What to multiply a typical time by, for a leg that begins `ahead_s` after the present.
+
+    `ratio` is `now` over that time, and `spread` the deviation of the road's log times.
+    A difference that chance could explain counts for nothing, and a large one nearly in full.
+    """
+    delay, chance = log(ratio), _USUAL**2 + spread**2 * _TOGETHER / vehicles
+    if delay * delay <= chance or not -LASTS_S < ahead_s < AHEAD_S:
+        return 1.0
+    left = exp(-age_s / _FADE_S) * (1 - max(ahead_s, 0.0) / AHEAD_S)
+    return exp((delay - chance / delay) * left)

@@ -1,0 +1,88 @@
+"""The roads on which this device has just timed vehicles. It is all in memory.
+
+An observation is dated against the clock of the machine that made it, once, as it arrives. From
+then on it ages by a clock that nobody can set.
+"""
+
+import time
+from collections.abc import Callable, Iterable, Iterator
+from datetime import timedelta
+from typing import Final
+
+from hivewise.model.calendar import Calendar
+from hivewise.model.context import MODES, Mode
+from hivewise.model.now import LASTS_S, Level, Passing, with_vehicles
+from hivewise.node.store.freshness import uptime_s
+from hivewise.node.store.trip import Trip, microseconds
+from hivewise.routing.interface import Timed
+
+_AHEAD_S: Final = 120.0
+"""A sensor's clock may be this far ahead of its box's."""
+_LONGEST: Final = timedelta(hours=4)
+"""Most of an import began longer ago than this, and is passed over quickly."""
+
+_Key = tuple[int, int]
+
+
+class Timing:
+    def __init__(self) -> None:
+        self._levels: dict[_Key, Level] = {}
+        self._waiting: dict[_Key, list[Passing]] = {}
+        self._rows: dict[_Key, tuple[int, float]] = {}
+        """The first row that may count on each road, and when its last came."""
+        self._sweep_at = 0.0
+
+    def add(
+        self, new: Iterable[Trip], calendar: Calendar, mode: Mode | None,
+        private: Callable[[int], bool],
+    ) -> None:  # fmt: skip
+        """`mode` is for those that have none."""
+        at, touched = uptime_s(), set[_Key]()
+        if at >= self._sweep_at:
+            self._sweep_at = at + LASTS_S
+            self._drop([key for key, (_, last) in self._rows.items() if at >= last + LASTS_S])
+        for trip, ago_s in _fresh(new, calendar):
+            if not private(trip.segment):
+                touched.add(key := _key(trip, mode))
+                self._waiting.setdefault(key, []).append((at - ago_s, trip.seconds))
+                self._rows[key] = self._rows.get(key, (trip.number, at))[0], at
+        for key in touched:
+            level, self._waiting[key] = with_vehicles(self._levels.get(key), self._waiting[key], at)
+            if level is not None:
+                self._levels[key] = level
+
+    def erase(self, trips: Iterable[Trip], mode: Mode | None) -> None:
+        """Their roads start afresh. A time worked out again without one vehicle would show it."""
+        for trip in trips if self._rows else ():
+            if (key := _key(trip, mode)) in self._rows and trip.number >= self._rows[key][0]:
+                self._drop([key])
+
+    def _drop(self, keys: list[_Key]) -> None:
+        for key in keys:
+            del self._rows[key], self._waiting[key]
+            self._levels.pop(key, None)
+
+    def roads(self, private: Callable[[int], bool]) -> list[Timed]:
+        """Any thread may call this."""
+        at = uptime_s()
+        return [
+            (segment, mode, now)
+            for (segment, mode), level in self._levels.copy().items()
+            if (now := level.as_of(at)) is not None and not private(segment)
+        ]
+
+
+def _key(trip: Trip, mode: Mode | None) -> _Key:
+    told = trip.mode if trip.mode in MODES else None  # an erased row may be damaged
+    return trip.segment, MODES.index(told or mode or "car")
+
+
+def _fresh(trips: Iterable[Trip], calendar: Calendar) -> Iterator[tuple[Trip, float]]:
+    """Each with how long ago its vehicle left the road."""
+    unix_s = time.time()
+    earliest = microseconds(calendar.local(unix_s).replace(tzinfo=None) - _LONGEST)
+    for trip in trips:
+        if trip.time >= earliest and not trip.paused:
+            began_ago_s = unix_s - calendar.unix_s(trip.observation().time)
+            if -_AHEAD_S <= began_ago_s < trip.seconds + LASTS_S:
+                yield trip, max(began_ago_s - trip.seconds, 0.0)

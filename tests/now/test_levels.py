@@ -1,0 +1,126 @@
+"""What a box makes of the vehicles that it has just timed, and what a trip makes of that."""
+
+import datetime as dt
+import time
+from math import exp, log
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from hivewise import Erasure, Now, Observation, Reply
+from hivewise.api.trips import ask_arrival, ask_trip
+from hivewise.lab.sim.story import grid_city
+from hivewise.model.now import LASTS_S, factor_over, with_vehicles
+from hivewise.node.store import timing
+from hivewise.node.store.store import Store
+
+NOON = dt.datetime(2027, 1, 4, 12)
+NOON_S = NOON.replace(tzinfo=dt.UTC).timestamp()
+
+
+def said(times_s, gap_s=10):
+    """After each vehicle in turn."""
+    level, waiting, values = None, [], []
+    for n, seconds in enumerate(times_s):
+        level, waiting = with_vehicles(level, [*waiting, (n * gap_s, seconds)], n * gap_s)
+        values.append(level and level.as_of(n * gap_s))
+    return [now and now.seconds for now in values]
+
+
+@pytest.mark.parametrize("before", [0, 3, 4, 5, 6, 7, 100, 101, 102])
+@pytest.mark.parametrize(("was_s", "is_s"), [(50, 150), (150, 50)])
+def test_a_threefold_change_shows_by_its_fifth_vehicle(before, was_s, is_s):
+    assert said([was_s] * before + [is_s] * 5)[-1] == pytest.approx(is_s, rel=0.2)
+
+
+def test_it_takes_five_vehicles_to_begin_and_three_more_to_move():
+    values = said([50] * 5 + [70] * 3)
+    assert values[:4] == [None] * 4 and values[4] == values[6] < values[7]
+    assert said([50] * 20, gap_s=LASTS_S / 4) == [None] * 20
+
+
+def test_one_long_wait_does_not_show():
+    for place in range(11):
+        slow, parked = ([50] * place + [wait_s] + [50] * 10 for wait_s in (65, 900))
+        assert said(slow) == said(parked)
+
+
+def test_a_reader_who_knows_every_other_vehicle_is_still_left_with_a_wide_range():
+    random = Random(1)
+    for _ in range(30):
+        times_s, place = [random.lognormvariate(4, 0.2) for _ in range(14)], random.randrange(14)
+        others = [times_s[place] * exp(step / 50) for step in range(-25, 26)]
+        seen = said(times_s)
+        fit = [s for s in others if said([*times_s[:place], s, *times_s[place + 1 :]]) == seen]
+        assert log(max(fit) / min(fit)) > 0.11
+
+
+@pytest.fixture
+def box(tmp_path, monkeypatch):
+    monkeypatch.setattr(time, "time", lambda: NOON_S)
+    store = Store(tmp_path, grid_city(), NOON.date())
+    yield store
+    store.close()
+
+
+def vehicles(road=7, ago_s=200, count=6):
+    times = [NOON - dt.timedelta(seconds=ago_s + n) for n in range(count)]
+    return [Observation(road, at, "clear", 200.0, f"{road} {at:%H:%M:%S}") for at in times]
+
+
+def timed(store):
+    return {(road, mode): now.seconds for road, mode, now in store.timed()}
+
+
+def test_only_new_vehicles_that_have_just_passed_count(box):
+    paused = [replace(one, paused=True) for one in vehicles(3)]
+    bikes = [replace(one, mode="bike") for one in vehicles(5)]
+    box.add([vehicles(1, ago_s=1200), vehicles(2, ago_s=-600), paused, vehicles(4, count=3), bikes])
+    box.add([vehicles(4, count=3), vehicles(6, ago_s=0), vehicles(7)])
+    assert timed(box) == {(5, 2): 200, (6, 0): 200, (7, 0): 200}
+
+
+def test_it_ages_by_a_clock_that_nobody_can_set(box, monkeypatch):
+    box.add([vehicles()])
+    monkeypatch.setattr(time, "time", lambda: NOON_S + 7200)
+    assert timed(box)
+    monkeypatch.setattr(time, "time", lambda: NOON_S - 7200)
+    later = timing.uptime_s() + LASTS_S
+    monkeypatch.setattr(timing, "uptime_s", lambda: later)
+    assert not timed(box)
+
+
+def test_an_erase_starts_afresh_the_roads_on_which_its_vehicles_counted(box):
+    box.add([vehicles(8, ago_s=7200), vehicles(7), vehicles(8), vehicles(9, count=4)])
+    box.erase(Erasure(ids=["7 11:56:40", "8 10:00:00", "9 11:56:40"]))
+    box.add([vehicles(road, ago_s=100, count=4) for road in (7, 9)])
+    assert timed(box) == {(8, 0): 200}
+
+
+def test_a_difference_that_chance_explains_moves_no_leg():
+    assert factor_over(1.2, 0.3, 5, 0, 0) == 1
+    assert 2.5 < factor_over(3, 0.2, 5, 0, 0) < 3
+
+
+async def all_jammed(contexts):
+    reply = Reply(1, "answer", [], None, 50.0, 45.0, 55.0, now=Now(200.0, 0, 24, "box"))
+    return dict.fromkeys(contexts, reply)
+
+
+async def test_a_jam_fades_over_a_routes_first_half_hour():
+    route = list(grid_city().segments.values())[:40]
+    trip = await ask_trip(route, NOON, "clear", all_jammed, present_s=NOON_S)
+    times_s = [leg.seconds for leg in trip.legs]
+    assert times_s[0] > 190 and times_s[-1] == 50 and times_s == sorted(times_s, reverse=True)
+    for leg in trip.legs:
+        assert (leg.seconds > 50) == (leg.enters < NOON + dt.timedelta(minutes=30))
+
+
+async def test_a_jam_brings_forward_only_a_departure_that_is_at_hand():
+    route, leads = list(grid_city().segments.values())[:2], []
+    for minutes in 8, 120:
+        end = NOON + dt.timedelta(minutes=minutes)
+        trip = await ask_arrival(route, end, "clear", all_jammed, present_s=NOON_S)
+        leads.append((end - trip.leave_at).total_seconds())
+    assert leads[0] > 300 and leads[1] < 130
