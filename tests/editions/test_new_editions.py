@@ -52,13 +52,20 @@ async def warns(client, text):
 @pytest.mark.long
 async def test_under_load_a_new_edition_changes_only_the_roads_that_changed(town):
     """The new export also numbers its rows anew, so that each old id is another road in it."""
+
+    async def all_have_joined():
+        boxes = [await nodes[name].status() for name in ("box", "box1", "box2")]
+        return all((now.gauges["hubs"], now.gauges["hubs_missing"]) == (3, 0) for now in boxes)
+
     processes, nodes, join = [], {}, {}
     for name in ("box", "box1", "box2", "expert", "rider"):
         kind = {"kind": "fog"} if "box" in name else {"made_up_trips": True}
         process, nodes[name] = await town.spawn(town.configure(name, **join, **kind))
         processes.append(process)
         if not join:
-            join = {"seeds": ((await nodes[name].init()).advertised,)}
+            join = {"seeds": ((await nodes[name].status()).advertised,)}
+    await eventually(all_have_joined)
+    await nodes["box"].init()  # a box that came much later would label for two minutes
     truth = {road: 20 * 1.04 ** (road % 25) for road in range(1, 101, 2)}
     await nodes["expert"].observe([t for road, s in truth.items() for t in trips(road, s)])
     for client in nodes.values():
