@@ -37,13 +37,14 @@ def rush(day, hour, seconds=150, count=6):
     return [Observation(1, at + dt.timedelta(minutes=n), "rain", seconds + n) for n in range(count)]
 
 
-async def boxes(town, count=2):
+async def boxes(town, count=2, init=True):
     """The first knows segment 2. Returns it, and the settings with which others join."""
     node, first = await town.start("box")
-    await first.init()
     await first.observe(trips(2))
     for n in range(1, count):
         await town.start(f"box{n}", seeds=(node.peer,), kind="fog")
+    if init:  # last, since a box that starts much later labels for two minutes
+        await first.init()
     return first, {"seeds": (node.peer,), "made_up_trips": True}
 
 
@@ -106,9 +107,10 @@ async def test_a_phone_s_trips_answer_for_the_hour_and_day_that_the_boxes_say(
 async def test_boxes_that_differ_warn_and_vouch_for_no_other_hour_or_day(
     town, setting, hour, asked_on
 ):
-    box, join = await boxes(town)
+    box, join = await boxes(town, init=False)
     _, rider = await town.start("rider", **join)
     _, expert = await town.start("expert", kind="fog", **join, **OTHERS[setting])
+    await box.init()
     await expert.observe(rush(FRIDAY, hour))
     await warned(expert, setting)
     await warned(box, setting)
@@ -125,8 +127,9 @@ async def test_boxes_that_differ_warn_and_vouch_for_no_other_hour_or_day(
 
 @pytest.mark.long
 async def test_a_holiday_to_come_that_one_box_lacks_labels_only_that_date(town):
-    box, join = await boxes(town, 1)
+    box, join = await boxes(town, 1, init=False)
     _, other = await town.start("other", **join, kind="fog", holidays=(TUESDAY,))
+    await box.init()
     _, rider = await town.start("rider", **join)
     await warned(box, str(TUESDAY))
     for asker in (box, other, rider):
