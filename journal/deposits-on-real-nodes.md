@@ -59,14 +59,35 @@ Four copies of the test with killed boxes in `tests/cluster/test_deposits.py` pa
 - The test first looked in the boxes' files for the erased time, 44.5 s, and found it. It was in a row still in force. It now looks for the answer's tag.
 - Leaving the network was taken to be enough for a suspension. Keepers answer for a phone that has left, so it now withdraws first.
 
+## Taking a deposit back
+
+`tests/deposits/test_real_nodes.py` plays each control online and offline, and across a restart.
+
+| Problem | Chosen | Not chosen |
+| --- | --- | --- |
+| A suspension that had no receipt in 5 s was never sent again, so the deposit stood for three days. | The phone keeps its router, with an empty model and no questions, until the receipt comes. It does so again at each start. | Joining briefly every few minutes would miss the 10 s in which an online phone must be heard. |
+| An app may be frozen just after an erase. | A phone's controls wait up to 2 s for the receipt, and then say until when the old answers may be served. | Waiting at a stop does nothing for a freeze. |
+| A rider turns deposits off. | The node starts a new router on the same file, whose offers replace the deposits. Questions are refused for about 0.3 s. | A switch inside the router would be a second way to change its terms. |
+| A phone's disk is full, and a zone must be noted before it is sent. | It removes the file's note, which takes no room, and sends. If it stops before it can write, it counts as restored. | Waiting kept the erase from the keepers. |
+| A keeper's disk is full, and a withdrawn figure must go in a minute. | It overwrites the value with bytes that no reader takes. After a crash, only that zone is unsound. | Zeros would look like damage, and cost the whole file. Room held in reserve runs out. |
+| A crash between the router's memory and its note looked like a restore, and cost a keeper its file. | A keeper goes by that file's own note. | Moving the memory into the file would lose what 0.6.0 left in it. |
+
+Rows lay in their order of arrival, which put one phone's aliases side by side. A keeper now sorts its file within an hour of a write.
+
+Turning deposits off and on again showed a fault that no simulated story had: the phone took its last live record for a deposit, and sent nothing.
+
+## The upgrade from 0.6.0
+
+The two releases do not link, and 0.6.0 cannot be taught to label. Its boxes vouch while they hear over a quarter of the list. So the old advice, to move half of the boxes first,
+gave poor answers with no label on both sides. Now three quarters move first, which makes the rest label. The new ones label while an old one answers their pings.
+
+`python -m bench.audit.upgrade` ran once, compiled, with four boxes and eight phones. Half-way, for 330 s, each side was asked about a road whose best expert was on the other.
+All 1,280 replies were labelled. Labels ended 150 s after the last box moved, with no `init`. Its first run crashed a box as it read 0.6.0's memory, in compiled code only.
+
 ## What is left
 
-- A suspension that gets no receipt in 5 s is not sent again. The status gives `shared_until`, a whole lease from then or from the node's start.
-- A node that is stopped just after an erase does not wait for the receipt. It withdraws at its next start.
-- Setting `deposit_s` back to 0 withdraws nothing, and leaves the file. `live` is a setting, and not yet a rider's switch.
-- The router can give the reason `upgrade_required`, which the client does not know.
-- A keeper whose disk is full keeps a withdrawn figure there until it can write the withdrawal.
-- A crash between writing the router's memory and its note counts as a restore, so that keeper drops a sound file.
-- A restored phone knows only the zones of its backup. The rollback of a whole disk image is not noticed.
-- Packed devices have no disks, so the lab refuses deposits for them.
-- Not tried: mobile links on real processes, several machines, a real loss of power and a really full disk. The tests cut the file short and make its sync fail.
+- A box that is suspended waits only 2 s for its receipts. Its offers lapse within 250 s.
+- A rider's choice of `live` is lost with the data folder. The phone then shares nothing until it is told to.
+- A keeper that restarts within an hour of a write sorts its file only an hour after its next one.
+- The rollback of a whole disk image is not noticed.
+- Not tried: several machines, a real loss of power, and a keeper whose disk is really full. The tests cut the file short and make its writes fail.

@@ -37,4 +37,6 @@ one platform.
 
 Editions, format 5 and a second router took the node alone to 40.8 MB on Python 3.15. Our own code is 6.6 MB of that, with its bytecode.
 Leaving out the router for deposits, which only the lab runs so far, saves 0.7 MB, and the authority, which no app runs, about 0.2 MB.
-Dropping `prometheus-client` would save 0.6 MB, at the cost of `/metrics`, so it stays. That router must come back when it replaces the first.
+
+That router has since replaced the first, and GPS matching has come in. The room came from `prometheus-client`, 0.6 MB, which is now an extra, since nothing scrapes a phone.
+Writing its format by hand took no more lines than using it (`56dd9e47`), but a format is better left to its library.

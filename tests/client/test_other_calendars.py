@@ -17,9 +17,10 @@ from hivewise.node.editions.notices import Notices
 from hivewise.node.runtime import planning
 from hivewise.node.runtime.assembly import serve
 from hivewise.node.runtime.desk import Batch, Desk
+from hivewise.routing import rule
 from hivewise.routing.calls import Calls
 from hivewise.routing.neighbours import Links
-from tests.client.town import MONDAY, answered, eventually, trips
+from tests.client.town import MONDAY, answered, eventually, rest, trips
 from tests.editions.publishing import all_hold, hand_to
 
 FRIDAY = MONDAY - dt.timedelta(3)
@@ -325,9 +326,7 @@ async def test_a_reply_that_overtakes_the_news_of_a_holiday_is_not_vouched_for(
         while held:
             held.pop(0)()
 
-    async def rests():
-        return not node.device.status().neighbours
-
+    monkeypatch.setattr(rule, "ACTIVE_S", 0.0)  # so that it is idle as soon as it has asked
     held, replies, take = [], [None], Calls.on_reply
     monkeypatch.setattr(Links, "on_hello", held_back(Links.on_hello))
     monkeypatch.setattr(Notices, "on_notice", held_back(Notices.on_notice))
@@ -340,7 +339,7 @@ async def test_a_reply_that_overtakes_the_news_of_a_holiday_is_not_vouched_for(
         if restarts:
             await running.aclose()
         else:
-            await eventually(rests, within_s=90)
+            await rest(node)
         town.configure("box", holidays=(TUESDAY,))
         await box.reload()
         replies.clear()

@@ -50,6 +50,20 @@ async def answered(client, segment=1):
     return await eventually(check)
 
 
+async def rest(node):
+    """An idle phone forgets its links without a word, as it does after a long freeze."""
+
+    async def is_idle():
+        return node.device.status().settled
+
+    await eventually(is_idle)
+    links = node.device.desk.router.parts.links
+    with node.device.driver:
+        for link in list(links.all.values()):
+            link.heard_at -= 3600
+            links.endpoint.drop(link)
+
+
 class Town:
     """Segments 1 to 100 lie in a row, 100 m apart."""
 

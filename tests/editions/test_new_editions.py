@@ -14,7 +14,7 @@ from hivewise.maps import mapfile
 from hivewise.node.editions import shelf
 from hivewise.pki.authority import Authority
 from hivewise.pki.edition import edition_in
-from tests.client.town import MONDAY, answered, eventually, trips
+from tests.client.town import MONDAY, answered, eventually, rest, trips
 from tests.editions.publishing import (
     JOINED,
     ROADS,
@@ -278,11 +278,10 @@ async def test_a_split_in_a_box_s_own_csv_keeps_the_road_s_trips(town, box):
 
 @pytest.mark.long
 async def test_a_resting_phone_calls_for_the_edition_when_its_app_names_a_new_road(town):
-    async def rests():
-        return not (await phone.status()).neighbours
-
-    box, phone = await box_and_phone(town)
-    await eventually(rests, within_s=90)
+    node, box = await town.start("box")
+    await box.init()
+    resting, phone = await town.start("phone", seeds=(node.peer,), made_up_trips=True)
+    await rest(resting)
     await publish(town, SPLIT)
     number = await hand_to(town, "box", box)
     with pytest.raises(BadRequest, match="not among"):
