@@ -99,7 +99,7 @@ class HubCopies:
         if zone in self._tables.all:
             self._heat[zone] = self._heat.get(zone, 0.0) + 1 / _HEAT_S
             self._lending.add(zone, (context_of(question.segment, question.slot), question.exit))
-        if zone in self._referred:
+        if zone in self._referred or self._load.is_full:
             self._refer(link)
 
     def _refer(self, link: Neighbour) -> None:
@@ -140,10 +140,12 @@ class HubCopies:
                 self._learn(referral)
 
     def _learn(self, referral: Referral) -> None:
-        known = referral.keeper in self._referrals or referral.keeper == self._mesh.seat
-        if known or len(self._referrals) < _MOST_REFERRALS:
+        known = referral.keeper in self._referrals
+        if known or referral.keeper == self._mesh.seat or len(self._referrals) < _MOST_REFERRALS:
             self._referrals[referral.keeper] = referral, self._agenda.now + PRESENT_S
             self._referred.update(referral.zones)
+            for link in list(self._told) if self._load.is_full and not known else ():
+                self._refer(link)  # they are paced, and so would ask again only slowly
 
     # The tick
 
@@ -155,6 +157,9 @@ class HubCopies:
         self._heat = {zone: rate * kept for zone, rate in self._heat.items() if rate > 1}
         if (own := recruiting.referral()) is not None:
             self._learn(own)
+            for link in self._mesh.peers if self._load.is_full else ():
+                if link.usable and load_of(link, now) >= FILLING:
+                    self._refer(link)
         if now < self._review_at:
             return
         self._review_at = now + WANT_S

@@ -23,8 +23,10 @@ from hivewise.routing.rule import Hearing
 
 _CONTEXTS: Final = 512
 """A copy has so many of a zone's best known contexts, and so many others that have been asked."""
-_BATCH: Final = 500
-"""About so many replies are made in one tick, or sent in one message."""
+_TIERS: Final = 12, 6, 3, 2
+"""Contexts with so many experts draw most of the questions, so every zone's are sent first."""
+_BATCH: Final = 800
+"""About so many replies are made in one tick, and a quarter of that is sent in one message."""
 _BACKLOG_BYTES: Final = 30_000
 _BEAT_S: Final = 0.2
 """The least time between two messages to a borrower, or two makings of a zone's replies."""
@@ -38,8 +40,8 @@ class Borrower:
     def __init__(self, run: int) -> None:
         self.run, self.demand = run, 0
         self.zones: list[int] = []
-        self.has: dict[int, tuple[_Lent, int]] = {}
-        """For each zone, the last change that it was sent."""
+        self.has: dict[int, tuple[_Lent, int, int]] = {}
+        """For each zone, the last change that it was sent, and how many tiers."""
         self.heard_at = self.sent_at = -inf
         self.ahead_s = 0.0
         """Its clock is at least this far ahead."""
@@ -48,8 +50,8 @@ class Borrower:
 class _Lent:
     def __init__(self, table: Table) -> None:
         self.table = table
-        self.replies: dict[Key, tuple[int, Ready]] = {}
-        """Each after the number of the change that made it."""
+        self.replies: dict[Key, tuple[int, int, Ready]] = {}
+        """Each after the number of the change that made it, and its tier."""
         self.asked_for: dict[Key, None] = {}
         self.experts: dict[Held, Watched] = {}
         self.changes = 0
@@ -121,9 +123,7 @@ class Lending:
 
     def _make(self, lent: _Lent) -> None:
         rows, earlier, old = lent.table.rows, lent.experts, lent.replies
-        # The best known few draw most of the questions, so every zone's are sent first.
-        most = _CONTEXTS if lent.changes else min(len(rows), _CONTEXTS) // 4 + 1
-        best = nlargest(most, rows, key=lambda context: len(rows[context].offers))
+        best = nlargest(_CONTEXTS, rows, key=lambda context: len(rows[context].offers))
         keys: dict[Key, None] = {(context, None): None for context in best} | lent.asked_for
         lent.experts, lent.changes = {}, lent.changes + 1
         for expert in earlier.values():
@@ -139,10 +139,12 @@ class Lending:
                     ready = Ready(
                         segment, slot, key[1], reply, [(a.node, a.version) for a in behind]
                     )
-            if old[key][1] != ready if key in old else ready.reply is not None:
-                old[key] = lent.changes, ready
-        lent.made_at = self._agenda.now
-        lent.made_from = self._sources(lent) if most == _CONTEXTS else None
+            if key in old and old[key][2] != ready:
+                old[key] = lent.changes, old[key][1], ready
+            elif key not in old and ready.reply is not None:
+                offers = len(rows[key[0]].offers)
+                old[key] = lent.changes, sum([offers < least for least in _TIERS]), ready
+        lent.made_at, lent.made_from = self._agenda.now, self._sources(lent)
 
     def _has_heard(self, lent: _Lent, context: int, earlier: dict[Held, Watched]) -> bool:
         """Whether the keeper would ask no live expert before it replied. It notes them all."""
@@ -161,23 +163,31 @@ class Lending:
         return heard
 
     def _send(self, link: Neighbour, borrower: Borrower) -> None:
-        now, hearing, room, zones = self._agenda.now, self._hearing, _BATCH, []
+        now, hearing, room, zones = self._agenda.now, self._hearing, _BATCH // 4, []
         # A hub that answers from a copy is a witness, as it would be if it relayed the question.
         trusted = link.member is None or hearing.has_been_with(link.member.seat, now)
         had, borrower.has, ahead_s = borrower.has, {}, borrower.ahead_s
-        for lent in [self._lent[zone] for zone in borrower.zones if zone in self._lent]:
-            zone = lent.table.zone
-            source, since = had.get(zone, (lent, 0))
+        wanted = [zone for zone in borrower.zones if zone in self._lent]
+        for zone in sorted(wanted, key=lambda zone: had[zone][2] if zone in had else 0):
+            lent = self._lent[zone]
+            source, since, tiers = had.get(zone, (lent, 0, 0))
             if source is not lent or not lent.changes or (room <= 0 and not since):
                 continue
-            replies = lent.replies.values() if since < lent.changes else ()
-            changes = [ready for change, ready in replies if change > since]
+            more = room > 0 and tiers <= len(_TIERS)
+            changes = [
+                ready
+                for change, tier, ready in (
+                    lent.replies.values() if more or since < lent.changes else ()
+                )
+                if (tier < tiers and change > since) or (more and tier == tiers)
+            ]
             fresh = [(node, at) for node, at in lent.asked if now < at + LEASE_S]
             asked = [(node, int((at + ahead_s) * 1000)) for node, at in fresh]
             watermark = int((lent.stood_at + ahead_s) * 1000)
             words = self._timing.zones.get(zone, {}).values()
             timed = [(one.node, int((one.asked_at + ahead_s) * 1000), one.roads) for one in words]
             zones.append(ZoneCopy(zone, watermark, trusted, changes, asked, timed))
-            borrower.has[zone], room = (lent, lent.changes), room - len(changes)
-        borrower.sent_at = now if room > 0 else -inf
+            borrower.has[zone], room = (lent, lent.changes, tiers + more), room - len(changes)
+        filled = all(tiers > len(_TIERS) for _, _, tiers in borrower.has.values())
+        borrower.sent_at = now if filled else -inf
         link.send(Copy(borrower.run, zones, in_ms(self._host.settings.lease_s)))
