@@ -351,11 +351,17 @@ class Route(Request, tag=74):
     """Each after its leg's place."""
     attempt: Attempt | None = None
 
+    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
+        return ((-1, answer) for _, answer in self.own)
+
 
 class Replies(Message, tag=75):
     """To some of a route's legs. They come as their keepers answer."""
 
     replies: list[Reply]
+
+    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
+        return (told for reply in self.replies for told in reply.disclosures())
 
 
 FROZEN: Final[tuple[type[Message], ...]] = (

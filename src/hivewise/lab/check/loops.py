@@ -31,6 +31,8 @@ _HELD_UP_S: Final = PAGING_S + RADIO_WAKE_S
 _LOST_ASKS: Final = 2 * PHONE_LOSS
 """The share of packets that is lost between two phones."""
 _BY_CHANCE: Final = 0.001
+_LENT_S: Final = 20.0
+"""How long copies outlast the surge of a random schedule."""
 
 
 class Journeys:
@@ -188,6 +190,11 @@ class Journeys:
         scores = self._scores
         young = (scores.age_s > 0) & (scores.age_s < scores.wait_s)
         unexplained = self._from_afar & young & ~self._node_recorded
+        for event in self._run.timeline.events:  # a keeper renews the leases of the copies it lends
+            if event.action == "surge":
+                ends_s = [e.at_s for e in self._run.timeline.events if e.action == "end_surge"]
+                until_s = min([at_s for at_s in ends_s if at_s > event.at_s]) + _LENT_S
+                unexplained &= (scores.asked.due_s < event.at_s) | (scores.asked.due_s > until_s)
         window = scores.asked.due_s - scores.age_s, scores.column("replied_s") - scores.age_s
         alone = self._unprompted(unexplained, window, self._run.zones(scores.asked.context))
         return found(alone, scores.describe)

@@ -4,7 +4,7 @@
 from collections.abc import Iterator
 from typing import Final
 
-from hivewise.model.context import Context, context_of
+from hivewise.model.context import Context
 from hivewise.routing.greetings import Count, Dialable, Milliseconds, Zone
 from hivewise.routing.interface import Answer, Timed
 from hivewise.routing.messages import Message, Part, Question, Reading, Reply, Request, Seat
@@ -56,8 +56,8 @@ class Copy(Message, tag=76):
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
         for zone in self.zones:
             for one in zone.changes:
-                if one.reply is not None and one.reply.answer is not None:
-                    yield context_of(one.segment, one.slot), one.reply.answer
+                if one.reply is not None:
+                    yield from one.reply.disclosures()
 
 
 class Appoint(Message, tag=78):
