@@ -2,6 +2,8 @@
 
 import pytest
 
+from hivewise.lab.sim.story import Story
+from hivewise.routing.peer import Peer
 from tests.deposits.town import ROAD, Town
 
 
@@ -110,3 +112,17 @@ def test_a_box_that_missed_an_ask_is_waited_for_as_soon_as_it_is_heard_again():
     town.resume(box)
     town.run(0.1)
     assert town.says(keeper) == (box, None)
+
+
+def test_where_there_is_no_box_a_stronger_phone_relieves_a_listed_one():
+    story = Story(Peer, links="none")
+    story.phone("weak", capacity=20)
+    story.phone("strong", capacity=1000, late=True)
+    story.phone("ann", {ROAD: 0.8}, dialable=False)
+    story.phone("bob", dialable=False)
+    story.settle()
+    asked = story.load(["bob"], [ROAD], 100, 2)
+    assert all(one.vouched and one.path[1] == "strong" for one in asked)
+    story.kill("strong")
+    story.run(15)
+    assert story.ask("bob", ROAD).path == ["bob", "weak", "ann"]
