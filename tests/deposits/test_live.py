@@ -126,3 +126,16 @@ def test_where_there_is_no_box_a_stronger_phone_relieves_a_listed_one():
     story.kill("strong")
     story.run(15)
     assert story.ask("bob", ROAD).path == ["bob", "weak", "ann"]
+
+
+def test_a_phone_that_missed_an_ask_through_its_home_is_found_again_before_the_next_question():
+    town = Town(8, lease_s=0, links="none")
+    keeper = town.keepers()[0]
+    town.sever(["ann"], [keeper])
+    town.run(30)
+    town.pause("ann")
+    assert town.says(keeper)[0] == "bob"
+    town.run(2)
+    town.resume("ann")
+    town.run(4)
+    assert town.says(keeper) == ("ann", None)

@@ -72,7 +72,7 @@ class Hub:
             parts, mesh, keepers, hearing, tables, ways, live, consulting, self._serving, answering
         )
         self._serving.from_copy = self.copies.reply
-        self._riders.gap_ms = lambda: visits.spacing.gap_ms
+        self._riders.add_load = visits.add_load
         self._lodgers = Lodgers(host, own.seat, calls, self._serving)
         self._serving.ask_first = self._lodgers.ask_first
         self._door = Door(host.agenda, host.wire)

@@ -2,7 +2,6 @@
 
 A neighbour that is present is dialled. Any other hub is dialled only after it has answered a ping,
 and if it is no neighbour the link is a *bridge*, kept only until the neighbours do the same job.
-A *shortcut* joins two hubs that questions need to pass between, and no live neighbour links.
 Dials have a fixed budget, however many hubs are missing.
 """
 
@@ -22,9 +21,6 @@ from hivewise.routing.ring import seats_in
 DIALS: Final = 4
 """Under way at once. More would form a network sooner only where processors are idle."""
 _BRIDGES: Final = 3
-_SHORTCUTS: Final = 32
-_SHORTCUT_S: Final = 300.0
-"""A shortcut is then closed like a bridge, and dialled again if it is still needed."""
 
 
 class Linking:
@@ -38,8 +34,6 @@ class Linking:
         self._choose_neighbours()
         self._pinging = Pinging(host, links, directory, strangers)
         self._bridges: list[Neighbour] = []
-        self._shortcuts: dict[int, float] = {}
-        """Until when the link to each seat is kept."""
         self._dials: dict[Address, Backoff] = {}
         self._answered: dict[Address, float] = {}
         self._listed_at = self._dialled_at = -inf
@@ -84,13 +78,6 @@ class Linking:
     def answered(self, address: Address) -> None:
         self._answered[address] = self._pinging.answered_at = self._agenda.now
 
-    def want_shortcut(self, seat: int) -> None:
-        member = self._directory.members.get(seat)
-        room = len(self._shortcuts) < _SHORTCUTS and not self._agenda.behind and self._has_room()
-        if room and member is not None and not (self.wanted | self._linked) >> seat & 1:
-            self._shortcuts[seat] = self._agenda.now + _SHORTCUT_S
-            self._dial(member.address, brief=True)
-
     @property
     def complete(self) -> bool:
         """Whether it has a link to every neighbour that is present."""
@@ -107,17 +94,12 @@ class Linking:
         if now >= self._listed_at + HEARTBEAT_S:
             self._listed_at = now
             self._list_dials()
-            if self._shortcuts:
-                self._shortcuts = {seat: at for seat, at in self._shortcuts.items() if at > now}
-            for link in self._true_bridges() if with_most else ():
+            for link in list(self._bridges) if with_most else ():
                 if now > link.opened_at + GRACE_S / 2 and self.spares_bridges and link.spares:
                     self._links.close(link)
         self._dial_answered()
         self._dial_next()
         self._pinging.tick(present, with_most, self.wanted, self.by_seat)
-
-    def _true_bridges(self) -> list[Neighbour]:
-        return [link for link in self._bridges if link.seat not in self._shortcuts]
 
     def _list_dials(self) -> None:
         """Each pair has one end that calls first, or their calls would cross."""
@@ -153,7 +135,7 @@ class Linking:
         self._random.shuffle(ripe)
         for address in ripe:
             del self._answered[address]
-            bridging = len(self._true_bridges()) >= _BRIDGES or self._links.endpoint.dialling - near
+            bridging = len(self._bridges) >= _BRIDGES or self._links.endpoint.dialling - near
             if address not in heard and self._has_room() and (address in near or not bridging):
                 self._dial(address, brief=False)
 
