@@ -1,0 +1,55 @@
+# A road's present time, from fog boxes
+
+## The problem
+
+A box that had just timed 60 vehicles at 200 s still said 50 s. That is the right typical time, but a rider who leaves now meets the jam.
+[The model's page](../docs/model.md#now) has the rule and its present figures.
+
+## How it reaches a reply
+
+Only the last of these was built. The others were ruled out by reasoning.
+
+| Way | Verdict |
+| --- | --- |
+| In the box's answer | The box is not asked when a phone is more confident, and it may have no typical answer for that hour and weather. |
+| In the box's record | Each batch would be written to up to eight disks, and an old disk could bring it back. A dead box's record lasts for minutes. |
+| A question starts the ask | Either the typical answer waits, or the first question on a quiet road gets nothing. The ask would be a hop too. |
+| The box pushes it | A paused keeper cannot tell how long a packet has waited, so it could serve what was erased. |
+| **The box tells the keepers, and they ask** | The age counts from the keeper's own ask, so no two clocks need agree. No question waits. |
+
+That costs three small letters a keeper about every 3 s, whether or not anyone asks about the road. A box that times nothing sends nothing,
+and a question in a zone with no such box costs one look-up in a dictionary at each hub. A copy of a hot zone carries the boxes' word beside its
+ready replies, not in them, so a new batch remakes no reply.
+
+Every reply is one byte longer. A `storm` of 80 devices and 2,400 questions gave the same replies before and after, at most a microsecond apart.
+In one run on three real processes, a phone saw a threefold jam 0.3 s after the fifth vehicle, and lost it 7.0 s after the box was killed.
+
+## The rule
+
+A prototype had the box publish its delay over its own typical time. A box may have none, the jam itself moves it, and the rider is shown
+the consensus, not the box's time. So the box gives seconds, and the asker compares them with the leg's time.
+
+Constants were chosen on Aarhus's first three weeks, with `bench.model.now`'s functions and each row as three vehicles. Each line changes one thing.
+The figures are the share of the typical time's error that goes: for all vehicles, and for those at 1.5 times or more.
+
+| Rule | At once | 5 minutes ahead | False of all alarms, at 5 minutes |
+| --- | --- | --- | --- |
+| **As built** | 0.66%, 2.4% | 0.12%, 1.5% | 199 of 520 |
+| Nothing is put down to chance | 0.82%, 3.0% | **−0.08%**, 1.9% | 324 of 786 |
+| Twice as much of the road's variance is | 0.53%, 2.0% | 0.12%, 1.3% | 145 of 410 |
+| A far level does not replace the earlier ones | 0.65%, 2.2% | 0.22%, 1.5% | 151 of 434 |
+| Every batch has five | 0.45%, 1.9% | 0.17%, 1.3% | 141 of 394 |
+| The first batch has three | 2.10%, 8.3% | 0.03%, 4.5% | 695 of 1,671 |
+
+- **Replacing the earlier levels loses a little on this data.** It stays, since on a busy road five jammed vehicles would otherwise be lost among 24 earlier ones.
+- **Later batches have three,** so any five vehicles in a row hold a whole batch. With fives, four of them could still be waiting.
+- **The first has five.** Three gains more at once, but nothing five minutes on, and has over three times the false alarms.
+  The price is that a road with no `now` yet may mix earlier vehicles into its first batch. Two at 50 s and then five at 150 s give about 100 s, and a sixth makes it 116 s.
+
+## What the measurements do not show
+
+- With each row as one vehicle, Aarhus never has five in 15 minutes, so nothing changes. Its rows are five-minute means of a median of three vehicles, and only a fifth of them were at hand.
+- The benchmark's typical time is a plain median, not the network's consensus. Porto has only nine hours, so there it is over all hours, and part of the gain is merely the morning's rush.
+- Porto was looked at once before the constants were chosen (0.71% at once). Aarhus's last week was not.
+- The lab's simulator has no store, so its worlds have no `now`, and random fault schedules do not try it. `tests/deposits/test_now.py` tells its faults as stories.
+- A reader who knows all the other vehicles of a batch of three can place the last within about 15% either way, or half that if one of the others was far slower.
