@@ -48,10 +48,11 @@ async def test_a_reply_is_read_before_a_surge_of_which_most_is_dropped_and_count
 
 @on_linux
 async def test_a_crowd_of_callers_keeps_out_no_question_and_no_handshake_that_is_under_way():
-    calls = [handshake.packet(kind, bytes(8)) for kind in FIRST_FLIGHTS]
-    others = [handshake.packet(handshake.Kind.FINISH, bytes(8)), b"x"]
+    calls = [handshake.packet(kind, bytes(8), bytes(16)) for kind in FIRST_FLIGHTS]
+    proven = handshake.packet(handshake.Kind.HELLO, bytes(8), b"a cookie")
+    others = [proven, handshake.packet(handshake.Kind.FINISH, bytes(8)), b"x"]
     read, shed = await read_after_a_stall([*calls * 3 * MOST_PLACES, QUESTION, *others])
-    assert read[:3] == [*others, QUESTION] and set(read[3:]) == {*calls} and shed
+    assert read[:4] == [*others, QUESTION] and set(read[4:]) == {*calls} and shed
 
 
 @on_linux

@@ -58,7 +58,8 @@ def test_a_box_opens_few_sessions_for_second_tries(seed):
     said = listen(story)
     story.impair(*named(story, "p"), delay_s=0.1)  # so that every reply seems overdue
     story.load(named(story, "p"), [SPARE], 50, 1)
-    assert 0 < sum(by[0] == "f" and isinstance(one, Hello) for by, _, one in said) <= 20
+    sessions = Counter(to for by, to, one in said if by[0] == "f" and isinstance(one, Hello))
+    assert 0 < sessions.total() - len(sessions) <= 20
 
 
 def test_phones_that_hear_busy_hubs_send_few_pings(seed):

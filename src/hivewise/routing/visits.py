@@ -12,9 +12,9 @@ from hivewise.routing.pressure import NEW, Load, Spacing
 from hivewise.routing.recent import Recent
 
 _REMEMBERED_S: Final = 3 * MAX_DEADLINE_S
-_PINGS: Final = 0.02
-_PING_BURST_S: Final = 3.0
-"""Sessions for pings may be this share of a hub's capacity, which is about 6% of its processor,
+_PINGS: Final = 0.01
+_PING_BURST_S: Final = 6.0
+"""Sessions for pings may be this share of a hub's capacity, which is about 3% of its processor,
 and so many seconds' worth may come at once."""
 
 

@@ -104,7 +104,8 @@ class Processor:
             else:
                 self.shed += 1
             return
-        if self.short and -packet[4] in FIRST_FLIGHTS:
+        has_cookie = packet[4] == -Kind.HELLO and packet[3]
+        if self.short and -packet[4] in FIRST_FLIGHTS and not has_cookie:
             if len(self.callers) < CALLERS_A_PLACE * places_for(_QUESTION_S / self.speed):
                 self.callers.append(packet)
             else:

@@ -12,7 +12,7 @@ import struct
 from contextlib import ExitStack
 from typing import Final
 
-from hivewise.links.handshake import Kind
+from hivewise.links.handshake import HEADER_BYTES, Kind
 from hivewise.links.session import SHEDDABLE
 from hivewise.node.runtime.datagrams import open_socket
 from hivewise.node.runtime.syscalls import handle_of
@@ -42,10 +42,14 @@ _STEERING: Final = (
     (_WORD, 0, 0, 0),
     (_HAS_BIT, 0, 3, 1 << 31),  # a session's packet
     (_WORD, 0, 0, 4),
-    (_HAS_BIT, 0, 5, SHEDDABLE),
+    (_HAS_BIT, 0, 7, SHEDDABLE),
     (_RETURN, 0, 0, 1),
     (_BYTE, 0, 0, 3),
-    *[(_EQUALS, 3 - place, 0, kind) for place, kind in enumerate(FIRST_FLIGHTS)],
+    (_EQUALS, 5, 0, Kind.KNOCK),
+    (_EQUALS, 4, 0, Kind.RESUME),
+    (_EQUALS, 0, 2, Kind.HELLO),
+    (_WORD, 0, 0, HEADER_BYTES),
+    (_EQUALS, 1, 0, 0),  # one with a cookie has already waited here, as a knock
     (_RETURN, 0, 0, 0),
     (_RETURN, 0, 0, 2),
 )

@@ -33,6 +33,7 @@ _STEP_S: Final = 0.06
 """If neither of those spares has answered by then, the others are pinged."""
 _IN_VAIN_S: Final = 1.0
 """If none has answered they are probably all crowded, and are left alone for this long."""
+_PROMPT_S: Final = 0.002
 _SIDE_HOPS: Final = 2
 """The fewest that are worth giving to another side."""
 _LIST_KNOWN_S: Final = 60.0
@@ -133,7 +134,10 @@ class Questions:
 
     def _ping_spares(self, tries: Tries, entry: str, address: Address) -> None:
         spared = self._stopped or self._homes.are_strained()  # it may have learned that meanwhile
-        if not spared and (spares := self._spares.besides(address)):
+        spares = [] if spared else self._spares.besides(address)
+        if self._homes.search.hub_wait_s > _PROMPT_S:  # a full handshake would come too late
+            spares = list(filter(self._parts.host.wire.has_ticket, spares))
+        if spares:
             self._race(tries, tries.add(1, entry), address, spares)
 
     def _race(self, tries: Tries, question: Question, first: Address, hubs: list[Address]) -> None:

@@ -17,8 +17,8 @@ PATIENCE_S: Final = 0.09
 """Some 19 replies in 20 come sooner. With less, a calm network would have many more calls."""
 _WAKING_S: Final = 0.1
 """What an idle radio adds to that, on some carriers."""
-_WAITS: Final = 12
-"""A slow hub is allowed so many of its mean waits. A question may wait five times, and unevenly."""
+_WAITS: Final = 25
+"""A slow hub is allowed so many of its mean waits. A needless second try costs it much."""
 _UNHURRIED_S: Final = 0.6
 """And so much more is allowed when nothing waits but a check-in."""
 _PINGS_AFTER_S: Final = 0.35
