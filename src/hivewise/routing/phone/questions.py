@@ -122,6 +122,8 @@ class Questions:
             tries.forget_plan()
             return False
         tries.again = partial(self._ping_spares, tries, entry, address)
+        if tries.question.attempt is not None:
+            self._homes.search.covered_at = self._agenda.now
         return True
 
     # Later tries

@@ -42,6 +42,8 @@ class Search:
         self.alone_at = inf
         """Since when it has looked for a home."""
         self.hub_heard_at, self.hub_wait_s = -inf, 0.0
+        self.covered_at = -inf
+        """When a question left whose second try will call other hubs, if need be."""
         self.answering: dict[Address, tuple[float, float]] = {}
         """When each address first and last answered the present run of pings."""
         self.aside: set[Address] = set()
@@ -70,6 +72,7 @@ class Search:
         if self.alone_at == inf:
             resumes = rested and bool(homes) and self._host.wire.has_ticket(homes[0])
             wait_s = self.patience_s(True) if resumes else 2 * PATIENCE_S
+            wait_s = max(wait_s, _PINGS_AFTER_S * (now < self.covered_at + PATIENCE_S))
             self.alone_at, self._others_at = now, now + wait_s + _UNHURRIED_S * (not hurried)
             self._called, self._ping_at = 0, self._others_at + max(_PINGS_AFTER_S - wait_s, 0.0)
             self._backoffs, self._woke_for = {}, homes[0] if resumes else None
