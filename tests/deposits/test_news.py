@@ -7,6 +7,7 @@ import pytest
 from hivewise.model.estimate import Turn
 from hivewise.model.news import judge
 from hivewise.model.publishing import Model
+from hivewise.routing import saved
 from tests.deposits.crowds import ROAD, crowd, figures
 from tests.sim.town import both_ways
 
@@ -75,3 +76,11 @@ def test_news_of_one_turn_is_none_of_another():
 def test_a_model_gives_an_exact_day_only_for_knowledge_that_is_new(times, day):
     trips = [(ROAD, DAY - ago, seconds + ago % 3) for ago, seconds in enumerate(times)]
     assert Model.from_history(trips, TODAY).snapshot().day_of(ROAD) == day
+
+
+def test_a_keepers_disk_has_the_exact_day_only_of_what_may_be_news():
+    story = crowd([VETERAN, newcomer(62), newcomer(120)])
+    story.run(70)
+    rows = [row for key, row in story.devices["f0"].shelf.items() if key[:1] == saved.RECORD]
+    items = [item for row in rows for item in saved.read(row, saved.Shelved).record.items]
+    assert [item.estimate.seconds for item in items if item.day == DAY] == [120]

@@ -190,3 +190,15 @@ def test_a_restored_phone_repeats_no_number_after_the_hubs_clock_was_put_back():
     town.restore("ann", backup)
     town.until_receipt("ann")
     assert town.says("f0")[0] == "bob"
+
+
+def test_an_erase_reaches_a_box_that_the_others_cannot():
+    town = Town(4)
+    town.run(70)
+    lone = next(box for box in town.all_boxes if box != town.ask("ann", ROAD).path[1])
+    town.run(70)
+    town.sever([lone], [box for box in town.all_boxes if box != lone])
+    town.run(20)
+    town.publish("ann", {ROAD: 0})
+    town.run(10)
+    assert town.says(lone) == ("bob", "catching_up")

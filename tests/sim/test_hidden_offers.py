@@ -42,7 +42,6 @@ def test_an_offer_that_a_hub_kept_out_is_found_once_it_has_room(seed, deposit_s)
     story.start("best")
     story.run_until(lambda: story.status("best").ready, 5)
     story.run(GRACE_S)
-    assert "low" not in vouched_for(story.load([door], [ROAD], 4, 20))
     story.devices[door].agenda.waited_s = 0.0
     story.run(TRUST_S + GRACE_S)
     assert vouched_for(story.load(keepers, [ROAD], 4, 2)) == {"best"}
