@@ -54,16 +54,17 @@ FIELDS = {
     "Answer": "node version estimate outdated",
     "Attempt": "span_ms list_number number first_entry claims_phones",
     "Reply": "id load held_ms answer reason keeper reached age_ms deposited consensus best "
-    "edition nearby steps gap_ms digest items",
+    "edition nearby steps gap_ms digest items now",
     "Consensus": "seconds low_s high_s experts stops crowded trips jam other_turn",
     "Step": "node chose expected why",
+    "Now": "seconds vehicles age_ms node",
     "Ask": "id left_ms segment slot query digest claim",
     "Claim": "query zone attempt",
     "Ping": "id left_ms claim",
     "Route": "id left_ms level register legs hops_left query edition day witnesses own attempt",
     "Replies": "replies",
     "Copy": "run zones lease_ms",
-    "ZoneCopy": "zone watermark vouches changes asked",
+    "ZoneCopy": "zone watermark vouches changes asked timed",
     "Ready": "segment slot exit reply pooled",
     "WantCopy": "stamp zones demand run",
     "Appoint": "on_duty",
@@ -84,6 +85,9 @@ FIELDS = {
     "Changes": "stamp run cursor clock succession heads more list_number sound whole watermark_ms",
     "Fetch": "stamp wanted",
     "Fetched": "stamp run records checked_by",
+    "HasNow": "zones",
+    "AskNow": "stamp zones",
+    "NowIs": "stamp zone roads earlier_ms",
 }
 
 
