@@ -6,7 +6,7 @@
 from collections import Counter
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.greetings import Hello
+from hivewise.routing.messages import Ping, Reply
 from hivewise.routing.peer import Peer
 from tests.sim.town import SPARE, any_seed, both_ways, listen, named, shares, town
 
@@ -55,11 +55,15 @@ def test_a_phone_with_a_link_is_served_while_a_crowd_wakes_and_calls(seed):
 def test_a_box_opens_few_sessions_for_second_tries(seed):
     story = slow_city(seed, boxes=2, phones=100)
     story.set_speed("f0", "f1", speed=1)
+    for name in named(story, "p"):  # so that each has a ticket for its spare
+        story.send(name, SPARE)
+        story.run(0.05)
+    story.run(50)
     said = listen(story)
     story.impair(*named(story, "p"), delay_s=0.1)  # so that every reply seems overdue
     story.load(named(story, "p"), [SPARE], 50, 1)
-    sessions = Counter(to for by, to, one in said if by[0] == "f" and isinstance(one, Hello))
-    assert 0 < sessions.total() - len(sessions) <= 20
+    pings = sum(isinstance(one, Ping) for *_, one in said)
+    assert 0 < sum(isinstance(one, Reply) and not one.keeper for *_, one in said) <= 15 < pings
 
 
 def test_phones_that_hear_busy_hubs_send_few_pings(seed):

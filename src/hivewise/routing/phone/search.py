@@ -76,7 +76,7 @@ class Search:
             self.alone_at, self._others_at = now, now + wait_s + _UNHURRIED_S * (not hurried)
             self._called, self._ping_at = 0, self._others_at + max(_PINGS_AFTER_S - wait_s, 0.0)
             self._backoffs, self._woke_for = {}, homes[0] if resumes else None
-        if hurried and self._others_at > now + 2 * _WAKING_S:  # a question has come meanwhile
+        if hurried and self._others_at > now + 4 * _WAKING_S:  # a question has come meanwhile
             self._others_at, self._ping_at = now + PATIENCE_S, now + _PINGS_AFTER_S
         if not homes:
             seeds = list(self._host.settings.seeds)
