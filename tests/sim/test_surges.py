@@ -62,8 +62,9 @@ def test_a_box_opens_few_sessions_for_second_tries(seed):
     said = listen(story)
     story.impair(*named(story, "p"), delay_s=0.1)  # so that every reply seems overdue
     story.load(named(story, "p"), [SPARE], 50, 1)
-    pings = sum(isinstance(one, Ping) for *_, one in said)
-    assert 0 < sum(isinstance(one, Reply) and not one.keeper for *_, one in said) <= 15 < pings
+    pinging = {by for by, _, one in said if isinstance(one, Ping)}
+    answered = {to for _, to, one in said if isinstance(one, Reply) and not one.keeper}
+    assert 0 < len(answered) <= 15 < len(pinging)
 
 
 def test_phones_that_hear_busy_hubs_send_few_pings(seed):
