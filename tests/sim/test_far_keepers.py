@@ -87,11 +87,11 @@ def test_a_keeper_dials_an_expert_when_both_hubs_between_them_are_dead():
     def beside(hub):
         return {name for seat, name in names.items() if not mesh_of(story, hub).is_far(seat)}
 
-    near = set().union(*map(beside, kept_by))
-    linked = {hub for keeper in kept_by for hub in story.status(keeper).neighbours}
+    keeper = kept_by[0]  # eight of them have every box as a neighbour
+    near, linked = beside(keeper), {*kept_by, *story.status(keeper).neighbours}
     expert = next(name for name in reversed(named(story, "f")) if name not in near | linked)
     story.kill(*near.intersection(beside(expert)).difference(kept_by))
     story.publish(expert, {ROADS[0]: 0.9})
     story.run(GRACE_S)
-    story.load(kept_by, ROADS[:1], 8, 3)
-    assert {one.node for one in story.load(kept_by, ROADS[:1], 8, 2)} == {expert}
+    story.load([keeper], ROADS[:1], 8, 3)
+    assert {one.node for one in story.load([keeper], ROADS[:1], 8, 2)} == {expert}

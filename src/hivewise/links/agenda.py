@@ -31,8 +31,8 @@ class Agenda:
     """The driver sets `now` before each input, and calls `run` once `due()` has come."""
 
     __slots__ = (
-        "_chores", "_count", "_phase", "_timers", "_young", "_young_due", "busy_s", "dropped_at",
-        "lag_s", "now", "shed", "stalled_at", "waited_s",
+        "_chores", "_count", "_dropping_since", "_phase", "_timers", "_young", "_young_due",
+        "busy_s", "dropped_at", "lag_s", "now", "shed", "stalled_at", "waited_s",
     )  # fmt: skip
 
     def __init__(self, now: float) -> None:
@@ -53,7 +53,7 @@ class Agenda:
         self._young: list[Timer] = []
         """On a busy node timers wait here until the first is due. By then most are cancelled."""
         self._young_due = inf
-        self._count = 0
+        self._count, self._dropping_since = 0, inf
         self._phase = now  # so that nodes which share a clock do not beat together
 
     @property
@@ -71,10 +71,16 @@ class Agenda:
         return self.now - self._chores[0][0] if self._chores else 0.0
 
     def is_stale(self) -> bool:
-        """Whether to drop the packet in hand."""
-        if self.waited_s > _STALL_S:
-            self.stalled_at = self.now
-            self.dropped_at = self.now if self.waited_s > STALE_S else self.dropped_at
+        """Whether to drop the packet in hand. What piled up in a freeze shows no overload, so a
+        drop counts only if the packet came after an earlier drop, with none in good time since."""
+        if self.waited_s <= _STALL_S:
+            self._dropping_since = inf
+            return False
+        self.stalled_at = self.now
+        if self.waited_s > STALE_S:
+            if self.now - self.waited_s > self._dropping_since:
+                self.dropped_at = self.now
+            self._dropping_since = min(self._dropping_since, self.now)
         return self.waited_s > STALE_S
 
     def listened_s(self, since: float) -> float:

@@ -203,6 +203,8 @@ class Carry(Message, tag=72):
     note: bytes
     hubs: list[Dialable] = []
     """Further hubs to deposit with, and to pass it to."""
+    keep: bool = False
+    """Whether it is instead for whichever hubs the phone deposits with in the next 10 s."""
 
 
 # Questions. These are cast, and the caller resends on the same link until it has the reply.

@@ -24,7 +24,6 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.homes import Home, Homes
-from hivewise.routing.phone.ping_first import PING_FIRST, PingFirst
 from hivewise.routing.phone.questions import Questions
 from hivewise.routing.phone.search import TURN_S
 from hivewise.routing.phone.spares import Spares
@@ -71,8 +70,6 @@ class Phone:
         self._lease_s = parts.depositing.longest_s
         self._spares = Spares(parts, self.homes)
         self._questions = Questions(parts, self.homes, self._spares, self._where)
-        if PING_FIRST:
-            self._questions = PingFirst(parts, self.homes, self._spares, self._where)
         self.copies = PhoneCopies(parts, self._where)
         self._timer: Timer | None = self._agenda.at(now, self._tick)
         parts.depositing.on_change = self._soon
@@ -219,6 +216,7 @@ class Phone:
                 period_s /= 2  # so that it can tell a second side within the grace
             elif homes.are_strained():
                 period_s = max(period_s, _STRAINED_TOUCH_S)
+            self._where.touch_s = _STRAINED_TOUCH_S if homes.are_strained() else _TOUCH_S
             next_at = homes.tend(self._live, period_s, _LIVE_TOUCH_S, watchful or self._live)
             self._deposit()
             if self.joined and not self.knows_the_hubs:  # its hub was wiped, and is on an island
