@@ -1,6 +1,7 @@
 """Which of a context's experts are heard. Choosing by confidence would pick the lucky ones."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 from math import pow
 from typing import Final
 
@@ -83,7 +84,8 @@ def worth_keeping(estimates: Sequence[Estimate], days: Sequence[int] = ()) -> li
     return sorted({place for exit in exits for place in worth_hearing(estimates, days, exit)})
 
 
-def outline(count: int, idle: int, exits: Sequence[int]) -> Estimate:
+@lru_cache(maxsize=1024)
+def outline(count: int, idle: int, exits: tuple[int, ...]) -> Estimate:
     """Stands in for an estimate that has yet to be asked for. It has only what the choice reads."""
     entropy = entropy_of(0.0, min(max(count, 1), COUNTS[-1]), idle)
     return Estimate(0.0, 0.0, 0.0, 0.0, count, 0.0, entropy, None, tuple(map(Turn, exits)))

@@ -58,6 +58,8 @@ class Own:
         self.dating = 0, 0
         """The day on which it was last sent, and the digest of the calendar until then."""
         self.contexts: set[Context] = set()
+        self.offers: list[Offered] = []
+        """Kept while it is asked live, since it then renews them each minute."""
         self.digest = -1
         self.number = 0
         self.unshelved = 0
@@ -188,6 +190,7 @@ class Depositing:
             if int.from_bytes(digest) != own.digest or redated:
                 own.digest, own.tries, own.earlier = int.from_bytes(digest), {}, None
                 own.changed, own.unshelved = True, own.unshelved + 1
+                own.offers = [] if self.longest_s else [_offered(item) for item in items]
                 self._unsettle(zone, own)
                 lease_s = max(own.shared_until - self._agenda.now, self._most_s(own))
                 notes[saved.key_of(saved.OWN, zone)] = encode(saved.Sent(own.number, lease_s))
@@ -262,7 +265,7 @@ class Depositing:
                 self.unsettled.discard(zone)
 
     def _record(self, zone: int, own: Own, lease_s: float, homes: list[int]) -> Leased:
-        host, now, items = self._host, self._agenda.now, _items(self._host.model, own)
+        host, now = self._host, self._agenda.now
         number = own.number = self._next_number(own)
         lasts_s = own.share * (lease_s or LIVE_S)
         if not own.safe:
@@ -277,7 +280,7 @@ class Depositing:
         seal = seal_of(key_mark(self._host.settings.alias_key), zone)
         after_ms = in_ms(own.shared_until - now - lasts_s)
         record = Record(zone, node, seal, number, after_ms=after_ms)
-        if items and lease_s:
+        if own.contexts and lease_s:
             day, calendar = own.dating = host.today(), digest_until(host.calendar(), host.today())
             coming = [
                 (in_ms(lasts_s - at + host.wall()) + after_ms, later)
@@ -285,10 +288,10 @@ class Depositing:
                 if 0 < at - host.wall() < lasts_s
             ]
             record = replace(record, day=day, calendar=calendar, outdated=host.outdated())
-            record = replace(record, items=items, coming=coming)
-        elif items:
-            offers = [_offered(item) for item in items]
-            record = replace(record, offers=offers, homes=homes, digest=own.digest)
+            record = replace(record, items=_items(host.model, own), coming=coming)
+        elif own.contexts:
+            own.offers = own.offers or [_offered(item) for item in _items(host.model, own)]
+            record = replace(record, offers=own.offers, homes=homes, digest=own.digest)
         return record, in_ms(lasts_s) + after_ms
 
     def _next_number(self, own: Own) -> int:

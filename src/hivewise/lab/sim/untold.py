@@ -57,8 +57,8 @@ def _had_a_chance(judge: Judge, offer: int, reply: int, hub: int) -> bool:
     """
     timeline, rows, hubs = judge.run.timeline, np.array([offer]), np.array([hub])
     since_s, by_s = judge.offers.changed_s[rows], judge.scores.asked.due_s[reply] - NEWS_S
-    device = judge.offers.device[offer]
-    if judge.receipts.replaced_s(rows)[0] < by_s or not judge.run.deposit_s[device]:
+    device, is_fog = judge.offers.device[offer], judge.run.is_fog
+    if judge.receipts.replaced_s(rows)[0] < by_s or is_fog[device] or not is_fog.any():
         return True
     if timeline.next_wipe(judge.offers.device[rows], judge.offers.at_s[rows])[0] <= since_s[0]:
         return True  # the authority tells of that

@@ -128,8 +128,9 @@ class Row:
         """Of the answers that were last weighed, for each exit."""
 
     def changed(self) -> None:
-        self.ranking, self.unserved, self._panels = None, [], {}
-        self.weighed, self.verdicts = [], {}
+        if self.ranking is not None or self.weighed:
+            self.ranking, self.unserved, self._panels = None, [], {}
+            self.weighed, self.verdicts = [], {}
 
     def count_sifted(self, confidence: int, more: int) -> None:
         if count := self.sifted.pop(confidence, 0) + more:
