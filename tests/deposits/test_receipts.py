@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.routing.hub.messages import Fetched, Store
 from tests.deposits.town import ROAD, Town
-from tests.sim.town import any_seed, lose
+from tests.sim.town import any_seed, entry_of, lose
 
 pytestmark = any_seed
 
@@ -95,3 +95,16 @@ def test_none_is_given_while_boxes_that_have_not_heard_of_a_new_list_can_vouch(s
     assert town.says("f3") == ("ann", None)
     heal()
     town.until_receipt("bob")
+
+
+def test_a_keeper_dies_and_then_the_entry_that_was_waiting_for_it(seed):
+    town = Town(12, seed=seed)
+    town.said_for(10, "bob")
+    entry = entry_of(town, "bob")
+    assert entry in town.keepers()
+    town.kill(next(box for box in town.keepers() if box != entry))
+    town.publish("bob", {ROAD: 0.95})
+    town.run(5)
+    town.kill(entry)
+    assert town.status("bob").shared_s is not None
+    town.until_receipt("bob", within_s=5)

@@ -206,7 +206,7 @@ def test_a_silent_entry_is_left_and_not_every_record_is_resent(seed, deposit_s, 
     story.publish("ann", {ROAD: 0.9} if news else {})
     story.run_until(lambda: homes.usable() and entry_of(story, "ann") != agent, within_s)
     story.run(GRACE_S)
-    assert story.status("ann").settled and (zones_sent(said) <= 3 or not deposit_s)
+    assert story.status("ann").shared_s is None and (zones_sent(said) <= 3 or not deposit_s)
 
 
 def test_an_expert_s_news_is_found_within_the_grace_though_its_homes_are_cut_off(seed, deposit_s):

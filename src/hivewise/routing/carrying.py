@@ -16,6 +16,7 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.records import HELD_S
 
+_KEPT: Final = 16
 _PING_S: Final = 0.9
 _DIAL_S: Final = 0.7
 """Between calls to further hubs. The first may lead to all the others that were named."""
@@ -32,6 +33,8 @@ class Carrying:
         self._deposited: dict[int, Deposited] = {}
         self._apart: dict[Address, dict[Address, float]] = {}
         """For each hub, those that it may be unable to reach, each with when that last showed."""
+        self._kept: list[tuple[float, list[Neighbour], bytes]] = []
+        """Notes for its next entry, each with when it came and who has it."""
         self._pinged_at: dict[Address, float] = {}
         self._noted_at = self._dialled_at = -inf
 
@@ -41,6 +44,11 @@ class Carrying:
             self._deposited[record.zone] = Deposited(record, left_ms, now, list(entries))
         for one, other in combinations(entries if records else [], 2):
             self._note_apart(one.session.address, other.session.address)
+        self._kept = [kept for kept in self._kept if now < kept[0] + HELD_S]
+        for _, given, note in self._kept if records else ():
+            for link in [link for link in entries if link not in given]:
+                given.append(link)
+                link.send(Carry(note))
 
     def _note_apart(self, one: Address, other: Address) -> None:
         self._apart.setdefault(one, {})[other] = self._agenda.now
@@ -53,6 +61,9 @@ class Carrying:
 
     def on_carry(self, sender: Neighbour, carry: Carry) -> None:
         if sender.member is None:
+            return
+        if carry.keep:
+            self._kept = [*self._kept[-_KEPT:], (self._agenda.now, [sender], carry.note)]
             return
         now = self._noted_at = self._agenda.now
         self._apart = {to: others for to, others in self._apart.items() if self.needs(to)}

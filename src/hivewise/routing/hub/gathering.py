@@ -4,6 +4,7 @@ The phone deposits on each side. An entry that is stuck has it carry a `Poll` to
 each replies with its `Word`. The sides then count as one, if they all spoke within `POLL_S`.
 """
 
+from functools import partial
 from typing import Final
 
 from hivewise.routing import saved
@@ -11,7 +12,7 @@ from hivewise.routing.greetings import encode, pack_seats, unpack_seats
 from hivewise.routing.hub.intake import Intake, Pending
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
-from hivewise.routing.hub.messages import PROTOCOL, Note, Poll, Word
+from hivewise.routing.hub.messages import PROTOCOL, Note, Poll, Tally, Word
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Carry
 from hivewise.routing.neighbour import Neighbour
@@ -48,23 +49,21 @@ class Gathering:
 
     def _poll_all(self, pending: list[Pending]) -> None:
         now, stuck = self._agenda.now, dict[Neighbour, list[Pending]]()
+        tallies = dict[Neighbour, Tally]()
         self._rounds = {n: one for n, one in self._rounds.items() if now <= one.began_at + POLL_S}
         for one in () if self._agenda.behind or self._mesh.seat < FIRST_LISTED else pending:
             link, listed = one.sender.link, self._keepers.listed(one.record.zone)
-            can_alone = (
-                self._hearing.has_listened(now) and are_half(one.saved, listed) and one.whole
-            )
-            # Keepers that are merely slow would be given every record once more, by another entry.
-            can_alone |= self._hearing.has_most(now) and not any(
-                map(self._intake.is_silent, listed)
-            )
-            if (
-                link is not None
-                and link.usable
-                and now > one.stuck_since + _STUCK_S
-                and not can_alone
-            ):
+            if link is None or not link.usable or now <= one.stuck_since + _STUCK_S:
+                continue
+            if self._hearing.has_most(now) and not any(map(self._intake.is_silent, listed)):
+                continue  # slow keepers would be given every record once more, by another entry
+            if not one.tallied:
+                one.tallied, had = True, (one.record.zone, one.record.number, sorted(one.have))
+                tallies.setdefault(link, Tally([])).had.append(had)
+            if not (self._hearing.has_listened(now) and are_half(one.saved, listed) and one.whole):
                 stuck.setdefault(link, []).append(one)
+        for link, tally in tallies.items():
+            link.send(Carry(self._note(tally), keep=True))
         heard, company = self._side() if stuck else (0, 0)
         self._turn += 1
         unsettled = now < self._hearing.most_at + LISTEN_S
@@ -94,7 +93,7 @@ class Gathering:
         lacking = [seat for seat in self._keepers.of(one.record.zone) if one.lacks(seat)]
         return any(self._hearing.awaits(seat, self._agenda.now, POLL_S) for seat in lacking)
 
-    def _note(self, body: Poll | Word) -> bytes:
+    def _note(self, body: Poll | Word | Tally) -> bytes:
         return encode(Note(PROTOCOL, self._list_number(), body))
 
     def _list_number(self) -> int:
@@ -110,8 +109,16 @@ class Gathering:
             return
         if isinstance(note.body, Poll):
             self._on_poll(link, note.body)
-        else:
+        elif isinstance(note.body, Word):
             self._on_word(link, note.body)
+        else:  # after the deposit that it came with
+            self._agenda.chore(partial(self._on_tally, link, note.body), False)
+
+    def _on_tally(self, link: Neighbour, tally: Tally) -> None:
+        for zone, number, have in tally.had:
+            one = self._intake.pending.get((zone, link.public(zone)))
+            if one is not None and not one.earlier:
+                one.earlier = [(number, set(have))]
 
     def _on_poll(self, link: Neighbour, poll: Poll) -> None:
         heard, company = self._side()

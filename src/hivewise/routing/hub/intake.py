@@ -31,6 +31,7 @@ _OVERDUE_S: Final = 5.0
 """A keeper that is present, and has been owed a record for this long, is told to label."""
 _SILENT_S: Final = 0.75
 """A keeper that is well has replied by then, though one packet was lost."""
+_EARLIER: Final = 4
 _UNSAVED: Final = 4096
 
 
@@ -53,7 +54,9 @@ class Pending:
         self.elsewhere: set[int] = set()
         """The keepers that have it by their own word, and by another side's."""
         self.saved: set[int] = set()
-        self.whole = self.told_spread = self.answered = self.gathered = False
+        self.earlier: list[tuple[int, set[int]]] = []
+        """The number of each record that it replaced, with the keepers that had that one."""
+        self.whole = self.told_spread = self.tallied = self.answered = self.gathered = False
 
     def lacks(self, seat: int) -> bool:
         return seat not in self.have and seat not in self.elsewhere
@@ -95,7 +98,9 @@ class Intake:
         for record, left_ms in records:
             if record.zone in self._host.city.place_of:
                 one = Pending(sender, record, left_ms / 1000, self._agenda.now)
-                one.stuck_since = self.pending.get(one.key, one).stuck_since
+                if (old := self.pending.get(one.key)) is not None:
+                    earlier = [*old.earlier, (old.record.number, old.have | old.elsewhere)]
+                    one.stuck_since, one.earlier = old.stuck_since, earlier[-_EARLIER:]
                 self.pending[one.key] = one
                 self._owe(one)
         self._send_all()
@@ -104,7 +109,8 @@ class Intake:
         now, senders = self._agenda.now, list[Sender]()
         for one in list(self.pending.values()):
             receipt = None if now > one.began_at + HELD_S else self._receipt(one)
-            if now > one.began_at + HELD_S or (receipt is not None and receipt.safe):
+            done = receipt is not None and receipt.safe and receipt.number == one.record.number
+            if now > one.began_at + HELD_S or done:
                 del self.pending[one.key]
             if receipt is not None:
                 senders += [] if one.sender.receipts else [one.sender]
@@ -155,6 +161,13 @@ class Intake:
             settled = hearing.lists.settled >= self._mesh.directory.seating.number
             if one.gathered or (settled and hearing.may_give_receipt(lacking, now)):
                 return Receipt(zone, number, True, one.whole)
+            # A keeper that has died since it took an earlier record need not hold up that receipt.
+            for place in range(len(one.earlier) - 1, -1, -1) if settled else ():
+                before, had = one.earlier[place]
+                rest = [seat for seat in lacking if seat not in had or not self.is_silent(seat)]
+                if before <= number and hearing.may_give_receipt(rest, now):
+                    del one.earlier[: place + 1]
+                    return Receipt(zone, before, True, one.whole)
             # Only a whole fellow can make it whole again at once.
             if one.whole and (hearing.has_most(now) or one.elsewhere):
                 self._pass_over(one, lacking)

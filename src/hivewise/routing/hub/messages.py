@@ -164,10 +164,17 @@ class Word(Message, tag=121):
     of them is whole, and whether this side waits for another."""
 
 
+class Tally(Message, tag=122):
+    """For the phone's next entry, should this one die while it waits."""
+
+    had: list[tuple[Zone, Count, list[Seat]]]
+    """Each record's zone and number, and the keepers that have it."""
+
+
 class Note(Message):
     protocol: Count
     list_number: Count
-    body: Poll | Word
+    body: Poll | Word | Tally
 
 
 class Annals(Message):
