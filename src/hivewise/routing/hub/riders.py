@@ -44,7 +44,6 @@ class Riders:
         self.gathering = Gathering(host, mesh, keepers, hearing, intake)
         self._started_at = host.agenda.now
         self.add_load: Callable[[View], None] = lambda view: None
-        self.gap_ms: Callable[[], int] = lambda: 0
         self._told: dict[Neighbour, list[int]] = {}
         """The needy zones in each phone's last view."""
         self.zones: dict[Neighbour, list[int]] = {}
@@ -75,7 +74,6 @@ class Riders:
         view.absent = self._absent(roster, check_in.former)
         if (count := mesh.directory.seating.count) > ROSTER_HUBS:
             view.missing = min(-(-1000 * mesh.missing.bit_count() // count), 999)
-        view.gap_ms = self.gap_ms()
         self.add_load(view)
         if check_in.advise or self._advice.is_due():
             view.homes = self._advice.homes(link.name, zones)
