@@ -26,7 +26,7 @@ The parts were measured only together. Of 306 fresh schedules with up to 15 boxe
 **A new list that two thirds of the old one have not heard of.** Four boxes are cut in half, and the operator retires one half, telling only the other.
 The told half is now the whole list, so its receipts are due. The other half has the same packets as if two boxes had died. If it goes on serving sleepers,
 it serves an erase that has a receipt. If it stops, it must stop whenever two of four are dead. Adding eight boxes that none of the four can hear gives
-the same dilemma with no sign of trouble at all, so only a network that never serves a deposit escapes it. Receipts therefore wait until two thirds of each earlier list
+the same dilemma with no sign of trouble at all, so only a network that never serves a deposit escapes it. Receipts therefore wait until two thirds of the old list
 have met the new one, or until the operator says `--switched-off`.
 
 **Heavy loss, and a starved process.** At 60% loss a phone's packets may all be lost for 10 s, as in [bug 85](bugs/85-labels-assumed-away.md).

@@ -82,6 +82,17 @@ def test_a_network_that_has_grown_gives_them_without_its_first_boxes(seed):
     town.until_receipt("bob")
 
 
+def test_a_box_that_was_enrolled_but_never_ran_holds_up_no_later_list(seed):
+    town = Town(1, seed=seed)
+    town.kill(town.add_box("never").name)
+    town.add_box("f1")
+    town.publish("bob", {ROAD: 0.95})
+    town.until_receipt("bob")
+    town.run(10)
+    town.publish("bob", {ROAD: 0.9})
+    town.until_receipt("bob")
+
+
 @pytest.mark.parametrize("change", ["retired", "outnumbered"])
 def test_none_is_given_while_boxes_that_have_not_heard_of_a_new_list_can_vouch(seed, change):
     town = Town(4, seed=seed)

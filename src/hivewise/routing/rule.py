@@ -64,8 +64,9 @@ def are_half(saved: set[int], keepers: list[int]) -> bool:
 class Succession:
     """Which lists may still have a quorum somewhere.
 
-    No spell goes on beside a hub with a newer list. So once two thirds of every earlier list hold
-    this one, it is *settled*, and two thirds need be counted on the earlier ones no more.
+    A quorum of any list is one of each earlier list too, and no spell goes on beside a hub with a
+    newer list. So once two thirds of the last *settled* list hold this one, it is settled in turn,
+    and two thirds need be counted on no other.
     """
 
     def __init__(self) -> None:
@@ -78,7 +79,8 @@ class Succession:
     def has_most(self, hubs: int, seating: Seating) -> bool:
         """A box that knows that it is retired adds to no quorum, wherever it is."""
         if seating is not self._seating:
-            self._seating, self._lists = seating, seating.lists_since(self.settled)
+            lists = seating.lists_since(self.settled)
+            self._seating, self._lists = seating, lists[:1] + lists[1:][-1:]
             retired = seating.retired.items()
             self._gone = sum([1 << s for s, number in retired if self._left.get(s, 0) >= number])
         return has_two_thirds(hubs | self._gone, self._lists)

@@ -40,7 +40,7 @@ def _as_cuts(faults: Sequence[Fault], kind: str) -> list[Event]:
 
 
 def _changes_of_list(run: Run, faults: Sequence[Fault]) -> Iterator[tuple[float, float]]:
-    """From each until the box that was given the list is with two thirds of it, and of each earlier
+    """From each until the box that was given the list is with two thirds of it, and of the old
     one. Till then the boxes that have not heard may be vouching by the old list.
     """
     boxes = {name for name, is_fog in zip(run.names, run.is_fog, strict=True) if is_fog}
@@ -55,7 +55,7 @@ def _changes_of_list(run: Run, faults: Sequence[Fault]) -> Iterator[tuple[float,
     for place, (at_s, kind, name, holder) in enumerate(changes):
         lists.append(lists[-1] | {name} if kind == "add" else lists[-1] - {name})
         if kind == "switch_off":
-            lists = [one - {name} for one in lists]
+            lists = [one - {name} for one in lists if one != {name}]
         next_s = changes[place + 1][0] if place + 1 < len(changes) else inf
         turns_s = [e.at_s + TICK_S for e in run.timeline.events if e.at_s >= at_s - TICK_S]
         met_s = next((s for s in turns_s if _is_with_most(run, holder, lists, s)), inf)
@@ -72,4 +72,6 @@ def _is_with_most(run: Run, holder: str, lists: list[set[str]], from_s: float) -
         np.full(len(boxes), run.world.index_of[holder]), boxes, *window
     )
     names = {run.names[box] for box in boxes[near & (timeline.running_since(boxes, *window) < inf)]}
-    return holder in names and all(3 * len(one - names) <= len(one) for one in lists)
+    return holder in names and all(
+        3 * len(one - names) <= len(one) for one in (lists[0], lists[-1])
+    )
