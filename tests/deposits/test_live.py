@@ -91,14 +91,14 @@ def test_a_phone_that_falls_asleep_beside_a_volunteer_keeps_its_deposit():
 
 
 @pytest.mark.parametrize("freezes", [False, True])
-def test_an_entry_that_is_a_live_phone_s_only_home_asks_it_before_the_keeper_does(freezes):
+def test_an_entry_that_is_a_live_phone_s_only_home_asks_it_for_the_keeper(freezes):
     town = Town(8, lease_s=0)
     home = town.others()[0]
     town.sever(["ann"], [box for box in town.all_boxes if box != home])
     town.run(30)
     if freezes:
         town.pause("ann")
-    assert town.says(home) == (("bob", "expert_lost") if freezes else ("ann", None))
+    assert town.says(home) == ("bob" if freezes else "ann", "expert_lost")
 
 
 def test_a_box_that_missed_an_ask_is_waited_for_as_soon_as_it_is_heard_again():

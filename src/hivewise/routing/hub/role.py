@@ -22,7 +22,6 @@ from hivewise.routing.hub.consulting import Consulting
 from hivewise.routing.hub.intake import Intake
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.live import Live
-from hivewise.routing.hub.lodgers import Lodgers
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
 from hivewise.routing.hub.membership.versions import Versions, hubs_before_upgrade
@@ -73,8 +72,6 @@ class Hub:
         )
         self._serving.from_copy = self.copies.reply
         self._riders.add_load = visits.add_load
-        self._lodgers = Lodgers(host, own.seat, calls, self._serving)
-        self._serving.ask_first = self._lodgers.ask_first
         self._door = Door(host.agenda, host.wire)
         ways.deliver, mesh.on_presence = self._deliver, self._presence_changed
         self._versions = Versions(host, directory, parts.protocol)
@@ -100,7 +97,7 @@ class Hub:
         return {
             m.Question: partial(self._timely, self._serving.on_question),
             m.CheckIn: partial(self._timely, self._riders.on_check_in),
-            m.Deposit: self._on_deposit,
+            m.Deposit: self._riders.on_deposit,
             m.Carry: partial(self._timely, self._riders.gathering.on_carry),
             h.Speaks: self._on_speaks,
             h.Passed: partial(from_hub, self._serving.on_passed),
@@ -219,7 +216,6 @@ class Hub:
             for seat in [seat for seat, one in direct.items() if one is link]:
                 del direct[seat]
         self._riders.parted(link)
-        self._lodgers.parted(link)
         self._live.link_changed(link)
         self.mesh.parted(link)
 
@@ -231,10 +227,6 @@ class Hub:
         self.mesh.linking.answered(address)
 
     # Messages
-
-    def _on_deposit(self, link: Neighbour, deposit: m.Deposit) -> None:
-        self._lodgers.note(link, deposit)
-        self._riders.on_deposit(link, deposit)
 
     def _timely(self, handler: Callable[[Neighbour, Any], None], link: Neighbour, one: Any) -> None:
         self.mesh.catch_up_with_clock()
