@@ -17,7 +17,7 @@ from hivewise.links.agenda import STALE_S, Timer, cancel
 from hivewise.links.casts import COPY_BYTES, Casts
 from hivewise.links.frames import ACK, CAST, COPY, DATA, HEAD_BYTES, URGENT
 from hivewise.links.shared import Shared
-from hivewise.links.stream import ACK_BYTES, ACK_DELAY_S, ACK_FRAME, DATA_BYTES
+from hivewise.links.stream import ACK_BYTES, ACK_DELAY_S, ACK_FRAME, DATA_BYTES, WINDOW
 from hivewise.links.wire import Session
 
 SUSPECT_TRIES: Final = 3
@@ -32,6 +32,8 @@ DEAD_S: Final = 8.0
 _MOST_TRIES: Final = 40
 _LARGE_BYTES: Final = 400
 """Any IP path carries a chunk of this size."""
+_BULK_RESEND_S: Final = 0.3
+"""Boxes, whose window is small, seldom lose a packet. A large chunk is more likely in a queue."""
 RADIO_IDLE_S: Final = 9.5
 """Carriers let a radio go idle after about 10 s with no packet."""
 PAGING_S: Final = 1.5
@@ -213,6 +215,11 @@ class Link(Casts):
             self._timer = agenda.at(agenda.now + wait_s, self._resend)
             return
         silent_s = agenda.now - self.heard_at
+        if self.window < WINDOW and silent_s < _SLOW_RESEND_S:
+            sent = [at for at, chunk in (self._flight or {}).values() if len(chunk) > _LARGE_BYTES]
+            if sent and agenda.now < min(sent) + _BULK_RESEND_S:
+                self._timer = agenda.at(min(sent) + _BULK_RESEND_S, self._resend)
+                return
         silent = silent_s > SUSPECT_TRIES * self.resend_s
         if self._tries >= SUSPECT_TRIES and (silent or self._unheeded()):
             self.suspect()

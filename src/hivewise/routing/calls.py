@@ -21,6 +21,8 @@ _BOX_WAITS_S: Final[tuple[float, ...]] = (0.11, 0.05, 0.1, 0.2, 0.4, 0.8)
 """Between boxes few packets are lost. Silence is more often a queue, or a phone being asked."""
 _RESENT: Final = 3
 """Of the requests that wait on a silent link. More would only lengthen a stalled peer's queue."""
+_WAITS: Final = 12
+"""A question may wait at hubs five times, and unevenly."""
 _JITTER_S: Final = 0.015
 """The callee's time is shorter by a round trip and this, so that a slow reply is still in time."""
 _SLOW_S: Final = 0.2
@@ -61,7 +63,7 @@ class Call:
     def sent(self) -> None:
         agenda, deadline = self._calls.agenda, self._deadline
         self.tries += 1
-        wait_s = self.link.resend_s
+        wait_s = self.link.resend_s + _WAITS * self._calls.hub_wait_s
         if self._wired:
             wait_s = max(wait_s, _BOX_WAITS_S[self.tries - 1])
         again_at = agenda.now + wait_s + agenda.lag_s if self.tries < _MOST_TRIES else deadline
@@ -75,6 +77,8 @@ class Calls:
         self.agenda = agenda = host.agenda
         self.pending: dict[tuple[Neighbour, int], Call] = {}
         self.pace = Pace(agenda, host.random)
+        self.hub_wait_s = 0.0
+        """How long a phone's entry says that its input waits."""
         self.budget, self.claims = Budget(agenda), Claims(agenda)
         self.is_box, self.pings = host.settings.kind == "fog", 0
 

@@ -166,6 +166,8 @@ class Deposit(Message, tag=66):
     records: list[Leased]
     backlog: list[Zone] = []
     """The zones whose changes are still to come."""
+    news: list[Zone] = []
+    """Those whose records take back earlier answers, and so go before others that wait."""
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
         for record, _ in self.records:

@@ -119,7 +119,7 @@ class Homes:
     def has_room(self) -> bool:
         """Whether the hubs seem to have time for what is not pressing."""
         loads = [home.view.load for home in self.usable() if home.view is not None]
-        return bool(loads) and loads[0] < FULL // 2 and not self._parts.calls.pace.overloaded
+        return bool(loads) and loads[0] < FULL // 3 and not self._parts.calls.pace.overloaded
 
     def are_strained(self) -> bool:
         loads = [home.view.load for home in self.usable() if home.view is not None]

@@ -121,7 +121,7 @@ class Phone:
         needed = bool(self._parts.depositing.zones) or self._parts.links.willing
         self._check_in_at = self._viewed_at + (_CHECK_IN_S if needed else _NEWS_S)
         self._parts.calls.pace.heard(link, view.gap_ms)
-        self.homes.search.hub_wait_s = view.wait_ms / 1000
+        self._parts.calls.hub_wait_s = self.homes.search.hub_wait_s = view.wait_ms / 1000
         self.copies.volunteer.placed()
         self.homes.on_view(home, view, self._live)
         if not roster_of(self.homes.search.roster).complete:  # it could not find every side
