@@ -311,6 +311,8 @@ class Reply(Response, tag=69):
     items: list[Item] = []
     """For an ask with a digest."""
     now: Now | None = None
+    expert: str = ""
+    """A better live phone that only a hub earlier on the path can ask. A hop is left for that."""
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
         if self.answer is not None:

@@ -19,7 +19,7 @@ from hivewise.routing.interface import Answer, Host
 from hivewise.routing.messages import Ask, Reply
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import LEASE_S
-from hivewise.routing.records import is_sound
+from hivewise.routing.records import confidence_of, is_sound
 from hivewise.routing.visits import Visit
 
 _PATIENCE_S: Final = 0.6
@@ -76,6 +76,8 @@ class Live:
         held, query, (segment, slot) = offer.held, fetching.starter, split(fetching.context)
         via = self._way(held, fetching.seats)
         if via is None:
+            if query is not None:
+                _refer(query, offer)
             return False
         ask, patience_s = Ask(self._random.getrandbits(63), 0, segment, slot), _PATIENCE_S
         if query is not None:
@@ -201,6 +203,16 @@ class Live:
 
     # On the way
 
+    def follow_up(self, query: Query, reply: Reply) -> None:
+        """Asks the phone that a keeper's reply names, if this hub is its home."""
+        link, question = self.phones.get(reply.expert), query.question
+        until = min(query.deadline, self._agenda.now + _GIVE_UP_S)
+        if link is None or not link.usable:
+            query.pass_back(reply)
+            return
+        ask = Ask(self._random.getrandbits(63), 0, question.segment, question.slot, query.app_id)
+        self._calls.make(link, ask, until, partial(_improve, query, reply), query.claim)
+
     def on_carried(self, link: Neighbour, carried: Carried) -> None:
         ask = carried.ask
         visit = self._answering.admit(link, carried, ask)
@@ -227,6 +239,27 @@ class Live:
         else:
             request = Carried(ask.id, 0, node, ask, via[1:]) if via else ask
             self._calls.make(link, request, deadline, done, ask.claim)
+
+
+def _refer(query: Query, offer: Offer) -> None:
+    """To go back through a home that the question has visited would be a loop."""
+    behind = any(home in query.relays for home in offer.held.record.homes)
+    free = query.hops_left > 0 and query.may_ask_phones and not query.expert
+    if behind and free and query.target == query.context:
+        query.expert = offer.node
+        query.hops_left -= 1
+        query.asked.append(offer)
+
+
+def _improve(query: Query, reply: Reply, told: Reply | None) -> None:
+    """The label stays, since no keeper has weighed this answer."""
+    node, reply.expert, answer = reply.expert, "", None if told is None else told.answer
+    if answer is not None and answer.node == node and is_sound(answer):
+        reply.reached = [*reply.reached, node]
+        if confidence_of(answer) > confidence_of(reply.answer):
+            reply.answer, reply.age_ms, reply.deposited = answer, 0, False
+            reply.consensus = reply.nearby = None
+    query.pass_back(reply)
 
 
 def _pass_back(visit: Visit, reply: Reply | None) -> None:

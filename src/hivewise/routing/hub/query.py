@@ -36,6 +36,8 @@ class Query:
         """The asks that it has started: as part of itself, and for opinions or later questions."""
         self.shortfall = "expert_lost"
         """What to say if the answer is not near the best."""
+        self.expert = ""
+        """For the reply."""
         self.refused: Reply | None = None
         """What came of its own context, once it has turned to a nearby one."""
         self.steps: list[Step] | None = [] if question.explain else None
@@ -61,6 +63,7 @@ class Query:
         else:
             quality = "judged_degraded" if reply.reason else "judged_vouched"
         self._judged[quality] += self.is_open
+        reply.expert = self.expert if reply.reason == "expert_lost" else ""
         self.pass_back(reply)
 
     def pass_back(self, reply: Reply) -> None:

@@ -72,6 +72,7 @@ class Hub:
         )
         self._serving.from_copy = self.copies.reply
         self._riders.add_load = visits.add_load
+        self._serving.follow_up = live.follow_up
         self._door = Door(host.agenda, host.wire)
         ways.deliver, mesh.on_presence = self._deliver, self._presence_changed
         self._versions = Versions(host, directory, parts.protocol)

@@ -44,9 +44,7 @@ class Serving:
         self._consulting, self._expert, self.timing = consulting, expert, timing
         self._register = register_of(host.city)
         self.forwards = 0
-        self.ask_first: Callable[[Query, Passed, Callable[[Reply], None]], bool] = (
-            lambda query, passed, done: False
-        )
+        self.follow_up: Callable[[Query, Reply], None] = lambda query, reply: query.pass_back(reply)
         self.from_copy: Callable[[Query], Reply | None] = lambda query: None
         self.judged = {f"judged_{one}": 0 for one in ("vouched", "degraded", "unknown", "failed")}
         self.judged["forwards_corrected"] = 0  # to another keeper than the list alone would give
@@ -126,7 +124,7 @@ class Serving:
             self._consulting.consult(query)
         elif (reply := self.from_copy(query)) is not None:
             query.finish(reply)
-        elif not self.ask_first(query, passed, done):
+        else:
             self._pass_on(query, passed.to, "no_route")
 
     def _is_filling(self, table: Table) -> bool:
@@ -221,5 +219,7 @@ class Serving:
             query.path, query.seats = [*query.path, name], [*query.seats, link.member.seat]
             query.hops_left -= 1
             self._pass_on(query, self._mesh.seat, reply.reason)
+        elif reply.expert:
+            self.follow_up(query, reply)
         else:
             query.pass_back(reply)
