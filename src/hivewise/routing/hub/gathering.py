@@ -17,6 +17,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.messages import Carry
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S
+from hivewise.routing.pressure import STRAINED
 from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rule import LISTEN_S, POLL_S, Hearing, are_half
 
@@ -51,7 +52,8 @@ class Gathering:
         now, stuck = self._agenda.now, dict[Neighbour, list[Pending]]()
         tallies = dict[Neighbour, Tally]()
         self._rounds = {n: one for n, one in self._rounds.items() if now <= one.began_at + POLL_S}
-        for one in () if self._agenda.behind or self._mesh.seat < FIRST_LISTED else pending:
+        strained = self._agenda.behind or self._mesh.load >= STRAINED  # polls are dear
+        for one in () if strained or self._mesh.seat < FIRST_LISTED else pending:
             link, listed = one.sender.link, self._keepers.listed(one.record.zone)
             if link is None or not link.usable or now <= one.stuck_since + _STUCK_S:
                 continue
@@ -69,7 +71,9 @@ class Gathering:
         unsettled = now < self._hearing.most_at + LISTEN_S
         for link, asked in stuck.items():
             hopeful = any(one.answered or now < one.began_at + _STUCK_S for one in asked)
-            if hopeful or unsettled or not self._turn % _SLOWER:
+            if (
+                (hopeful or unsettled) and 2 * self._mesh.load < STRAINED
+            ) or not self._turn % _SLOWER:
                 self._poll(link, Round(now, asked, heard, company))
 
     def _poll(self, link: Neighbour, round: Round) -> None:

@@ -24,6 +24,7 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S, PRESENT_S
 from hivewise.routing.pressure import RoundTrip
 from hivewise.routing.records import HELD_S
+from hivewise.routing.ring import seats_in
 from hivewise.routing.rule import Hearing, are_half
 
 _BATCH_ITEMS: Final = 300
@@ -107,10 +108,13 @@ class Intake:
 
     def tick(self) -> None:
         now, senders = self._agenda.now, list[Sender]()
+        slow = any(not self.is_silent(seat) for seat in seats_in(self.overdue()))
         for one in list(self.pending.values()):
-            receipt = None if now > one.began_at + HELD_S else self._receipt(one)
+            # Were it given up while it waits its turn for a slow keeper, it would be sent again.
+            expired = now > one.began_at + HELD_S * (3 if slow and not one.told_spread else 1)
+            receipt = None if expired else self._receipt(one)
             done = receipt is not None and receipt.safe and receipt.number == one.record.number
-            if now > one.began_at + HELD_S or done:
+            if expired or done:
                 del self.pending[one.key]
             if receipt is not None:
                 senders += [] if one.sender.receipts else [one.sender]
