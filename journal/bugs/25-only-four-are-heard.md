@@ -1,10 +1,9 @@
 # 25. Only the four most confident experts were heard
 
-**Status:** partly fixed
+**Status:** fixed
 
-**Since 0.6.0.** Cyclists who give their `mode` have their own contexts (`tests/client/test_modes.py`). Untold, they are a limit.
-The [pool](../pool.md) lets three newer riders dispute any number who left (`tests/model/test_large_pools.py`), but only if the
-keeper holds their figures. A keeper that holds just the six most confident offers still does not.
+**Since 0.6.0.** Cyclists who give their `mode` have their own contexts. A keeper hears a [pool](../pool.md) of 16 and the [newest](../news.md), whether they
+deposit or are asked live. Three newer riders now dispute 6 or 40 who left, and ten cars dispute four cyclists (`tests/sim/test_panels.py`).
 
 **Found by:** the independent test of the model
 

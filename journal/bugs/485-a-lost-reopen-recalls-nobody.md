@@ -1,6 +1,8 @@
 # 485. A resting phone is not recalled if one packet to its agent is lost
 
-**Status:** partly fixed
+**Status:** fixed
+
+**Since 0.6.0.** Keepers hold every offer, so no phone has to be recalled. The story is in `tests/sim/test_cut_offs.py`.
 
 **Found by:** reading the routing code
 

@@ -1,6 +1,8 @@
 # 570. After three experts restart with less confidence, labels last for over seven minutes
 
-**Status:** open
+**Status:** fixed
+
+**Since 0.6.0.** There are no cut-offs, and a record replaces its device's last. The story is in `tests/sim/test_erased_offers.py`.
 
 **Found by:** the independent test of the latest fixes
 

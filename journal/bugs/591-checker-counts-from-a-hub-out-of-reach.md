@@ -1,6 +1,8 @@
 # 591. The checker takes a phone with no hub in reach to have told one
 
-**Status:** open
+**Status:** fixed
+
+**Since 0.6.0.** The checker goes by the side of the hub that replied. The test is in `tests/check/test_news.py`.
 
 **Found by:** the random schedules
 

@@ -1,6 +1,8 @@
 # 592. The checker took an opinion from far down a row for an outdated one
 
-**Status:** open
+**Status:** fixed
+
+**Since 0.6.0.** Hubs record whose opinions they pooled, and the checker no longer guesses. Both cases of the test pass.
 
 **Found by:** the `surge` trigger in CI
 

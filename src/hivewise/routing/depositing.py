@@ -89,6 +89,8 @@ class Depositing:
         """When there is next a record to send, and when one last replaced other answers."""
         self.on_change: Callable[[], None] = lambda: None
         self.refused = ""
+        self.strained_at = -inf
+        """After the hubs were strained, deposits that are no news are repeated less often."""
         settings = host.settings
         self.longest_s = 0.0 if settings.live or settings.kind == "fog" else settings.deposit_s
         """The longest lease that this device agrees to. Hubs may set a shorter one."""
@@ -233,9 +235,15 @@ class Depositing:
         if now < self.due_at:
             return records
         room, self.due_at = _BATCH_ITEMS, inf
+        sparing = lease_s > _LONGEST_WAIT_S and now < self.strained_at + _REFRESH_S
         for zone, own in self.zones.items():
             if own.unshelved or zone in self._unreviewed:
                 continue
+            if sparing and not (own.changed or own.safe):
+                until = own.sent_at + (2 * _REFRESH_S if own.spread else 3 * HELD_S)
+                if now < until:
+                    self.due_at = min(self.due_at, until)
+                    continue
             if now >= min(own.due_at, own.wanted_at) and room > 0:
                 replaces = own.changed and now < own.shared_until
                 records.append(self._record(zone, own, lease_s, homes))
@@ -304,6 +312,10 @@ class Depositing:
         if by_clock > own.number:
             return by_clock
         return own.number + 1 + self._host.random.getrandbits(24)
+
+    def news(self) -> list[int]:
+        """The zones whose latest records take back answers that keepers may be serving."""
+        return [zone for zone, (at, _) in self._news.items() if self._agenda.now < at + GRACE_S]
 
     def backlog(self) -> list[int]:
         """The zones whose changes did not fit into the records that were last due."""

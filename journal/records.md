@@ -1,0 +1,67 @@
+# What a record must carry for a phone that sleeps
+
+A running phone follows midnight, a new calendar and its own restore by itself. A keeper must be told in advance. Options that are
+said to be rejected were reasoned about, and not built.
+
+## A restored phone
+
+It cannot know the zones in which it first deposited after its backup. Those deposits stood for a lease.
+
+| Option | Verdict |
+| --- | --- |
+| Tell all hubs its mark, as a revocation does | Rejected. That joins its aliases at every box, and needs another list that all hubs share. |
+| Withdraw from every zone | Rejected for a large city. Each restore would leave 160,000 withdrawals for three days, among 20,000 zones with eight keepers. |
+| **Withdraw from the 500 zones nearest to those that it knows** | Built. On a larger map, `shared_until` also shows a whole lease from the restore. |
+
+Random schedules then found a worse fault (40031 and 40044, with sleep). A record's number follows the hubs' clock, and counted on by one while that clock
+was behind. After the clock had been put back, a restored phone repeated the number of its later record. Keepers gave a receipt, and kept the
+other record for three days. The number now leaps at random, and a keeper that holds a higher one says so.
+
+A record also outlasts the one that it replaces. A live record of 250 s used to replace a withdrawal of three days, after which an old disk revived the deposit.
+
+## Midnight
+
+A phone works out its next three midnights, and deposits the answers that will differ. Without that, the first waking of the day would move its
+figures in all zones at once, in sight of any reader. With it, a trip that changes tomorrow's usual spread sends all its records at once, in sight of hubs alone.
+A model of over 10,000 contexts is not worked out ahead, and changes when its phone next runs.
+
+## Calendars
+
+| A deposit is outdated if | Verdict |
+| --- | --- |
+| its edition is older | Rejected. A weekly map would label every sleeper. |
+| its calendar differs | Rejected. So would next month's holiday, and every phone would deposit everything again. |
+| **its calendar sorted some day of the year before it was sent otherwise** | Built. |
+
+New roads need no label. A keeper holds a record whole, whatever its own map, so only a new *zone* is labelled, while its keepers are young.
+One hole is left: an entry that lacks the zone drops the record. If it fails to take the edition for over two minutes, and the phone uses no other hub, keepers vouch without that offer.
+
+## Sifting
+
+A row that has grown to 96 offers is cut down, and again after every 48 more. It keeps those whom some question would hear, those who would be heard if all of
+them withdrew, and the 16 most confident of the rest. The others stay as bare confidences, so that a withdrawal also ends the label that it might cause.
+In a test with 3,003 riders on one road, under 150 kept their figures.
+
+Each keeper sifts for itself. One that sifted for its fellows would save traffic, but receipts would wait on it. A keeper whose table is not whole
+sifts nothing that a running phone has told it, since it may soon serve only those. At first such a row was then left unsifted until it grew again.
+
+## Renewals, and a stolen disk
+
+A phone renewed all its records together, so they lay side by side in a keeper's file. Each record now has its own period, from 0.26 to 0.38 of the lease. That was
+expected to be enough, and is not: what falls due overnight goes at the morning's first waking. A thief who has every box's disk, and reads
+which records came together, links 77% of riders whose app runs every 10 minutes, and 90% if it runs twice a day. The figures alone link 43%. So a keeper also sorts its
+file by key within an hour of a write.
+
+## Outdated answers in random schedules
+
+| Schedule | Cause | Mended in |
+| --- | --- | --- |
+| 20152, 40050 | A heal brought the asker to a hub that had been cut off from the change. The checker went by the asker's past. | The checker, which goes by the hub that replied |
+| 20191 | One box was blocked from the others. The phone reached it, but had its receipt before it found that second side. | The phone, which looks for 10 s after a change while any hub is missing |
+| 40025 | The only hub that had the change lost its disk, with no receipt given, and the phone slept. The promise speaks of hubs "still running". | The checker |
+| 40242, 40311 | A hub gave a labelled reply within 0.1 s of a long pause. | The checker, which treats a pause as it does a cut. A change with a receipt is judged as before. |
+| 40067, 40102 | The only boxes in reach were added while the phone slept. | A limit, which schedules count apart |
+| 40271 | A wiped phone deposited under its new key before the old one's revocation had reached the keeper, and was pooled twice 0.25 s after the wipe. | The same |
+
+`outdated consensus`, which was reported in sleeping cities, was the checker's guess at whose opinions were pooled ([the trace](fleet-share.md#outdated-consensus-was-the-checkers-mistake)).
+0.6.0 still reports it twice on `asleep`, and can explain 366 other replies by no offers at all. Hubs now record each pool, and the guess is deleted.
