@@ -98,7 +98,8 @@ def test_an_entry_that_is_a_live_phone_s_only_home_asks_it_for_the_keeper(freeze
     town.run(30)
     if freezes:
         town.pause("ann")
-    assert town.says(home) == ("bob" if freezes else "ann", "expert_lost")
+    asked = town.ask(home, ROAD)
+    assert (asked.node, asked.degraded) == ("bob" if freezes else "ann", True)
 
 
 def test_a_box_that_missed_an_ask_is_waited_for_as_soon_as_it_is_heard_again():

@@ -159,7 +159,7 @@ def test_a_heartbeat_fits_a_packet_however_many_hubs_are_missing(seats):
     for second in range(1000):
         presence.advance(second * EPOCH_S)
     beat = m.Heartbeat(9999, 255, True, 1 << 31, presence.message(1000.0), 1 << 39, True)
-    beat.founding = True
+    beat.founding, beat.phones = True, 1 << 20
     assert beat.epochs and len(m.encode(beat)) + 2 <= MAX_PAYLOAD
     assert len(presence.epochs) <= 3 * m.MAX_EPOCHS
 

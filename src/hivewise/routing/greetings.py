@@ -189,6 +189,7 @@ class Heartbeat(Message, tag=15):
     """Since `init`."""
     at_least: bool = False
     """Whether the sender knows only that `init` was before then."""
+    phones: Count = 0
     linked: Seats = b""
     """The hubs to which it has working links, where the list is short enough for that to fit."""
     spares_bridges: bool = True

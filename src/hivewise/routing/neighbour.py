@@ -23,7 +23,7 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 class Neighbour(Link):
     __slots__ = (
         "alias_key", "answered_at", "answers_since", "beat_at", "calls", "fault", "foreign",
-        "hello", "late", "linked", "load", "load_at", "member", "retest_at",
+        "hello", "late", "linked", "load", "load_at", "member", "phones", "retest_at",
         "seat", "spares", "steady", "usual_rtt_s",
     )  # fmt: skip
 
@@ -41,6 +41,7 @@ class Neighbour(Link):
         """Set on a hub, if the directory bears that out."""
         self.linked = b""
         """The hubs to which it says that it has links."""
+        self.phones = 0
         self.late = False
         """Whether other hubs have lately not heard it either."""
         self.steady, self.spares, self.beat_at = False, False, -inf

@@ -25,6 +25,9 @@ from hivewise.routing.records import MOST_HOMES
 _SPREAD: Final = 2654435761
 """Multiplying by this spreads checksums that are nearly alike."""
 _LIGHTER: Final = 15
+_CROWD: Final = 10
+"""A box has more room if its load is so much lower. One with so many phones over the mean gets no
+more, and with a third more again it hands some over."""
 _UNASKED: Final = 1 / 16
 """The share of check-ins that are advised anyway. So hubs that return get phones back gradually."""
 
@@ -63,15 +66,20 @@ class Advice:
         return [(seat, members[seat].address) for seat in seats[:MOST_HOMES] or [self._mesh.seat]]
 
     def _lighter(self, seat: int) -> list[int]:
-        """The boxes with far more room than that one, if it is over half full. Riders who all
-        know the same roads would otherwise fill those roads' keepers.
+        """The boxes with far more room than that one, if it is over half full or has a crowd of
+        phones. Riders who all know the same roads would otherwise fill those roads' keepers.
         """
         mesh, load = self._mesh, self._load(seat)
-        if 2 * load < FULL or not mesh.has_boxes:
+        phones = {link.seat: link.phones for link in mesh.peers if link.usable and link.seat >= 0}
+        phones[mesh.seat] = mesh.phones
+        mean = sum(phones.values()) / len(phones)
+        if 2 * load >= FULL:
+            seats = [one for one in phones if self._load(one) < min(load - _LIGHTER, STRAINED)]
+        elif phones.get(seat, 0) > _CROWD + mean * (1.3 if seat == mesh.seat else 1.0):
+            seats = [one for one in phones if phones[one] < mean and 2 * self._load(one) < FULL]
+        else:
             return []
-        seats = [mesh.seat, *[link.seat for link in mesh.peers if link.usable and link.seat >= 0]]
-        fit = [one for one in seats if self._doubt(one) <= self._doubt(seat)]
-        return [one for one in fit if self._load(one) < min(load - _LIGHTER, STRAINED)]
+        return [one for one in seats if mesh.has_boxes and self._doubt(one) <= self._doubt(seat)]
 
     def _load(self, seat: int) -> int:
         link, now = self._ways.link_to(seat), self._host.agenda.now

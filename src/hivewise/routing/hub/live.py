@@ -76,7 +76,7 @@ class Live:
         held, query, (segment, slot) = offer.held, fetching.starter, split(fetching.context)
         via = self._way(held, fetching.seats)
         if via is None:
-            if query is not None:
+            if query is not None and fetching.link is None:
                 _refer(query, offer)
             return False
         ask, patience_s = Ask(self._random.getrandbits(63), 0, segment, slot), _PATIENCE_S
@@ -136,7 +136,7 @@ class Live:
             relay = ways.relay_to(home, visited)
             if relay is not None:
                 return [relay.seat, home]
-        return None if link is None else []
+        return None if link is None or self._agenda.now > link.heard_at + _QUIET_S else []
 
     def _answered(self, offer: Offer, fetching: Fetching, reply: Reply | None) -> None:
         if reply is not None and reply.reason == "no_route" and self._send(offer, fetching):

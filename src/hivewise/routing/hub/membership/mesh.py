@@ -61,7 +61,7 @@ class Mesh:
         self.outdated = False
         """Whether this volunteer has found the listed hubs again, and lacks their map."""
         # The hub sets these before each tick.
-        self.load = self.owed = self.passed_over = self.first_list = 0
+        self.load = self.phones = self.owed = self.passed_over = self.first_list = 0
         self.troubled = self.door_shut = self.other_protocols = False
         self.changes = 0
         """Rises whenever its links to hubs may have changed."""
@@ -171,7 +171,7 @@ class Mesh:
         sent_at = now - self._agenda.waited_s
         link.told_load(beat.load)
         link.late, link.linked, link.spares = False, beat.linked, beat.spares_bridges
-        link.steady = beat.steady
+        link.steady, link.phones = beat.steady, beat.phones
         self.age.hear(beat, sent_at)
         overdue_s = self._overdue_s
         if sent_at > link.answered_at + overdue_s:
@@ -281,6 +281,7 @@ class Mesh:
         heard_ms, steady = int((now - link.heard_at) * 1000), self.hearing.is_steady(now)
         epochs = epochs or self.presence.message(now)
         beat = m.Heartbeat(heard_ms, self.load, steady, self.directory.digest, epochs)
+        beat.phones = self.phones
         beat.linked, beat.spares_bridges = self._linked, self._spares
         self.age.tell(beat)
         link.cast(beat)
