@@ -11,7 +11,7 @@ It cannot know the zones in which it first deposited after its backup. Those dep
 | --- | --- |
 | Tell all hubs its mark, as a revocation does | Rejected. That joins its aliases at every box, and needs another list that all hubs share. |
 | Withdraw from every zone | Rejected for a large city. Each restore would leave 160,000 withdrawals for three days, among 20,000 zones with eight keepers. |
-| **Withdraw from the 500 zones nearest to those that it knows** | Built. On a larger map, `shared_until` also shows a whole lease from the restore. |
+| **Withdraw from the 2,500 zones nearest to those that it knows** | Built. On a larger map, `shared_until` also shows a whole lease from the restore. |
 
 Random schedules then found a worse fault (40031 and 40044, with sleep). A record's number follows the hubs' clock, and counted on by one while that clock
 was behind. After the clock had been put back, a restored phone repeated the number of its later record. Keepers gave a receipt, and kept the

@@ -138,8 +138,9 @@ def test_a_phone_takes_back_deposits_in_zones_that_its_disk_does_not_remember(ho
     assert town.says("cat", SPARE) == (None, "unknown")
 
 
+@pytest.mark.long
 def test_in_a_city_too_large_for_that_she_is_told_how_long_they_may_be_served():
-    story = Story(Peer, city=grid_city(48))
+    story = Story(Peer, city=grid_city(102))
     story.fog("box")
     story.phone("ann", {ROAD: 0.8}, dialable=False)
     story.settle()

@@ -45,6 +45,7 @@ def ask_until_found(story, within_s, asker="asker"):
 @pytest.mark.parametrize("fog", [2, 12])
 @any_seed
 @both_ways
+@pytest.mark.sweep(quick_every=12)
 def test_a_runner_up_that_has_a_link_is_found_within_5_s(seed, deposit_s, fog, how):
     story = crowded(seed, deposit_s, fog, {OWN: 0.8})
     fall(story, *BEST) if how == "fall" else go(story, how, *BEST)
@@ -53,6 +54,7 @@ def test_a_runner_up_that_has_a_link_is_found_within_5_s(seed, deposit_s, fog, h
 
 @any_seed
 @both_ways
+@pytest.mark.long
 def test_a_runner_up_is_found_by_a_keeper_that_is_asked_itself(seed, deposit_s):
     story = crowded(seed, deposit_s, 12, {OWN: 0.8})
     keeper = keepers(story, ROAD)[-1]
@@ -79,6 +81,7 @@ def test_experts_that_all_fall_together_still_answer(seed, deposit_s):
 
 @any_seed
 @both_ways
+@pytest.mark.long
 def test_a_runner_up_that_becomes_the_best_tells_every_keeper(seed, deposit_s):
     story = crowded(seed, deposit_s, 12, {})
     story.publish("runner", {ROAD: 0.99})

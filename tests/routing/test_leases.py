@@ -23,6 +23,7 @@ def one_keeper(lease_s=1.0, seed=1, links="none"):
 
 
 @any_seed
+@pytest.mark.long
 def test_no_chain_of_relays_stretches_an_answer_s_age(seed):
     """Each version is published at a known time, after which no request can renew the last."""
     story, replaced_s = town(deposit_s=0, fog=24, phones=30, relay=False, seed=seed), {}

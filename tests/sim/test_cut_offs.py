@@ -106,6 +106,7 @@ def test_keepers_that_restart_in_turn_do_not_wake_the_crowd(seed):
 
 @any_seed
 @both_ways
+@pytest.mark.long
 def test_a_runner_up_answers_though_its_only_box_was_long_cut_off_as_the_experts_left(
     seed, deposit_s
 ):

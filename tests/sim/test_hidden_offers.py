@@ -90,6 +90,7 @@ def test_hubs_vouch_throughout_an_edition_that_turns_an_even_grid(seed, deposit_
         assert all(one.vouched and one.node == "best" for one in asked)
 
 
+@pytest.mark.long
 def test_hubs_with_different_maps_label_until_all_have_had_one_for_long_enough(seed, deposit_s):
     story, boxes = mapped_town(seed, deposit_s), [f"f{n}" for n in range(10)]
     edited = CityMap(MAPS["turned"].segments.values())  # an unpublished file, so another register
@@ -107,6 +108,7 @@ def test_hubs_with_different_maps_label_until_all_have_had_one_for_long_enough(s
     assert all(one.vouched and one.outcome.answer.estimate.confidence == 0.9 for one in asked)
 
 
+@pytest.mark.long
 def test_an_asker_with_another_map_sends_no_query_back_to_a_volunteer_that_refused_it(
     seed, deposit_s
 ):

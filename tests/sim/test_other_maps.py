@@ -277,7 +277,7 @@ def test_two_maps_that_were_built_after_a_third_share_no_new_id(seed, deposit_s,
 
 @pytest.mark.parametrize("boxes", [3, 0], ids=["boxes", "volunteers"])
 @pytest.mark.parametrize("other", FOREIGN)
-@pytest.mark.sweep(quick_every=5)
+@pytest.mark.sweep(quick_every=15)
 def test_a_map_with_the_same_ids_for_other_roads_gives_no_other_road_s_answer(
     seed, deposit_s, other, boxes
 ):

@@ -48,7 +48,7 @@ def is_answered_by_the_best(story, boxes=None):
 
 @pytest.mark.parametrize("how", ["leave", "kill", "partition"])
 @pytest.mark.parametrize(("boxes", "links"), [(1, "city"), (12, "city"), (4, "mobile")])
-@pytest.mark.sweep(quick_every=5)
+@pytest.mark.sweep(quick_every=18)
 def test_a_runner_up_behind_a_forgetful_nat_answers(seed, deposit_s, how, boxes, links):
     story = held_back(seed, [0.8, 0.6], boxes, links, deposit_s=deposit_s)
     go(story, how, *VANS)
@@ -87,6 +87,7 @@ def test_a_crowd_is_not_woken_where_one_will_do(seed, deposit_s):
     assert story.ask("f0", ROAD).node == "r0" and not (deposit_s and woken)
 
 
+@pytest.mark.long
 def test_a_phone_with_a_poor_offer_answers_when_it_is_the_best_that_is_left(seed, deposit_s):
     story = held_back(seed, [0.25], deposit_s=deposit_s)
     go(story, "leave", *VANS)
@@ -115,6 +116,7 @@ def test_the_next_answers_when_the_runner_up_leaves_too(seed, deposit_s, how, af
 
 
 @pytest.mark.parametrize("rested_s", [13, 16, 20, 34])
+@pytest.mark.sweep(quick_every=8)
 def test_a_runner_up_answers_behind_a_nat_of_15_s(seed, deposit_s, rested_s):
     story = held_back(seed, [0.8], nat_s=15, deposit_s=deposit_s)
     story.start("r0")

@@ -42,8 +42,10 @@ _BATCH_ITEMS: Final = 1000
 """Sent at once, so that a long history neither stalls the node nor fills a link."""
 CONTEXTS_A_TURN = 2000
 """Zones are reviewed until they have had so many, and then the node serves others for a turn."""
-_MOST_SWEPT: Final = 500
-"""The zones from which a restored device withdraws unasked. Each costs its keepers a record."""
+_MOST_SWEPT: Final = 2500
+"""The zones from which a restored phone withdraws unasked. Each costs its keepers a record."""
+_MOST_SWEPT_LIVE: Final = 500
+"""The same for a device that is asked live, whose other offers lapse within minutes."""
 
 
 class Own:
@@ -120,13 +122,13 @@ class Depositing:
 
     def _sweep(self) -> None:
         """Its disk has lost some of its past, in which it may have deposited anywhere."""
-        zones = self._host.city.zones
+        zones, most = self._host.city.zones, _MOST_SWEPT if self.longest_s else _MOST_SWEPT_LIVE
         known = sorted([bisect_left(zones, zone) for zone in self.zones]) or [0]
-        for place in sorted(range(len(zones)), key=partial(_distance, known))[:_MOST_SWEPT]:
+        for place in sorted(range(len(zones)), key=partial(_distance, known))[:most]:
             self._own(zones[place])
         for own in self.zones.values():
             own.shared_until = max(own.shared_until, self._agenda.now + self._most_s(own))
-        if len(zones) > _MOST_SWEPT and self.longest_s:
+        if len(zones) > most and self.longest_s:
             self._note_unswept(self.longest_s)
 
     def _note_unswept(self, left_s: float) -> None:
@@ -412,6 +414,15 @@ class Depositing:
         ends += [self.zones[zone].shared_until for zone in self._unreviewed]
         ends += [self._unswept_until] * (self._unswept_until > self._agenda.now)
         return max(max(ends) - self._agenda.now, 0.0) if ends else None
+
+    def warnings(self) -> list[str]:
+        found = [f"the hubs refuse this device's answers: {self.refused}"] if self.refused else []
+        if self._agenda.now < self._unswept_until:
+            found.append(
+                "this phone's data was restored or lost, so it cannot withdraw deposits in zones"
+                " that it has forgotten; they lapse by shared_until, or go when it is enrolled again"
+            )
+        return found
 
     def best_known(self) -> list[int]:
         """Ties fall differently for each device, or all would gather at the same hubs."""
