@@ -420,7 +420,7 @@ class Depositing:
         if self._agenda.now < self._unswept_until:
             found.append(
                 "this phone's data was restored or lost, so it cannot withdraw deposits in zones"
-                " that it has forgotten; they lapse by shared_until, or go when it is enrolled again"
+                " that it has forgotten; they lapse by shared_until, or when it is enrolled again"
             )
         return found
 
