@@ -128,6 +128,8 @@ class Hub:
         for zone in new:
             if (table := self.tables.kept(zone)) is not None:
                 table.standing.sound = True
+                # An entry that lacks the zone drops its offers, however new the network is.
+                table.standing.kept_at = max(self._agenda.now, self.hearing.born_at + GRACE_S)
 
     def retire(self) -> None:
         self._retire_at = self._agenda.now
