@@ -32,9 +32,9 @@ answer would have put 11% of that world's answers far below the best confidence,
 
 The middle column is `d9f8a8ab`. Three trips are rounded on a grid up to 32% wide, so it often lost one of its three.
 
-With that commit's rule, 200 s of `asleep-news` had 16 of its 20 roads disputed in every reply from 10 s after the third rider spoke. Of
-39,622 answers about other contexts, 3 were disputed. On the other four roads, three riders did not in fact say so. On two, the doubled time is a walker's,
-and two of the three withheld their trips, which have no mode. On two, one rider's own figure was under 35% off.
+200 s of `asleep-news` now have 18 of the 20 roads disputed in every reply from 10 s after the third rider spoke, and 16 by the middle column's rule. Of
+39,622 answers about other contexts, 3 are disputed either way. On the last two roads, three riders do not in fact say so. The doubled time is a walker's,
+and two of the three publish nothing, since their trips have no mode.
 
 ## What it costs in privacy
 

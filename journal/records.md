@@ -61,7 +61,10 @@ file by key within an hour of a write.
 | 40025 | The only hub that had the change lost its disk, with no receipt given, and the phone slept. The promise speaks of hubs "still running". | The checker |
 | 40242, 40311 | A hub gave a labelled reply within 0.1 s of a long pause. | The checker, which treats a pause as it does a cut. A change with a receipt is judged as before. |
 | 40067, 40102 | The only boxes in reach were added while the phone slept. | A limit, which schedules count apart |
-| 40271 | A wiped phone deposited under its new key before the old one's revocation had reached the keeper, and was pooled twice 0.25 s after the wipe. | The same |
+| 40271 | A wiped phone deposited under its new key before the old one's revocation had reached the keeper, and was pooled twice 0.25 s after the wipe. | A known issue, which schedules count apart |
+
+A change that no hub has been told of is a limit of any design in which keepers answer for sleepers. To a keeper, a phone that erased and was frozen, or that can find
+no box that it knows, looks exactly like one that sleeps. So does one whose only word went to a disk that was then lost. The rider has had no receipt, and is told `shared_until`.
 
 `outdated consensus`, which was reported in sleeping cities, was the checker's guess at whose opinions were pooled ([the trace](fleet-share.md#outdated-consensus-was-the-checkers-mistake)).
 0.6.0 still reports it twice on `asleep`, and can explain 366 other replies by no offers at all. Hubs now record each pool, and the guess is deleted.

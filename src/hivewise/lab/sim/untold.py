@@ -43,9 +43,7 @@ def without_cause(
     offers, due_s = judge.offers, judge.scores.asked.due_s
     wiped_s = judge.run.timeline.next_wipe(offers.device[offered], offers.at_s[offered])
     excused = np.unique(replies[abs(due_s[replies] - wiped_s) < _CHANCE_S])
-    known += Counter(
-        {f"limit, a new key that outran the old one's revocation: {_TWICE}": len(excused)}
-    )
+    known += Counter({f"a new key that outran the old one's revocation: {_TWICE}": len(excused)})
     wrong = np.isin(np.arange(len(due_s)), np.setdiff1d(replies, excused))
     return left | {_TWICE: found(wrong, judge.scores.describe)}
 
