@@ -52,7 +52,7 @@ ANSWERING: Final = {"fog": MAX_ANSWERING, "phone": MAX_ANSWERING // 4}
 _CHECK_PATHS_AFTER_S: Final = 10.0
 _CHECK_PATHS_EVERY_S: Final = 600.0
 _WAKE_EVERY_S: Final = 20.0
-"""Less than a woken phone keeps its links."""
+"""So that an app which keeps naming a wrong road does not keep the radio on."""
 _CONFIRM_S: Final = 2.0
 """A rider's control waits this long for its receipts, since the app may be frozen just after."""
 _SILENT_CALLER_S: Final = 600.0
@@ -87,7 +87,7 @@ class Peering:
         self._reload_failure = ""
         self._newcomer, self._first_joined_at = False, inf
         self._check_paths_at = self._wake_again_at = 0.0
-        desk.on_strange_road = self._call_for_news
+        desk.on_strange_road = self._stay_linked
         editions.on_long_fetch = self._stay_linked
 
         self._memory_file = MemoryFile(config.data / "router-memory")
@@ -420,13 +420,8 @@ class Peering:
         if event == "will_sleep":
             await self._flush()
 
-    def _call_for_news(self) -> None:
-        """A phone at rest has no link, so its app may have heard of a new road before it has."""
-        endpoint = self.wire and self.wire.listener
-        if isinstance(endpoint, Endpoint) and not endpoint.links:
-            self._stay_linked()
-
     def _stay_linked(self) -> None:
+        """A phone at rest hears nothing, so its app may know of a new road before it does."""
         if (router := self._desk.router) is not None and clock() > self._wake_again_at:
             self._wake_again_at = clock() + _WAKE_EVERY_S
             with self._driver:
