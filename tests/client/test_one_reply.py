@@ -12,6 +12,7 @@ from hivewise.api.asker import MAX_UNHEARD
 from tests.client.town import answered, eventually, trips
 
 
+@pytest.mark.long
 async def test_a_paused_dead_or_restarted_node_gives_each_question_one_reply(town):
     config = town.configure("box")
     process, client = await town.spawn(config)

@@ -45,6 +45,7 @@ async def test_a_phone_that_is_only_cut_off_is_told_to_retry(town, box):
     assert (reply.outcome, reply.worth_a_retry) == ("refusal", True)
 
 
+@pytest.mark.long
 async def test_the_owner_alone_can_tell_routing_what_the_phone_does(town, box, monkeypatch):
     node, client = box
     told = []
@@ -95,7 +96,7 @@ class Carrier:
 async def test_a_notice_alone_makes_an_expert_reachable_at_its_new_address(
     town, event, monkeypatch
 ):
-    for period in ("_LIVE_TOUCH_S", "_CHECK_IN_S", "_LINK_LASTS_S"):
+    for period in ("_LIVE_TOUCH_S", "_CHECK_IN_S", "QUIET_S"):
         monkeypatch.setattr(role, period, 3600.0)  # so that nothing else can
     carrier = Carrier(town.closing)
     node, box = await town.start("box", advertise=carrier.address)

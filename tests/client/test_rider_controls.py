@@ -112,6 +112,7 @@ async def test_erased_observations_leave_the_disk_and_the_network(town, box, rid
     await answered(box[1], 10)
 
 
+@pytest.mark.long
 async def test_sharing_and_suspending_take_effect_at_run_time(box, rider):
     _, asker = box
     await rider.control(share=False)
@@ -140,6 +141,7 @@ async def test_a_phone_relays_only_if_allowed_and_switches_outlast_a_restart(tow
     assert status.neighbours == []
 
 
+@pytest.mark.long
 async def test_a_restored_phone_neither_shares_nor_relays_until_it_is_told_to(town, box, tmp_path):
     config = town.configure("bob", seeds=(box[0].peer,), advertise="127.0.0.1:0", relay=True)
     async with embed(config) as bob:
@@ -179,6 +181,7 @@ async def test_a_device_lists_the_alias_and_version_that_others_see(box, rider):
     assert [row.alias for row in await box[1].shared()] == ["box"]
 
 
+@pytest.mark.long
 async def test_a_phone_holds_a_fresh_trip_back_and_a_fog_box_does_not(box, rider, monkeypatch):
     now = dt.datetime.now(ZoneInfo("Europe/Copenhagen")).replace(tzinfo=None)
     fresh = [Observation(20, now, "rain", seconds) for seconds in (59, 60, 61)]

@@ -97,6 +97,9 @@ class Node:
     def nudged(self, address, token):
         self.nudges.append((address, token))
 
+    def wants(self, question):
+        return True
+
 
 class Network:
     def __init__(self):

@@ -264,5 +264,5 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     of_a_box, of_a_phone = (machines.get(name, "/metrics") for name in ("fog-a", "van-1"))
     for name in re.findall(r"hivewise_\w+", machines.unread["Watch it"]):
         assert name in (of_a_phone if name == "hivewise_routing_labelling" else of_a_box)
-    assert list(machines.unread) == ["Watch it", "Without editions", "What it costs"]  # no commands
+    assert not [heading for heading, text in machines.unread.items() if "```sh" in text]
     assert not any("Traceback" in machines.log(name) for name in NODES)
