@@ -59,8 +59,9 @@ class Own:
         """The share of the lease after which it is renewed, so that records fall out of step."""
         self.dating = 0, 0
         """The day on which it was last sent, and the digest of the calendar until then."""
-        self.contexts: set[Context] = set()
-        self.offers: list[Offered] = []
+        self.contexts: dict[Context, int] = {}
+        """Each with a hash of its answer, or 0 if that has changed since the zone's review."""
+        self.offers: dict[Context, Offered] = {}
         """Kept while it is asked live, since it then renews them each minute."""
         self.digest = -1
         self.number = 0
@@ -151,7 +152,7 @@ class Depositing:
     def follow_map(self) -> None:
         """Roads may have been retired or added."""
         for own in self.zones.values():
-            own.contexts = set()
+            own.contexts, own.offers = {}, {}
         self._review({*self.zones, *self._file(self._host.model.estimates)})
 
     def _own(self, zone: int) -> Own:
@@ -163,11 +164,12 @@ class Depositing:
         estimates, zone_of, zones = self._host.model.estimates, self._host.city.zone_of, set()
         for context in contexts:
             zone = zone_of.get(context >> SLOT_BITS)
-            if zone is not None and context in estimates:
-                self._own(zone).contexts.add(context)
-                zones.add(zone)
-            elif zone is not None and zone in self.zones:
-                self.zones[zone].contexts.discard(context)
+            if zone is not None and (context in estimates or zone in self.zones):
+                own = self._own(zone)
+                own.contexts[context] = 0
+                own.offers.pop(context, None)
+                if context not in estimates:
+                    del own.contexts[context]
                 zones.add(zone)
         return zones
 
@@ -185,16 +187,18 @@ class Depositing:
         while self._unreviewed and room > 0:
             zone = self._unreviewed.popitem()[0]
             own = self.zones[zone]
-            room -= len(own.contexts) + 1
-            items = _items(host.model, own)
-            said = encode((host.city.register, items, self._coming(own), host.outdated()))
+            new = [context for context, mark in own.contexts.items() if not mark]
+            room -= len(new) + len(own.contexts) // 64 + 1
+            for context in new:
+                own.contexts[context] = _mark(host.model, context)
+            marks = sum(own.contexts.values()) % (1 << 63)
+            said = encode((host.city.register, marks, self._coming(own), host.outdated()))
             digest = blake2s(said, key=host.settings.alias_key, digest_size=7).digest()
             day, calendar = own.dating
             redated = calendar != digest_until(host.calendar(), day)
             if int.from_bytes(digest) != own.digest or redated:
                 own.digest, own.tries, own.earlier = int.from_bytes(digest), {}, None
                 own.changed, own.unshelved = True, own.unshelved + 1
-                own.offers = [] if self.longest_s else [_offered(item) for item in items]
                 self._unsettle(zone, own)
                 lease_s = max(own.shared_until - self._agenda.now, self._most_s(own))
                 notes[saved.key_of(saved.OWN, zone)] = encode(saved.Sent(own.number, lease_s))
@@ -300,8 +304,11 @@ class Depositing:
             record = replace(record, day=day, calendar=calendar, outdated=host.outdated())
             record = replace(record, items=_items(host.model, own), coming=coming)
         elif own.contexts:
-            own.offers = own.offers or [_offered(item) for item in _items(host.model, own)]
-            record = replace(record, offers=own.offers, homes=homes, digest=own.digest)
+            for context in sorted(own.contexts.keys() - own.offers.keys()):
+                if context in host.model.estimates:
+                    own.offers[context] = _offered(host.model, context)
+            offers = list(own.offers.values())
+            record = replace(record, offers=offers, homes=homes, digest=own.digest)
         return record, in_ms(lasts_s) + after_ms
 
     def _next_number(self, own: Own) -> int:
@@ -439,10 +446,17 @@ def _items(model: Published, own: Own) -> list[Item]:
     return items
 
 
-def _offered(item: Item) -> Offered:
-    said = item.estimate
+def _mark(model: Published, context: Context) -> int:
+    if (estimate := model.estimates.get(context)) is None:
+        return 1
+    said = encode((*split(context), model.version_of(context), estimate))
+    return int.from_bytes(blake2s(said, digest_size=6).digest()) + 1
+
+
+def _offered(model: Published, context: Context) -> Offered:
+    said, (segment, slot), day = model.estimates[context], split(context), model.day_of(context)
     confidence, exits = round(said.confidence * 1000), tuple([turn.exit for turn in said.turns])
-    return Offered(item.segment, item.slot, confidence, said.count, idle_of(said), item.day, exits)
+    return Offered(segment, slot, confidence, said.count, idle_of(said), day, exits)
 
 
 def _distance(places: list[int], place: int) -> int:
