@@ -96,6 +96,8 @@ class View(Message, tag=65):
     """As in a `Reply`."""
     wait_ms: Milliseconds = 0
     """How long its input has lately waited for the processor."""
+    loss: Count = 0
+    """The number of the latest list that gave up lost deposits in any of the phone's zones."""
 
 
 class Elsewhere(Message, tag=73):

@@ -271,6 +271,5 @@ class Peer:
         status.shared_s = depositing.shared_s()
         if isinstance(role, Hub):
             status.warnings += role.tables.warnings()
-        if depositing.refused:
-            status.warnings.append(f"the hubs refuse this device's answers: {depositing.refused}")
+        status.warnings += depositing.warnings()
         return status

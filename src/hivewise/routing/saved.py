@@ -34,6 +34,8 @@ class Memory(Part, frozen=True):
     """Whether its hubs last took no deposits."""
     slow_radio: bool = False
     """Whether its last call after a rest had to wait for the radio."""
+    loss: int = 0
+    """The latest `View.loss` since which it has deposited everything."""
 
 
 class Header(Part, frozen=True):

@@ -167,7 +167,9 @@ class Homes:
         homes = self.usable()
         for home in homes if len(homes) > 1 else ():
             keeps = home.view is not None and holds(home.view.kept, zone)
-            if keeps and self._rank(home)[:3] == self._rank(homes[0])[:3]:
+            # A detour through another phone would take too long, so a full one is tried anyway.
+            alike = 3 if home.link.session.role == "fog" else 2
+            if keeps and self._rank(home)[:alike] == self._rank(homes[0])[:alike]:
                 return home
         return homes[0] if homes else None
 

@@ -65,6 +65,7 @@ class Phone:
         self.joined, self._viewed_at, self._called_at = False, -inf, -inf
         self._was_away = False
         self._memory, self._started_at = memory, now
+        self._loss, self._loss_at = memory.loss, now
         self._ahead_s: float | None = None
         """Of the hubs' common clock, once a steady hub has told it."""
         self._lease_s = parts.depositing.longest_s
@@ -129,7 +130,7 @@ class Phone:
         for caller in self._parts.links.all.values() if view.roster else ():
             if not caller.session.dialled:
                 caller.send(m.Elsewhere(self.homes.search.roster))
-        if self._was_away:
+        if self._was_away or view.loss > self._loss:
             self._was_away = False
             self._parts.depositing.send_again()
         if view.steady:
@@ -153,9 +154,21 @@ class Phone:
         self._lease_s = min(self._parts.depositing.longest_s, views[0].lease_ms / 1000)
         self.homes.take_deposits = views[0].lease_ms > 0
         seats = self.homes.seats(self._live)
+        if self.homes.are_strained():
+            self._parts.depositing.strained_at = self._agenda.now
         records = self._parts.depositing.due(self._lease_s, seats, sides[0].ahead_s)
         for home in sides if records else ():
-            home.link.send(m.Deposit(m.LEVEL, records, self._parts.depositing.backlog()))
+            home.link.send(
+                m.Deposit(
+                    m.LEVEL,
+                    records,
+                    self._parts.depositing.backlog(),
+                    self._parts.depositing.news(),
+                )
+            )
+        if views[0].loss > self._loss:
+            self._loss, self._loss_at = views[0].loss, self._agenda.now
+            self._parts.depositing.send_again()
         self.homes.carrying.deposited(records, [home.link for home in sides])
         for home in self.homes.usable() if records and self._live else ():
             if home.told != (sorted(self._parts.depositing.zones), True):
@@ -328,9 +341,11 @@ class Phone:
         doubtful, asking = where.is_doubtful(min(now, self._due_at)), now <= where.active_until
         homes, roster = self.homes.advised, self.homes.search.roster
         by = self._doubted_by() if doubtful else None
+        resent = now > self._loss_at + 2 * GRACE_S and not self._parts.depositing.unsettled
         return replace(
             old, doubtful=doubtful, asking=asking, homes=homes, roster=roster, doubted_by=by,
             live=not self.homes.take_deposits, slow_radio=self.homes.search.slow_radio,
+            loss=self._loss if resent else old.loss,
         )  # fmt: skip
 
     def _doubted_by(self) -> float | None:
