@@ -61,10 +61,14 @@ def test_clocks_that_were_all_reset_alike_are_not_trusted_while_any_box_has_kept
     town.run(10)
     keepers = town.keepers()
     fellows = {seat for box in keepers for seat in town.devices[box].router.role.tables.fellows}
-    for box in town.all_boxes:
-        if town.devices[box].router.role.mesh.seat in fellows:
-            town.devices[box].wall_ahead_s = 4 * 86_400
-            town.start(box)
+    far = [box for box in town.all_boxes if town.devices[box].router.role.mesh.seat not in fellows]
+    lone = min(far, key=lambda box: len(town.devices[box].router.role.tables.fellows & fellows))
+    near = town.devices[lone].router.role.tables.fellows
+    far += [box for box in town.all_boxes if town.devices[box].router.role.mesh.seat in near]
+    town.kill(*{*far} - {lone})
+    for box in [box for box in town.all_boxes if box not in far]:
+        town.devices[box].wall_ahead_s = 4 * 86_400
+        town.start(box)
     town.run(10)
     assert {town.says(box) for box in keepers} == {("ann", "catching_up")}
 

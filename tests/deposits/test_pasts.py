@@ -3,12 +3,15 @@
 from dataclasses import replace
 
 import pytest
+from msgspec import msgpack
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.pki.identity import key_mark
 from hivewise.routing.hub import seals
+from hivewise.routing.messages import Deposit
 from hivewise.routing.peer import Peer
 from tests.deposits.town import ROAD, Town
+from tests.sim.town import listen
 
 LABELS_S = 135
 
@@ -116,7 +119,27 @@ def test_a_box_that_is_told_to_take_no_deposits_serves_none_from_its_disk():
     box.settings = replace(box.settings, deposit_s=0)
     town.start("f0")
     town.run(8)
-    assert town.says("f0")[0] is None
+    assert town.says("f0")[0] is None and msgpack.encode(0.8) not in town.disks()
+
+
+@pytest.mark.parametrize("wakes", ["resume", "start"])
+def test_a_deposit_that_was_given_up_comes_back_when_its_phone_next_runs_and_only_once(wakes):
+    town = Town(2)
+    town.run(40)
+    town.pause("ann")
+    for box in town.all_boxes:
+        town.wipe(box)
+    town.run(70)
+    declare_lost(town, "f0")
+    town.run(20)
+    getattr(town, wakes)("ann")
+    town.run(3)
+    assert town.says("f0")[0] == "ann"
+    town.run(70)
+    said = listen(town)
+    town.start("ann")
+    town.run(20)
+    assert not [one for _, _, one in said if isinstance(one, Deposit)]
 
 
 def revoke(town, box, marks):

@@ -3,7 +3,7 @@
 import pytest
 
 from hivewise.routing.hub.messages import Fetched, Store
-from tests.deposits.town import ROAD, Town
+from tests.deposits.town import ROAD, SPARE, Town
 from tests.sim.town import any_seed, entry_of, lose
 
 pytestmark = any_seed
@@ -97,12 +97,14 @@ def test_a_box_that_was_enrolled_but_never_ran_holds_up_no_later_list(seed):
 def test_none_is_given_while_boxes_that_have_not_heard_of_a_new_list_can_vouch(seed, change):
     town = Town(4, seed=seed)
     town.run(10)
+    town.said_for(2, "bob")
     heal = town.partition("f2", "f3", "cat")
     for box in ("f2", "f3") if change == "retired" else ():
         town.retire(box, via="f0")
     for n in range(4, 10) if change == "outnumbered" else ():
         town.add_box(f"f{n}")
-    assert has_no_receipt(town, "bob")
+    town.publish("f0", {SPARE: 0.5})
+    assert has_no_receipt(town, "bob") and town.status("f0").shared_s is not None
     assert town.says("f3") == ("ann", None)
     heal()
     town.until_receipt("bob")

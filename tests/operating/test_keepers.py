@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,6 +13,8 @@ from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.options import Options
 from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
+from hivewise.pki.identity import key_mark
+from hivewise.pki.revocations import KnownRevocations
 from tests.client.town import eventually
 from tests.cluster.launch import hivewise, small_world
 from tests.secure.harness import ca
@@ -52,6 +55,25 @@ def test_lost_wants_either_zones_or_all(tmp_path, monkeypatch):
     assert "zones 9 7" in ca("lost ca 9 7")
     (loss,) = authority.hubs().contents.losses
     assert loss.zones == (7, 9) and loss.number == authority.hubs().number > before
+
+
+def test_a_phone_that_is_enrolled_again_tells_a_box_of_its_old_key(tmp_path):
+    def known_at(folder):
+        return KnownRevocations(Credentials.load(tmp_path / folder), time.time)
+
+    authority = Authority.create(tmp_path / "ca")
+    for name in "p", *(others := [f"other{n}" for n in range(30)]):
+        authority.provision(name, tmp_path / name)
+    authority.revoke(*others)
+    authority.provision("box", tmp_path / "box", role="fog")
+    authority.revoke("p")
+    authority.provision("p", tmp_path / "again")
+    box, phone = known_at("box"), known_at("again")
+    old = key_mark(Credentials.load(tmp_path / "p").identity.alias_key)
+    assert old not in box.marks() and len(phone) < len(box)
+    for item in phone.missing(box.digest(), hub=True):
+        box.accept(item)
+    assert old in box.marks()
 
 
 @pytest.mark.long

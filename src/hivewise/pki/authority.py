@@ -202,7 +202,8 @@ class Authority:
         make_folder(folder)
         write_new(folder / CERTIFICATE_FILE, certificate)
         write_new(folder / AUTHORITY_FILE, self.certificate)
-        write_new(folder / REVOKED_FILE, self.revocations(read_identities(certificate)[0].role))
+        device = read_identities(certificate)[0]
+        write_new(folder / REVOKED_FILE, self.revocations(device.role, device.name))
 
     def provision(
         self, name: str, folder: Path, *, role: Role = "phone", sector: str | None = None
@@ -275,10 +276,17 @@ class Authority:
         with self._open() as ledger:
             Seating(ledger).forget_earlier()
 
-    def revocations(self, role: Role = "fog") -> bytes:
-        """What a device of this role keeps as `revoked.pem`: see `bulletin`."""
+    def revocations(self, role: Role = "fog", name: str | None = None) -> bytes:
+        """What a device of this role keeps as `revoked.pem`: see `bulletin`. With a phone's `name`
+        it also revokes that phone's earlier keys, so that the phone can take their deposits back.
+        """
         self._refuse_if_replaced()
         pem = (self.folder / REVOKED_FILE).read_bytes()
+        if role == "phone" and name is not None:
+            with self._open() as ledger:
+                marks = frozenset(key_mark(alias_key(key)) for key in ledger.keys_of(name))
+            if len(marks) > 1:
+                return self._signer.for_phones(pem, marks)
         return self._for_phones(pem) if role == "phone" else pem
 
     def hubs(self) -> HubList:

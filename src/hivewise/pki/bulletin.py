@@ -185,12 +185,13 @@ class Signer:
         extension = x509.UnrecognizedExtension(_SUMMARY, msgspec.msgpack.encode(summary))
         return self._list(self.authority.expires_at, [], extension, critical=False)
 
-    def for_phones(self, pem: bytes) -> bytes:
+    def for_phones(self, pem: bytes, own: frozenset[int] = frozenset()) -> bytes:
+        """With the lists that have one of these marks, of the phone's `own` earlier keys."""
         blocks = _blocks(pem)
         *lists, last = (RevocationList.parse(data) for label, data in blocks if label == _CRL)
         if not last.summary.digest:  # signed before 0.5.0, and the ledger not opened since
             return pem
-        needed = [each.der for each in lists if each.of_hubs]
+        needed = [each.der for each in lists if each.of_hubs or not own.isdisjoint(each.serials)]
         others = (RevocationList.parse(data) for label, data in blocks if label == _CARRIED)
         carried = [each.der for each in others if each.of_hubs or each.closing]
         hubs = dict(blocks).get(_HUBS, b"")

@@ -31,6 +31,8 @@ from hivewise.pki.identity import (
     date_text,
 )
 
+_TELLINGS: Final = 3
+"""In each run, a phone that was enrolled again tells so many hubs that its old key is revoked."""
 _SERIES: Final = Struct("!III")
 """In a digest: a series' id, how many serial numbers it has, and their checksum."""
 
@@ -74,7 +76,7 @@ class KnownRevocations:
         self.on_revoked: Callable[[frozenset[int]], None] = lambda serials: None
         """For the wire, which ends the sessions before `on_change` is called."""
         self.on_unsaved: Callable[[], None] = lambda: None
-        self._clock = clock
+        self._clock, self._tellings = clock, _TELLINGS
         self._series: dict[tuple[str, bool, float], _Series] = {}
         self._closing: dict[str, RevocationList] = {}
         """For each authority whose whole file this node has seen, the list that ended it."""
@@ -137,12 +139,20 @@ class KnownRevocations:
         if len(their_digest) % _SERIES.size:
             return []
         theirs = {id_: state for id_, *state in _SERIES.iter_unpack(their_digest)}
-        return [
+        self._tellings -= hub
+        return (self._own_earlier_keys() if hub and self._tellings >= 0 else []) + [
             item
             for series in self._series.values()
             if hub or series.of_hubs
             for item in series.beyond(*theirs.get(series.id, (0, 0)))
         ]
+
+    def _own_earlier_keys(self) -> list[bytes]:
+        """A phone's file has no other phones' lists. A digest cannot show who lacks just those."""
+        lists = self._credentials.lists
+        if not all(each.summary.for_phones for each in lists if each.closing):
+            return []
+        return [each.der for each in lists if not (each.of_hubs or each.closing)]
 
     def marks(self) -> set[int]:
         return {mark for series in self._series.values() for mark in series.lists}

@@ -69,6 +69,8 @@ class Outbox:
     def __init__(self) -> None:
         self.since: dict[tuple[int, str], float] = {}
         """For each record's zone and node, the oldest first."""
+        self.news: list[tuple[int, str]] = []
+        """Those that go first, since they must be there within the grace."""
         self.sent_at = self.due_at = -inf
         """When the batch that is under way was first sent, and when it is next."""
         self.tries = 0
@@ -93,7 +95,7 @@ class Intake:
 
     def take(
         self, records: list[Leased], tell: Callable[[list[Receipt]], None],
-        link: Neighbour | None = None,
+        link: Neighbour | None = None, news: list[int] | None = None,
     ) -> None:  # fmt: skip
         sender = Sender(tell, link)
         for record, left_ms in records:
@@ -104,6 +106,11 @@ class Intake:
                     one.stuck_since, one.earlier = old.stuck_since, earlier[-_EARLIER:]
                 self.pending[one.key] = one
                 self._owe(one)
+                for seat in (
+                    self._keepers.of(record.zone) if news is None or record.zone in news else ()
+                ):
+                    if seat in self._outboxes:
+                        self._outboxes[seat].news.append(one.key)
         self._send_all()
 
     def tick(self) -> None:
@@ -201,7 +208,8 @@ class Intake:
     def _send(self, seat: int, outbox: Outbox) -> None:
         now, room, gone, records = self._agenda.now, _BATCH_ITEMS, [], []
         seals = self._tables.seals
-        for key in outbox.since:
+        outbox.news = [key for key in outbox.news if key in outbox.since]
+        for key in dict.fromkeys([*outbox.news, *outbox.since]) if outbox.news else outbox.since:
             one = self.pending.get(key)
             if one is None or one.sender.mark in seals.marks:
                 self.pending.pop(key, None)

@@ -74,6 +74,8 @@ class Riders:
         view.absent = self._absent(roster, check_in.former)
         if (count := mesh.directory.seating.count) > ROSTER_HUBS:
             view.missing = min(-(-1000 * mesh.missing.bit_count() // count), 999)
+        for loss in host.hubs.current.contents.losses:
+            view.loss = loss.number if not loss.zones or set(zones) & set(loss.zones) else view.loss
         self.add_load(view)
         if check_in.advise or self._advice.is_due():
             view.homes = self._advice.homes(link.name, zones)
@@ -129,7 +131,9 @@ class Riders:
             _tell(link, refused)
         backlog = [zone for zone in deposit.backlog if taken and zone in self._host.city.place_of]
         self._intake.backlogs.note(link, backlog, self._agenda.now)
-        self._agenda.chore(partial(self._intake.take, taken, partial(_tell, link), link), False)
+        self._agenda.chore(
+            partial(self._intake.take, taken, partial(_tell, link), link, deposit.news), False
+        )
 
     def parted(self, link: Neighbour) -> None:
         for zone in self.zones.pop(link, ()) if self._live.phones else ():

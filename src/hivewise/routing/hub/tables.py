@@ -302,6 +302,8 @@ class Tables:
                 spoiled.update([zone] * (one is None))
                 if not held:
                     self.writing.put(key, None)
+                elif one and one.record.items and not self._host.settings.deposit_s:
+                    fresh.append(held)  # it has become a withdrawal
         self._past.annals.intact &= not spoiled
         zones = [zone for zone in sound if sound[zone] and self.kept(zone) and zone not in spoiled]
         for zone in self._keepers.kept_since(zones, self._header.list_number):
