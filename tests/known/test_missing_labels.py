@@ -9,6 +9,8 @@ from tests.known.issues import known_issue, should, unless_spared
 from tests.sim.poor_answers import ROAD, ask_for, hubs, town
 from tests.sim.town import named
 
+_BUSY = known_issue("among over 100 boxes, one that is too busy for calls labels no other's zones")
+
 
 def should_label_poor_answers(asked):
     assert any(one.node for one in asked), "nothing was answered"
@@ -162,13 +164,13 @@ def test_a_box_that_only_one_phone_can_reach_has_the_best_offer(struck):
     should_label_poor_answers([story.ask("bob", ROAD)])
 
 
-@unless_spared("the one box that an expert can reach is too busy to take its call")
-def test_a_hub_keeps_out_an_expert_that_can_reach_no_other(struck):
-    story = town(1, boxes=8)
+@pytest.mark.parametrize("boxes", [8, pytest.param(102, marks=[pytest.mark.long, _BUSY])])
+def test_a_hub_keeps_out_an_expert_that_can_reach_no_other(boxes):
+    story = town(1, boxes=boxes)
     keepers, (door, *_) = hubs(story)
     story.sever(["ann"], [box for box in named(story, "f") if box != door])
     story.kill("ann")
-    story.devices[door].agenda.waited_s = 0.2 * struck
+    story.devices[door].agenda.waited_s = 0.2
     story.models["ann"].publish({ROAD: 0.9})
     story.start("ann")
     story.run_until(lambda: story.status("ann").ready, 5)

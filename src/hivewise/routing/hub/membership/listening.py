@@ -4,7 +4,7 @@ from math import inf
 
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.presence import Presence, marks_of
-from hivewise.routing.params import PRESENT_S
+from hivewise.routing.params import GRACE_S, PRESENT_S, ROSTER_HUBS
 from hivewise.routing.rule import Hearing, has_a_third
 
 
@@ -13,6 +13,7 @@ class Listening:
         self._directory, self._presence = directory, presence
         self._marks = marks_of(1 << directory.own.seat)
         self.hearing, self.shut = Hearing(now), False
+        self._shut_since = self._shut_at = -inf
         self.most_at = now
         """When it last heard two thirds, whatever their lists. Without that it searches for the
         missing hubs, so a new hub is given a moment."""
@@ -22,6 +23,8 @@ class Listening:
         third_at = presence.heard_at(lambda hubs: has_a_third(hubs, seating.lists))
         most_at = presence.heard_at(lambda hubs: self.hearing.lists.has_most(hubs, seating))
         self.most_at, self.shut = max(self.most_at, most_at), door_shut
+        if door_shut:
+            self._keep_out(now)
         for epoch in presence.since(now - PRESENT_S):
             self.shut |= epoch.other_maps or epoch.owed & self._marks == self._marks
             if epoch.passed_over & self._marks == self._marks:
@@ -33,3 +36,13 @@ class Listening:
         if most_at > -inf and self.hearing.lists.settled < seating.number:
             self.hearing.lists.hear((seating.number, {}))
         self.hearing.see(now, present, third_at, most_at, self.shut)
+
+    def _keep_out(self, now: float) -> None:
+        """A caller may reach no other hub, and its offers may be for any keeper. On a long list
+        some hub is always busy, and every answer would be labelled.
+        """
+        if now > self._shut_at + GRACE_S / 2:
+            self._shut_since = now
+        self._shut_at, seating = now, self._directory.seating
+        if now > self._shut_since + PRESENT_S and seating.count <= ROSTER_HUBS:
+            self._presence.epochs[0].owed |= marks_of(seating.listed)
