@@ -33,11 +33,17 @@ A wiped box says that it cannot tell, which stops new boxes from taking an old n
 Its danger is that it stays on the list. A box that is wiped or restored next month reads it too, and must not take its loss for the one that was meant.
 So it counts only on a box whose present disk had a quorum under an earlier list. No receipt under the statement's list can be older than that disk.
 
+At first a phone that woke afterwards did not deposit again, since no table said that it lacked anything. Real processes showed an unlabelled `unknown`.
+A `View` now has the number of the latest loss in the phone's zones, and the phone remembers the last that it has answered.
+
 ## Revoked keys
 
 A record's seal is a hash of its zone and its key, so finding the revoked ones takes a hash for each key and zone. A box did that at each start.
 Records now travel, and lie on disk, with a checksum of the revocations that they were checked against, and only later ones are hashed (`hub/seals.py`).
 A zone still pays in full, once in a run, if a record comes with a checksum that this box has not had.
+
+A phone that is enrolled again gets the one short list that revokes its old key, and shows it to the first three hubs of each run.
+Before, the old key's deposits were served, and pooled beside the new ones, until the operator copied the file to a box.
 
 ## Left
 

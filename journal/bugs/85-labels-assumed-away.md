@@ -61,5 +61,5 @@ A rolled-back image also shares erased trips again: `tests/store/test_known_limi
 **With deposits.** The argument above holds for any router. Two cases are gone: cuts of 3 s in a row, and one flapping hub among over 100. Any absence of 3 s now ends
 that hub's own spell, and an entry marks a keeper that it cannot get to. Both are told in `tests/sim/test_piled_up_faults.py`. An offer that has a receipt counts whatever becomes of its device.
 
-One case is new: the only box that an expert can reach is too busy to take its call. 0.6.0 then labelled every answer in the city, which among
-thousands of boxes would be most of the time. That box cannot tell which zones its caller knows, so it can label all of them or none.
+One case remains among over 100 boxes: the only box that an expert can reach is too busy to take its call. That box cannot tell which zones its caller knows,
+so it can label all of them or none. On a shorter list it labels all. Among thousands, some box is always that busy.
