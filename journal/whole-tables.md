@@ -48,4 +48,5 @@ Before, the old key's deposits were served, and pooled beside the new ones, unti
 ## Left
 
 - A zone whose keepers are all replaced in one step needs the operator's word, though the old keepers hand their records over.
-- So does an upgrade in which half of a zone's keepers are wiped, and a return of every box to an earlier register.
+- A new register drops the old one's deposits, and labels do not tell of them. The other choice is three days of labels, or the operator's word, after each edit of an unpublished map.
+- The operator's word is also needed after an upgrade in which half of a zone's keepers are wiped, and after a return of every box to an earlier register.

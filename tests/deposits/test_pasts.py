@@ -171,3 +171,12 @@ def test_a_fellow_that_missed_a_revocation_does_not_bring_the_deposit_back_after
     town.start("f0")
     town.start("f1")
     assert "ann" not in {node for box in town.all_boxes for node, _ in town.said_for(8, box)}
+
+
+def test_a_box_that_learns_that_it_is_revoked_keeps_no_deposit():
+    town = Town(2)
+    town.pause("ann", "bob")
+    revoke(town, "f0", [key_mark(town.devices["f0"].alias_key)])
+    town.run(5)
+    assert msgpack.encode(0.8) not in b"".join(town.devices["f0"].shelf.values())
+    assert msgpack.encode(0.8) in town.disks()

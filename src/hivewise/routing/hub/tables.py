@@ -9,6 +9,7 @@ from math import inf
 from typing import Final
 
 from hivewise.model.context import Context
+from hivewise.pki.identity import key_mark
 from hivewise.routing import saved
 from hivewise.routing.clock import Clock
 from hivewise.routing.greetings import Range, encode
@@ -247,8 +248,11 @@ class Tables:
         self.seals.follow()
         before, self.checked_by = self.checked_by, self.seals.checksum
         for table in self.all.values() if before != self.checked_by else ():
-            for held in [h for h in table.held.values() if self.seals.is_revoked(h.record, before)]:
-                self._remove(table, held)
+            # A box that is revoked will hear of no more erases.
+            shut_out = key_mark(self._host.settings.alias_key) in self.seals.marks
+            for held in list(table.held.values()):
+                if shut_out or self.seals.is_revoked(held.record, before):
+                    self._remove(table, held)
 
     def report_holdings(self) -> None:
         if (observer := self._host.observer) is not None:
