@@ -148,3 +148,11 @@ def test_a_phone_calls_again_when_a_seed_that_was_no_hub_yet_has_restarted():
     story.wipe("box")
     story.start("absent")
     story.run_until(lambda: story.status("ann").ready, within_s=10)
+
+
+def test_a_new_box_joins_through_a_seed_that_is_only_a_phone():
+    story = town(fog=2, phones=1)
+    story.add_box("new", {SPARE: 0.8}, seeds=["p0"])
+    story.run_until(lambda: story.status("new").ready, within_s=5)
+    story.run(10)
+    assert story.ask("f0", SPARE).node == "new"

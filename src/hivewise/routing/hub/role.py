@@ -37,7 +37,7 @@ from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, PRESENT_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.pressure import Door
 from hivewise.routing.ring import FIRST_LISTED, seats_in
-from hivewise.routing.rosters import better_roster
+from hivewise.routing.rosters import better_roster, roster_of
 from hivewise.routing.saved import Memory
 
 _SWEEP_S: Final = 5.0
@@ -77,6 +77,7 @@ class Hub:
         ways.deliver, mesh.on_presence = self._deliver, self._presence_changed
         self._versions = Versions(host, directory, parts.protocol)
         self._volunteers = Volunteers(host, mesh)
+        self._strangers, self._has_roster = strangers, False
         self._direct: set[Neighbour] = set()
         self._memory, self._saved = memory, (-1, False, False)
         self._placed_for = -1
@@ -100,6 +101,7 @@ class Hub:
             m.CheckIn: partial(self._timely, self._riders.on_check_in),
             m.Deposit: self._riders.on_deposit,
             m.Carry: partial(self._timely, self._riders.gathering.on_carry),
+            m.Elsewhere: self._on_elsewhere,
             h.Speaks: self._on_speaks,
             h.Passed: partial(from_hub, self._serving.on_passed),
             h.Carried: partial(from_hub, self._live.on_carried),
@@ -160,7 +162,7 @@ class Hub:
     def knows_the_hubs(self) -> bool:
         settings = self._parts.host.settings
         first = settings.founder or settings.address in settings.seeds
-        return first or len(self.mesh.directory.members) > 1
+        return first or self._has_roster or len(self.mesh.directory.members) > 1
 
     @property
     def settled(self) -> bool:
@@ -230,6 +232,13 @@ class Hub:
         self.mesh.linking.answered(address)
 
     # Messages
+
+    def _on_elsewhere(self, link: Neighbour, elsewhere: m.Elsewhere) -> None:
+        """A new box's only seed in reach may be no hub, and yet know where the hubs are."""
+        if link.session.dialled and not self.knows_the_hubs:
+            roster = roster_of(elsewhere.roster)
+            self._strangers[:] = [*[address for _, address in roster.hubs], *roster.standbys]
+            self._has_roster = roster.quorate
 
     def _timely(self, handler: Callable[[Neighbour, Any], None], link: Neighbour, one: Any) -> None:
         self.mesh.catch_up_with_clock()

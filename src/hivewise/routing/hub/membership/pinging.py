@@ -29,7 +29,7 @@ class Pinging:
         self._agenda, self._random, self._seeds = host.agenda, host.random, host.settings.seeds
         self._links, self._directory = links, directory
         self._strangers = strangers
-        """Where a phone that has become a hub on its own knew hubs to be."""
+        """Where hubs were by a phone's roster: its own before it stepped up, or a seed's."""
         self._pings: deque[Address] = deque()
         self._round_at = self._pinged_at = -inf
         self.answered_at = self._lonely_at = self._swept_at = host.agenda.now
@@ -97,7 +97,7 @@ class Pinging:
         # A new hub is taken to hear most hubs for a moment, whoever it has met.
         met = self._strangers and with_most and directory.seating.count
         if met and has_two_thirds(directory.known, directory.seating.lists):
-            self._strangers = []
+            self._strangers.clear()
         seeds = {*self._seeds, *self._strangers}
         if (directory.digest, seeds) != self._looked_up:
             self._looked_up, members = (directory.digest, seeds), directory.members
