@@ -10,7 +10,7 @@ import sys
 import time
 import tomllib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import date, datetime, timedelta
 from functools import cache
@@ -18,7 +18,7 @@ from math import exp, inf
 from pathlib import Path
 from uuid import uuid4
 
-from bench.audit.record import Context, Record, Spell, Survey
+from bench.audit.record import NEWS_S, Context, Record, Spell, Survey
 from hivewise import Client, Observation, Reply, Unavailable
 
 HIVEWISE = [sys.executable, "-m", "hivewise"]
@@ -80,6 +80,8 @@ class Device:
     spread: float = 0.02
     """Of the log times of the trips that it makes next."""
     environment: dict[str, str] = field(default_factory=dict)
+    asleep: signal.Signals | None = None
+    """What put it to sleep."""
 
     def __post_init__(self) -> None:
         self.name, self.pid = self.row["device"], int(self.row["pid"])
@@ -113,13 +115,38 @@ class Device:
         listed = await self.client.shared()
         # A restarted phone shifts its trips, which takes some to another hour.
         self.contexts |= {Context(one.segment, one.hour, one.weather) for one in listed}
-        contexts = list(self.contexts)
+        contexts = [] if (await self.client.status()).controls.suspended else list(self.contexts)
         replies = await asyncio.gather(*map(self.offer, contexts))
         offers = {c: reply for c, reply in zip(contexts, replies, strict=True) if reply}
         self.record.surveys[self.name].append(Survey(from_s, sure_s, offers))
         for shared in listed:
             if (owner := self.record.aliases.setdefault(shared.alias, self.name)) != self.name:
                 self.record.expect("aliases: one names one device", False, (owner, self.name))
+
+    async def receipt(self, within_s: float = NEWS_S) -> bool:
+        """Waits for the status to show one, and notes that beside the last survey."""
+        due_s, survey = time.monotonic() + within_s, self.record.surveys[self.name][-1]
+        while True:
+            asked_s, status = time.monotonic(), await self.client.status()
+            if not (status.shared_until or status.gauges.get("zones_without_receipt")):
+                survey.receipt_s = min(survey.receipt_s, time.monotonic())
+                return True
+            if asked_s > due_s:
+                return False
+            await asyncio.sleep(0.2)
+
+    def sleep(self, number: signal.Signals) -> None:
+        """With no notice. A depositing phone's stops and returns end no stable period."""
+        self.record.count(f"sleeps by {number.name}")
+        self.asleep, self.record.spells[self.name][-1].to_s = number, time.monotonic()
+        os.kill(self.pid, number)
+
+    async def wake(self) -> None:
+        if self.asleep == signal.SIGSTOP:
+            self.resume()
+        elif self.asleep:
+            await self.start()
+        self.asleep = None
 
     def trips(self, context: Context, count: int, seconds: float) -> list[Observation]:
         """Over the last ten weekdays. Trips of one day count less, and today's are held back.
@@ -191,7 +218,10 @@ class Device:
     async def start(self, unanswered: list[Observation] | None = None, busy_s: float = 0) -> None:
         """For `busy_s` it runs a quarter of the time. It may take that much longer to start."""
         started_s = time.monotonic()
-        self.record.events_s.append(started_s)
+        self.record.events_s += [] if self.asleep else [started_s]
+        self.record.starts_s.setdefault(self.name, []).append(started_s)
+        if self.process is not None:
+            await asyncio.to_thread(self.process.wait)
         with (self.config.parent / "restarts.log").open("a") as log:
             command = [*HIVEWISE, "node", "--config", self.config]
             self.process = subprocess.Popen(
@@ -202,7 +232,7 @@ class Device:
             for number, wait_s in (signal.SIGSTOP, 0.3), (signal.SIGCONT, 0.1):
                 os.kill(self.pid, number)
                 await asyncio.sleep(wait_s)
-        await self.client.wait_until_ready(90)
+        await self._wait_until_up()
         self._runs_from_now()
         took_s, starved_s = time.monotonic() - started_s, waited_s(self.pid)
         self.record.expect(
@@ -219,7 +249,9 @@ class Device:
     def wipe(self) -> None:
         """All but the token goes, so that the apps need not be told a new one."""
         for path in self.data.iterdir():
-            if path.name != "token":
+            if path.is_dir():
+                shutil.rmtree(path)
+            elif path.name != "token":
                 path.unlink()
         self.stored, self.acknowledged = 0, []
         self.record.count("empty disks")
@@ -247,6 +279,16 @@ class Device:
             self.process.kill()
             self.process.wait()
 
+    async def _wait_until_up(self) -> None:
+        """A suspended node is never ready."""
+        async with asyncio.timeout(90):
+            while True:
+                with suppress(Unavailable):
+                    status = await self.client.status()
+                    if status.ready or status.controls.suspended:
+                        return
+                await asyncio.sleep(0.1)
+
     def _runs_from_now(self) -> None:
         self.record.spells[self.name].append(Spell(time.monotonic()))
-        self.record.events_s.append(time.monotonic())
+        self.record.events_s += [] if self.asleep else [time.monotonic()]

@@ -6,7 +6,9 @@ from itertools import pairwise
 from math import inf
 from typing import NamedTuple
 
+from bench.audit.fleet import Fleet, is_unlabelled
 from bench.audit.record import (
+    DEPOSIT_MS,
     HOP_LIMIT,
     IDLE_S,
     LEASE_MS,
@@ -72,8 +74,9 @@ def judge(record: Record) -> tuple[Verdicts, dict[str, float]]:
     _versions(record, verdicts)
     offers, events_s = _offers(record), [*sorted(record.events_s), inf]
     waits_s, seconds, asking = [], defaultdict(Counter), _asking(record)
+    fleet = Fleet(record)
     zero_s = min(question.due_s for question in record.questions)
-    for question in record.questions:
+    for question in sorted(record.questions, key=lambda question: question.due_s):
         from_s, to_s = question.due_s, question.due_s + WINDOW_S
         spells = record.spells[question.device]
         running = any(spell.from_s <= from_s and to_s <= spell.to_s for spell in spells)
@@ -85,6 +88,7 @@ def judge(record: Record) -> tuple[Verdicts, dict[str, float]]:
             _well_formed(question, reply, verdicts)
             _names(question, reply, record, verdicts)
             _bans(question, reply, record, verdicts)
+            fleet.judge(question, verdicts)
             if reply.outcome == "answer":
                 _true_tags(question, replied_s, reply, record, verdicts)
             waits_s.append(replied_s - from_s)
@@ -153,6 +157,10 @@ def _well_formed(question: Question, reply: Reply, verdicts: Verdicts) -> None:
             waited_ms = 1000 * (question.replies[0][0] - question.due_s)
             lawful = reply.age_ms <= STALE_MS and waited_ms >= 0.75 * question.deadline_ms
             verdicts.expect("leases: a stale answer is a last resort", lawful, question)
+        elif reply.deposited:
+            verdicts.expect(
+                "leases: a deposit's age is the lease", reply.age_ms == DEPOSIT_MS, reply
+            )
         else:
             verdicts.expect("leases: no answer is over 1 s old", reply.age_ms <= LEASE_MS, question)
         verdicts.expect("privacy: no answer rests on under 3 trips", reply.count >= 3, question)
@@ -336,9 +344,11 @@ def _quality(
     from_s, to_s = question.due_s, question.due_s + WINDOW_S
     offers = [offer for offer in offers if offer.from_s <= from_s and to_s <= offer.to_s]
     for _, answer in question.replies[:1]:
-        if answer.outcome == "answer" and not answer.degraded:
+        if is_unlabelled(answer):
             witnesses = _witnesses(question, answer, record, asking)
-            better = (offer for offer in offers if answer.confidence < 0.9 * offer.confidence)
+            better = (
+                offer for offer in offers if (answer.confidence or 0) < 0.9 * offer.confidence
+            )
             known = (offer for offer in better if offer.is_known(from_s, witnesses, record))
             missed = next(known, None)
             counts["unlabelled"] += 1

@@ -45,7 +45,7 @@ async def _play(
     nodes: dict[str, dict[str, str]], questions: list[Question], zero_s: float
 ) -> list[tuple[float, float]]:
     clients = {name: Client(node["api"], node["token"]) for name, node in nodes.items()}
-    await asyncio.gather(*(client.connect() for client in clients.values()))
+    await asyncio.gather(*(client.connect() for client in clients.values()), return_exceptions=True)
     await asyncio.sleep(zero_s - time.monotonic())
     stalls: list[tuple[float, float]] = []
     watch = asyncio.create_task(_watch(stalls, zero_s))

@@ -1,9 +1,13 @@
 """Fog boxes and phones that the documented commands set up, with every default left on."""
 
+import argparse
 import asyncio
 import json
+import os
 import secrets
 import shutil
+import subprocess
+import sys
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
@@ -13,29 +17,40 @@ from math import inf
 from multiprocessing import get_context
 from pathlib import Path
 from random import Random
+from signal import SIGKILL, SIGSTOP
 
-from bench.audit.city import Device, hivewise
-from bench.audit.record import Context, Cut, Record, Spell
+from bench.audit.city import HIVEWISE, Device, hivewise
+from bench.audit.enrolment import role_of
+from bench.audit.record import Context, Cut, Question, Record, Spell
 from bench.audit.switch import HOST, Station, carry
+from hivewise import Reply
 
-BOXES, LATE_BOXES, PHONES, RELAYS, SEEDS = 7, 2, 26, 3, 3
+LATE_BOXES, ASKERS, SEEDS, AT_ONCE = 2, 3, 3, 5
 ROADS = {n + 1: (250 + 1000 * (n % 6), 250 + 1000 * (n // 6)) for n in range(24)}
 """Each has a zone to itself, and joins no other."""
 CONTEXTS = [Context(road, hour, "rain") for road in ROADS for hour in (4, 8, 12, 16, 20)]
 ANCHORS = [Context(road, 0, "fog") for road in ROADS]
-"""A phone lists its alias only where it offers something, so each offers these."""
+"""A phone lists its alias only where it offers something, so each asker offers these."""
 SPREAD = 0.5
 
 
+CLOCKS = ["+0", "-3h", "-3h", "-3h", "-7h"]
+"""None is ahead of the machine's: the kernel's stamps on packets are not faked."""
+
+
 class Network:
-    def __init__(
-        self, folder: Path, port: int, random: Random, faketime: str | None, mobile: bool
-    ) -> None:
-        self.folder, self.port, self.random, self.faketime = folder, port, random, faketime
-        self.record, self.authority = Record(), folder / "ca"
-        self.names = [f"fog-{n}" for n in range(BOXES + LATE_BOXES)]
-        self.names += [f"phone-{n}" for n in range(PHONES)]
-        self.late = self.names[BOXES : BOXES + LATE_BOXES]
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.folder, self.port = options.folder.resolve(), options.port
+        self.random, self.faketime = Random(options.seed), options.faketime
+        self.record, self.authority = Record(), self.folder / "ca"
+        self.names = [f"fog-{n}" for n in range(options.boxes + LATE_BOXES)]
+        self.late = self.names[options.boxes :]
+        self.names += [f"asker-{n}" for n in range(ASKERS)]
+        self.names += [f"phone-{n}" for n in range(options.phones)]
+        self.askers: list[Device] = []
+        """Phones that never sleep. The others run only while a story holds them."""
+        self.troubled = False
+        """Whether an ordeal is under way, in which no receipt need be due."""
         self.boxes: list[Device] = []
         self.phones: list[Device] = []
         self.devices: list[Device] = []
@@ -46,53 +61,73 @@ class Network:
         self._locks: dict[Device, asyncio.Lock] = defaultdict(asyncio.Lock)
         spawn = get_context("spawn")
         self._cuts = spawn.RawArray("b", len(self.names) ** 2)
-        stations = [Station(*self._ports(name)[:2], "phone" in name) for name in self.names]
-        for n, name in enumerate(self.names):
-            if mobile and self._role(name) == "phone":
-                stations[n] = stations[n]._replace(nat_s=60 if n % 5 else 20)
+        stations = [Station(*self._ports(name)[:2], role_of(name) != "fog") for name in self.names]
+        for n, station in enumerate(stations):
+            if options.mobile and station.phone:
+                stations[n] = station._replace(nat_s=60 if n % 5 else 20)
         self._switch = spawn.Process(
-            target=carry, args=(stations, self._cuts, mobile, random.getrandbits(32))
+            target=carry, args=(stations, self._cuts, options.mobile, self.random.getrandbits(32))
         )
         self._switch.start()
 
     async def found(self) -> None:
+        async def join(device: Device) -> None:
+            async with turns:
+                await device.start()
+                await self.furnish(device)
+                if device in self.phones:
+                    await self.settle(device, time.monotonic() - 60)
+                    self._sleep(device)
+
         self.folder.mkdir(parents=True)
         roads = (f"{n},{2 * n},{2 * n + 1},{x},{y},400,30\n" for n, (x, y) in ROADS.items())
         header = "segment,from_node,to_node,x,y,length_m,free_flow_s\n"
         (self.folder / "segments.csv").write_text(header + "".join(roads))
-        await asyncio.to_thread(hivewise, "ca", "create", self.authority)
-        for name in self.names:
-            if name not in self.late:
-                await self.install(name)
-        for group in self.boxes, *(self.phones[n::5] for n in range(5)):
-            await asyncio.gather(*(device.start() for device in group))
-        for device in self.devices:
-            await self.furnish(device)
+        first, turns = [n for n in self.names if n not in self.late], asyncio.Semaphore(AT_ONCE)
+        early = os.environ | self.set_clock(self.folder, "-8h")  # in date by every node's clock
+        for command in (
+            [*HIVEWISE, "ca", "create", self.authority],
+            [sys.executable, "-m", "bench.audit.enrolment", self.folder, *first],
+        ):
+            await asyncio.to_thread(subprocess.run, command, check=True, env=early)
+        for name in first:
+            self.install(name)
+        await asyncio.gather(*map(join, self.boxes))
         await asyncio.sleep(8)
         await self.boxes[0].client.init()
-        for device in self.devices:
-            await device.survey(time.monotonic() - 60, time.monotonic())
-        for box in self.boxes:
-            self.backups[box] = await box.back_up_frozen()
+        await asyncio.to_thread(hivewise, "wait", "--config", self.boxes[0].config)
+        await asyncio.gather(*map(join, self.askers + self.phones))
+        await asyncio.gather(*(self.settle(d, -inf) for d in self.boxes + self.askers))
 
-    async def install(self, name: str) -> Device:
-        home, kind = self.folder / name, name.partition("-")[0]
+    def set_clock(self, home: Path, offset: str) -> dict[str, str]:
+        """Returns the environment of a process that is to follow it, within a second."""
+        if not self.faketime:
+            return {}
+        (home / "clock.new").write_text(offset)
+        (home / "clock.new").replace(home / "clock")
+        ones = "FAKETIME_DONT_FAKE_MONOTONIC", "NO_FAKE_STAT", "FAKETIME_CACHE_DURATION"
+        library = {"LD_PRELOAD": self.faketime, "FAKETIME_TIMESTAMP_FILE": str(home / "clock")}
+        return library | dict.fromkeys(ones, "1") | {"FAKETIME_FORCE_MONOTONIC_FIX": "0"}
+
+    def install(self, name: str) -> Device:
+        home, kind = self.folder / name, role_of(name)
         own, front, api = self._ports(name)
         seeds = [f"{HOST}:{self._ports(seed)[1]}" for seed in self.names[:SEEDS]]
         settings = {"map": "../segments.csv", "time_zone": "UTC", "credentials": "credentials"}
         settings |= {"data": "data", "seeds": seeds, "kind": kind, "today": "2027-01-04"}
         settings |= {"bind": f"{HOST}:{own}", "api": f"{HOST}:{api}"}
-        if self._role(name) != "phone":
-            settings |= {"advertise": f"{HOST}:{front}", "relay": kind == "phone"}
+        if kind == "fog":
+            settings |= {"advertise": f"{HOST}:{front}"}
         (home / "data").mkdir(0o700, parents=True)
         (home / "data/token").write_text(token := secrets.token_urlsafe(32))
         config = home / "hivewise.toml"
         config.write_text("".join(f"{k} = {json.dumps(v)}\n" for k, v in settings.items()))
-        await self.enrol(name)
         row = {"device": name, "kind": kind, "pid": "0", "api": f"http://{HOST}:{api}"}
         device = Device(row | {"token": token, "config": str(config)}, self.record, 0, set())
         self.record.spells[name] = [Spell(-inf, -inf)]
-        (self.boxes if kind == "fog" else self.phones).append(device)
+        device.environment = self.set_clock(home, self.random.choice(CLOCKS))
+        groups = {"fog": self.boxes, "asker": self.askers, "phone": self.phones}
+        groups[name.partition("-")[0]].append(device)
         self.devices.append(device)
         return device
 
@@ -100,9 +135,7 @@ class Network:
         home = self.folder / name / "credentials"
         shutil.rmtree(home, ignore_errors=True)
         await asyncio.to_thread(hivewise, "ca", "request", name, home)
-        await self.ca(
-            "enrol", home / "device.csr", home, "--name", name, "--role", self._role(name)
-        )
+        await self.ca("enrol", home / "device.csr", home, "--name", name, "--role", role_of(name))
 
     async def ca(self, command: str, *arguments: object) -> None:
         async with self.operator:
@@ -114,30 +147,60 @@ class Network:
 
     async def furnish(self, device: Device) -> None:
         device.spread = SPREAD
-        for context in ANCHORS:
+        for context in ANCHORS if device in self.askers else ():
             await device.observe(context, 3, 50)
-        for context in self.random.sample(CONTEXTS, 15):
+        for context in self.random.sample(CONTEXTS, 15 if device in self.phones else 2):
             await device.observe(context, self.random.choice([3, 3, 6, 12]), 60)
 
-    async def teach_one(self) -> None:
-        """Its trips agree better than those of the context's last expert."""
-        device = self.random.choice(self.boxes + self.phones)
+    async def settle(self, device: Device, from_s: float) -> None:
+        """Notes what it offers after a change, and its receipt for that."""
+        await asyncio.sleep(2)
+        await device.survey(from_s, time.monotonic())
+        await self.expect_receipt(device)
+
+    async def expect_receipt(self, device: Device) -> None:
+        troubled, got = self.troubled, await device.receipt()
+        if got or not (troubled or self.troubled):
+            detail = device.name, time.monotonic()
+            self.record.expect("receipts: one comes in 10 s while all boxes run", got, detail)
+
+    async def wake_one(self) -> None:
+        """A rider asks at once, and brings trips that agree better than the last expert's."""
+        device = self.random.choice(self.phones)
         fresh = [context for context in CONTEXTS if context not in device.contexts]
         if self._locks[device].locked() or not fresh:
             return
         async with self.holding([device]):
+            await self.ask(device, self.random.choice(CONTEXTS))
             context = self.random.choice(fresh)
             self._spreads[context] *= 0.8
             device.spread = self._spreads[context]
             await device.learn(context, 12, 60)
+            await self.expect_receipt(device)
+
+    async def ask(self, device: Device, context: Context) -> Reply:
+        question = Question(time.monotonic(), device.name, context)
+        reply = await device.ask(context)
+        question.replies.append((time.monotonic(), reply))
+        self.record.questions.append(question)
+        return reply
 
     @asynccontextmanager
     async def holding(self, devices: Iterable[Device]) -> AsyncIterator[None]:
-        """One story at a time happens to a device, so that its record is exact."""
+        """One story at a time happens to a device, so that its record is exact. It wakes for it."""
         async with AsyncExitStack() as stack:
-            for device in sorted(devices, key=lambda device: device.name):
+            devices = sorted(devices, key=lambda device: device.name)
+            for device in devices:
                 await stack.enter_async_context(self._locks[device])
+                if device.asleep:
+                    stack.callback(self._sleep, device)
+            await asyncio.gather(*(device.wake() for device in devices))
             yield
+
+    def _sleep(self, phone: Device) -> None:
+        """A fifth of wakings are cold starts."""
+        self.record.sleepers.add(phone.name)
+        phone.sleep(SIGKILL if self.random.random() < 0.2 else SIGSTOP)
 
     async def cut(self, devices: Iterable[Device], seconds: float, ways: str = "in out") -> None:
         """A cut of one way parts the two sides as surely as one of both."""
@@ -165,7 +228,3 @@ class Network:
     def _ports(self, name: str) -> range:
         first = self.port + 3 * self.names.index(name)
         return range(first, first + 3)
-
-    def _role(self, name: str) -> str:
-        kind, _, number = name.partition("-")
-        return "relay" if kind == "phone" and int(number) in range(0, 10 * RELAYS, 10) else kind

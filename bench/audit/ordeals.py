@@ -1,26 +1,27 @@
 """What a drill does to its network. Each ordeal ends with every device back, or out for good."""
 
 import asyncio
+import re
 import shutil
 import time
 from contextlib import suppress
 from itertools import product
 from signal import SIGKILL, SIGSTOP
 
-from bench.audit.city import Device
-from bench.audit.network import CONTEXTS, ROADS, Network
-from bench.audit.record import NEWS_S, Ban, Context
-from hivewise import Area, Unavailable
+from bench.audit.city import Device, hivewise
+from bench.audit.network import CLOCKS, CONTEXTS, Network
+from bench.audit.record import Context
+from hivewise import Unavailable
 
 
-async def _return(network: Network, device: Device, disk: str, down_s: float) -> None:
+async def come_back(network: Network, device: Device, disk: str, down_s: float) -> None:
     """It comes back with its `own` disk, an `old` one, an `empty` one, or a `new` key too."""
     device.strike(SIGKILL)
     await asyncio.sleep(down_s)
     if disk in ("empty", "new"):
         device.wipe()
     if disk == "new":
-        await network.ca("revoke", device.name, "--keep-seat")
+        await network.ca("revoke", device.name, *["--keep-seat"] * (device in network.boxes))
         await network.enrol(device.name)
         network.backups.pop(device, None)
     if disk == "old" and device in network.backups:
@@ -31,6 +32,7 @@ async def _return(network: Network, device: Device, disk: str, down_s: float) ->
         await device.client.control(share=True)  # as the guide says
     elif disk != "own":
         await network.furnish(device)
+    if disk != "own":
         await asyncio.sleep(2)
     await device.survey(from_s, time.monotonic())
 
@@ -39,13 +41,25 @@ async def _return_all(network: Network, devices: list[Device], *disks: str, down
     choice = network.random.choice
     async with network.holding(devices):
         await asyncio.gather(
-            *(_return(network, d, choice(disks), down_s * choice([1, 1, 2])) for d in devices)
+            *(come_back(network, d, choice(disks), down_s * choice([1, 1, 2])) for d in devices)
         )
 
 
 def _some(network: Network, boxes: int, phones: int) -> list[Device]:
     sample = network.random.sample
-    return sample(network.boxes, boxes) + sample(network.phones, phones)
+    askers = sample(network.askers, phones > 5)
+    return sample(network.boxes, boxes) + sample(network.phones, phones) + askers
+
+
+def _share(network: Network, *shares: float) -> int:
+    return round(network.random.choice(shares) * len(network.boxes))
+
+
+async def back_up(network: Network) -> None:
+    """What later ordeals put back as old disks."""
+    for box in network.boxes:
+        async with network.holding([box]):
+            network.backups[box] = await box.back_up_frozen()
 
 
 async def crashes(network: Network) -> None:
@@ -74,20 +88,56 @@ async def pauses(network: Network) -> None:
 
 
 async def empty_disks(network: Network) -> None:
-    await _return_all(network, _some(network, 2, 2), "empty", "new", down_s=1)
+    await _return_all(network, _some(network, _share(network, 0.3), 0), "empty", "new", down_s=1)
 
 
 async def old_disks(network: Network) -> None:
-    await _return_all(network, _some(network, 3, 0), "old", down_s=1)
+    await _return_all(network, _some(network, _share(network, 0.4), 0), "old", down_s=1)
 
 
 async def blackout(network: Network) -> None:
-    await _return_all(network, network.boxes, "own", "own", "old", down_s=3)
+    await _return_all(network, network.boxes, "own", down_s=3)
+
+
+async def bad_blackout(network: Network) -> None:
+    await _return_all(network, network.boxes, "own", "own", "own", "old", "empty", down_s=3)
+
+
+async def lost_disks(network: Network) -> None:
+    """No keeper is left that knows what is missing, until the operator gives it up."""
+    await _return_all(network, network.boxes, "old", "empty", down_s=3)
+    await asyncio.sleep(150)
+    await declare_lost(network)
+
+
+async def declare_lost(network: Network) -> None:
+    """It runs the commands that the boxes' warnings give."""
+    statuses = await asyncio.gather(*(box.client.status() for box in network.boxes))
+    told = re.findall(r"ca lost CA ([\d ]+)", str([status.warnings for status in statuses]))
+    if zones := {zone for some in told for zone in some.split()}:
+        network.record.count("zones declared lost", len(zones))
+        await network.ca("lost", *zones)
+        network.record.losses_s.append(time.monotonic())
+        await network.publish(network.random.choice(network.boxes))
+    await asyncio.sleep(15)
+    replies = [await network.ask(network.askers[0], context) for context in CONTEXTS[::5]]
+    left = [reply for reply in replies if reply.reason == "catching_up"]
+    network.record.expect("operating: `ca lost` ends the labels", not left, (len(left), left[:1]))
+
+
+async def outage(network: Network) -> None:
+    await _return_all(network, _some(network, _share(network, 0.3), 0), "own", down_s=15)
 
 
 async def cut(network: Network) -> None:
-    random = network.random
-    await network.cut(_some(network, random.randint(0, 3), 9), random.choice([8, 15, 40]))
+    await network.cut(_some(network, _share(network, 0.25, 0.4, 0.5), 9), 40)
+
+
+async def set_clocks(network: Network) -> None:
+    """Running or asleep, each device's clock may leap by hours."""
+    network.record.events_s.append(time.monotonic())
+    for device in network.devices:
+        network.set_clock(device.config.parent, network.random.choice(CLOCKS))
 
 
 async def one_way_cut(network: Network) -> None:
@@ -111,17 +161,22 @@ async def short_cuts(network: Network) -> None:
         await asyncio.sleep(random.uniform(0.3, 3))
 
 
-async def new_map(network: Network) -> None:
-    """New zones move the others along the ring. The devices load the map in any order."""
-    with (network.folder / "segments.csv").open("a") as file:
-        file.writelines(f"{n},{2 * n},{2 * n + 1},{100 * n},750,400,30\n" for n in range(30, 60))
-    for device in _some(network, len(network.boxes), len(network.phones)):
-        async with network.holding([device]):
-            from_s = time.monotonic()
-            network.record.events_s.append(from_s)
-            await device.client.reload()
-            await device.survey(from_s, time.monotonic())
-        await asyncio.sleep(network.random.choice([0, 0, 3]))
+async def edition(network: Network) -> None:
+    """A map with new zones and a new holiday, given to one box. Sleepers hear of neither."""
+    old, new, built = (network.folder / name for name in ("segments.csv", "new.csv", "city.map"))
+    added = (f"{n},{2 * n},{2 * n + 1},{300 * n},750,400,30\n" for n in range(30, 40))
+    new.write_text(old.read_text() + "".join(added))
+    calendar = network.folder / "calendar.toml"
+    calendar.write_text('time_zone = "UTC"\nweekend = ["sat", "sun"]\nholidays = [2027-12-24]\n')
+    await asyncio.to_thread(hivewise, "map", "build", new, "--out", built, "--after", old)
+    await network.ca("publish", "--map", built, "--calendar", calendar)
+    box = network.random.choice(network.boxes)
+    shutil.copy(network.authority / "edition", box.config.parent / "credentials")
+    await box.client.reload()
+    await asyncio.sleep(30)
+    for device in network.boxes + network.askers:
+        spread = (await device.client.status()).edition > 0
+        network.record.expect("editions: one reaches each running node", spread, device.name)
 
 
 async def two_cuts(network: Network) -> None:
@@ -139,7 +194,7 @@ async def amnesia(network: Network) -> None:
 
     async def forget() -> None:
         await asyncio.sleep(4)
-        askers = [phone for phone in network.phones if phone not in apart][:3]
+        askers = [phone for phone in network.askers if phone not in apart]
         for group in others[::2], others[1::2] + askers:
             await _return_all(network, group, "empty", "old", "own", down_s=0.5)
             await asyncio.sleep(5)
@@ -164,7 +219,8 @@ async def torn_writes(network: Network) -> None:
 
 
 async def late_box(network: Network) -> None:
-    box = await network.install(network.late.pop(0))
+    box = network.install(network.late.pop(0))
+    await network.enrol(box.name)
     async with network.holding([box]):
         await box.start()
 
@@ -178,75 +234,11 @@ async def retire(network: Network) -> None:
     await network.publish(network.random.choice(network.boxes))
 
 
-async def revoke(network: Network) -> None:
-    """One hub is told. The phone goes on asking, and later restarts."""
-    phone = network.phones.pop(network.random.randrange(1, 10))
-    async with network.holding([phone]):
-        await network.ca("revoke", phone.name)
-        network.record.spells[phone.name][-1].to_s = time.monotonic()
-        network.record.events_s.append(time.monotonic())
-        await network.publish(network.random.choice(network.boxes))
-        network.record.bans.append(Ban(phone.name, None, time.monotonic() + NEWS_S))
-        await asyncio.sleep(NEWS_S + 2)
-
-
-async def controls(network: Network) -> None:
-    """A rider withdraws a road, and then files from before that are put back."""
-
-    async def undo(phone: Device, how: str, restored: str, clock: str) -> None:
-        network.phones.remove(phone)
-        async with network.holding([phone]):
-            home = phone.config.parent
-            shutil.copytree(home / "credentials", home / "old-credentials")
-            backup = await phone.back_up_frozen()
-            offers = network.record.surveys[phone.name][-1].offers
-            road = max(set(CONTEXTS) & set(offers), key=lambda c: offers[c].confidence).segment
-            from_s = time.monotonic()
-            if how == "erase":
-                await phone.client.erase(segments=[road])
-            elif how == "private":
-                await phone.client.set_private_areas([Area(*ROADS[road], 100)])
-            else:
-                await phone.client.control(share=False)
-            network.record.bans.append(Ban(phone.name, road, time.monotonic() + NEWS_S))
-            await phone.survey(from_s, time.monotonic())
-            await asyncio.sleep(NEWS_S + 2)
-            phone.strike(SIGKILL)
-            await asyncio.sleep(0.5)
-            if restored == "store":
-                for path in phone.data.glob("observations.db*"):
-                    path.unlink()
-                for path in backup[0].glob("observations.db*"):
-                    shutil.copy(path, phone.data)
-                if how == "erase":
-                    kept = [trip for trip in phone.acknowledged if trip.segment != road]
-                    phone.stored, phone.acknowledged = len(kept), kept
-            else:
-                phone.restore(backup)
-            if restored == "both":
-                shutil.rmtree(home / "credentials")
-                shutil.copytree(home / "old-credentials", home / "credentials")
-            if network.faketime:
-                phone.environment = {"LD_PRELOAD": network.faketime, "FAKETIME": clock}
-                phone.environment |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
-            await phone.start()
-            await asyncio.sleep(3)
-            shown = [one for one in await phone.client.shared() if one.segment == road]
-            network.record.expect("restores: a control outlasts one", not shown, (how, restored))
-
-    random, kinds = network.random, ["store", "data", "both"]
-    phones = random.sample([phone for phone in network.phones if phone.name[-1] != "0"], 3)
-    hows, clocks = (random.sample(of, 3) for of in (["erase", "private", "share"], _CLOCKS))
-    await asyncio.gather(*map(undo, phones, hows, kinds, clocks))
-
-
-_CLOCKS = ["-1m", "-20m", "-50m"]
-"""None is ahead: the kernel's stamps on packets are not faked, so all would seem long overdue."""
 ALL = {
     ordeal.__name__: ordeal
     for ordeal in (
         *(crashes, pauses, empty_disks, old_disks, blackout, cut, two_cuts, amnesia),
-        *(torn_writes, late_box, retire, revoke, controls),
-        *(busy_starts, one_way_cut, partial_cut, short_cuts, new_map),
+        *(torn_writes, late_box, retire, back_up, outage, bad_blackout, lost_disks),
+        *(busy_starts, one_way_cut, partial_cut, short_cuts, edition, declare_lost, set_clocks),
     )
 }

@@ -17,6 +17,7 @@ IDLE_S = 30.0
 STABLE_AFTER_S = 15.0
 LEASE_MS = 1000
 STALE_MS = 180_000
+DEPOSIT_MS = 259_200_000
 
 
 class Context(NamedTuple):
@@ -46,6 +47,8 @@ class Survey(msgspec.Struct):
     from_s: float
     sure_s: float
     offers: dict[Context, Reply]
+    receipt_s: float = inf
+    """When its status first showed that the keepers have all of this safe."""
 
 
 class Spell(msgspec.Struct):
@@ -92,6 +95,15 @@ class Record(msgspec.Struct):
     cuts: list[Cut] = []
     bans: list[Ban] = []
     tally: dict[str, int] = {}
+    sleepers: set[str] = set()
+    """Their offers count toward the fleet share while they are frozen or killed too."""
+    losses_s: list[float] = []
+    """When the operator gave deposits up, by declaring disks lost or by turning deposits off."""
+    live_from_s: float = inf
+    """When every box had turned deposits off."""
+    starts_s: dict[str, list[float]] = {}
+    phases: list[tuple[float, str]] = []
+    """When each ordeal, or calm, began."""
 
     def count(self, what: str, more: int = 1) -> None:
         self.tally[what] = self.tally.get(what, 0) + more

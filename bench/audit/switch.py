@@ -7,6 +7,8 @@ from math import inf
 from random import Random
 from typing import NamedTuple
 
+import uvloop
+
 HOST = "127.0.0.1"
 IDLE_S, PAGING_S, WAKING_S = 10.0, 1.28, 0.1
 
@@ -21,7 +23,7 @@ class Station(NamedTuple):
 
 def carry(stations: list[Station], cuts: Sequence[int], mobile: bool, seed: int) -> None:
     """Runs for good. `cuts` counts those that stand on each way, in a row for each sender."""
-    asyncio.run(_carry(stations, cuts, mobile, Random(seed)))
+    uvloop.run(_carry(stations, cuts, mobile, Random(seed)))
 
 
 async def _carry(
