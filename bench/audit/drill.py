@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import gc
 import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
@@ -112,6 +113,7 @@ def main() -> None:
     options = parser.parse_args()
     if unknown := [name for name in options.ordeals if not (name.isdigit() or name in ALL)]:
         parser.error(f"no such ordeal: {' '.join(unknown)}")
+    gc.disable()  # a collection would delay the questions that woken phones ask from here
     if not options.judge:
         uvloop.run(run(options))
     record = msgspec.msgpack.decode((options.folder / "record.msgpack").read_bytes(), type=Record)

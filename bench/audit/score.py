@@ -1,4 +1,7 @@
-"""Score a run naively from its documented files, and compare with `hivewise lab check`."""
+"""Score a run naively from its documented files, and compare with `hivewise lab check`.
+
+It reads no receipts, so only the offers of running devices call for labels here.
+"""
 
 import argparse
 import json
@@ -17,7 +20,7 @@ import polars as pl
 
 from bench.audit.city import hivewise
 from bench.audit.history import ALWAYS, History, Spans, overlap
-from bench.audit.record import HOP_LIMIT, IDLE_S, LEASE_MS, STALE_MS, WINDOW_S
+from bench.audit.record import DEPOSIT_MS, HOP_LIMIT, IDLE_S, LEASE_MS, STALE_MS, WINDOW_S
 
 EXAMPLES = 5
 QUESTIONS_PER_PROCESS = 200_000
@@ -35,6 +38,7 @@ def read_questions(world: Path, run: Path) -> pl.DataFrame:
     replies = table(
         run / "replies.csv",
         *("id", "outcome", "path", "node", "model_version", "degraded", "reason", "vouched_by"),
+        "deposited",
         question=pl.UInt32,
         replied_s=float,
         confidence=float,
@@ -93,7 +97,8 @@ def findings(row: dict, context: tuple, history: History, asked: Spans, out: Spa
         worth = min(confidence, history.offer(context, row["node"], due_s)) if stale else confidence
         near_best = 0.9 * best <= worth + 1e-9
         found["good"] = best > 0 and near_best and not (found["late"] or stale)
-        found["stale"], found["too_old"] = stale, row["age_ms"] > (STALE_MS if stale else LEASE_MS)
+        oldest_ms = DEPOSIT_MS if row["deposited"] == "true" else STALE_MS if stale else LEASE_MS
+        found["stale"], found["too_old"] = stale, row["age_ms"] > oldest_ms
         found["early_stale"] = stale and row["replied_s"] - due_s < 0.75 * WINDOW_S - 1e-6
         found["stable"] = history.is_stable(due_s)
         found["stable_near_best"] = found["stable"] and near_best

@@ -7,14 +7,16 @@ from math import inf
 import pytest
 from msgspec.structs import replace
 
+from bench.audit.fleet import by_phase
 from bench.audit.judge import Late, judge, late_replies
 from bench.audit.machines import note_old_disks
-from bench.audit.record import Ban, Context, Cut, Question, Record, Spell, Survey
+from bench.audit.record import DEPOSIT_MS, Ban, Context, Cut, Question, Record, Spell, Survey
 from hivewise import Consensus, Reply
 from hivewise.lab.check import check_run
 from tests.check.runs import Script, faults
 
 ROAD = Context(8812, 8, "rain")
+UNKNOWN = Reply(1, "refusal", ["asker", "hub"], "unknown", vouched_by="hub")
 
 
 def offer(node, confidence, version=1):
@@ -31,15 +33,31 @@ def stale(age_ms):
 
 
 def city(*replies, wait_s=0.1, starved_s=0.0):
-    """Twenty faultless questions, and one at 50 s with these replies."""
+    """Twenty faultless questions, a restart of the asker, and one at 50 s with these replies."""
     questions = [Question(n, "asker", ROAD, replies=[(n + 0.1, routed())]) for n in range(20)]
     timed = [(50 + wait_s, reply) for reply in replies]
     questions.append(Question(50, "asker", ROAD, replies=timed, starved_s=starved_s))
     offers = {"expert": offer("expert", 0.8), "novice": offer("novice", 0.4)}
+    offers |= {name: offer(name, 0.1) for name in ("third", "fourth")}
     surveys = {name: [Survey(-inf, -inf, {ROAD: one})] for name, one in offers.items()}
     spells = {name: [Spell(-inf)] for name in ("asker", *offers)}
     aliases = {f"~{name}": name for name in spells}
-    return Record(questions, surveys, spells, phones=set(spells), aliases=aliases)
+    record = Record(questions, surveys, spells, phones=set(spells), aliases=aliases)
+    record.starts_s["asker"] = [25]
+    return record
+
+
+def asleep(*replies, **survey):
+    """The expert sleeps from 30 s. With `survey`, it has withdrawn its offer."""
+    record = city(*replies)
+    record.spells["expert"], record.sleepers = [Spell(-inf, 30)], {"expert"}
+    record.surveys["expert"] += [Survey(28, 29, {}, **survey)] if survey else []
+    record.phases = [(40, "calm")]
+    return record
+
+
+def deposited(**changes):
+    return routed(path=["asker", "hub"], deposited=True, age_ms=DEPOSIT_MS, **changes)
 
 
 def broken(record):
@@ -71,7 +89,11 @@ PLANTED = {
         city(stale(180_001), wait_s=0.35),
     ],
     "loops: a fresh answer's node is on its path": [city(routed(path=["asker", "hub"]))],
-    "quality: a worse answer is labelled": [city(routed("novice", 0.4))],
+    "quality: a worse answer is labelled": [city(routed("novice", 0.4)), city(UNKNOWN)],
+    "leases: a deposit's age is the lease": [city(routed(deposited=True, age_ms=5000))],
+    "receipts: no more devices are pooled than may be": [
+        city(routed(consensus=Consensus(60, 50, 70, 5)))
+    ],
     "quality: a node that got the query vouches": [
         city(routed(vouched_by=None, age_ms=5)),
         city(routed(vouched_by="another hub")),
@@ -190,6 +212,45 @@ def test_a_stale_answer_that_was_replaced_over_10_s_before_is_found(changed_s, c
     record.surveys["expert"].append(Survey(changed_s, changed_s, {ROAD: offer("expert", 0.8, 2)}))
     record.cuts = [Cut({"expert"}, 30, 45)] * cuts
     assert broken(record) == ["leases: a change reaches stale answers in 10 s"] * told
+
+
+@pytest.mark.parametrize(
+    ("receipt_s", "losses_s", "missing"), [(29, [], True), (inf, [], False), (29, [35], False)]
+)
+def test_a_sleeper_with_a_receipt_calls_for_a_label(receipt_s, losses_s, missing):
+    record = asleep(routed("novice", 0.4))
+    record.surveys["expert"][0].receipt_s, record.losses_s = receipt_s, losses_s
+    assert broken(record) == ["quality: an offer with a receipt calls for a label"] * missing
+
+
+def test_an_answer_that_the_asker_had_in_this_run_calls_for_a_label():
+    record = asleep(routed("novice", 0.4))
+    record.starts_s = {}
+    assert broken(record) == ["quality: an answer that the asker had calls for a label"]
+
+
+@pytest.mark.parametrize(
+    ("receipt_s", "labelled", "hub_starts_s", "revived"),
+    [(39, False, [], True), (41, False, [], False), (39, True, [], False), (39, True, [45], True)],
+)
+def test_a_revived_erase_is_found(receipt_s, labelled, hub_starts_s, revived):
+    reply = deposited(degraded=True, reason="catching_up") if labelled else deposited()
+    record = asleep(reply, receipt_s=receipt_s)
+    record.starts_s["hub"] = hub_starts_s
+    assert broken(record) == ["receipts: what one replaced is not shown"] * revived
+
+
+@pytest.mark.parametrize(
+    ("record", "share", "superseded"),
+    [
+        (asleep(deposited()), "100.00%", "0"),
+        (asleep(routed("novice", 0.4)), "0.00%", "0"),
+        (asleep(deposited(), receipt_s=inf), "0.00%", "1"),
+    ],
+)
+def test_the_fleet_share_counts_sleepers_and_no_superseded_answer(record, share, superseded):
+    cells = list(by_phase(record))[1].split()
+    assert (cells[2], cells[6]) == (share, superseded)
 
 
 def test_old_disks_excuse_only_what_came_after_the_copy(tmp_path):

@@ -14,7 +14,7 @@ def run_files(folder, **changes):
         "\n0,b,1,-1,8,fog,weekend,0.8\n0,c,2,-1,8,fog,weekend,0.4\n0,d,3,-1,8,fog,weekday,0.99",
         "questions": "at_s,device,segment,time,weather",
         "replies": "question,replied_s,id,outcome,path,node,model_version,confidence,degraded"
-        ",vouched_by,age_ms,reason",
+        ",vouched_by,age_ms,reason,deposited",
         "events": "at_s,action,devices",
         "visits": "id,device",
         "acks": "at_s,device,id",
@@ -51,6 +51,12 @@ def test_the_naive_scorer_finds_faults_in_run_files(tmp_path):
     expected = {"answerable": 5, "good": 3, "unanswered": 1, "late": 1, "loops": 1}
     expected |= {"false_tags": 1, "missing_labels": 1, "slow_starts": 1, "lost": 1}
     assert expected.items() <= score(*files).items()
+
+
+def test_a_deposit_may_be_as_old_as_the_longest_lease(tmp_path):
+    ages = "259200000,,true", "259200001,,true", "1001,,false"
+    replies = [f"{n},1.1,{n},answer,a f,b,1,0.8,false,f,{age}" for n, age in enumerate(ages)]
+    assert score(*run_files(tmp_path, questions=asked(1, 1, 1), replies=replies))["too_old"] == 2
 
 
 @pytest.mark.parametrize(
