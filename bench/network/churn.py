@@ -37,10 +37,13 @@ def bytes_held(router: object) -> int:
 
 
 def sizes(
-    minutes: int, phones: int, share_a_minute: float, willing: float = 2 / 3
+    minutes: int, phones: int, share_a_minute: float, willing: float = 2 / 3, deposit_s: float = 0
 ) -> Iterator[dict[str, int]]:
-    """Each minute, the bytes held by the nodes that stay. Nobody who leaves ever returns."""
-    story, serial = Story(Peer), count()
+    """Each minute, the bytes held by the nodes that stay. Nobody who leaves ever returns.
+
+    Keepers hold a deposit for its lease, so that must be much shorter than the run.
+    """
+    story, serial = Story(Peer, deposit_s=deposit_s), count()
     random, contexts = story.random, [Story.context(segment) for segment in range(0, 256, 4)]
 
     def join() -> str:

@@ -7,8 +7,11 @@ from tests.sim.town import town
 
 
 @pytest.mark.long
-def test_a_node_s_state_levels_off_under_churn():
-    ratios = growth(list(sizes(minutes=24, phones=12, share_a_minute=0.25, willing=0.25)))
+@pytest.mark.parametrize("deposit_s", [0, 240])
+def test_a_node_s_state_levels_off_under_churn(deposit_s):
+    ratios = growth(
+        list(sizes(minutes=24, phones=12, share_a_minute=0.25, willing=0.25, deposit_s=deposit_s))
+    )
     assert max(ratios.values()) <= GROWTH_ALLOWED
 
 

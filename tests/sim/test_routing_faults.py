@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter
-from itertools import count
+from itertools import count, pairwise
 
 import pytest
 
@@ -92,9 +92,10 @@ def test_losing_any_one_packet_of_a_query_costs_neither_the_answer_nor_a_neighbo
     story.network.drops = drops
     asked = story.ask("p0", road("p4"))
     assert asked.node == "p4" and next(packets) > lost
-    links = [link for name in asked.visits for link in links_of(story, name).values()]
+    hops = list(pairwise(asked.visits))
+    links = [links_of(story, one)[other] for hop in hops for one, other in (hop, hop[::-1])]
     story.run(10)
-    assert all(link.usable for link in links if link.name in asked.visits)
+    assert all(link.usable for link in links)
 
 
 def test_a_silent_favourite_loses_its_queries_at_once(plain):
@@ -169,8 +170,9 @@ def test_a_blamed_hub_is_tested_with_probes_and_a_new_link_earns_it_no_pardon(de
     links = links_of(story, "p0")
     old, address = links[hub], story.devices["p0"].address
     story.network.call(story.devices[hub], lambda router: router.parts.links.endpoint.dial(address))
+    # The phone ends a hub's call, and calls back itself.
     story.run_until(
-        lambda: links.get(hub, old) is not old and links[hub].member, within_s=3, step_s=0.01
+        lambda: links.get(hub, old) is not old and links[hub].member, within_s=5, step_s=0.01
     )
     asked = story.load(["p0"], [road("p4")], 20, 2)
     assert not any(one.visits[1] == hub for one in asked)  # other hubs have yet to learn of it

@@ -28,6 +28,7 @@ def asking_town(seed, boxes=12, **more):
 
 @pytest.mark.parametrize("asleep_s", [0, 200])
 @pytest.mark.parametrize("dead", ["entry", "keeper", "both"])
+@pytest.mark.sweep(quick_every=2)
 def test_the_question_that_meets_a_dead_hub_is_still_vouched_for(seed, dead, asleep_s):
     town, entry, keeper = asking_town(seed, boxes=8)
     town.pause("cat")
@@ -114,11 +115,14 @@ def test_a_live_phone_that_could_be_a_hub_is_claimed_like_one(seed):
 
 
 def test_a_woken_phone_has_its_answer_after_one_round_trip(seed):
-    town, _, _ = asking_town(seed)
+    town, _, _ = asking_town(seed, boxes=6)
+    town.publish("cat", {ROAD: 0.1})
+    town.run(3)
     town.pause("cat")
     town.run(100)
     town.impair("cat", delay_s=0.03)
     town.resume("cat")
+    town.run(0.01)  # its overdue timers run before the app can ask
     asked = town.ask("cat", town.road)
     assert asked.vouched and asked.wait_s < 0.07
 

@@ -25,6 +25,8 @@ _WAITS: Final = 12
 """A question may wait at hubs five times, and unevenly."""
 _JITTER_S: Final = 0.015
 """The callee's time is shorter by a round trip and this, so that a slow reply is still in time."""
+_LONGEST_WAIT_S: Final = 0.35
+"""On a link that is slower, a resend that waited for the round trip would come too late."""
 _SLOW_S: Final = 0.2
 _LEARNING: Final = 0.1
 
@@ -63,7 +65,7 @@ class Call:
     def sent(self) -> None:
         agenda, deadline = self._calls.agenda, self._deadline
         self.tries += 1
-        wait_s = self.link.resend_s + _WAITS * self._calls.hub_wait_s
+        wait_s = min(self.link.resend_s, _LONGEST_WAIT_S) + _WAITS * self._calls.hub_wait_s
         if self._wired:
             wait_s = max(wait_s, _BOX_WAITS_S[self.tries - 1])
         again_at = agenda.now + wait_s + agenda.lag_s if self.tries < _MOST_TRIES else deadline

@@ -216,10 +216,12 @@ class Homes:
         if len(only) == 1 and only[0].link.fault > _FAULTY and self.has_room():
             self._take_a_spare()
         kept, sides, next_at = self.kept(live), self.sides(), inf
+        steady = bool(kept) and kept[0].view is not None and kept[0].view.steady
+        too_few = live and steady and len(only) <= HOMES
         for home in self._proper():
             link = home.link
             every_s = period_s if home in sides else others_s
-            needless = home.view is not None and home not in kept and link.usable
+            needless = home.view is not None and home not in kept and link.usable and not too_few
             needless &= link.session.address not in self._wanted(live)
             needless &= not live or now > self._moved_at + PRESENT_S  # keepers still ask through it
             in_use = link.calls or (link.usable and self.carrying.needs(link.session.address))
@@ -250,7 +252,8 @@ class Homes:
         zones = self._parts.depositing.zones
         if home.told != (sorted(zones), live):
             home.told, check_in.zones = (sorted(zones), live), self._parts.depositing.best_known()
-        if now >= self._advised_at + self._advice_s and self._wants_advice(home, live):
+        due = now >= self._advised_at + self._advice_s
+        if not self.advised or (due and self._wants_advice(home, live)):
             in_vain = now < self._advised_at + 2 * self._advice_s and not live
             self._advice_s = min(2 * self._advice_s, 8 * _ADVICE_S) if in_vain else _ADVICE_S
             self._advised_at, check_in.advise = now, True
@@ -286,6 +289,8 @@ class Homes:
             unheard = sum([1 << seat for seat in view.absent])
             self.search.roster = better_roster(view.roster, self.search.roster, unheard)
         if view.homes:
+            if live and view.homes == self.advised:
+                self._make_up_homes(view)
             if self.advised and self.advised != view.homes[:MOST_HOMES]:
                 self._review_at = now + TRUST_S + _STALL_S + PRESENT_S
             elif now > self._review_at:
@@ -303,6 +308,14 @@ class Homes:
         self._parts.depositing.refresh(view.needy)
         if old is None or _reach(old) != _reach(view):
             self._parts.depositing.hubs_changed(view.needy)
+
+    def _make_up_homes(self, view: View) -> None:
+        """It has had this advice before, so it may be blocked from those hubs. Any will do."""
+        others = [hub for hub in roster_of(self.search.roster).hubs if hub not in self.advised]
+        others = [hub for hub in others if hub[0] not in view.absent and not self.link_at(hub[1])]
+        lacking = min(min(HOMES, len(self.advised)) - len(self._proper()), len(others))
+        for _, address in self._parts.host.random.sample(others, max(lacking, 0)):
+            self.search.dial(address)
 
     # Which side it is on
 

@@ -48,6 +48,8 @@ packet of a new one, which a hub that has restarted meanwhile can take too."""
 _TICK_S: Final = 0.5
 _PAUSE_S: Final = 1.0
 """A timer that is this late shows that the phone was frozen."""
+_THAW_S: Final = 0.1
+"""A check-in waits so long after a sleep, so that a question can have the first packet."""
 _STEP_UP_S: Final = 4.0
 
 
@@ -210,7 +212,12 @@ class Phone:
         return next_at
 
     def _tick(self) -> None:
+        thawed = self._agenda.now > self._due_at + _PAUSE_S
         self._notice_pause()
+        if thawed and not self._live and self._agenda.now > self._where.active_until:
+            self._set_timer(self._agenda.now + _THAW_S)
+            self._questions.send_waiting()
+            return
         self._set_timer(self._agenda.now + _TICK_S)  # so that an error does not end the ticking
         quiet_at = self._drop_quiet_links(
             not self._live and self._agenda.now > self._where.active_until
@@ -284,6 +291,7 @@ class Phone:
             if not link.session.dialled:  # this phone may be the caller's only seed
                 link.send(m.Elsewhere(self.homes.search.roster))
         elif not link.session.dialled:
+            link.send(m.Elsewhere(self.homes.search.roster))  # the caller may be a new box
             self._parts.links.close(link)
         else:
             self.homes.found_hub(link, link.member.seat)
