@@ -111,15 +111,16 @@ class Advice:
         """Its other keepers that are there. If some are neither young nor full, only those."""
         mesh, choice = self._mesh, []
         seats = [seat for seat in self._keepers.of(zone) if seat in mesh.directory.members]
-        seats = [seat for seat in seats if seat not in taken and not mesh.is_late(seat)]
+        seats = [seat for seat in seats if seat not in taken and mesh.is_present(seat)]
         seats = [seat for seat in seats if not is_relieved(mesh, seat)]
         for seat in seats:
             if not self._doubt(seat) and self._load(seat) < FILLING:
                 choice.append(seat)
-        return choice or seats
+        return choice or [seat for seat in seats if not mesh.is_late(seat)] or seats
 
     def _doubt(self, seat: int) -> int:
-        return 2 if self._mesh.is_flapping(seat) else int(self._mesh.is_young(seat))
+        shaky = self._mesh.is_flapping(seat) or self._mesh.is_late(seat)
+        return 2 if shaky else int(self._mesh.is_young(seat))
 
     def _reach(self, zones: list[int], seat: int) -> int:
         """How many of these it keeps, from the first on."""
