@@ -28,6 +28,7 @@ _GIVE_UP_S: Final = 1.5
 """And at most this long, so that a dead expert does not use up a long deadline."""
 _RETRIES_S: Final[tuple[float, ...]] = (1.0, 1.0, 2.0, 2.0, 4.0, 8.0, 16.0)
 """An expert that has missed an ask is tried again after each of these, with no question waiting."""
+_SLOW_S: Final = 0.15
 _QUIET_S: Final = 10.0
 """A live phone is heard by each of its homes more often than this."""
 _FEW: Final = 64
@@ -147,6 +148,8 @@ class Live:
             fetching.starter.relays = [*fetching.starter.relays, *fetching.seats]
         genuine = answer is None or (answer.node == offer.node and is_sound(answer))
         if reply is not None and not reply.reason and genuine:
+            # A slow or lossy home gives way to the next.
+            held.failures += self._agenda.now > fetching.began_at + _SLOW_S and self._mesh.has_boxes
             if reply.digest:
                 self.renew_zone(held, reply, fetching.asked_at)
             offer.answer, offer.asked_at, held.failed_at = answer, fetching.asked_at, -inf
@@ -157,6 +160,8 @@ class Live:
         elif reply is not None and reply.reason in ("busy", TAKEN):
             for query in fetching.waiting:
                 query.shortfall = reply.reason if query is fetching.starter else query.shortfall
+        elif reply is None and self._has_another_way(held, fetching):
+            held.failures += 1
         elif reply is not None or self._agenda.listened_s(fetching.began_at) > _PATIENCE_S / 2:
             if fetching.retries or held.failed_at == -inf:
                 self._retry_later(offer, fetching.context, fetching.retries)
@@ -165,6 +170,12 @@ class Live:
             held.failed_at, held.failures = self._agenda.now, held.failures + 1
         for query in fetching.waiting:
             self.on_news(query)
+
+    def _has_another_way(self, held: Held, fetching: Fetching) -> bool:
+        """Whether it was only this hub's own link to a phone that failed."""
+        link = fetching.link
+        own = link is not None and link.member is None and not link.usable
+        return own and bool(self._way(held, []))
 
     def renew_zone(self, held: Held, reply: Reply, asked_at: float) -> None:
         """One reply shows whether all of that device's answers in the zone still stand."""
@@ -218,7 +229,8 @@ class Live:
         visit = self._answering.admit(link, carried, ask)
         if visit is None:
             return
-        if carried.onward or carried.node in self.phones:
+        phone = self.phones.get(carried.node)
+        if carried.onward or (phone and self._agenda.listened_s(phone.heard_at) < 3 * _QUIET_S):
             done = partial(_pass_back, visit)
             self._carry(carried.node, ask, carried.onward, visit.deadline, done)
         elif self._answering.goes_by(carried.node, ask.segment):
