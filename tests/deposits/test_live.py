@@ -34,7 +34,7 @@ def test_a_box_and_a_sleeper_win_in_turn_by_confidence():
 def test_a_live_phone_that_sleeps_is_missed_until_it_wakes():
     town = Town(live=True)
     town.pause("ann")
-    assert town.said_for(2) == {("bob", "timeout")}  # on its own link, and through another home
+    assert town.said_for(1) == {("bob", "timeout")}
     assert town.said_for(20) == {("bob", "expert_lost")}
     town.resume("ann")
     town.said_for(5)

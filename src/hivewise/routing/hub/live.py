@@ -160,10 +160,10 @@ class Live:
         elif reply is not None and reply.reason in ("busy", TAKEN):
             for query in fetching.waiting:
                 query.shortfall = reply.reason if query is fetching.starter else query.shortfall
-        elif reply is None and self._has_another_way(held, fetching):
-            held.failures += 1
         elif reply is not None or self._agenda.listened_s(fetching.began_at) > _PATIENCE_S / 2:
-            if fetching.retries or held.failed_at == -inf:
+            if reply is None and self._has_another_way(held, fetching):
+                self._agenda.at(self._agenda.now, partial(self._retry, offer, fetching.context, 1))
+            elif fetching.retries or held.failed_at == -inf:
                 self._retry_later(offer, fetching.context, fetching.retries)
             if (link := fetching.link) is not None and link.open and not link.usable:
                 self._lost.setdefault(link, set()).add(held)
