@@ -98,7 +98,8 @@ def test_a_revocation_or_a_wipe_supersedes_a_deposit(run, action):
     for at_s in 29, 31, 32:
         serve(run, at_s, answer)
     run.ask(33, None, "unknown")
-    assert faults(run.check()) == {"superseded": 2}
+    overdue = {"outdated_deposit": 1} if action == "revoke" else {}
+    assert faults(run.check()) == {"superseded": 2} | overdue
 
 
 @pytest.mark.parametrize(

@@ -136,3 +136,22 @@ def test_a_change_that_no_hub_can_have_heard_of_is_not_overdue(run, cut_off):
     for at_s in 40.3, 66.1:
         run.ask(at_s, best, **pooled(best, old))
     assert faults(run.check()) == {"outdated_pool": 1}
+
+
+@pytest.mark.parametrize("how", ["erase", "wipe", "revoke"])
+def test_a_hub_that_knew_of_a_sleeper_s_change_is_not_excused_by_a_later_restart(run, how):
+    best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
+    change(run, "c", confidence=0) if how == "erase" else run.event(20, how, "c")
+    if how == "wipe":
+        run.event(21, "ready", "c")
+    run.event(60, "pause", "c")
+    for at_s, action in enumerate(["kill", "start", "ready"], 100):
+        run.event(at_s, action, "fog")
+    run.ask(900, best, **pooled(best, old))
+    assert faults(run.check()) == {"outdated_pool": 1}
+
+
+def test_a_hub_must_record_every_expert_of_its_consensus(run):
+    best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
+    run.ask(40, best, **pooled(best, old) | {"pooled": [best]})
+    assert faults(run.check()) == {"false_pool": 1}

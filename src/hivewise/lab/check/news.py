@@ -35,7 +35,10 @@ class News:
         replies = scores.replies.select("id", "path", "node", "model_version", "vouched_by")
         shown = self._nearby.select("reply", "node", "model_version")
         replies = replies.with_row_index("reply").update(shown, on="reply")
-        self._unserved = ~replies["id"].is_in(served["id"].implode()).fill_null(False).to_numpy()
+        sizes = served.group_by("id").agg(size=pl.col("pooled").str.split(" ").list.len().max())
+        sizes = replies.join(sizes.fill_null(0), on="id", how="left", maintain_order="left")
+        self._recorded: Floats = sizes["size"].cast(pl.Float64).to_numpy()
+        """The largest pool that any hub recorded for each reply, or NaN."""
         own, hub = pl.format("{}:{}", "node", "model_version"), pl.col("device")
         vouches = hub.eq_missing(pl.col("vouched_by"))
         served = (
@@ -72,6 +75,13 @@ class News:
         told_s[rows] = np.min(
             [self._next_vouched(rows), *(self._told_by(devices, at_s) for at_s in chances_s)], 0
         )
+        # A revoked device tells nobody. The operator tells the seeds, and the first box is one.
+        if len(rows := rows[offers.revoked_s[rows] < inf]) and self._run.is_fog.any():
+            from_s = self._calm(offers.revoked_s[rows])
+            seed = np.full(len(rows), self._run.is_fog.argmax()), from_s, from_s + _TELLING_S
+            near = timeline.reach.throughout(offers.device[rows], *seed)
+            by_s = np.where(near & (timeline.running_since(*seed) <= 0), seed[2], inf)
+            told_s[rows] = np.minimum(told_s[rows], by_s)
         return told_s
 
     def _told_by(self, devices: Ints, from_s: Floats) -> Floats:
@@ -130,8 +140,16 @@ class News:
         # `revived` judges both, once the change has a receipt.
         back_s = timeline.running_since(hubs[rows], due_s, due_s).clip(min=since_s)
         told_s = self._told_by(devices, self._calm(back_s))
-        overdue[rows] &= (back_s <= since_s) | (due_s > told_s + NEWS_S)
+        knew = self._kept(hubs[rows], devices, since_s, due_s)
+        overdue[rows] &= knew | (back_s <= since_s) | (due_s > told_s + NEWS_S)
         return overdue
+
+    def _kept(self, hubs: Ints, devices: Ints, since_s: Floats, due_s: Floats) -> Bools:
+        """Whether each hub had all its time to learn of a change, and still has the same disk."""
+        timeline, window = self._run.timeline, (since_s, since_s + _TELLING_S + NEWS_S)
+        lost_s = np.minimum(timeline.next_loss(hubs, since_s), timeline.next_wipe(hubs, since_s))
+        kept: Bools = (timeline.running_since(hubs, *window) < inf) & (lost_s > due_s)
+        return kept & timeline.reach.throughout(hubs, devices, *window)
 
     def _is_revived(self, replies: Ints, offered: Ints) -> Bools:
         """Whether each offer's end had had its receipt for 10 s, on whichever side."""
@@ -200,13 +218,15 @@ class News:
         others = np.flatnonzero(scores.answered & (scores.node != scores.asked.asker))
         pooling, in_pool, twice = self._pools
         replies, offered = self._nearby["reply"].to_numpy(), self._nearby["offer"].to_numpy()
-        if unknown := int((self._unserved & (scores.column("consensus_experts") > 1)).sum()):
+        experts = scores.column("consensus_experts")
+        if unknown := int((np.isnan(self._recorded) & (experts > 1)).sum()):
             self._run.unchecked.append(f"the opinions in {unknown:,} replies: {NO_OFFERS}")
         showing = np.concatenate([others, pooling, replies])
         shown = np.concatenate([self._answers[others], in_pool, offered])
+        unlisted = np.flatnonzero(experts > self._recorded.clip(min=1))
         found = {
             **{kind: its[0] for kind, its in self.outdated().items() if kind != "superseded"},
-            "false_pool": pooling[in_pool < 0],
+            "false_pool": np.append(pooling[in_pool < 0], unlisted),
             "pooled_twice": pooling[twice],
             "revived": showing[self._is_revived(showing, shown)],
             "outdated_stale": stale[self._is_overdue(stale, self._answers[stale])],
