@@ -159,11 +159,11 @@ def faults(report):
 def deposit(road=0, thousandths=800):
     """A phone's own offer."""
     record = messages.Record(
-        0, "~alias", b"", 1 + road, offers=[(*split(context(road)), thousandths)]
+        0, "~alias", b"", 1 + road, offers=[messages.Offered(*split(context(road)), thousandths)]
     )
     return messages.Deposit(1, [(record, 1000)])
 
 
 def passed_on(road=0, thousandths=800):
     """The same, as a hub gives it to a keeper."""
-    return Post(65, [64], Store(deposit(road, thousandths).records))
+    return Post(65, [64], Store(deposit(road, thousandths).records, 0))

@@ -35,9 +35,9 @@ FIELDS = {
     "Members": "members signed_list served",
     "CheckIn": "level stamp zones live advise roster former",
     "View": "level stamp seat lease_ms clock_ms list_number kept most_ms steady born_ms absent "
-    "needy homes roster gap_ms missing load wait_ms",
+    "needy homes roster gap_ms missing load wait_ms loss",
     "Elsewhere": "roster",
-    "Deposit": "level records backlog",
+    "Deposit": "level records backlog news",
     "Record": "zone node seal number items offers homes digest coming day calendar outdated "
     "after_ms",
     "Item": "segment slot version estimate day",
@@ -48,13 +48,13 @@ FIELDS = {
     "Offered": "segment slot confidence count idle day exits",
     "Receipts": "receipts",
     "Receipt": "zone number safe whole reason highest",
-    "Carry": "note hubs",
+    "Carry": "note hubs keep",
     "Question": "id left_ms level register segment slot hops_left salt edition day exit witnesses"
     " own explain attempt",
     "Answer": "node version estimate outdated",
     "Attempt": "span_ms list_number number first_entry claims_phones",
     "Reply": "id load held_ms answer reason keeper reached age_ms deposited consensus best "
-    "edition nearby steps gap_ms digest items now",
+    "edition nearby steps gap_ms digest items now expert",
     "Consensus": "seconds low_s high_s experts stops crowded trips jam other_turn",
     "Step": "node chose expected why",
     "Now": "seconds vehicles age_ms node",
@@ -72,7 +72,7 @@ FIELDS = {
     "Referral": "keeper zones volunteers",
     "Unheld": "id left_ms question asker known",
     "Heartbeat": "heard_ms load steady digest epochs network_age_ms at_least linked "
-    "spares_bridges founding",
+    "spares_bridges founding phones",
     "Epoch": "number age_ms hubs oldest_list newest_list owed troubled other_maps passed_over "
     "first_list",
     "Speaks": "protocol direct",
