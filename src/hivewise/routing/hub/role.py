@@ -292,7 +292,7 @@ class Hub:
         if mesh.seat >= FIRST_LISTED or not mesh.has_boxes:
             self._alone_at = now  # a volunteer serves only while no box is in reach
         unseated = mesh.directory.unseated or mesh.outdated
-        if unseated or now >= min(self._retire_at, self._alone_at + PRESENT_S):
+        if unseated or now >= min(self._retire_at, self._alone_at + EPOCH_S):
             self._step_down()
             return
         load = self._parts.visits.load
