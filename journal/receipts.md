@@ -80,6 +80,7 @@ Each of these was a poor answer with no label, once those stories were told thro
 | A question came while the node was paused or down, so the phone did not know that it had asked | It is told on waking, and a restart counts as a question. |
 | A new phone had met only a wiped box on an island, and called itself ready | It needs a roster with a quorum, and tries other seeds. |
 | A busy hub kept out an expert that could reach no other, and labelled only its own zones | After about 5 s it marks every keeper, on lists of up to 100. This was first put down as a limit, wrongly: 0.6.0 labelled. |
+| The refusal `unknown` lost its `vouched_by` on the way to the app, so the asker was held to its whole past | It keeps it. |
 | The first box, enrolled before the others, took itself for the whole network | A phone hands it the list from its credentials. |
 
 ## Wrong guesses

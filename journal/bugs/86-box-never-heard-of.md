@@ -33,4 +33,4 @@ not called by a new box. The digest has 16 bits, so one move in 65,536 goes unno
 `test_a_box_is_added_while_a_phone_is_blocked_from_all_the_others` and `test_a_box_moves_while_a_phone_is_blocked_from_all_the_others`.
 They pass if the box is added before the cut, or keeps its address.
 
-**With deposits.** An idle phone hears of a new box at its next check-in, within a minute. What it deposited before is still served.
+**With deposits.** An idle phone hears of a new box at its next check-in, within a minute, or on a list of up to 100 when its entry nudges it. What it deposited before is still served.

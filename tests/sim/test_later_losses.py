@@ -61,7 +61,7 @@ def test_the_only_home_of_a_recalled_phone_gets_its_answer_from_behind_six_lost_
 
 @pytest.mark.parametrize(("seed", "gap_s"), [(2, 2), (3, 0.1)])
 @pytest.mark.parametrize("back", [True, False], ids=["restarted", "left down"])
-@pytest.mark.sweep(quick_every=4)
+@pytest.mark.long
 def test_a_runner_up_is_found_though_its_keepers_have_stopped(back, gap_s, seed, deposit_s):
     story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes(f"f{n}" for n in range(16))

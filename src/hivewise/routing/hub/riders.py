@@ -42,7 +42,7 @@ class Riders:
         self._ways, self._intake, self._live = ways, intake, live
         self._rosters, self._advice = Rostering(mesh), Advice(host, mesh, keepers, ways)
         self.gathering = Gathering(host, mesh, keepers, hearing, intake)
-        self._started_at = host.agenda.now
+        self._started_at, self._known = host.agenda.now, 0
         self.add_load: Callable[[View], None] = lambda view: None
         self._told: dict[Neighbour, list[int]] = {}
         """The needy zones in each phone's last view."""
@@ -144,10 +144,14 @@ class Riders:
 
     def sweep(self) -> None:
         """Forgets silent phones without a word, which would only wake a radio. It calls those
-        whose zones have become needy, since their next check-in may be a minute away.
+        whose zones have become needy, or who must hear of a new box, since their next check-in may
+        be a minute away.
         """
-        for link, zones in self.zones.items() if self._mesh.missing or self._mesh.troubled else ():
-            if set(self.needy(zones)).difference(self._told.get(link, ())):
+        mesh, seating = self._mesh, self._mesh.directory.seating
+        known, self._known = self._known, mesh.directory.known & seating.listed
+        grown = seating.count <= ROSTER_HUBS and bool(self._known & ~known)
+        for link, zones in self.zones.items() if grown or mesh.missing or mesh.troubled else ():
+            if grown or set(self.needy(zones)).difference(self._told.get(link, ())):
                 self._host.wire.nudge(link.session.address, 0)
         for link in list(self._links.all.values()):
             if link.member is None and self._agenda.listened_s(link.heard_at) > _SILENT_S:
