@@ -25,6 +25,7 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
     path, answer, reason, age_ms, nearby, steps, vouched_by, pooled, best, disputed = fields[:10]
     if answer is None:
         reply = Reply(query_id, "refusal", path, reason)
+        reply.vouched_by = vouched_by
         if nearby is not None:
             reply.nearby = _nearby(nearby[0], nearby[1], disputed, pooled)
     else:
