@@ -1,7 +1,7 @@
 """What a device publishes about a context. It is all that other devices ever learn of it."""
 
 from collections.abc import Mapping, Sequence
-from typing import Annotated, Final, Protocol
+from typing import Final, Protocol
 
 import msgspec
 
@@ -46,7 +46,7 @@ class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Estimate(Figures, frozen=True, array_like=True, gc=False):
     """The figures of all its trips, whichever way they turned."""
 
-    turns: Annotated[tuple[Turn, ...], msgspec.Meta(max_length=MOST_TURNS)] = ()
+    turns: tuple[Turn, ...] = ()
     jam: bool = False
     """Whether its stops fall on the days when the device's other roads have theirs."""
 

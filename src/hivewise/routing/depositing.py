@@ -37,6 +37,8 @@ _REFRESH_S: Final = 55.0
 """Between renewals of live offers, and of deposits where no keeper's table is whole."""
 _LONGEST_WAIT_S: Final = 3600.0
 """After a refusal, which only an upgrade is likely to end."""
+_HIGHEST: Final = 1 << 61
+"""No clock gives a higher number, and to outbid one could leave the wire's range."""
 _TRIES_KEPT: Final = 6
 _BATCH_ITEMS: Final = 1000
 """Sent at once, so that a long history neither stalls the node nor fills a link."""
@@ -57,6 +59,8 @@ class Own:
         self.shift, self.share = secret >> 24, 0.8 + 0.15 * (secret & 0xFFFFFF) / 0xFFFFFF
         self.renewal = 0.26 + 0.12 * (secret & 0xFFF) / 0xFFF
         """The share of the lease after which it is renewed, so that records fall out of step."""
+        self.stagger = 1 + (secret & 0xFFF) / 0xFFF
+        """Records that went to strained hubs in one wave are not repeated in another."""
         self.dating = 0, 0
         """The day on which it was last sent, and the digest of the calendar until then."""
         self.contexts: dict[Context, int] = {}
@@ -246,7 +250,7 @@ class Depositing:
             if own.unshelved or zone in self._unreviewed:
                 continue
             if sparing and not (own.changed or own.safe):
-                until = own.sent_at + (2 * _REFRESH_S if own.spread else 3 * HELD_S)
+                until = own.sent_at + _REFRESH_S * (own.stagger + own.spread / 2)
                 if now < until:
                     self.due_at = min(self.due_at, until)
                     continue
@@ -371,7 +375,7 @@ class Depositing:
             own = self.zones.get(receipt.zone)
             if own is None or receipt.number not in own.tries or receipt.zone in self._unreviewed:
                 continue
-            if receipt.highest > own.number:
+            if own.number < receipt.highest < _HIGHEST:
                 own.number = receipt.highest
                 self._unsettle(receipt.zone, own)
             elif receipt.reason not in ("", "outbid"):

@@ -172,9 +172,13 @@ class Consulting:
             voices.append(Voice(answer, 0 if its is None else its.day, None, True))
             nodes.append(answer.node)
         table.go_by(host.calendar())
+        best = 0
         for offer in table.ranking(context, now):
             visited = not offer.deposited and query is not None and offer.node in query.path
             if offer.node in nodes or visited:
+                # A hub that refused the question as busy is on its path, but added no answer.
+                if query is not None and offer.node not in nodes and offer.node != query.path[0]:
+                    best = max(best, offer.confidence)
                 continue
             for mine in () if query is None else query.asked:
                 offer = mine.in_place_of(offer)
@@ -184,7 +188,7 @@ class Consulting:
             if offer.answer is not None and (fresh or self._stands(table, offer)):
                 voices.append(Voice(offer.answer, offer.day, offer, fresh))
         voices.sort(key=_rank)
-        best = table.best_sifted(context)
+        best = max(best, table.best_sifted(context))
         for offer in unheard:  # its last answer may have been better than its record yet says
             best = max(best, offer.confidence, confidence_of(offer.answer))
         for leader in voices:

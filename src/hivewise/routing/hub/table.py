@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hivewise.model.calendar import Calendar, digest_until
 from hivewise.model.choosing import MOST_POOLED, outline, worth_hearing, worth_keeping
 from hivewise.model.context import SLOTS, Context, context_of
-from hivewise.model.estimate import Estimate
+from hivewise.model.estimate import MOST_TURNS, Estimate
 from hivewise.model.news import Verdict
 from hivewise.model.rounding import PERIOD_DAYS
 from hivewise.routing.clock import AGREED_S
@@ -213,11 +213,11 @@ class Table:
         self.generation += 1
         for item in record.items:
             answer = Answer(record.node, item.version, item.estimate, held.outdated)
-            if is_sound(answer):
+            if is_sound(answer) and len(item.estimate.turns) <= MOST_TURNS:
                 self._add(item, Offer(held, confidence_of(answer), item.day, item.estimate, answer))
         for one in record.offers:
             if record.homes:
-                said = outline(one.count, one.idle, one.exits)
+                said = outline(one.count, one.idle, one.exits[:MOST_TURNS])
                 self._add(one, Offer(held, one.confidence, one.day, said, None))
             else:
                 self._row(_context(one)).count_sifted(one.confidence, 1)
