@@ -112,19 +112,27 @@ def _spare(deposits: list[Offer]) -> list[Offer]:
     return rest[MOST_POOLED:]
 
 
+# Most rows are never asked about, so they share these until they have something of their own.
+_NO_COUNTS: Final[dict[int, int]] = {}
+_NO_OFFERS: Final[list[Offer]] = []
+_NO_PANELS: Final[dict[int | None, list[Offer]]] = {}
+_NO_ANSWERS: Final[list[Answer]] = []
+_NO_VERDICTS: Final[dict[int | None, Verdict]] = {}
+
+
 class Row:
     def __init__(self) -> None:
         self.offers: dict[str, Offer] = {}
         self.sift_at = 2 * _SLACK
-        self.sifted: dict[int, int] = {}
+        self.sifted = _NO_COUNTS
         """How many deposits of each confidence have been sifted out."""
         self.best_sifted = 0
         self.ranking: list[Offer] | None = None
-        self.unserved: list[Offer] = []
+        self.unserved = _NO_OFFERS
         """Those that the ranking leaves out, as the keeper may have missed their withdrawal."""
-        self._panels: dict[int | None, list[Offer]] = {}
-        self.weighed: list[Answer] = []
-        self.verdicts: dict[int | None, Verdict] = {}
+        self._panels = _NO_PANELS
+        self.weighed = _NO_ANSWERS
+        self.verdicts = _NO_VERDICTS
         """Of the answers that were last weighed, for each exit."""
 
     def changed(self) -> None:
@@ -133,6 +141,7 @@ class Row:
             self.weighed, self.verdicts = [], {}
 
     def count_sifted(self, confidence: int, more: int) -> None:
+        self.sifted = self.sifted or {}
         if count := self.sifted.pop(confidence, 0) + more:
             self.sifted[confidence] = count
             self.best_sifted = max(self.best_sifted, confidence)
@@ -152,7 +161,7 @@ class Row:
             heard = worth_hearing([o.outline for o in ranked], [o.day for o in ranked], exit)
             live = [place for place, offer in enumerate(ranked) if not offer.deposited]
             heard.update(live[:_MOST_CONFIDENT])
-            self._panels[exit] = [ranked[place] for place in live if place in heard]
+            self._panels = self._panels | {exit: [ranked[n] for n in live if n in heard]}
         return self._panels[exit]
 
 
@@ -186,10 +195,10 @@ class Table:
                 held.failed_at = -inf
             held.record, held.until = record, until
         else:
-            if held is not None:
-                self.remove(held)
+            left = [] if held is None else self._take_out(held)
             held = self.held[record.node] = Held(record, until)
             self._index(held)
+            self._prune(left)
         if any(item.day % PERIOD_DAYS for item in record.items):
             self._resifted[record.node] = held  # its news may yet meet what it contradicts
         heappush(self._due, (held.lapses_at, record.node))
@@ -236,25 +245,34 @@ class Table:
             if len(row.offers) == row.sift_at:
                 self._crowded.append(context)
 
-    def _unindex(self, held: Held) -> None:
+    def _unindex(self, held: Held) -> list[Context]:
+        """Returns the rows that it has left, which the caller fills again or prunes."""
         sifted = [] if held.record.homes else held.record.offers
         for context in held.contexts:
             del self.rows[context].offers[held.record.node]
             self.rows[context].changed()
         for one in sifted:
             self.rows[_context(one)].count_sifted(one.confidence, -1)
-        for context in {*held.contexts, *[_context(one) for one in sifted]}:
-            if not (self.rows[context].offers or self.rows[context].sifted):
-                del self.rows[context]
-        held.contexts = []
+        left, held.contexts = [*held.contexts, *[_context(one) for one in sifted]], []
         self.generation += 1
+        return left
+
+    def _prune(self, contexts: list[Context]) -> None:
+        for context in contexts:
+            row = self.rows.get(context)
+            if row is not None and not (row.offers or row.sifted):
+                del self.rows[context]
 
     def remove(self, held: Held) -> None:
+        self._prune(self._take_out(held))
+
+    def _take_out(self, held: Held) -> list[Context]:
         del self.held[held.record.node]
         self._resifted.pop(held.record.node, None)
-        self._unindex(held)
+        left = self._unindex(held)
         # The log may point to it for a while yet, and must not keep withdrawn figures.
         held.logged, held.record = 0, Record(self.zone, held.record.node, b"", 0)
+        return left
 
     def go_by(self, calendar: Calendar) -> None:
         """A sleeper's deposit is outdated once the city's calendar sorts its trips otherwise."""
