@@ -41,6 +41,11 @@ class _Recorder(Recorder):
             self.city.on_sent(self._device, to, message)
 
 
+def _load_revoked(revoked: dict[str, bool], device: Device, _: Router) -> None:
+    for item, hub in revoked.items():
+        device.wire.revocations.revoke(item, hub)
+
+
 def _mark(device: Device) -> str:
     return f" {key_mark(device.alias_key):x}"
 
@@ -69,6 +74,7 @@ class City:
         self._recorders: dict[Device, Recorder] = {}
         self._saved: dict[Device, tuple[Backup, list[str], bool]] = {}
         """Its files, the observations that it had acknowledged, and whether it had been emptied."""
+        self._revoked: dict[str, bool] = {}
         self._emptied: set[Device] = set()
         self._hold_back = False
         addresses: list[Address] = []
@@ -207,19 +213,17 @@ class City:
         self.disks[device] = self.disks[device].wiped(device.alias_key)
         self._emptied.add(device)
         self._restart(device)
+        if device.kind == "fog":  # its new credentials have the authority's whole list
+            self.network.call(device, partial(_load_revoked, dict(self._revoked), device))
 
     def _revoke(self, *items: str, hub: bool) -> None:
         """The operator hands the list to the seeds, whether or not they run."""
-
-        def load(seed: Device, _: Router) -> None:
-            for item in items:
-                seed.wire.revocations.revoke(item, hub)
-
+        self._revoked |= (revoked := dict.fromkeys(items, hub))
         for seed in self.seeds:
             if seed.state == "down":
-                seed.wire_disk.revoked |= dict.fromkeys(items, hub)
+                seed.wire_disk.revoked |= revoked
             else:
-                self.network.call(seed, partial(load, seed))
+                self.network.call(seed, partial(_load_revoked, revoked, seed))
 
     def _erase(self, device: Device) -> None:
         def erase(router: Router) -> None:
