@@ -9,7 +9,7 @@ from math import ceil, inf, log
 from typing import Final
 from zlib import crc32
 
-from hivewise.links.wire import Address
+from hivewise.links.wire import BRIEF_DIAL_S, Address
 from hivewise.routing.carrying import Carrying
 from hivewise.routing.messages import LEVEL, CheckIn, View
 from hivewise.routing.neighbour import Neighbour
@@ -211,8 +211,9 @@ class Homes:
                 self.search.dial(address)
             if not self.usable():
                 return next_at
-        self.search.end()
         only = self.usable()
+        if any(home.link.member or home.link.session.role == "fog" for home in only):
+            self.search.end()  # a standby that has yet to greet may be no hub
         if len(only) == 1 and only[0].link.fault > _FAULTY and self.has_room():
             self._take_a_spare()
         kept, sides, next_at = self.kept(live), self.sides(), inf
@@ -297,7 +298,8 @@ class Homes:
                 self._review_at = inf
             self.advised, self._absent_then = view.homes[:MOST_HOMES], len(view.absent)
             for address in self._wanted(live):
-                self._moved_at = now if self.search.dial(address) else self._moved_at
+                if self.search.dial(address, brief=now < sent_at + BRIEF_DIAL_S / 2):
+                    self._moved_at = now
         elif not self._parts.calls.pace.overloaded:
             for seat, address in self.advised[: len(self._wanted(live))]:
                 if seat not in view.absent and not any(
@@ -328,11 +330,12 @@ class Homes:
             where.heard_most(home.viewed_at - view.most_ms / 1000, now)
         elif now < home.viewed_at + PRESENT_S and not self._has_most():
             where.heard_only(view.seat, now)
+        called = False  # one at a time, since each may show that the others are on its side
         for seat, address in self._known(view.absent) if self.search.answering else ():
             first_at, last_at = self.search.answering.get(address, (inf, -inf))
             if now < last_at + 2 * ROUND_S and not wire.is_barred(address):
                 if home.viewed_at > first_at + ROUND_S / 2 and seat in self._missed_by_all():
-                    self.search.dial(address)
+                    called = called or self.search.dial(address)
                 if home.viewed_at > first_at + ROUND_S + 1.0:
                     where.heard_only(seat, now)
 

@@ -162,7 +162,7 @@ class Search:
         if address not in self._links.endpoint.dialling:
             self.aside.add(address)
 
-    def dial(self, address: Address) -> bool:
+    def dial(self, address: Address, brief: bool = True) -> bool:
         """A hub that answers pings but takes no call is busy, and more calls would keep it so."""
         links = self._links
         self.aside.discard(address)
@@ -176,5 +176,5 @@ class Search:
         backoff = self._backoffs.setdefault(address, Backoff(-inf, ROUND_S / 2))
         allowed = backoff.allows(self._agenda.now, self._host.random)
         if allowed:
-            links.dial(address, brief=True)
+            links.dial(address, brief)
         return allowed
