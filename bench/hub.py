@@ -316,6 +316,7 @@ def main():
                 sys.exit("the phones did not settle in 60 s")
             crowd.recv()
         # Only now, as the lab does: a hub that is behind with a crowd's offers labels for minutes.
+        time.sleep(10)
         call_hub(folder, Client.init)
         print("the hub has {links:.0f} links and {contexts_kept:,.0f} contexts".format_map(hub()))
         print("    q/s    right  p50 ms  p99 ms p99.9 ms  packets  hub us  busy  queued  phones")

@@ -25,14 +25,14 @@ from hivewise.lab.world.generate.surges import FACTOR, QUESTIONS_A_WAKING
 from hivewise.routing.messages import Ping
 from hivewise.routing.peer import Peer
 
-BOXES: Final = [f"f{n}" for n in range(6)]
+BOXES: Final = [f"f{n}" for n in range(4)]
 SPEED: Final = 1 / 60
 CAPACITY: Final = 200
 """More than such a processor can serve, so that it is the limit."""
 ROADS: Final = [Story.context(segment) for segment in range(0, 256, 2)]
-PHONES: Final = {"flood": 200, "ninefold": 3000}
-CALM_RATE: Final = {"flood": 170, "ninefold": 60}
-CALM_S, SURGE_S, AFTER_S, RISE_S, WINDOW_S = 30, 20, 45, 60, 5
+PHONES: Final = {"flood": 140, "ninefold": 1900}
+CALM_RATE: Final = {"flood": 115, "ninefold": 38}
+CALM_S, SURGE_S, AFTER_S, RISE_S, WINDOW_S = 30, 20, 20, 60, 5
 UP_SHARE: Final = 0.95
 
 
@@ -117,15 +117,16 @@ def play(kind: str, seed: int) -> Result:
     busy, sent = (city.worked_s() - before_s) / WINDOW_S, Counter[type]()
     city.story.on_sent = lambda by, _, message: sent.update([type(message)] * (by not in BOXES))
     city.run(FACTOR * calm if kind == "ninefold" else 10 * peak, SURGE_S)
-    city.story.on_sent, over = None, CALM_S + SURGE_S
-    city.run(calm, AFTER_S)
+    city.story.on_sent, surge = None, slice(CALM_S, CALM_S + SURGE_S)
+    over = surge.stop + int(OPEN_S) * (kind == "ninefold")  # when the last to wake have asked
+    city.run(calm, over - surge.stop + AFTER_S)
     asked, good = city.each_second(over + AFTER_S)
     windows = [slice(s, s + WINDOW_S) for s in range(over, over + AFTER_S - WINDOW_S + 1)]
     down = [one.start + 1 for one in windows if sum(good[one]) < UP_SHARE * sum(asked[one])]
     late = sum(
         one.wait_s is None or one.wait_s > DEADLINE_MS / 1000 for one in city.asked[: sum(asked)]
     )
-    during, pings = good[CALM_S:over], sent[Ping] / sum(asked[CALM_S:over])
+    during, pings = good[surge], sent[Ping] / sum(asked[surge])
     back_s = max(down, default=over) - over
     return Result(busy, peak, mean(during) / peak, min(during) / peak, pings, back_s, late)
 
