@@ -1,5 +1,7 @@
 # Deputies, for when hubs are full
 
+[Copies of hot zones](copies.md) replaced them after 0.6.0.
+
 ## The problem
 
 In `weak-hubs`, 20 boxes can each serve 450 queries a second and 20,000 questions arrive. Refusing to

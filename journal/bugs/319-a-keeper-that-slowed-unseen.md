@@ -1,6 +1,9 @@
 # 319. A hub turns to a keeper that has become slow, and half a second of questions time out
 
-**Status:** open
+**Status:** fixed
+
+**Since 0.6.0.** Phones keep zones only where there is no box, so the story is now played in such a town. There 0.6.0 refuses over 2% on
+2 of the 25 seeds, and the new router on none. No one change was aimed at it.
 
 **Found by:** the review of the checks, in the simulator
 
@@ -24,4 +27,4 @@ the slow keeper, where 48 did, for 4% more packets. It was not kept, since two o
 - `test_one_hot_question_fills_none_of_its_five_experts` had 1,001 queries served, of 1,000 allowed. Without the probes it is over on 5 of 10 seeds.
 - `test_a_node_s_state_levels_off_under_churn` had one sample of 1,674 KiB between two of about 320. That was not traced.
 
-**Test.** `tests/known/test_slow_hubs.py`, expected to fail. It passes where phones are not keepers.
+**Test.** `tests/sim/test_slowed_keepers.py`

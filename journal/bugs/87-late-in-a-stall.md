@@ -1,6 +1,6 @@
 # 87. A process that gets no processor time replies late
 
-**Status:** open
+**Status:** limit
 
 **Found by:** the city's runs, and the independent test under load
 
