@@ -31,7 +31,7 @@ CAPACITY: Final = 200
 """More than such a processor can serve, so that it is the limit."""
 ROADS: Final = [Story.context(segment) for segment in range(0, 256, 2)]
 PHONES: Final = {"flood": 140, "ninefold": 1900}
-CALM_RATE: Final = {"flood": 115, "ninefold": 38}
+CALM_RATE: Final = {"flood": 160, "ninefold": 38}
 CALM_S, SURGE_S, AFTER_S, RISE_S, WINDOW_S = 30, 20, 20, 60, 5
 UP_SHARE: Final = 0.95
 
@@ -104,7 +104,7 @@ class City:
 def peak_of(kind: str, seed: int) -> float:
     city = City(kind, seed)
     for second in range(RISE_S):
-        city.run(CALM_RATE[kind] * (1 + 3 * second / RISE_S), 1)
+        city.run(CALM_RATE[kind] * (1 + 5 * second / RISE_S), 1)
     _, good = city.each_second(RISE_S)
     return max(mean(good[s : s + WINDOW_S]) for s in range(RISE_S - WINDOW_S + 1))
 
