@@ -8,7 +8,7 @@ from collections import Counter
 from hivewise.lab.sim.story import Story
 from hivewise.routing.messages import Ping, Reply
 from hivewise.routing.peer import Peer
-from tests.sim.town import SPARE, any_seed, both_ways, listen, named, shares, town
+from tests.sim.town import SPARE, any_seed, both_ways, keepers, listen, named, shares, town
 
 pytestmark = any_seed
 
@@ -76,3 +76,17 @@ def test_phones_that_hear_busy_hubs_send_few_pings(seed):
     story.network.on_send = lambda by, _, size: sizes.update([size] * (by.kind == "phone"))
     story.run(10)
     assert 0 < sizes[KNOCK_BYTES] < 10 * 10 * 4
+
+
+def test_a_road_is_not_called_unknown_because_the_box_that_knows_it_was_busy(seed):
+    story = Story(Peer, seed=seed)
+    story.boxes([f"f{n}" for n in range(10)], capacity=30)
+    for n in range(20):
+        story.phone(f"p{n}", dialable=False)
+    story.settle()
+    for name in keepers(story, SPARE):
+        story.publish(name, {SPARE: 0.5})
+        story.run(15)
+        asked = story.load(named(story, "p"), [SPARE], 200, 1)
+        assert "unknown" not in {one.outcome.reason for one in asked}
+        story.publish(name, {SPARE: 0})
