@@ -39,7 +39,11 @@ _OVERLOAD_S: Final = 10.0
 """Questions may still time out for this long after a phone last heard of a crowd."""
 STRAINED: Final = 65
 """From this load a hub is spared second tries, and hands phones to hubs that have more room."""
-MAX_WAIT_S: Final = 0.15
+_RELIEVED: Final = 45
+_WARY_S: Final = 20.0
+"""A processor that was strained counts as such for this long, or until its use falls so far. Or the
+second tries and check-ins that it was spared would come back together, and strain it again."""
+MAX_WAIT_S: Final = 0.23
 """What has waited longer behind other requests is refused, since its reply would be late. Work with
 a reserve is refused sooner."""
 
@@ -235,7 +239,7 @@ class Load:
         """Recent requests a second, refusals included. Then those against the capacity, or the
         share of the processor that is in use, if that is more."""
         self._busy, self._busy_s, self._advanced_at = 0.0, agenda.busy_s, -inf
-        self.wait_s = 0.0
+        self.wait_s, self._wary_until = 0.0, -inf
 
     @property
     def is_full(self) -> bool:
@@ -289,4 +293,9 @@ class Load:
             self._busy += ((agenda.busy_s - self._busy_s) / span_s - self._busy) * weight
         self.wait_s += (agenda.lag_s - self.wait_s) * min(span_s, 0.1)  # one stall says little
         self._advanced_at, self._busy_s = now, agenda.busy_s
-        self.percent = min(255, int(100 * max(self.demand / self._capacity, min(self._busy, 1.0))))
+        busy = min(int(100 * self._busy), 100)
+        if busy > STRAINED:
+            self._wary_until = now + _WARY_S
+        elif busy > _RELIEVED and now < self._wary_until:
+            busy = STRAINED
+        self.percent = min(255, max(int(100 * self.demand / self._capacity), busy))

@@ -8,7 +8,7 @@ from hivewise.routing.greetings import in_ms
 from hivewise.routing.interface import MAX_DEADLINE_S, Host
 from hivewise.routing.messages import Ping, Reply, Request, View
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.pressure import NEW, Load, Spacing
+from hivewise.routing.pressure import NEW, STRAINED, Load, Spacing
 from hivewise.routing.recent import Recent
 
 _REMEMBERED_S: Final = 3 * MAX_DEADLINE_S
@@ -59,7 +59,8 @@ class Visits:
         if not isinstance(request, Ping):
             return True
         now = self.agenda.now
-        allowed = self._pinged_until < now + _PING_BURST_S and not self.agenda.behind
+        strained = self.agenda.behind or self.load.percent >= STRAINED
+        allowed = self._pinged_until < now + _PING_BURST_S and not strained
         self._pinged_until = max(self._pinged_until, now) + allowed / self._pings_a_second
         return allowed
 
