@@ -102,6 +102,7 @@ class Depositing:
         self.longest_s = 0.0 if settings.live or settings.kind == "fog" else settings.deposit_s
         """The longest lease that this device agrees to. Hubs may set a shorter one."""
         self._ahead_s, self._news_at = 0.0, -inf
+        self._needy: list[int] = []
         self._terms: tuple[float, list[int]] | None = None
         self._went_by = host.calendar(), host.outdated()
         self._unswept_until = self._review_at = -inf
@@ -241,6 +242,7 @@ class Depositing:
             for zone, own in self.zones.items():
                 self._recall(zone, own, lease_s)
             self._terms = terms
+            self._bring_forward(self._needy, _RESEND_S)  # an old receipt is no use to those zones
         records = self._news_again() if self._has_new_side else []
         if now < self.due_at:
             return records
@@ -346,6 +348,7 @@ class Depositing:
     def hubs_changed(self, needy: list[int]) -> None:
         """Other keepers are in reach. The `needy` zones may have none that has their records."""
         self._resend_within(_RESEND_S)
+        self._needy = needy
         self._bring_forward(needy, _RESEND_S)
 
     def _resend_within(self, gap_s: float) -> None:
