@@ -54,14 +54,14 @@ async def rest(node):
     """An idle phone forgets its links without a word, as it does after a long freeze."""
 
     async def is_idle():
-        return node.device.status().settled
+        return node.device.status().settled and parts.depositing.due_at > parts.host.agenda.now
 
+    parts = node.device.desk.router.parts
     await eventually(is_idle)
-    links = node.device.desk.router.parts.links
     with node.device.driver:
-        for link in list(links.all.values()):
+        for link in list(parts.links.all.values()):
             link.heard_at -= 3600
-            links.endpoint.drop(link)
+            parts.links.endpoint.drop(link)
 
 
 class Town:
