@@ -46,6 +46,9 @@ Most deleted tests were about the insides of cut-offs, nudges, NAT trials, stale
 
 Two more hold only with deposits. Asked live, a phone resends all 20 questions to a silent hub, and not 3, and takes over 1 s to leave a deaf home.
 The story of homes that die in a cut plays 8 of its 32 seeds live. The other 24 passed once, and take two minutes.
+The standby's story also passed once at its old 43 s.
+The story of an expert that restarts between an ask and its resend no longer insists that a resend reached it.
+The simulated app tells the router of every question that is already out of time. A real node does so only for one that has waited over 1 s.
 
 ## What is excused beyond the promises
 
