@@ -1,9 +1,11 @@
 """However much one device knows, it all reaches the keepers."""
 
+import pytest
+
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOTS_A_MODE, context_of
 from hivewise.routing.greetings import encode
-from hivewise.routing.hub.messages import Store
+from hivewise.routing.hub.messages import Fetched, Store
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import both_ways, listen
@@ -50,3 +52,22 @@ def test_a_batch_that_is_long_on_its_way_is_not_sent_again():
     batches = [one for one in bodies if isinstance(one, Store)]
     zones = [record.zone for one in batches for record, _ in one.records]
     assert sorted(zones) == story.network.city.zones
+
+
+@pytest.mark.long
+def test_a_keeper_that_missed_them_fetches_them_in_parts():
+    story = Story(Peer, links="none")
+    story.boxes(["f0", "f1"])
+    story.phone("van", dialable=False)
+    story.settle()
+    story.kill("f1")
+    knows = {context_of(road, slot): 0.5 for road in range(144) for slot in range(SLOTS_A_MODE)}
+    story.publish("van", knows)
+    story.run_until(lambda: story.status("f0").gauges["contexts_kept"] == len(knows), 60)
+    story.pause("van")
+    story.run(2 * GRACE_S)
+    said = listen(story)
+    story.start("f1")
+    story.run_until(lambda: story.status("f1").gauges["contexts_kept"] == len(knows), 30)
+    bodies = [getattr(message, "body", None) for _, _, message in said]
+    assert max(len(encode(one)) for one in bodies if isinstance(one, Fetched)) < 1_000_000

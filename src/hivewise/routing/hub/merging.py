@@ -2,6 +2,8 @@
 whole. A pull names only what has changed since the last, and a keeper fetches only what it lacks.
 """
 
+from bisect import bisect_left
+from itertools import accumulate
 from math import inf
 from typing import Final
 
@@ -20,6 +22,8 @@ _PULL_S: Final = 4.0
 """No label waits for a whole keeper's pulls. They only spread changes that have no receipt."""
 _UNSURE_PULL_S: Final = 1.0
 _PAGE: Final = 400
+_PAGE_ITEMS: Final = 10_000
+"""Its records may all be fetched in one message, and a link refuses one of over 8 MB."""
 _BACKLOG_BYTES: Final = 100_000
 _GUESS_AFTER_S: Final = 2.0
 """By then a fellow that knows the common clock would have told it."""
@@ -105,9 +109,11 @@ class Merging:
         if pull.handing_over:
             self._fellow(seat).guest_until = now + 2 * _PULL_S
         page = tables.changes(pull.cursor if pull.run == self._run else 0, _PAGE)
+        sizes = list(accumulate([len(h.record.items) + len(h.record.offers) for h in page]))
+        page = page[: bisect_left(sizes, _PAGE_ITEMS) + 1]
         changes = Changes(pull.stamp, self._run, tables.cursor, self._clock(), self._succession)
         changes.heads = [(h.record.zone, h.record.node, h.record.number) for h in page]
-        if len(page) == _PAGE:
+        if len(page) == _PAGE or len(page) < len(sizes):
             changes.cursor, changes.more = page[-1].logged, True
         elif pull.unsure:
             asked = [table for zone in pull.unsure if (table := tables.kept(zone)) is not None]

@@ -95,6 +95,8 @@ class Riders:
     def _absent(self, roster: bytes, former: list[int]) -> list[int]:
         mesh = self._mesh
         absent = (mesh.directory.seating.listed | mesh.directory.known) & ~mesh.present
+        if not mesh.directory.seating.count:  # a volunteer has no list, so any box may be missing
+            absent |= ((1 << FULL_MESH) - 1 << FIRST_LISTED) & ~mesh.present
         if not absent or mesh.directory.seating.count <= FULL_MESH:
             return list(seats_in(absent))
         known = {*[seat for seat, _ in roster_of(roster).hubs], *former}
