@@ -15,19 +15,19 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [list](list.md) | The authority's list of hubs, presence, stand-ins and volunteers | |
 | [repair](repair.md) | Pressure, and repair that is bounded | |
 | [coming-back](coming-back.md) | Why half-busy hubs stayed down, and shares in a surge | |
-| [delivery](delivery.md) | What made 4,000 boxes slow to take their phones | In part, by cut-offs and joins |
+| [delivery](delivery.md) | What made 4,000 boxes slow to take their phones | By deposits |
 | [city](city.md) | Running the whole city, and what it costs | |
-| [cut-offs](cut-offs.md) | Cut-offs that an agent's phones share, and no herd | |
+| [cut-offs](cut-offs.md) | Cut-offs that an agent's phones share, and no herd | By deposits |
 | [joins](joins.md) | Fewer homes and handshakes, and the busiest box | |
-| [beacons](beacons.md) | What a phone's watch costs, and one slow keeper | |
+| [beacons](beacons.md) | What a phone's watch costs, and one slow keeper | By deposits |
 | [restarts](restarts.md) | Second visits, wandering queries, dead runs and needless resends | |
-| [deputies](deputies.md) | Strong phones that stand in for a full hub | |
-| [labels](labels.md) | When to vouch for an answer, and how that is checked | |
+| [deputies](deputies.md) | Strong phones that stand in for a full hub | By copies |
+| [labels](labels.md) | When to vouch for an answer, and how that is checked | By receipts |
 | [label-holes](label-holes.md) | Short outages, lone bridges and boxes that never met | |
-| [idle-radios](idle-radios.md) | Waiting for an idle radio, and the stale last resort | |
+| [idle-radios](idle-radios.md) | Waiting for an idle radio, and the stale last resort | By deposits |
 | [leases](leases.md) | A lease of one second, for a zone at a time | |
 | [learning](learning.md) | What each way of learning is for | In part, by repair |
-| [second-copy](second-copy.md) | No second copy of a query | In part, by stricter counting of hops |
+| [second-copy](second-copy.md) | No second copy of a query | By the second try |
 | [overlay](overlay.md) | Keepers along a line, and homes chosen by knowledge | In part, by list |
 | [keepers](keepers.md) | How many keepers and experts, and where | In part, by list |
 | [herding](herding.md) | Which remedy spares a popular expert or a full hub | In part, by repair |
@@ -41,6 +41,14 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [deposits](deposits.md) | Keepers that answer for sleeping phones | |
 | [deposits-left](deposits-left.md) | What that router still lacks | |
 | [deposits-on-real-nodes](deposits-on-real-nodes.md) | The keepers' file, and deposits on real processes | |
+| [city-on-the-first-router](city-on-the-first-router.md) | The whole city on the first router | |
+| [late-receipts](late-receipts.md) | Receipts across blocks, and through changes of the list | |
+| [live-experts](live-experts.md) | Asking live, and networks with no box, on the router for deposits | |
+| [membership](membership.md) | Hubs' membership under the rule for receipts | |
+| [records](records.md) | What a record must carry for a phone that sleeps | |
+| [sectors](sectors.md) | Keepers in different sectors | |
+| [triggers](triggers.md) | What kept half-busy boxes down, once keepers answered for sleepers | |
+| [whole-tables](whole-tables.md) | Tables that no fellow can make whole | |
 | **Links and certificates** | | |
 | [transport](transport.md) | UDP, a TLS handshake, then bare AES-GCM | In part, by resumption |
 | [packets](packets.md) | The cost of a packet, a handshake and an idle hub | |
@@ -57,6 +65,9 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [map-file](map-file.md) | A map that is read in part | |
 | [carrying-editions](carrying-editions.md) | How editions travel, and what replaced the vote on calendars | |
 | [app-ids](app-ids.md) | Translating the ids that apps use | |
+| [exporting-speeds](exporting-speeds.md) | Exporting speeds | |
+| [matching](matching.md) | Matching GPS on the device | |
+| [openstreetmap](openstreetmap.md) | Segments from OpenStreetMap | |
 | **The model** | | |
 | [confidence](confidence.md) | What the confidence score means | In part, by history |
 | [history](history.md) | A model that depends only on its trips | |
@@ -66,6 +77,8 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [sketch](sketch.md) | One sketch of a road's stops, and why equal slices lost | |
 | [pool](pool.md) | A pool of 16, chosen by count and age | |
 | [turns](turns.md) | Exits in the estimate, and not in the context | |
+| [news](news.md) | Three newer riders against a road's veterans | |
+| [now](now.md) | A road's present time, from fog boxes | |
 | **Privacy** | | |
 | [publishing](publishing.md) | Publishing without giving away a trip | |
 | [hold-back](hold-back.md) | Holding fresh trips back | |
@@ -93,6 +106,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [store-machine](store-machine.md) | A state machine over the real store | |
 | [csv-rows](csv-rows.md) | A CSV row is judged by itself | |
 | [half-closed](half-closed.md) | Callers that stop sending, and headers that only trace | |
+| [stalls-and-tests](stalls-and-tests.md) | A stall of the machine is no overload | |
 | **The lab** | | |
 | [cluster](cluster.md) | A thousand processes on one machine | |
 | [packed](packed.md) | Many devices to a process, on real sockets | Its pacing of joins and its estimate for the city; in part, by runner |
@@ -108,3 +122,4 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [rivals](rivals.md) | Giving other designs a fair try | |
 | [runs](runs.md) | Every run on 1,000 processes | |
 | [gate](gate.md) | A gate for merges, and compiling only what changed | |
+| [retold-stories](retold-stories.md) | Are the fault stories as strict through the new router? | |

@@ -36,7 +36,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [22](22-never-asked-again.md) | After one missed ask, a phone was never asked for an opinion again | fixed |
 | [23](23-trip-hides-a-label.md) | A trip that leaned on a labelled hour had no label | fixed |
 | [24](24-roadworks-unseen.md) | On 2 to 3% of roads a doubling was unseen after 16 trips | fixed |
-| [25](25-only-four-are-heard.md) | Only the four most confident experts were heard | partly fixed |
+| [25](25-only-four-are-heard.md) | Only the four most confident experts were heard | fixed |
 | [26](26-stops-on-a-route.md) | Lights and a ferry gave a time that no trip takes, and a night got the rush through `stops` | fixed |
 | [27](27-one-day-counts-as-many.md) | One morning alone gave a `count` of 96 | fixed |
 | [28](28-restarted-experts-hide-offers.md) | Experts that came back with less hid the offers that their cut-off held back | fixed |
@@ -73,12 +73,12 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [55](55-restored-authority-unseen.md) | A restored authority was not seen as a copy | fixed |
 | [56](56-recover-retires-rekeyed-box.md) | `ca recover` retired a running box that had got a new key | fixed |
 | [57](57-killed-ca-calls-itself-a-copy.md) | A killed `ca` command made the authority call itself a copy | fixed |
-| [58](58-resting-runner-up.md) | When a road's six experts leave, resting phones cannot be recalled | partly fixed |
+| [58](58-resting-runner-up.md) | When a road's six experts leave, resting phones cannot be recalled | fixed |
 | [59](59-full-expert-gives-way-to-poor-answers.md) | One van that was the expert in many zones left most answers poor | fixed |
 | [60](60-volunteers-behind-the-box.md) | Volunteers that reached only the box could not be asked | fixed |
 | [61](61-lost-experts-refuse-the-road.md) | Lost experts had a road refused, and hid `nearby` | fixed |
 | [62](62-false-answer-at-a-box-s-address.md) | Whatever answered pings at a missing box's address made phones label without end | fixed |
-| [63](63-first-box-needed.md) | A network that had grown needed its first box for ever | partly fixed |
+| [63](63-first-box-needed.md) | A network that had grown needed its first box for ever | limit |
 | [64](64-best-confidence-and-short-leases.md) | Labels lacked `best_confidence`, and disputed answers ignored `lease_ms` | fixed |
 | [65](65-summary-too-large-to-deliver.md) | A box with 760,000 contexts never delivered them | fixed |
 | [66](66-uplink-fails-over.md) | A node with two uplinks was cut off for good when one went down | fixed |
@@ -94,17 +94,17 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [76](76-check-passes-false-replies.md) | `lab check` passed false replies | fixed |
 | [77](77-check-fails-sound-runs.md) | `lab check` called sound runs broken | fixed |
 | [78](78-console-misleads.md) | The console misled | fixed |
-| [79](79-failing-schedules.md) | Four random schedules failed, and nobody had traced them | partly fixed |
+| [79](79-failing-schedules.md) | Four random schedules failed, and nobody had traced them | limit |
 | [80](80-erased-trips-in-the-spread.md) | Erased trips stayed in the usual spread until midnight | fixed |
 | [80](80-routes-of-few-trips.md) | A route's interval held few trips where its riders had few | limit |
 | [81](81-restore-forgets-suspension.md) | A restore forgot a suspension | fixed |
 | [81](81-two-timers.md) | Two timers left running are read as a ferry | limit |
 | [82](82-untraced-findings.md) | Findings that nobody had traced | partly fixed |
-| [83](83-busy-and-labels-linger.md) | Refusals outlast a flood, and labels outlast a few quick restarts | partly fixed |
+| [83](83-busy-and-labels-linger.md) | Refusals outlast a flood, and labels outlast a few quick restarts | fixed |
 | [84](84-loosened-checks.md) | The schedules hid breaches, and tests were loosened after they failed | partly fixed |
-| [85](85-labels-assumed-away.md) | Labels go missing in the cases that the model check assumes away | open |
-| [86](86-box-never-heard-of.md) | A phone cannot find a box that was added or moved while it was cut off | partly fixed |
-| [87](87-late-in-a-stall.md) | A process that gets no processor time replies late | open |
+| [85](85-labels-assumed-away.md) | Labels go missing in the cases that the model check assumes away | limit |
+| [86](86-box-never-heard-of.md) | A phone cannot find a box that was added or moved while it was cut off | limit |
+| [87](87-late-in-a-stall.md) | A process that gets no processor time replies late | limit |
 | [88](88-what-a-reader-works-out.md) | A reader can name homes, join aliases, and time a trip from two answers | limit |
 | [89](89-documents-disagree.md) | The documents disagreed with each other and with the product | partly fixed |
 | [90](90-backend-signs-with-old-key.md) | A running backend went on signing with the old key after the authority was replaced | fixed |
@@ -139,7 +139,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [119](119-range-as-offset.md) | A range of over two hours was read as an offset from UTC | fixed |
 | [120](120-slow-summary-vouched-past.md) | Hubs vouched past a large summary that was still on a phone's link | fixed |
 | [121](121-idle-expert-keeps-dead-links.md) | An idle expert kept its links to homes that had crashed and were back | fixed |
-| [122](122-nat-trial-never-ends.md) | An expert with one home does not learn its NAT while it is asked often | partly fixed |
+| [122](122-nat-trial-never-ends.md) | An expert with one home does not learn its NAT while it is asked often | fixed |
 | [123](123-runner-up-passed-over.md) | A runner-up that had once missed an ask was passed over when the best expert died | fixed |
 | [124](124-full-expert-called-timeout.md) | Questions beyond an expert's capacity were refused as `timeout` | fixed |
 | [125](125-nat-of-16-s.md) | A NAT that remembers for 16 s passed the trial of an 18 s period | fixed |
@@ -279,7 +279,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [316](316-one-chunk-a-resend.md) | At heavy loss, a few small messages crossed a link one resend at a time | fixed |
 | [317](317-no-relay-after-a-newer-map.md) | No relay took over if the last box had a newer map, and every question was refused | fixed |
 | [318](318-late-reply-as-a-repeat.md) | A late reply was given to its own question as a repeat that was 1.5 s old | fixed |
-| [319](319-a-keeper-that-slowed-unseen.md) | A hub turns to a keeper that has become slow, and half a second of questions time out | open |
+| [319](319-a-keeper-that-slowed-unseen.md) | A hub turns to a keeper that has become slow, and half a second of questions time out | fixed |
 | [320](320-a-later-loss-recalls-nobody.md) | After recalled phones leave, the next resting phone is sometimes not recalled | fixed |
 | [321](321-labels-after-two-erasures.md) | After two restarts with erasures, every answer on an expert's former roads was labelled | fixed |
 | [330](330-sparse-map-doubted.md) | A device whose map lacked many roads, and had moved, went unheard | fixed |
@@ -303,7 +303,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [372](372-old-votes-overrule-a-new-holiday.md) | A box that was off during a rollout went by a calendar that no node had | fixed |
 | [374](374-upgrade-step-for-hash-rows.md) | The upgrade steps did not say that rows such as `#late,...` are now refused | fixed |
 | [375](375-a-stopped-keeper-forgot-its-agents.md) | A runner-up was missed for over a minute if its keeper had stopped earlier | fixed |
-| [376](376-box-outside-the-roster.md) | A phone that can reach only a box outside its roster is missed, with no label | open |
+| [376](376-box-outside-the-roster.md) | A phone that can reach only a box outside its roster is missed, with no label | limit |
 | [377](377-a-relay-stayed-a-hub-by-itself.md) | A relay with an old map stayed a hub by itself, or made every volunteer retire | fixed |
 | [380](380-lights-on-unknown-legs.md) | Unknown short legs made a route's interval far too wide | fixed |
 | [381](381-occasional-jams-taken-for-walks.md) | A driver's occasional jams were taken for walks more often than in 0.5.0 | limit |
@@ -313,7 +313,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [390](390-a-wiped-box-keeps-its-place-in-the-consensus.md) | A wiped box kept its place in the consensus | fixed |
 | [391](391-a-restarted-hub-clears-a-suspicion.md) | A hub restarted as the keepers came back from a short cut, and poor answers had no label | fixed |
 | [392](392-relays-with-another-map-are-no-standbys.md) | A relay with another map was no standby, so it never took over | fixed |
-| [393](393-a-slow-expert-is-given-up-early.md) | An expert on a slow link was given up long before the deadline | partly fixed |
+| [393](393-a-slow-expert-is-given-up-early.md) | An expert on a slow link was given up long before the deadline | fixed |
 | [394](394-a-volunteer-drops-the-boxes-calendar.md) | A volunteer that could not reach a box dropped the city's calendar | fixed |
 | [395](395-a-rolled-back-box-keeps-its-vote.md) | A box that was rolled back to 0.5.0 kept its vote on the calendar | fixed |
 | [396](396-a-first-question-about-the-wrong-today.md) | A phone with another time zone got the wrong day's answer to its first question | fixed |
@@ -322,9 +322,9 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [399](399-a-lost-run-hides-an-opinion.md) | An ask of a device's lost run hid the opinion of its present one | fixed |
 | [400](400-homes-that-die-in-a-short-cut.md) | A poor answer can lack its label after a short cut in which the homes die | fixed |
 | [401](401-dead-homes-named-again.md) | An expert that had found a new home named its dead ones again | fixed |
-| [402](402-homes-left-and-not-reported.md) | An expert left the homes that it had reported, and did not say so | partly fixed |
+| [402](402-homes-left-and-not-reported.md) | An expert left the homes that it had reported, and did not say so | fixed |
 | [403](403-a-volunteer-keeps-an-older-calendar.md) | While the boxes are down, a volunteer that missed a new holiday keeps its older calendar | fixed |
-| [404](404-a-long-deadline-loses-the-runner-up.md) | With a deadline of 2 s, a frozen expert's roads can be refused though the runner-up is running | open |
+| [404](404-a-long-deadline-loses-the-runner-up.md) | With a deadline of 2 s, a frozen expert's roads can be refused though the runner-up is running | fixed |
 | [405](405-a-backups-waiting-erase-took-later-trips.md) | A backup's waiting erase took the later trips of a newer store | fixed |
 | [406](406-rows-taken-for-a-closed-roads-trips.md) | A road's rows were dropped as repeats of a closed road's trips | fixed |
 | [407](407-a-log-in-whole-minutes-was-dropped.md) | After new ids, most of a log in whole minutes was dropped | fixed |
@@ -380,7 +380,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [471](471-log-that-goes-on-in-new-ids.md) | A van's log that goes on in the new ids has its old rows stored again | fixed |
 | [472](472-uneven-riders-and-five-trips.md) | Two riders of three uneven trips still double a road's time, if no expert has six trips | fixed |
 | [473](473-an-id-that-begins-like-a-made-one.md) | A log with ids like `9f86d081884c7d65/1` counted twice | fixed |
-| [485](485-a-lost-reopen-recalls-nobody.md) | A resting phone is not recalled if one packet to its agent is lost | partly fixed |
+| [485](485-a-lost-reopen-recalls-nobody.md) | A resting phone is not recalled if one packet to its agent is lost | fixed |
 | [486](486-no-nearby-after-the-last-expert.md) | Refusals lacked `nearby` for minutes after a context's last expert left | fixed |
 | [487](487-a-holiday-learned-during-a-trip.md) | A phone that lacked a holiday got the weekday's trip as it joined | fixed |
 | [488](488-an-idle-phone-misses-a-new-holiday.md) | After a new holiday, an idle phone's first question got the weekday's time | fixed |
@@ -389,7 +389,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [492](492-a-break-dated-late.md) | A break was dated from an idle phone's next question | fixed |
 | [493](493-a-former-relay-s-vote.md) | A listed relay that had stopped relaying kept its old calendar vote | fixed |
 | [494](494-a-lone-relay-s-restart.md) | A lone listed relay did not count its saved votes after a restart | fixed |
-| [495](495-no-stand-in-of-one-s-own.md) | A device's own published knowledge was never its own `nearby` | partly fixed |
+| [495](495-no-stand-in-of-one-s-own.md) | A device's own published knowledge was never its own `nearby` | fixed |
 | [500](500-a-vans-own-stops.md) | A van's own stops are taken for a light that the cars missed | limit |
 | [501](501-an-odd-week.md) | After an odd week, a road's return to normal was not seen in time | fixed |
 | [502](502-a-route-jammed-as-a-whole.md) | A route that is jammed as a whole on a few days is too slow on all | fixed |
@@ -419,7 +419,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [567](567-three-roads-between-two-junctions.md) | Beside a third road, an unchanged service road still got the main road's trips | fixed |
 | [568](568-a-resend-reached-a-rival.md) | A query went past its hop limit when a volunteer's seat changed hands | fixed |
 | [569](569-three-roads-move-by-their-spacing.md) | Three like roads that move by their spacing lose or pool trips | fixed |
-| [570](570-labels-after-experts-restart-with-less.md) | After three experts restart with less confidence, labels last for over seven minutes | open |
+| [570](570-labels-after-experts-restart-with-less.md) | After three experts restart with less confidence, labels last for over seven minutes | fixed |
 | [575](575-older-rider-bore-nobody-out.md) | An older rider no longer bore a new one out against two vans | fixed |
 | [576](576-second-plan-kept-refusals.md) | A trip that was planned again kept refusals that the old calendar had caused | fixed |
 | [577](577-own-stand-in-lost-to-a-poorer-one.md) | A rider's own stand-in lost to a poorer one, and was missing after a box's restart | fixed |
@@ -428,10 +428,10 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [580](580-a-restore-by-rsync-went-unseen.md) | A restore by rsync went unseen, and an erased road came back on offer | fixed |
 | [581](581-an-unnamed-successor-signed-revoked-keys.md) | A failed `ca create --replaces` left a successor that missed later revocations | fixed |
 | [582](582-a-restore-by-checksum-goes-unseen.md) | A restore that skips equal files and keeps no times goes unseen | fixed |
-| [585](585-a-moment-between-cuts-tells-of-no-new-box.md) | A phone is not told of a new box in the moments between cuts | open |
+| [585](585-a-moment-between-cuts-tells-of-no-new-box.md) | A phone is not told of a new box in the moments between cuts | limit |
 | [586](586-the-checker-stops-at-a-road-of-another-map.md) | The checker stops at a road that only another map has | fixed |
 | [590](590-paused-agent-pools-a-wiped-phone.md) | An agent that is back from a pause pools a phone that was wiped meanwhile | fixed |
-| [591](591-checker-counts-from-a-hub-out-of-reach.md) | The checker takes a phone with no hub in reach to have told one | open |
-| [592](592-a-low-opinion-taken-for-an-old-one.md) | The checker took an opinion from far down a row for an outdated one | open |
+| [591](591-checker-counts-from-a-hub-out-of-reach.md) | The checker takes a phone with no hub in reach to have told one | fixed |
+| [592](592-a-low-opinion-taken-for-an-old-one.md) | The checker took an opinion from far down a row for an outdated one | fixed |
 | [595](595-a-calendar-heard-through-another-volunteer-seems-too-old.md) | A calendar heard through another volunteer seems older than it is | fixed |
 | [596](596-a-relay-that-relays-again-drops-its-calendar.md) | A listed relay that relays again drops the calendar that it followed as a leaf | fixed |
