@@ -1,6 +1,6 @@
 # 82. Findings that nobody had traced
 
-**Status:** partly fixed
+**Status:** limit
 
 **Found by:** earlier runs and audits
 
@@ -35,3 +35,7 @@ it was ready, on four seeds. Every poorer answer was labelled. Callers could cla
 
 **Test.** `tests/sim/test_second_visits.py`. Expected to fail: `tests/known/test_restarted_homes.py`, and in `tests/known/test_coming_back.py`,
 `test_an_expert_that_is_ready_is_heard_though_a_crowd_calls_its_slow_boxes`.
+
+**With [deposits](../deposits.md).** The second visit is gone, since a request is never sent again on another link (`tests/sim/test_restarted_homes.py`).
+Keepers answer for a depositing expert while it waits its turn. What is left is a limit: a *live* expert with no ticket waits behind a crowd of new callers, since a hub
+cannot know who is calling before the handshake.

@@ -32,6 +32,7 @@ def test_an_idle_expert_is_found_again_soon_after_every_box_is_wiped(struck):
 
 
 @unless_spared("one slow seed cannot take a crowd's handshakes in time")
+@pytest.mark.long
 def test_a_crowd_of_wiped_devices_that_reach_one_seed_is_ready_in_time(struck):
     story = Story(Peer, seed=1)
     story.boxes(f"f{n}" for n in range(30))

@@ -173,10 +173,10 @@ def test_an_asker_was_with_an_expert_in_the_first_of_two_overlapping_cuts(
     assert shares(asked)["ann"] > 0.9 and not vouched_for(asked)
 
 
-@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize(("frozen_s", "with_entry"), [(3, False), (6, False), (6, True), (8, True)])
 @pytest.mark.parametrize("seed", [1, 2, 3])  # not every draw of the machine puts a delivery at risk
 @both_ways
+@pytest.mark.long
 def test_an_offer_rises_while_a_machine_of_several_nodes_is_frozen(
     seed, frozen_s, with_entry, deposit_s
 ):
@@ -214,6 +214,7 @@ def test_an_offer_rises_when_its_entry_is_heard_but_does_not_hear(seed, deposit_
 
 @any_seed
 @both_ways
+@pytest.mark.long
 def test_phones_that_reach_both_halves_of_the_hubs_are_answered_from_both(seed, deposit_s):
     story = town(fog=8, phones=8, seed=seed, relay=False, deposit_s=deposit_s)
     boxes, phones = named(story, "f"), named(story, "p")

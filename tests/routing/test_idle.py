@@ -29,6 +29,7 @@ def test_idle_phones_let_their_radios_sleep(seed):
 
 
 @any_seed
+@pytest.mark.long
 def test_an_idle_phone_s_first_answer_is_in_time(seed):
     waits = first_answers(idle_city(hubs=4, phones=100, seed=seed), rounds=5)
     assert waits.count(None) <= 0.01 * len(waits)

@@ -278,6 +278,7 @@ def test_a_first_link_across_a_healed_cut_carries_no_vouching(seed, seeds, depos
 
 @any_seed
 @both_ways
+@pytest.mark.long
 def test_a_zone_outlives_any_three_of_its_keepers(seed, deposit_s):
     story = town(fog=24, phones=0, seed=seed, deposit_s=deposit_s)
     story.phone("ann", {EIGHT: 0.8}, relay=False)
@@ -357,6 +358,7 @@ def test_a_keeper_that_missed_deliveries_but_no_heartbeats_is_not_given_up(seed,
 
 @any_seed
 @both_ways
+@pytest.mark.long
 def test_a_keeper_with_nobody_to_catch_up_from_labels_what_it_may_lack(seed, deposit_s):
     """Its contact is unbroken, so only its tenure says that it may lack an offer."""
     story = town(fog=12, phones=0, seed=seed, deposit_s=deposit_s)

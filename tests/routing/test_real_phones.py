@@ -25,6 +25,7 @@ def test_an_idle_live_expert_is_reached_however_soon_its_nat_forgets(seed, nat_s
 
 
 @any_seed
+@pytest.mark.long
 def test_paging_does_not_make_a_depositing_phone_talk(seed):
     story = city(6, 0, "mobile", seed, hubs=3, nat_s=60, deposit_s=LONGEST_LEASE_S)
     radios = [radio for name, radio in listen(story, 900).items() if name[0] == "e"]
@@ -99,7 +100,7 @@ def test_a_phone_that_was_frozen_while_it_dialled_dials_again(seed):
 
 
 @pytest.mark.parametrize("nat_s", [30, 30.2, 31, 32])
-@pytest.mark.sweep(quick_every=4)
+@pytest.mark.long
 def test_it_is_still_reached_after_an_hour(nat_s):
     story = city(1, 0, "city", 1, hubs=1, nat_s=nat_s)
     story.kill("busy")

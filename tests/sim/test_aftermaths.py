@@ -41,6 +41,7 @@ def test_an_idle_expert_s_first_question_is_answered_after_every_box_is_wiped(de
     assert story.ask("f0", ROAD).node == story.ask("ann", ROAD).node == "low"
 
 
+@pytest.mark.long
 def test_an_idle_expert_is_called_by_its_entry_when_their_side_has_no_keeper():
     story = town(1, boxes=12)
     far = next(

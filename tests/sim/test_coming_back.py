@@ -1,5 +1,7 @@
 """After trouble, phones go back to where they were, and repair leaves room for questions."""
 
+import pytest
+
 from hivewise.lab.sim.story import Story
 from hivewise.routing.messages import Carry, CheckIn, Deposit
 from hivewise.routing.params import GRACE_S
@@ -25,6 +27,7 @@ def places(story, phones):
     return {phone: entry_of(story, phone) for phone in phones}
 
 
+@pytest.mark.long
 def test_after_an_outage_each_phone_is_back_at_its_own_entry_and_sends_no_deposit(seed):
     story = asking_town(seed, relay=False)
     phones = named(story, "p")
@@ -38,6 +41,7 @@ def test_after_an_outage_each_phone_is_back_at_its_own_entry_and_sends_no_deposi
 
 
 @both_ways
+@pytest.mark.long
 def test_an_entry_that_is_the_last_to_be_back_keeps_its_place(seed, deposit_s):
     story = asking_town(seed, relay=False, deposit_s=deposit_s)
     entry, heal = entry_of(story, "p0"), story.partition("p0")
@@ -52,6 +56,7 @@ def test_an_entry_that_is_the_last_to_be_back_keeps_its_place(seed, deposit_s):
 
 
 @both_ways
+@pytest.mark.long
 def test_a_phone_that_was_served_by_volunteers_meanwhile_goes_back_to_its_entry(seed, deposit_s):
     story = asking_town(seed, deposit_s=deposit_s)
     phones = [name for name in named(story, "p") if story.devices[name].nat is not None]

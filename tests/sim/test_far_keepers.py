@@ -55,6 +55,7 @@ def test_a_deposit_reaches_every_keeper_and_each_takes_only_its_own_zones(city):
     city.run_until(lambda: city.status("ann").settled, within_s=GRACE_S)
 
 
+@pytest.mark.long
 def test_a_dead_keeper_holds_up_the_receipt_and_none_of_its_fellows(city):
     road, kept_by = next(far_roads(city))
     first, *others = kept_by

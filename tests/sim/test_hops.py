@@ -19,6 +19,7 @@ pytestmark = any_seed
 
 
 @pytest.mark.parametrize("homes_know", [True, False], ids=["all boxes know", "keepers know"])
+@pytest.mark.long
 def test_a_reply_that_a_low_limit_spoiled_is_repeated_to_nobody_else(seed, homes_know):
     story, road = Story(Peer, seed=seed, deposit_s=0), Story.context(7)
     for n in range(20):
@@ -39,6 +40,7 @@ def test_a_reply_that_a_low_limit_spoiled_is_repeated_to_nobody_else(seed, homes
     assert spoiled
 
 
+@pytest.mark.long
 def test_the_ask_that_a_question_waits_for_keeps_to_its_limit_and_off_its_path(seed):
     """It follows the messages from sender to receiver, whatever ids they carry."""
     story = Story(Peer, seed=seed, links="none", deposit_s=0)

@@ -1,5 +1,7 @@
 """An idle phone whose hub fails is still heard when a road's better experts leave."""
 
+import pytest
+
 from tests.sim.test_recalls import ROAD, STABLE_S, VANS, go, held_back, is_answered_by_the_best
 from tests.sim.town import both_ways, named
 
@@ -13,6 +15,7 @@ def next_called(story, phone):
     return called[0]
 
 
+@pytest.mark.long
 def test_a_runner_up_answers_though_its_entry_is_dead(deposit_s):
     story = held_back(1, [0.8], boxes=6, deposit_s=deposit_s)
     story.kill(entry := next_called(story, "r0"))

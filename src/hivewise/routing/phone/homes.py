@@ -87,7 +87,8 @@ class Homes:
         """How many hubs were absent when it was last advised."""
         self.spares_besides: Callable[[Address], list[Address]] = lambda entry: []
         self._faults: dict[Address, float] = {}
-        """Of the advised homes whose links have ended. A new link makes no slow hub fast."""
+        """Of the advised homes whose links ended while they were heard. A new link makes no slow
+        hub fast, but an outage says nothing about a hub."""
         self._review_at = inf
         """When a hub that it has been advised to leave may be fit again."""
         self._former: dict[int, Address] = dict(memory.homes)
@@ -188,7 +189,7 @@ class Homes:
 
     def parted(self, link: Neighbour) -> bool:
         """Returns whether that was its last home."""
-        faults = self._faults | {link.session.address: link.fault}
+        faults = self._faults | {link.session.address: link.fault * (link.suspect_since is None)}
         self._faults = {to: faults[to] for _, to in self.advised if to in faults}
         return self.all.pop(link, None) is not None and not self.all
 

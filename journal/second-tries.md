@@ -1,0 +1,49 @@
+# A second try that visits no node twice
+
+## The problem
+
+Most misses in a blackout were a question's only copy going to a dead hub. A plain retry breaks promise 2, since the silent try may still be on its way.
+
+## The options
+
+`python -m bench.losses --devices 500 --boxes 30 --rate 700 --seconds 18`, at `30c16a7a`, which has both designs. Ping first is `phone/ping_first.py` there.
+Each cell is the median of five seeds and the worst, or of three with `--deposit-s 0`.
+
+| | Calm p50; p99, ms | Missed in the worst 5 s, losing 30% | Losing 60% | p99 in the 5 s after losing 30%, ms |
+| --- | --- | --- | --- | --- |
+| **Second try** | 68; 143 | 0.06%, 0.13% | 2.0%, 5.6% | 275, 307 |
+| Ping first | 118; 210 | 0.75%, 0.94% | 2.1%, 6.2% | 251, 278 |
+| `--deposit-s 0`, **one try** | 130; 223 | 8.5%, 11.8% | | 370, 370 |
+| `--deposit-s 0`, ping first | 198; 336 | 6.4%, 6.4% | | 352, 355 |
+
+Ping first costs every calm question 50 ms, and misses more. A likely cause is that it cannot save a question whose hub dies after the ping.
+Where phones are asked live it gains two points for 68 ms, and leaves the p99 near the deadline. So those networks keep one try, though the design had them ping.
+
+## Where it differs from the design
+
+The design let the first try reach only its entry and one reserved keeper, and had the entry tell the phone when that keeper was silent.
+
+- **A ping claims the node.** A tenth of the boxes are always out, so a tenth of the reserved keepers would be dead, and each such question would go back to the phone.
+  And the first try's live ask could pass through the second try's entry. Letting a node say yes to only one try mends both. Either try may then go anywhere, and
+  the second can ask boxes. It costs two packets and 8 ms for each box that is asked.
+- **The pinged node works out whether it is reserved,** since a phone holds no list. So the ping carries the zone. It has no road, time or answer.
+- **No word of a silent keeper.** The phone's own timer covers that, about 70 ms later, and no entry has to take one question twice.
+- **A hub with another list refuses,** so for the seconds in which a new list spreads there may be no second try.
+- **The same claims let a phone ask two sides at once.** Live phones are then pinged too.
+
+## What failed
+
+- **Asking every phone with no ping.** In schedule 20172 a retired box was the second try's entry and, a moment later, the first try's live phone. Now only a
+  device whose certificate can never make it a hub is asked unannounced.
+- **Labelling whenever the first entry had long been absent.** That labelled each woken phone whose entry had died. It is now labelled only if the phone has also
+  just heard that entry, which shows that it is cut off and not dead. An entry that hears the phone, but is heard by nobody, is still taken for dead.
+- **Resending between boxes after 30 ms.** A half-busy box's queue is longer than that, so each message went three times. They now wait 110 ms.
+- **A budget at the phone alone.** A ping to a spare needs a resumption, which costs a box as much as ten questions. Many phones that ask seldom each have
+  a full budget, and they held a slowed city at 50% good. Boxes now ration those calls too.
+
+## What is missed
+
+- The p99 while 30% are lost is over the aim of 250 ms. In the run that was traced, nearly all waits over 270 ms came in the first second. A second try that meets a dead
+  expert, or waits for a dead box's opinion, pays twice.
+- With busy boxes the worst 5 s is 97%, simulated and on real sockets. Most misses are `busy` from one or two entries that have taken on the dead boxes' phones. A phone
+  does not try again after `busy`, since in a surge that would add load, and advice moves it only slowly.
