@@ -41,6 +41,20 @@ The design let the first try reach only its entry and one reserved keeper, and h
 - **A budget at the phone alone.** A ping to a spare needs a resumption, which costs a box as much as ten questions. Many phones that ask seldom each have
   a full budget, and they held a slowed city at 50% good. Boxes now ration those calls too.
 
+## A crowd that wakes
+
+On 1,000 real processes, `stadium` lost up to 3% of its questions, all in the first seconds, in which 980 resting phones begin to ask at once. Slow first replies seem to have drawn pings, and each ping a resumption.
+A phone now waits 190 ms for an entry that it has heard since the question, and 240 ms for one that has just taken its call. After a first packet it waits twice as long before it pings its last four spares.
+
+| 80 simulated phones wake before 8 slowed boxes | Pings in the first second | Resumptions |
+| --- | ---: | ---: |
+| Before | 903 | 347 |
+| The wait for an entry that is heard | 644 | 361 |
+| All three | 252 | 252 |
+
+A dead keeper now costs a busy phone 100 ms more. One run with 150 devices, 30 boxes and 1,200 questions a second then missed 0.58% in the worst 5 s of losing 30%, with a p99 of 330 ms.
+That world was not played before the change, and the five seeds above were not played after it.
+
 ## What is missed
 
 - The p99 while 30% are lost is over the aim of 250 ms. In the run that was traced, nearly all waits over 270 ms came in the first second. A second try that meets a dead

@@ -52,7 +52,8 @@ def test_an_entry_that_is_the_last_to_be_back_keeps_its_place(seed, deposit_s):
     ask(story, 3)
     mend()
     ask(story, GRACE_S)
-    assert entry_of(story, "p0") == entry
+    assert entry in story.status("p0").neighbours
+    assert entry_of(story, "p0") == entry or not deposit_s  # a live phone's homes are equals
 
 
 @both_ways

@@ -8,6 +8,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from hivewise.links.agenda import Agenda, Timer, cancel
+from hivewise.links.link import Link
 from hivewise.routing.claims import TAKEN, is_granted
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.messages import Attempt, Question, Reply
@@ -21,6 +22,9 @@ _MOST_SAVED: Final = 100.0
 """Second tries that an asker may make at once. A long route's legs all meet the same dead hub."""
 _EARNED: Final = 0.2
 """By each question. So second tries add at most this share to a lasting overload."""
+_SINCE_S: Final = 0.02
+_HEARD_PATIENCE_S: Final = 0.19
+"""With an entry that has been heard since, a queue is far more likely than a dead keeper."""
 _BUSY_S: Final = 5.0
 _FAR_S: Final = 30.0
 """How long an asker makes only one try, after a hub was busy or a first try ran out of hops."""
@@ -66,6 +70,8 @@ class Tries:
         """Whether hubs of different sides have had it. No keeper knows of all the tries' relays."""
         self.again: Callable[[], None] | None = None
         """Begins the second try."""
+        self.entry: Link | None = None
+        """Of the first try, if that went on a link."""
         self.race: Race | None = None
         self._done: Callable[[Reply], None] | None = done
         self._out, self._later_hops, self._wants_all = 1, 0, False
@@ -79,7 +85,7 @@ class Tries:
             question.attempt = Attempt(in_ms(self.deadline - now), list_number)
             question.hops_left -= SECOND_HOPS
             self._later_hops = SECOND_HOPS
-            self._timer = self._agenda.at(now + patience_s, self._try_again)
+            self._timer = self._agenda.at(now + patience_s, self._overdue)
 
     def forget_plan(self) -> None:
         """The first try could not be sent after all."""
@@ -100,6 +106,17 @@ class Tries:
         self._out += 1
         attempt = replace(first, number=number, first_entry=first_entry)
         return replace(self.question, attempt=attempt, hops_left=self._later_hops)
+
+    def _overdue(self) -> None:
+        at, entry = self.began_at + _HEARD_PATIENCE_S, self.entry
+        if (
+            self._agenda.now < at
+            and entry is not None
+            and entry.heard_at > self.began_at + _SINCE_S
+        ):
+            self._timer = self._agenda.at(at, self._try_again)
+        else:
+            self._try_again()
 
     def _try_again(self) -> None:
         timer, self._timer = self._timer, None

@@ -109,6 +109,9 @@ class Homes:
     def link_at(self, address: Address) -> Neighbour | None:
         return next((link for link in self.all if link.session.address == address), None)
 
+    def is_entry(self, link: Neighbour) -> bool:
+        return bool(self.advised) and self.advised[0][1] == link.session.address
+
     def resumable(self) -> Address | None:
         """Its entry, if the phone has no link only because it has been silent."""
         at_rest = not self._proper() and self.search.alone_at == inf

@@ -28,6 +28,9 @@ from hivewise.routing.rule import Whereabouts
 from hivewise.routing.tries import Race, Tries
 
 _AT_HUBS_S: Final = 0.02
+_NEW_LINK_S: Final = 1.5
+_NEW_LINK_PATIENCE_S: Final = 0.24
+"""An entry that has just taken a call is alive, and may be taking a whole crowd's."""
 _FIRST_PINGS: Final = 2
 _STEP_S: Final = 0.06
 """If neither of those spares has answered by then, the others are pinged."""
@@ -99,10 +102,13 @@ class Questions:
         elif self._may_try_twice() and not pace.is_crowded(link):
             known = view is not None and now < home.viewed_at + _LIST_KNOWN_S
             least_s = self._homes.search.patience_s(now > link.heard_at + RADIO_IDLE_S)
+            if now < link.opened_at + _NEW_LINK_S and self._homes.is_entry(link):
+                least_s = max(least_s, _NEW_LINK_PATIENCE_S)
             tries.plan_second(
                 view.list_number if view is not None and known else 0,
                 max(least_s, link.resend_s + _AT_HUBS_S),
             )
+            tries.entry = link
             tries.again = partial(self._ping_spares, tries, link.name, link.session.address)
         self._calls.make(link, tries.question, tries.deadline, partial(self._replied, tries, link))
         return True
@@ -148,7 +154,8 @@ class Questions:
         heard: dict[int, Neighbour] = {}
         ping = partial(self._ping, claim, tries.deadline, hubs, heard)
         won = partial(self._send_later_try, tries, question, first, heard)
-        tries.race = Race(self._agenda, len(hubs), _STEP_S, ping, won)
+        step_s = _STEP_S if tries.entry is not None else 2 * _STEP_S  # a crowd may be waking
+        tries.race = Race(self._agenda, len(hubs), step_s, ping, won)
         tries.race.widen(_FIRST_PINGS)
 
     def _ping(
