@@ -171,6 +171,10 @@ class Consulting:
             its = None if row is None else row.offers.get(answer.node)
             voices.append(Voice(answer, 0 if its is None else its.day, None, True))
             nodes.append(answer.node)
+        for one in query.asked if query is not None and context == query.context else ():
+            if one.answer is not None and not one.held.logged and one.node not in nodes:
+                voices.append(Voice(one.answer, one.day, None, True))  # its record has since gone
+                nodes.append(one.node)
         table.go_by(host.calendar())
         best = 0
         for offer in table.ranking(context, now):
