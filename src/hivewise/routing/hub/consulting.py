@@ -239,11 +239,13 @@ class Consulting:
                     query.note(offer.node, offer.confidence / 1000, "is the best left")
             if fetching is not None:
                 query.wait_for(offer, fetching.waiting)
-                again_at = query.deadline
+                waits_until, again_at = again_at, query.deadline
                 if now < fetching.began_at + _SLOW_S:
                     return min(fetching.began_at + _SLOW_S, again_at)
                 if is_near(have, offer.confidence):
                     return inf
+                if have and offer in query.aside:
+                    again_at = waits_until  # its answer could not be this question's reply
         return again_at
 
     def _ask_opinions(self, query: Query, table: Table, unheard: list[Offer]) -> float:
