@@ -62,10 +62,10 @@ A random schedule also passes with these breaches, which `lab check` reports. It
 | A late receipt | Two thirds of the old list have not heard of the new one | [No](late-receipts.md) |
 | A late receipt | It would not be due with each starved device, or each with 60% loss, cut off | Not always. But the excuse covers the whole fault, whatever got through. |
 | A late receipt | It needs a box that the phone cannot have heard of | [No](bugs/86-box-never-heard-of.md) |
-| A missing label | A phone had under 10 s of contact in which to hear of a new box. Any moment used to count. | Only by calling more often. Live phones get the excuse too. |
 | A superseded or outdated answer | Its phone has no receipt, and has not since run for 2 s in reach of that hub and of a founding box | Not if it told nobody. It may have told another hub in less. |
 | A device that is pooled twice | It was wiped within 2 s | Probably, so this is a known issue |
 
+From `97da39f2` a missing label was also excused if a phone had under 10 s in which to hear of a new box. That was taken back.
 The warning `unexplained_ask` is off in all zones during a schedule's surge and for 20 s after it. A keeper may lawfully ask unprompted.
 The privacy check does not read the figures that a deposit sets ahead for midnight.
 

@@ -49,8 +49,6 @@ _PLAIN_DIGITS: Final = 0, 1
 """These have single faults only, and work takes no time. The others have plots and processors."""
 _BOX_SECONDS: Final = 30_000
 """A schedule costs about its boxes times its length. One that would cost more is drawn again."""
-_TOLD_S: Final = 10.0
-"""A phone may not check in during a shorter contact, and is then told of no new box."""
 _SHORT_S: Final = 90.0
 """Any city may take this long."""
 _SPEEDS: Final = 1.0, 1.0, 0.2, 0.05
@@ -262,7 +260,7 @@ class Schedule:
             times = [inf]
             for hub in (hub for hub in hubs if added.get(hub, -inf) < added[new]):
                 from_s = max(_first_contact(parting, hub, new, added[new]), heard_at(hub))
-                times.append(_first_contact(self.happening, phone, hub, from_s, _TOLD_S))
+                times.append(_first_contact(self.happening, phone, hub, from_s))
             return min(times)
 
         return heard_at(box)
@@ -390,11 +388,9 @@ def _alone(name: str, from_s: float, to_s: float) -> list[Event]:
     return [Event(from_s, "partition", (name,)), Event(to_s, "heal", (name,))]
 
 
-def _first_contact(
-    faults: Sequence[Fault], one: str, other: str, from_s: float, lasting_s: float = 0.0
-) -> float:
+def _first_contact(faults: Sequence[Fault], one: str, other: str, from_s: float) -> float:
     for cut_s, healed_s in sorted(f.span_s for f in faults if f.separates(one, other)):
-        from_s = max(from_s, healed_s) if cut_s <= from_s + lasting_s else from_s
+        from_s = max(from_s, healed_s) if cut_s <= from_s else from_s
     return from_s
 
 
