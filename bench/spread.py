@@ -112,7 +112,8 @@ def prepare(number: int, args: argparse.Namespace) -> None:
     sized = argparse.Namespace(**vars(args), seed=case.seed)
     write_world(make_world(case.scenario, case.rate, args.seconds, sized), folder / "world")
     ports = range(args.port + 4 * len(args.hosts), 65_536)
-    write_plan(folder / "world", folder / "plan", args.hosts, ports, Options())
+    options = Options() if case.design.startswith("hivewise") else Options(deposit_s=0)
+    write_plan(folder / "world", folder / "plan", args.hosts, ports, options)
     Shelf(args).put(f"world-{number}", folder / "world", folder / "plan")
 
 

@@ -32,10 +32,15 @@ def _plain(**options: Any) -> Start:
     return lambda _: nullcontext(Setup(options))
 
 
+def _rival(router: Callable[[Host], Any]) -> dict[str, Any]:
+    """It takes no deposits, so it owes no receipts."""
+    return {"router": router, "deposit_s": 0}
+
+
 def _kademlia(machines: Machines, replicas: int = 20) -> AbstractContextManager[Setup]:
     from bench.rivals.dht.router import with_gateways
 
-    return _plain(router=partial(with_gateways, replicas))(machines)
+    return _plain(**_rival(partial(with_gateways, replicas)))(machines)
 
 
 @contextmanager
@@ -46,7 +51,7 @@ def _nats(machines: Machines, bare: bool = True, clustered: bool = True) -> Iter
     shards = len(machines.hosts) * max(2, processors() // CPUS_A_SHARD)
     connect, servers = BareConnection if bare else Connection, len(machines.hosts)
     with centre(connect, machines, servers if clustered else 1, shards) as (router, pids):
-        yield Setup({"router": router}, tuple(pids))
+        yield Setup(_rival(router), tuple(pids))
 
 
 def _serving_all(make: Callable[[Host], Rival], host: Host) -> Rival:
@@ -59,14 +64,14 @@ def _serving_all(make: Callable[[Host], Rival], host: Host) -> Rival:
 def _unbounded(start: Start, machines: Machines) -> Iterator[Setup]:
     """Its devices ignore the capacity that they declare, so only processors limit it."""
     with start(machines) as (options, pids):
-        yield Setup({"router": partial(_serving_all, options["router"])}, pids)
+        yield Setup(_rival(partial(_serving_all, options["router"])), pids)
 
 
 SIMULABLE: Final[dict[str, Start]] = {
     "hivewise": _plain(),
     "hivewise-no-lease": _plain(lease_ms=0),
-    "textbook": _plain(router=Textbook),
-    "textbook-unbounded": _plain(router=partial(Textbook, tuning=Tuning(bounded=False))),
+    "textbook": _plain(**_rival(Textbook)),
+    "textbook-unbounded": _plain(**_rival(partial(Textbook, tuning=Tuning(bounded=False)))),
 }
 DESIGNS: Final[dict[str, Start]] = SIMULABLE | {
     "kademlia": _kademlia,

@@ -147,6 +147,7 @@ class Relay(Rival, ABC):
         done: Callable[[Outcome], None],
         explain: bool = False,
         exit: int | None = None,
+        day: int = 0,
     ) -> None:
         def report(search: Search, reason: Reason | None) -> None:
             reason = reason or (None if search.answer else "unknown")

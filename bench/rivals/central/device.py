@@ -48,6 +48,7 @@ class Device(Rival):
         done: Callable[[Outcome], None],
         explain: bool = False,
         exit: int | None = None,
+        day: int = 0,
     ) -> None:
         self.observer.visited(query_id, None)
         own = self.own_answer(context)
