@@ -172,7 +172,8 @@ class Consulting:
             voices.append(Voice(answer, 0 if its is None else its.day, None, True))
             nodes.append(answer.node)
         for one in query.asked if query is not None and context == query.context else ():
-            if one.answer is not None and not one.held.logged and one.node not in nodes:
+            replaced = not one.held.logged and one.node not in nodes
+            if replaced and one.answer is not None and self._is_fresh(query, one):
                 voices.append(Voice(one.answer, one.day, None, True))  # its record has since gone
                 nodes.append(one.node)
         table.go_by(host.calendar())
