@@ -49,6 +49,11 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [sectors](sectors.md) | Keepers in different sectors | |
 | [triggers](triggers.md) | What kept half-busy boxes down, once keepers answered for sleepers | |
 | [whole-tables](whole-tables.md) | Tables that no fellow can make whole | |
+| [copies](copies.md) | Copies of hot zones | |
+| [faults-on-the-first-router](faults-on-the-first-router.md) | Faults, on the first router | |
+| [quiet-phones](quiet-phones.md) | Phones at rest, and which side they are on | |
+| [second-tries](second-tries.md) | A second try that visits no node twice | |
+| [short-buffer](short-buffer.md) | Letting the kernel drop a surge | |
 | **Links and certificates** | | |
 | [transport](transport.md) | UDP, a TLS handshake, then bare AES-GCM | In part, by resumption |
 | [packets](packets.md) | The cost of a packet, a handshake and an idle hub | |

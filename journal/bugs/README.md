@@ -99,7 +99,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [80](80-routes-of-few-trips.md) | A route's interval held few trips where its riders had few | limit |
 | [81](81-restore-forgets-suspension.md) | A restore forgot a suspension | fixed |
 | [81](81-two-timers.md) | Two timers left running are read as a ferry | limit |
-| [82](82-untraced-findings.md) | Findings that nobody had traced | partly fixed |
+| [82](82-untraced-findings.md) | Findings that nobody had traced | limit |
 | [83](83-busy-and-labels-linger.md) | Refusals outlast a flood, and labels outlast a few quick restarts | fixed |
 | [84](84-loosened-checks.md) | The schedules hid breaches, and tests were loosened after they failed | partly fixed |
 | [85](85-labels-assumed-away.md) | Labels go missing in the cases that the model check assumes away | limit |

@@ -71,8 +71,8 @@ FIELDS = {
     "Refer": "referrals",
     "Referral": "keeper zones volunteers",
     "Unheld": "id left_ms question asker known",
-    "Heartbeat": "heard_ms load steady digest epochs network_age_ms at_least linked "
-    "spares_bridges founding phones",
+    "Heartbeat": "heard_ms load steady digest epochs network_age_ms at_least phones linked "
+    "spares_bridges founding",
     "Epoch": "number age_ms hubs oldest_list newest_list owed troubled other_maps passed_over "
     "first_list",
     "Speaks": "protocol direct",
