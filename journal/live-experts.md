@@ -36,6 +36,25 @@ phone that it relieves, with the standing of a stand-in.
 
 Relief was not what the small world lacked. Its misses were detours: a phone passed over the home that kept the zone, whose last view was from before `init`.
 
+**At the scenario's own size it is still worse than 0.6.0.** That is 1,000 phones and 2,000 questions a second, here for 20 s.
+
+| `no-fog` | Good share | Wait p50 / p99, ms |
+| --- | ---: | ---: |
+| 0.6.0 | 99.77% | 171 / 337 |
+| As in the last row above | 99.56% | 164 / 287 |
+| A phone makes no detour round a home that is full | 99.67% | 163 / 283 |
+
+Of the last run's 124 timeouts and lost experts, 97 came in the first 2 s, while keepers held no opinions and sent for them all.
+In the other 18 s it had 27, against 0.6.0's 58 timeouts. Bounding the opinions that a phone sends for at once is the next thing to try.
+
+## Other worlds, with deposits
+
+| Good share | 0.6.0 | Now |
+| --- | ---: | ---: |
+| `rush-hour` | 99.99% | 100% |
+| `storm` | 99.88% | 99.99% |
+| `two-fog` | 99.46% | 100% |
+
 ## A side with no box
 
 Of 150 willing phones that lost every box, seven stepped up at once. They took 10 s to find each other, and 20 s after the loss 28% of
