@@ -121,7 +121,7 @@ class Roster(Part, frozen=True):
     """Whether it is drawn from so many hubs that any side with a quorum has one of them."""
     edition: Count = 0
     quorate: bool = False
-    """Whether it is drawn from a quorum at least. A wiped box on an island knows only itself."""
+    """Whether it is drawn from over a quarter of the list. A new phone is ready only then."""
 
 
 class FormerMemory(Part, frozen=True):

@@ -7,7 +7,7 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.params import ROSTER_HUBS
 from hivewise.routing.ring import VOLUNTEERS, draw, seats_in
 from hivewise.routing.rosters import STANDBYS
-from hivewise.routing.rule import has_a_third, has_two_thirds
+from hivewise.routing.rule import has_two_thirds
 
 
 class Rostering:
@@ -27,6 +27,7 @@ class Rostering:
             known = [seat for seat in seats[start:] + seats[:start] if seat in members]
             drawn = draw(known, directory.seating.lists)
             drawn += seats_in(directory.known & VOLUNTEERS)  # absent ones may be serving a cut
+            listed = directory.seating.listed
             standbys = sorted({one for seat in drawn for one in members[seat].standbys})
             self._rosters[part] = encode(
                 Roster(
@@ -34,7 +35,7 @@ class Rostering:
                     [address for _, address in standbys[-STANDBYS:]],
                     has_two_thirds(directory.known, directory.seating.lists),
                     directory.edition,
-                    has_a_third(directory.known, directory.seating.lists[:1]),
+                    4 * (directory.known & listed).bit_count() > listed.bit_count(),
                 )
             )
         return self._rosters[part]
