@@ -62,7 +62,7 @@ def test_a_later_release_may_send_longer_lists():
     """A calendar's disputes span about a year, whatever the release."""
     fields = [field for _, field in fields_within(*KINDS)]
     lists = [field for field in fields if isinstance(field.type, inspect.CollectionType)]
-    assert {field.name for field in lists if field.type.max_length} <= {"disputed", "turns"}
+    assert {field.name for field in lists if field.type.max_length} == {"disputed"}
 
 
 FRAMES = {
