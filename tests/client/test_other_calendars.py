@@ -20,7 +20,7 @@ from hivewise.node.runtime.desk import Batch, Desk
 from hivewise.routing import rule
 from hivewise.routing.calls import Calls
 from hivewise.routing.neighbours import Links
-from tests.client.town import MONDAY, answered, eventually, rest, trips
+from tests.client.town import MONDAY, answered, confirmed, eventually, rest, trips
 from tests.editions.publishing import all_hold, hand_to
 
 FRIDAY = MONDAY - dt.timedelta(3)
@@ -254,6 +254,7 @@ async def test_old_time_zone_rules_give_no_other_hour_s_time(
         )
     await box.control(suspended=False)
     await warned(phone, "time_zone")
+    await confirmed(phone)  # it may have deposited before it took the box's rules
     first = await reply_that(lambda reply: reply.outcome == "answer", box, 1, MONDAY)
     assert is_right(first) == (outdated == "phone")
     if zone == "Asia/Almaty":

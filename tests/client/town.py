@@ -50,6 +50,15 @@ async def answered(client, segment=1):
     return await eventually(check)
 
 
+async def confirmed(phone):
+    """Until the keepers have all its changes."""
+
+    async def check():
+        return (await phone.status()).shared_until is None
+
+    await eventually(check)
+
+
 async def rest(node):
     """An idle phone forgets its links without a word, as it does after a long freeze."""
 

@@ -9,7 +9,7 @@ import pytest
 from hivewise import Area, BadRequest, embed
 from hivewise.node.runtime import rowfile
 from tests.client.conftest import town  # noqa: F401
-from tests.client.town import answered, eventually, trips
+from tests.client.town import answered, confirmed, eventually, trips
 from tests.deposits.test_shelf import no_room
 from tests.deposits.town import LEASE_S
 from tests.editions.publishing import ask, hivewise
@@ -49,13 +49,6 @@ class Street:
 @pytest.fixture
 def street(town):  # noqa: F811
     return Street(town)
-
-
-async def confirmed(phone):
-    async def check():
-        return (await phone.status()).shared_until is None
-
-    await eventually(check)
 
 
 async def gone(box):
