@@ -247,12 +247,16 @@ class Depositing:
         if now < self.due_at:
             return records
         room, self.due_at = _BATCH_ITEMS, inf
-        sparing = lease_s > _LONGEST_WAIT_S and now < self.strained_at + _REFRESH_S
+        strained = now < self.strained_at + _REFRESH_S
+        sparing = strained and lease_s > _LONGEST_WAIT_S
+        box_spares = strained and self._host.settings.kind == "fog"
         for zone, own in self.zones.items():
             if own.unshelved or zone in self._unreviewed:
                 continue
-            if sparing and not (own.changed or own.safe):
-                until = own.sent_at + _REFRESH_S * (own.stagger + own.spread / 2)
+            routine = box_spares and own.spread and own.wanted_at >= own.sent_at + _REFRESH_S
+            if not own.changed and (routine or (sparing and not own.safe)):
+                gaps = 0.2 + 0.8 * own.stagger if routine else own.stagger + own.spread / 2
+                until = own.sent_at + _REFRESH_S * gaps
                 if now < until:
                     self.due_at = min(self.due_at, until)
                     continue
