@@ -14,7 +14,7 @@ from hivewise.routing.carrying import Carrying
 from hivewise.routing.messages import LEVEL, CheckIn, View
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FULL, load_of
-from hivewise.routing.params import HOMES, PRESENT_S, TRUST_S
+from hivewise.routing.params import GRACE_S, HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.search import ROUND_S, Search
 from hivewise.routing.pressure import STRAINED
@@ -80,6 +80,8 @@ class Homes:
         self.take_deposits = bool(parts.host.settings.deposit_s) and not memory.live
         """Whether its hubs do, though this phone may have chosen to be asked live."""
         self._moved_at, self._advice_s = -inf, _ADVICE_S
+        self._apart_at: dict[int, float] = {}
+        """When each hub was lately found to be on another side."""
         self._no_hub_until: dict[Address, float] = {}
         self._roster_sum = crc32(memory.roster)
         """Of the last that a hub sent. The phone's own may have more."""
@@ -334,12 +336,17 @@ class Homes:
             where.heard_most(home.viewed_at - view.most_ms / 1000, now)
         elif now < home.viewed_at + PRESENT_S and not self._has_most():
             where.heard_only(view.seat, now)
+        self._apart_at = {seat: at for seat, at in self._apart_at.items() if now < at + GRACE_S}
+        for seat, at in self._apart_at.items():  # a moment of contact between them excuses nothing
+            if seat in view.absent and home.viewed_at > at + ROUND_S + 1.0:
+                where.heard_only(seat, now)
         called = False  # one at a time, since each may show that the others are on its side
         for seat, address in self._known(view.absent) if self.search.answering else ():
             first_at, last_at = self.search.answering.get(address, (inf, -inf))
             if now < last_at + 2 * ROUND_S and not wire.is_barred(address):
                 if home.viewed_at > first_at + ROUND_S / 2 and seat in self._missed_by_all():
                     called = called or self.search.dial(address)
+                    self._apart_at[seat] = first_at
                 if home.viewed_at > first_at + ROUND_S + 1.0:
                     where.heard_only(seat, now)
 
