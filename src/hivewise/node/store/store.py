@@ -281,6 +281,10 @@ class Store:
         """The roads that have a `now`. Any thread may call this."""
         return self._stored.timing.roads(self._stored.model.private)
 
+    def named(self, ids: Sequence[str]) -> list[Observation]:
+        """The stored observations that have those ids."""
+        return [trip.observation() for trip in self._stored.table.named(ids) if trip.content()]
+
     def _may_use(self, segment: int) -> bool:
         doomed = self._to_erase
         return doomed is not None and segment not in doomed and segment in self.city.segments
