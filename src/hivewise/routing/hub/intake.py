@@ -86,6 +86,7 @@ class Intake:
         self.pending: dict[tuple[int, str], Pending] = {}
         self.on_stuck: Callable[[list[Pending]], None] = lambda pending: None
         self.backlogs, self._poll_at = Backlogs(), -inf
+        self._slow_at = -inf
         self._replied_at: dict[int, float] = {}
         self._outboxes: dict[int, Outbox] = {}
         self._unsaved: deque[tuple[int, Stored]] = deque(maxlen=_UNSAVED)
@@ -115,10 +116,12 @@ class Intake:
 
     def tick(self) -> None:
         now, senders = self._agenda.now, list[Sender]()
-        slow = any(not self.is_silent(seat) for seat in seats_in(self.overdue()))
+        if any(not self.is_silent(seat) for seat in seats_in(self.overdue())):
+            self._slow_at = now
+        slow = now < self._slow_at + _OVERDUE_S
         for one in list(self.pending.values()):
             # Were it given up while it waits its turn for a slow keeper, it would be sent again.
-            expired = now > one.began_at + HELD_S * (3 if slow and not one.told_spread else 1)
+            expired = now > one.began_at + HELD_S * (5 if slow and not one.told_spread else 1)
             receipt = None if expired else self._receipt(one)
             done = receipt is not None and receipt.safe and receipt.number == one.record.number
             if expired or done:
