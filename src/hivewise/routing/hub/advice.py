@@ -41,7 +41,7 @@ class Advice:
         """Whether to advise a phone that has not asked. Each move costs a handshake."""
         mesh = self._mesh
         if self._host.agenda.behind:
-            return False
+            return self._host.random.random() < 4 * _UNASKED and bool(self._lighter(mesh.seat))
         young = mesh.is_young(mesh.seat)  # then it may know few others, unless all are new
         due = not mesh.age.initialised if young else self._host.random.random() < _UNASKED
         due &= 2 * mesh.load < FILLING or (mesh.load >= STRAINED and bool(self._lighter(mesh.seat)))
@@ -74,7 +74,8 @@ class Advice:
         phones[mesh.seat] = mesh.phones
         mean = sum(phones.values()) / len(phones)
         if 2 * load >= FULL:
-            seats = [one for one in phones if self._load(one) < min(load - _LIGHTER, STRAINED)]
+            most = max(min(load - _LIGHTER, STRAINED), min(load - 20, FILLING))
+            seats = [one for one in phones if self._load(one) < most]
         elif phones.get(seat, 0) > _CROWD + mean * (1.3 if seat == mesh.seat else 1.0):
             seats = [one for one in phones if phones[one] < mean and 2 * self._load(one) < FULL]
         else:

@@ -35,7 +35,7 @@ from hivewise.routing.hub.ways import Ways
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, PRESENT_S
 from hivewise.routing.parts import Parts
-from hivewise.routing.pressure import Door
+from hivewise.routing.pressure import STRAINED, Door
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rosters import better_roster, roster_of
 from hivewise.routing.saved import Memory
@@ -332,6 +332,8 @@ class Hub:
         if footing != self._footing:  # receipts may have become possible, though no hub came back
             self._footing = footing
             self._parts.depositing.hubs_changed([])
+        if self.mesh.load >= STRAINED:
+            self._parts.depositing.strained_at = self._agenda.now
         records = self._parts.depositing.due(0.0, [self.mesh.seat], self.tables.clock.ahead_s)
         if records:
             self._intake.take(records, self._on_receipts)

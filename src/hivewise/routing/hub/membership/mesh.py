@@ -24,6 +24,7 @@ from hivewise.routing.params import (
     HEARTBEATS_A_SECOND,
     PRESENT_S,
 )
+from hivewise.routing.pressure import STRAINED
 from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, Ring
 from hivewise.routing.saved import Memory
 
@@ -253,6 +254,8 @@ class Mesh:
         """The budget is the same however few neighbours are left, so that long chains keep up."""
         now, peers, overdue_s = self._agenda.now, self.peers, self._overdue_s
         rate = min(max(self._neighbours, 1) / HEARTBEAT_S, HEARTBEATS_A_SECOND)
+        if self.load >= STRAINED and len(peers) > 4:  # it is no link of a long chain
+            rate = min(rate, len(peers) / HEARTBEAT_S)
         self._credit = min(self._credit + (now - self._beat_at) * rate, rate * 2 * TICK_S + 1)
         self._beat_at, self._spares, epochs = now, self.linking.spares_bridges, None
         if self._linked_as_of != self.changes and self.directory.seating.count <= 2 * FULL_MESH:
