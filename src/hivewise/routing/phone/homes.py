@@ -83,6 +83,8 @@ class Homes:
         self._apart_at: dict[int, float] = {}
         """When each hub was lately found to be on another side."""
         self._no_hub_until: dict[Address, float] = {}
+        self._seat_at: dict[Address, int] = {}
+        """A ping does not show who answers, and a new box may have a dead one's address."""
         self._roster_sum = crc32(memory.roster)
         """Of the last that a hub sent. The phone's own may have more."""
         self._absent_then = 0
@@ -364,10 +366,15 @@ class Homes:
         """Where these hubs are. A volunteer is no side of its own, and may have retired."""
         hubs = [*roster_of(self.search.roster).hubs, *self._former.items()] if seats else []
         hubs = [(seat, to) for seat, to in hubs if seat in seats and seat >= FIRST_LISTED]
+        hubs = [(seat, to) for seat, to in hubs if self._seat_at.get(to, seat) == seat]
         return [hub for hub in hubs if self._agenda.now >= self._no_hub_until.get(hub[1], -inf)]
 
     def found_hub(self, link: Neighbour, seat: int) -> None:
         self.all.setdefault(link, Home(link))
+        for other, address in self._known(list(self._apart_at)):
+            if address == link.session.address and other != seat:
+                self._apart_at.pop(other, None)
+        self._seat_at[link.session.address] = seat
         self._former.pop(seat, None)
         self._former = dict([*self._former.items(), (seat, link.session.address)][-_FORMER:])
 
