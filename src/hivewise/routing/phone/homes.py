@@ -382,6 +382,9 @@ class Homes:
         """It may yet step up, and would then greet again."""
         self.all.pop(link, None)
         if link.session.dialled:
+            for seat, address in self._known(list(self._apart_at)):
+                if address == link.session.address:
+                    self._apart_at.pop(seat, None)
             self._no_hub_until[link.session.address] = self._agenda.now + TRUST_S
 
     def look_around(self) -> bool:
