@@ -62,6 +62,12 @@ class Pinging:
             self._sweep(absent & ~wanted & ~VOLUNTEERS)
         self._swept_at = now
 
+    def rank(self, address: Address) -> tuple[bool, int]:
+        """Lowest for the likeliest hub. A roster has its listed hubs before its standbys."""
+        if address not in self._strangers:
+            return False, 0
+        return not self._may_be_hub(address), self._strangers.index(address)
+
     def _may_be_hub(self, address: Address) -> bool:
         return self._agenda.now >= self._no_hub_until.get(address, -inf)
 
