@@ -21,6 +21,7 @@ from hivewise.routing.messages import LEVEL, CheckIn, Deposit, Receipt, Receipts
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import FULL_MESH, PRESENT_S, ROSTER_HUBS, TRUST_S
+from hivewise.routing.pressure import STRAINED
 from hivewise.routing.records import seal_of
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rosters import roster_of
@@ -79,7 +80,11 @@ class Riders:
         self.add_load(view)
         if check_in.advise or self._advice.is_due():
             view.homes = self._advice.homes(link.name, zones)
-        link.send(view)
+        plain = not (view.roster or view.homes) and self._told.get(link) == view.needy
+        if plain and view.load >= STRAINED:
+            link.cast(view)  # the next will do if it is lost, and acknowledgements are dear
+        else:
+            link.send(view)
         self._told[link] = view.needy
         if view.steady:  # this list must count for as long as the phone may go by its roster
             host.hubs.note_use()
