@@ -100,7 +100,9 @@ def blank(kind):
             return tuple(map(blank, kind.item_types))
         case inspect.ListType():
             return []
-    return {inspect.StrType: "ann", inspect.BytesType: b""}.get(type(kind), 0)
+    return {inspect.StrType: "ann", inspect.BytesType: b"", inspect.BoolType: False}.get(
+        type(kind), 0
+    )
 
 
 def with_knowledge(kind):
