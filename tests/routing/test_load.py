@@ -86,6 +86,7 @@ def test_only_drops_that_last_set_a_gap_and_it_ends_soon_after_them():
     assert gap_after(2, 0, spacing, agenda) == 0
 
 
+@pytest.mark.source
 def test_a_hub_that_stalls_for_two_seconds_is_not_taken_to_be_crowded():
     pace, hub = Pace(agenda := Agenda(0.0), Random(1)), SimpleNamespace(name="hub")
     for number in range(400):
@@ -95,6 +96,7 @@ def test_a_hub_that_stalls_for_two_seconds_is_not_taken_to_be_crowded():
             pace.unanswered(hub)
 
 
+@pytest.mark.source
 def test_an_app_that_asks_in_bursts_is_soon_sent_all_of_each_after_a_flood():
     pace, hub = Pace(agenda := Agenda(0.0), Random(1)), SimpleNamespace(name="hub")
     for number in range(10_000):

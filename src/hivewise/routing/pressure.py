@@ -39,8 +39,8 @@ _OVERLOAD_S: Final = 10.0
 """Questions may still time out for this long after a phone last heard of a crowd."""
 STRAINED: Final = 65
 """From this load a hub is spared second tries, and hands phones to hubs that have more room."""
-_RELIEVED: Final = 45
-_WARY_S: Final = 20.0
+_RELIEVED: Final = 38
+_WARY_S: Final = 45.0
 """A processor that was strained counts as such for this long, or until its use falls so far. Or the
 second tries and check-ins that it was spared would come back together, and strain it again."""
 MAX_WAIT_S: Final = 0.23

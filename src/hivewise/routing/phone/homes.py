@@ -28,6 +28,8 @@ _ADVICE_S: Final = 5.0
 """Between requests for better homes, while those that it has are lacking. It doubles while the
 advice does not help, as when every hub is young."""
 _MOVE_S: Final = 2.0
+_MOVERS: Final = 1 / 8
+"""At a check-in with a busy hub. Or all would move as soon as its strain ended."""
 _FAULTY: Final = 0.15
 """A home that has lately been late with this share of questions ranks after the others."""
 _FORGIVING: Final = 0.6
@@ -63,6 +65,12 @@ class Home:
         """The phone's zones, and whether it is live, as this home has them."""
         self.ahead_s = 0.0
         """How far the hubs' common clock is ahead of this phone's."""
+
+    @property
+    def lost_a_view(self) -> bool:
+        """A strained hub sends a view with no news only once."""
+        strained = self.view is not None and self.view.load >= STRAINED
+        return strained and self.link.delivered and self.checked_at > self.viewed_at + 0.002
 
     def misses(self, other: "Home") -> bool:
         view, theirs = self.view, other.view
@@ -229,7 +237,7 @@ class Homes:
         too_few = live and steady and len(only) <= HOMES
         for home in self._proper():
             link = home.link
-            every_s = period_s if home in sides else others_s
+            every_s = _FRESH_S if home.lost_a_view else period_s if home in sides else others_s
             needless = home.view is not None and home not in kept and link.usable and not too_few
             needless &= link.session.address not in self._wanted(live)
             needless &= not live or now > self._moved_at + PRESENT_S  # keepers still ask through it
@@ -270,9 +278,17 @@ class Homes:
         check_in.former = [seat for seat in self._former if seat not in known]
         home.link.send(check_in)
 
+    def _stays_put(self, live: bool) -> bool:
+        """A move costs the hubs as much as ten questions, and a strained one advises unasked."""
+        loads = [home.view.load for home in self.usable() if home.view is not None and not live]
+        load = loads[0] if loads else 0
+        if load >= STRAINED or self._parts.calls.pace.overloaded:
+            return True
+        return load >= FULL // 3 and self._parts.host.random.random() > _MOVERS
+
     def _wants_advice(self, home: Home, live: bool) -> bool:
-        if self.advised and self._parts.calls.pace.overloaded:
-            return False  # a move costs the hubs as much as ten questions
+        if self.advised and self._stays_put(live):
+            return False
         kept = self.kept(live) or [home]
         have = {
             one.link.session.address for one in self._proper() if not one.view or one.view.steady
@@ -308,7 +324,7 @@ class Homes:
             for address in self._wanted(live):
                 if self.search.dial(address, brief=now < sent_at + BRIEF_DIAL_S / 2):
                     self._moved_at = now
-        elif not self._parts.calls.pace.overloaded:
+        elif not self._stays_put(live):
             for seat, address in self.advised[: len(self._wanted(live))]:
                 if seat not in view.absent and not any(
                     one.link.session.address == address for one in self._proper()
