@@ -2,7 +2,7 @@
 
 ## The problem
 
-A zone has four keepers, however many riders ask about it. In `weak-hubs` all the boxes together can serve under half of the questions.
+A zone has only a few keepers, however many riders ask about it. In `weak-hubs` all the boxes together can serve under half of the questions.
 [Deputies](deputies.md) met that by copying a hub's table to strong phones. A table now holds riders' deposits, which no phone may have.
 
 ## The design

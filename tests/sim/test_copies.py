@@ -108,6 +108,7 @@ def test_entries_with_room_carry_a_hot_zone_and_keep_off_erased_answers(seed, de
     for n in range(60):
         story.phone(f"p{n}", relay=False)
     story.settle()
+    story.run(15)  # until they have left their seeds, so that each asker has a box to itself
     askers = list({entry_of(story, name): name for name in named(story, "p")}.values())
     asked = story.load(askers, ROAD, 275, 6)[-550:]
     assert share(asked) > 0.95
