@@ -201,7 +201,7 @@ class Answerer:
     def _hindrance(self) -> str | None:
         if len(self._awaiting) >= self._max_answering:
             return "handshakes_full"
-        if self._turns.burst_is_spent or self._host.agenda.waited_s >= BEHIND_S:
+        if self._turns.burst_is_spent or self._host.agenda.waited_s >= 2 * BEHIND_S:
             return "handshake_put_off"
         return None
 
