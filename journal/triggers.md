@@ -20,8 +20,12 @@ the causes were removed in this order, so each row includes those above it.
 | 290 polls a second, and each record deposited twice | Slow keepers were taken for a second side. | No polls for keepers that reply, and few on a loaded hub | |
 | Four boxes had 120 phones each, and four had 20. | Nearly half of the riders know the same zone best. | A box's load includes its processor. Advice avoids boxes with far more load or phones than others. | The full city before a trigger: 76% to 95% good |
 | 500 new phones made 1,750 handshakes. | Tickets for spares were fetched at once. | Only from hubs under a third of their load | |
-| A stand-in was still filling after a minute. | Phones repeated each record after 9 s, and entries gave it up after 10 s. A fetch of 1 MB was repeated each second. | Both wait 30 s while hubs are strained. Fetches back off. | One wave instead of three |
+| A stand-in was still filling after a minute. | Phones repeated each record after 9 s, and entries gave it up after 10 s. A fetch of 1 MB was repeated each second. | While hubs are strained, entries wait 50 s, and repeats are spread over the second minute. Fetches back off. | One wave instead of three |
 | An erased answer was served | The change waited behind that refill. | A record that takes answers back goes to the front. | |
+| With half of the boxes lost, the rest stayed about 90% good. | They sent each other the lost boxes' share of heartbeats. Pings and check-ins came back whenever a load dipped under 65%. | A strained box sends fewer heartbeats, wants no acknowledgement of a view with no news, and opens no session for a ping. A question may wait 0.2 s, not 0.13. | 96%, with dips |
+| 60 dials a second, long after that loss | Displaced phones kept asking for advice, and dialling the homes that it named. | They stay put while their hub is strained. | Back in 38 s, but one run of two fell again |
+| That second fall | All those phones moved as soon as the strain ended. | A box counts as strained for 45 s more. Then an eighth of its phones may move at each check-in. | Back in 27 s |
+| 500 new phones took 50 s to join. | A caller whose turn had come was put off again at 80 ms of lag, which two handshakes cause. | 160 ms | 31 s |
 
 ## Wrong guesses
 
@@ -29,11 +33,15 @@ the causes were removed in this order, so each row includes those above it.
   a box's work here. Most of what a trigger sets off is dials and deposits.
 - **That the small city would show the causes.** With four boxes nothing is passed on, each phone has three spares, and no zone loses its keepers.
 - **That the benchmark's "half busy" is fixed.** It is measured on the first 15 s at full speed. Each saving in a calm city slows every device further:
-  from 34 to 61 times in the small city. In the full one it moved between 31 and 44.
+  from 34 to 61 times in the small city. In the full one it moved between 31 and 44, against 29 on 0.6.0.
+- **That stand-ins wasted much by fetching from each other,** or that a smaller window between boxes would help. Neither change made a clear difference, and neither was kept.
 
 ## What is left
 
-- On seed 1, losing half of the boxes takes all four keepers of the zone that most phones know. Two stand-ins must each read about 2.5 MB again.
-  Slowed 44 times, that did not end within the run's minute.
-- New phones all begin at three seeds. Slowed 44 times, 500 of them took 50 s to join.
+Five of the nine triggers miss the aim of 5 s on half-busy boxes. [Faults](../docs/faults.md#coming-back) has the figures.
+
+- On seed 1, losing half of the boxes takes every keeper of the zone that most phones know. Two stand-ins must each read about 2.5 MB again,
+  which takes half a minute on processors that are 40 times slower.
+- 500 new phones each need two handshakes, and a deposit at every keeper. That takes about as long.
 - After an outage, phones that stepped up as hubs must first retire, and their phones call the boxes again.
+- All of this was tuned on seed 1, and no other was run at the full size.
