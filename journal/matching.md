@@ -52,6 +52,25 @@ fixes, which is much of the way to a stop line. They are now measured from the l
 - The store hides ends only of three legs or more, and a ride of four roads has two timed legs, both beside its ends. A phone drops those.
   Storing untimed legs as `paused` would also have worked, but would put made-up times on the disk.
 
+## What real apps send
+
+A second reader drove OSRM's routes through Andorra, with the faults of real receivers and apps. The ride has about 126 legs that can be timed.
+
+| Input | Before | Cause | Now |
+| --- | --- | --- | --- |
+| One ride three times: as it was, backwards, and with a fix repeated | The phone published 47 roads from one trip | The digest was of the fixes as sent | It is of the sorted fixes, each once |
+| Fixes 30 s apart, each sent twice | 4 legs timed | The median interval was 0, so each true one was a gap | One fix for each time |
+| Times cut to minutes, as a spreadsheet saves them | 442 legs for 136 roads, and 25 stored at under 2 s | Ties in time were sorted by latitude | The first fix of each time is kept |
+| A place repeated for 200 s in a tunnel | One road got 227 s | The leap at the end was taken for driving | No junction is timed within a leap |
+| A stop of 20 minutes, with fixes that wander by 10 or 20 m | 139 or 558 legs stored | Fixes over 30 m apart were joined by laps | Only a stop's first and last fix are matched |
+| A stop of 6 minutes on a road of 200 m, on the tests' grid | The roads on both sides were published | The store allows a second for each untimed metre, so it saw a slow tunnel | The legs after a stop have another `source` |
+| The same file after a new edition | 409, and `hivewise ride` failed for ever | The legs' ids now named other roads | They count as duplicates |
+
+A stop is found from each minute's median place, so that single wild fixes do not end it. Shorter waits are not thinned.
+
+A new `journey` after each stop would hide it too, but one name must erase the whole ride. For the same reason legs are not named by
+their content. That would store a longer export's first part only once, but under the shorter one's name.
+
 ## Slices, not a thread
 
 Compiled code does not give up the interpreter's lock, and an embedded node cannot set the app's switch interval. So matching yields to the

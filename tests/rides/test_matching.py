@@ -58,6 +58,33 @@ def test_a_road_on_which_the_rider_parked_is_not_timed():
     assert seconds == pytest.approx([None, 20, None, 20, 20, 20, None], abs=1.5)
 
 
+def test_fixes_that_wander_during_a_long_stop_make_up_no_laps():
+    corners, waits = [*EAST[:3], (2.9, 1), *EAST[3:]], {(2.9, 1): 900}
+    fixes = drive(corners, waits=waits)
+    fixes[60:950] = drive(corners, waits=waits, error_m=30)[60:950]
+    roads, seconds = matched(fixes)
+    assert roads == segments(EAST)
+    assert seconds == pytest.approx([None, 20, None, 20, 20, 20, None], abs=0.1)
+
+
+def test_fixes_that_come_twice_cost_nothing():
+    assert matched(2 * drive(ZIGZAG, every_s=25)) == (segments(ZIGZAG), inner(8))
+
+
+def test_times_that_a_spreadsheet_cut_to_minutes_keep_the_fixes_order():
+    fixes = drive(ZIGZAG[::-1], block_s=30, every_s=5)
+    cut = [replace(fix, time=fix.time.replace(second=0)) for fix in fixes]
+    assert matched(cut) == matched(fixes[::12])
+    assert matched(cut)[1] == inner(8, 30)
+
+
+def test_a_place_that_a_receiver_repeats_in_a_tunnel_is_no_wait():
+    fixes = drive(EAST)
+    fixes[50:90] = [replace(fixes[49], time=fix.time) for fix in fixes[50:90]]
+    expected = pytest.approx([None, 20, None, None, None, 20, None], abs=0.1)
+    assert matched(fixes) == (segments(EAST), expected)
+
+
 @pytest.mark.parametrize("wild", [place((4, 2)), place((7, 1)), place((90, 40)), (0, 0), (0, 90)])
 @pytest.mark.parametrize("numbers", [[0], [70], [70, 71, 72], [140]])
 def test_a_wild_fix_costs_nothing(wild, numbers):

@@ -43,7 +43,8 @@ async def test_a_ride_is_stored_once_in_whatever_form_it_comes_again(box):
     node, client = box
     first = await client.ride(FIXES)
     on_the_clock = [replace(f, time=f.time.replace(hour=8, tzinfo=None)) for f in FIXES]
-    for again in (iter(FIXES), as_json(FIXES), map(astuple, FIXES), on_the_clock):
+    untidy = [*FIXES[::-1], *FIXES[:9], (START, None, None)]
+    for again in (iter(FIXES), as_json(FIXES), map(astuple, FIXES), on_the_clock, untidy):
         ride = await client.ride(again)
         assert (ride.stored, ride.duplicates, ride.journey) == (0, 8, first.journey)
     body = {"fixes": [fix | {"speed": 10} for fix in as_json(FIXES)], "mode": "car"}
@@ -67,6 +68,8 @@ async def test_a_wrong_ride_is_refused_with_its_cause(box):
         ({}, "missing required field `fixes`"),
         ({"fixes": 3}, "fixes must be a JSON array"),
         ({"fixes": [fix]}, "two fixes or more"),
+        ({"fixes": [fix, fix | {"lat": 51}]}, "2 that are all at one time"),
+        ({"fixes": [fix | {"time": 1799047200}]}, "write it like 2027-01-04T08:10:00"),
         ({"fixes": [fix, fix | {"lat": 91}]}, "fix 1: lat must be"),
         ({"fixes": [fix, fix | {"lon": "nan"}]}, "fix 1: lat must be"),
         ({"fixes": [fix, fix | {"time": "08:10"}]}, "fix 1: time '08:10'"),
@@ -75,7 +78,8 @@ async def test_a_wrong_ride_is_refused_with_its_cause(box):
         ({"fixes": fixes, "mode": "tram"}, "mode 'tram'"),
         ({"fixes": fixes, "wether": "rain"}, "unknown field `wether`"),
         ({"fixes": fixes, "id": "x" * 129}, "at most 128 bytes"),
-        ({"fixes": [f | {"lat": f["lon"], "lon": f["lat"]} for f in fixes]}, "follow no road"),
+        ({"fixes": [f | {"lat": f["lon"], "lon": f["lat"]} for f in fixes]}, "be swapped"),
+        ({"fixes": [f | {"lat": 50} for f in fixes]}, "open to mode car; nothing was stored"),
     ]:
         status, failure = await http(f"{node.api}/v1/rides", "POST", node.token, json=body)
         assert status == 400 and cause in failure["error"], failure
@@ -113,6 +117,39 @@ async def test_a_phone_hides_the_rides_two_ends_and_none_at_a_tunnel(town):
     assert set(route[7:14] + route[17:23]) <= await eventually(shared) <= set(route[2:-2])
     hidden = {row.segment for row in await phone.withheld() if row.why == "trip_end"}
     assert {route[1], route[-2]} <= hidden
+
+
+async def test_a_phone_hides_a_stop_of_six_minutes_in_the_middle_of_a_ride(town):
+    corners = [(x, 0) for x in range(31)]
+    route, path = segments(corners), write_map(grid(31, 2), town.folder / "long.map").path
+    _, phone = await town.start("phone", map=path, kind="phone")
+    corners.insert(16, (15.5, 0))
+    for fixes in past_mondays(corners, every_s=5, waits={(15.5, 0): 360}):
+        ride = await phone.ride(fixes, "car")
+
+    async def shared():
+        return {route[8], route[22]} <= {row.segment for row in await phone.shared()}
+
+    await eventually(shared)
+    assert {route[14], route[16]} <= {row.segment for row in await phone.withheld()}
+    assert await phone.erase(journeys=[ride.journey]) == ride.stored == 27
+
+
+@pytest.mark.parametrize("id", [None, "r-17"])
+async def test_a_ride_is_known_again_on_a_map_that_has_changed(city_map, box, id):
+    _, client = box
+    await client.ride(FIXES, id=id)
+    write_map(grid(without=[ROUTE[4]]), city_map)
+    await client.reload()
+    again = await client.ride(FIXES, id=id)
+    assert ROUTE[4] not in [leg.segment for leg in again.legs]
+    assert again.stored == 0 < again.duplicates
+    for mode, weather in [("bus", "clear"), ("car", "rain")]:
+        with pytest.raises(Conflict, match="erase"):
+            await client.ride(FIXES, mode, weather, id=id)
+    with pytest.raises(Conflict):
+        await client.ride(past_mondays(ZIGZAG)[0], id=again.journey)
+    assert (await client.status()).observations == 8
 
 
 async def test_a_phone_keeps_nothing_of_a_ride_that_is_all_ends(town, city_map, box):

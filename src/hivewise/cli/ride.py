@@ -102,10 +102,11 @@ def match(
         timed = [
             (f.time.replace(tzinfo=f.time.tzinfo or clock).timestamp(), f.lat, f.lon) for f in fixes
         ]
-        if not (found := finished(match_ride(Roads(open_map(map), by), timed, by))):
-            raise FileError(trace, None, off_the_map(by))
+        roads = Roads(open_map(map), by)
+        if not (found := finished(match_ride(roads, timed, by))):
+            raise FileError(trace, None, off_the_map(roads, timed, by))
     legs = []
-    for road, enters_s, seconds in found:
+    for road, enters_s, seconds, _ in found:
         time = dt.datetime.fromtimestamp(enters_s, clock).replace(tzinfo=zone)
         legs.append(RideLeg(road.segment, time, seconds))
     if as_json:

@@ -22,13 +22,14 @@ def read_fixes(path: Path) -> list[Read]:
         start = file.read(4096).lstrip()
         xml = start + file.read(_MAX_GPX_CHARS) if start.startswith("<") else None
     fixes = _from_csv(path) if xml is None else _from_gpx(path, xml)
-    if len(fixes) < 2:
+    if all(fix[0] == fixes[0][0] for fix in fixes):
         raise FileError(path, None, too_few(len(fixes)))
     return fixes
 
 
 def too_few(count: int) -> str:
-    return f"a ride needs two fixes or more, and this has {count}"
+    has = f"{count:,} that are all at one time" if count > 1 else count
+    return f"a ride needs two fixes or more, and this has {has}"
 
 
 def check_fix(time: dt.datetime, lat: float, lon: float) -> None:

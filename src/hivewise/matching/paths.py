@@ -27,7 +27,7 @@ _HEAVIEST_M: Final = 150.0
 _POOR: Final = 12.0
 """In weights, the most that one fix can cost."""
 _MOST_STAYS: Final = 3
-_FASTEST_M_S: Final = 70.0
+FASTEST_M_S: Final = 70.0
 _TURN_ROUND_M: Final = 100.0
 _OFF_MAP_M: Final = 200.0
 """To leave the map, and again to come back."""
@@ -145,7 +145,7 @@ class Paths:
         if not self._times:
             return True
         seconds = self._times[self._fix] - self._times[state.since]
-        return distance(state.x - self._x, state.y - self._y) < 2 * REACH_M + _FASTEST_M_S * seconds
+        return distance(state.x - self._x, state.y - self._y) < 2 * REACH_M + FASTEST_M_S * seconds
 
     def _move_on(self, state: State, road: Road) -> bool:
         """Returns whether the fix is just ahead on its road, so that staying can gain nothing."""

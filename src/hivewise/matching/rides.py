@@ -1,6 +1,6 @@
 """From a ride's fixes to its legs: the roads, and when the rider passed each junction."""
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from itertools import accumulate, pairwise
 from math import dist
@@ -8,7 +8,7 @@ from statistics import median
 from typing import Final, NamedTuple, TypeAlias
 
 from hivewise.matching.course import Point, Run, Steps, follow, spaced
-from hivewise.matching.paths import SPACING_M
+from hivewise.matching.paths import FASTEST_M_S, REACH_M, SPACING_M
 from hivewise.matching.roads import Road, Roads
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Mode
@@ -23,6 +23,8 @@ _GAP_INTERVALS: Final = 3
 _CLOSE_S: Final = 3.0
 """Within a longer gap, a junction is timed only this close to a fix, as at a tunnel's mouth."""
 _STANDING_M_S: Final = 1.0
+_STOP_M: Final = 2 * SPACING_M
+"""A rider has stopped while each minute's middle fix stays so close to the first minute's."""
 _SHARPEST: Final = 0.5  # one plus the cosine of a turn. At sharper ones errors would grow too much
 _SHORTEST_S: Final = 0.01
 _AT_ONCE: Final = 1024
@@ -36,11 +38,18 @@ class Driven(NamedTuple):
     enters_s: float
     """Only a guess if the road could not be timed."""
     seconds: float | None
+    stops: int
+    """How many long stops the ride has made before it."""
+
+
+def in_order(fixes: Sequence[Timed]) -> list[Timed]:
+    """Of fixes that share a time, the first is kept. If times were cut short, it is the truest."""
+    return sorted({fix[0]: fix for fix in reversed(fixes)}.values())
 
 
 def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[Driven]]:
-    """There must be two fixes or more, in any order."""
-    fixes = sorted(fixes)
+    """There must be fixes at two times or more, in any order."""
+    fixes = in_order(fixes)
     points: list[Point] = []
     times: list[float] = []
     for first in range(0, len(fixes), _AT_ONCE):
@@ -49,7 +58,10 @@ def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[D
         times += [fix[0] for fix in some]
         yield
     kept = yield from spaced(points)
-    trace, legs = _Trace(points, times, kept), list[Driven]()
+    stops = yield from _stops(points, times)
+    for came, left in stops:
+        kept[bisect_left(kept, came) : bisect_right(kept, left)] = came, left
+    trace, legs = _Trace(points, times, kept, stops), list[Driven]()
     for run in (yield from follow(roads, points, kept, times)):
         more = yield from _legs(trace, run, mode)
         comes_back = bool(legs and more) and legs[-1].road == more[0].road
@@ -57,13 +69,45 @@ def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[D
     return legs
 
 
-def off_the_map(mode: Mode) -> str:
+def _stops(points: list[Point], times: list[float]) -> Steps[list[tuple[int, int]]]:
+    """The first and last fix of each long stop. Those between wander, and would make up laps."""
+    starts, middles = [0], list[Point]()
+    while (first := starts[-1]) < len(times):
+        starts.append(bisect_left(times, times[first] + 60, first))
+        xs, ys = zip(*points[first : starts[-1]], strict=True)
+        middles.append((median(xs), median(ys)))
+        yield
+    stops, minute = [], 0
+    while minute < len(middles):
+        place, end = middles[minute], minute + 1
+        while end < len(middles) and dist(place, middles[end]) <= _STOP_M:
+            end += 1
+        span = range(starts[minute], starts[end])
+        came, left = (
+            next((n for n in numbers if dist(place, points[n]) <= _STOP_M), span[0])
+            for numbers in (span, span[::-1])
+        )
+        if is_stop := times[left] - times[came] >= STOP_S:
+            stops.append((came, left))
+        minute = end if is_stop else minute + 1
+        yield
+    return stops
+
+
+def off_the_map(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> str:
     """The cause, for a ride with no legs at all."""
-    return f"the fixes follow no road of this map that is open to mode {mode}"
+    _, lat, lon = fixes[len(fixes) // 2]
+    is_swapped = roads.near(roads.x_of(lat), roads.y_of(lon), REACH_M)
+    hint = "; lat and lon seem to be swapped" if is_swapped else ""
+    return f"the fixes follow no road of this map that is open to mode {mode}{hint}"
 
 
 class _Trace:
-    def __init__(self, points: list[Point], times: list[float], kept: list[int]) -> None:
+    def __init__(
+        self, points: list[Point], times: list[float], kept: list[int], stops: list[tuple[int, int]]
+    ) -> None:
+        self.stops_s = [(times[came] + times[left]) / 2 for came, left in stops]
+        """The middle of each long stop."""
         self._points, self._times, self._kept = points, times, kept
         some = range(1, len(times), len(times) // _AT_ONCE + 1)
         usual_s = median(times[number] - times[number - 1] for number in some)
@@ -96,7 +140,10 @@ class _Trace:
             elif one_m <= 0 or other_m <= 0:
                 short_s = (to_s - from_s) * -min(one_m, other_m) / abs(other_m - one_m)
                 is_close = min(short_s, to_s - from_s - short_s) <= _CLOSE_S
-                time_s, is_sure = time_s + short_s, is_sure and (is_close or to_s - from_s <= gap_s)
+                # With no signal, some receivers repeat their last place, and then leap ahead.
+                leaps = other_m - one_m > SPACING_M + FASTEST_M_S * (to_s - from_s)
+                time_s += short_s
+                is_sure = is_sure and not leaps and (is_close or to_s - from_s <= gap_s)
         return time_s, is_sure
 
     def stood(self, run: Run, start: float, end: float) -> bool:
@@ -141,7 +188,8 @@ def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
             and _SHORTEST_S <= seconds <= MAX_SECONDS and is_possible(road, seconds, mode)
             and (road.ferry or not trace.stood(run, start, end))
         )  # fmt: skip
-        legs.append(Driven(road, round(enters_s, 2), seconds if is_timed else None))
+        stops = bisect_right(trace.stops_s, enters_s)
+        legs.append(Driven(road, round(enters_s, 2), seconds if is_timed else None, stops))
         enters_s, saw_entry = leaves_s, saw_exit
         yield
     return legs

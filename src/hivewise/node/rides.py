@@ -2,6 +2,7 @@
 
 import datetime as dt
 import struct
+from functools import partial
 from hashlib import blake2b
 from itertools import starmap
 from typing import Final, NamedTuple
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 from hivewise.api.errors import BadRequest, Conflict
 from hivewise.api.rides import Ride, RideLeg
 from hivewise.matching.course import Steps
-from hivewise.matching.rides import Timed, match_ride, off_the_map
+from hivewise.matching.rides import Timed, in_order, match_ride, off_the_map
 from hivewise.matching.roads import Roads
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Mode, Weather
@@ -21,6 +22,7 @@ from hivewise.model.journeys import find_journeys
 from hivewise.model.observation import Observation
 from hivewise.node.device import Device
 from hivewise.node.runtime.atlas import drawn_map
+from hivewise.node.store.trip import name_of
 from hivewise.node.threads import in_thread
 
 _FIX: Final = struct.Struct("<3d")
@@ -40,20 +42,38 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
     ids, zone, spread = device.ids, device.zone, device.desk.workload.spread
     city, mode = drawn_map(ids), ride.mode or device.config.mode or "car"
     async with device.desk.workload.ride_turn:
-        journey = ride.id or await spread(_digest(ride.fixes))
-        legs, timed = await spread(_matched(city, ride, mode, journey, zone))
+        journey = ride.id or await spread(_digest(in_order(ride.fixes)))
+        legs, timed, names = await spread(_matched(city, ride, mode, journey, zone))
     if device.controls.hide_ends:
         timed = await in_thread(_with_ends_to_hide, timed, city, zone)
     if not timed:
         return Ride(0, 0, journey, legs)
-    timed[-1] = replace(timed[-1], ongoing=False)
+    for last in {leg.source: place for place, leg in enumerate(timed)}.values():
+        timed[last] = replace(timed[last], ongoing=False)
     receipt = await device.observe(timed, ids)
-    if receipt.conflict is not None:
+    if receipt.conflict is None:
+        return Ride(receipt.stored, receipt.duplicates, journey, legs)
+    stored = await device.archive.call(partial(device.archive.store.named, names))
+    if not _is_same_ride(stored, ride, mode, ids.city, zone):
         raise Conflict(
             f"id {journey!r} names a different ride, or this one with another mode, weather or map;"
-            " nothing was stored"
+            " nothing was stored. To replace it, erase that journey first"
         )
-    return Ride(receipt.stored, receipt.duplicates, journey, legs)
+    return Ride(0, len(timed), journey, legs)
+
+
+def _is_same_ride(
+    stored: list[Observation], ride: Recording, mode: Mode, city: CityMap, zone: dt.tzinfo
+) -> bool:
+    """Whether those legs differ from this ride's only because an earlier map made them."""
+    if {(leg.mode or "car", leg.weather) for leg in stored} != {(mode, ride.weather)}:
+        return False
+    if ride.id is None:  # so its name is a digest of these very fixes
+        return True
+    first_s, last_s = min(ride.fixes)[0], max(ride.fixes)[0]
+    times_s = [leg.time.replace(tzinfo=leg.time.tzinfo or zone).timestamp() for leg in stored]
+    is_within = first_s <= min(times_s) and max(times_s) <= last_s
+    return is_within and any(leg.segment not in city.segments for leg in stored)
 
 
 def _digest(fixes: list[Timed]) -> Steps[str]:
@@ -66,28 +86,39 @@ def _digest(fixes: list[Timed]) -> Steps[str]:
 
 def _matched(
     city: CityMap, ride: Recording, mode: Mode, journey: str, zone: dt.tzinfo
-) -> Steps[tuple[list[RideLeg], list[Observation]]]:
-    """The roads are read afresh, so that a retry breaks ties as the first try did."""
+) -> Steps[tuple[list[RideLeg], list[Observation], list[str]]]:
+    """Its legs, the timed ones, and the name that each leg would have in the store.
+
+    The roads are read afresh, so that a retry breaks ties as the first try did.
+    """
     try:
         roads = Roads(city, mode)
     except ValueError as error:
         raise BadRequest(str(error)) from None
     found = yield from match_ride(roads, ride.fixes, mode)
     if not found:
-        raise BadRequest(f"{off_the_map(mode)}; nothing was stored")
+        raise BadRequest(f"{off_the_map(roads, ride.fixes, mode)}; nothing was stored")
     prefix = blake2b(journey.encode(), digest_size=8).hexdigest()
-    legs, timed = list[RideLeg](), list[Observation]()
-    for number, (road, enters_s, seconds) in enumerate(found):
+    legs, timed, names = list[RideLeg](), list[Observation](), list[str]()
+    at_start = next((leg.stops for leg in found if leg.seconds), 0)
+    for number, (road, enters_s, seconds, stops) in enumerate(found):
         time = dt.datetime.fromtimestamp(enters_s, zone)
         offset = dt.timezone(time.utcoffset() or dt.timedelta()) if ride.has_zone else None
         legs.append(RideLeg(road.segment, time := time.replace(tzinfo=offset), seconds))
+        id, source = f"{prefix}-{number}", _source(stops - at_start)
+        names.append(name_of(source, id))
         if seconds is not None:  # so it was left by a junction, and another leg follows
             timed.append(Observation(
-                road.segment, time, ride.weather, seconds, f"{prefix}-{number}", mode=ride.mode,
+                road.segment, time, ride.weather, seconds, id, mode=ride.mode, source=source,
                 journey=journey, ongoing=True, next_segment=found[number + 1].road.segment,
             ))  # fmt: skip
         yield
-    return legs, timed
+    return legs, timed, names
+
+
+def _source(stops: int) -> str | None:
+    """The store cannot tell a stop from a slow tunnel, but hides ends where the source changes."""
+    return f"after-stop-{stops}" if stops else None
 
 
 def _with_ends_to_hide(

@@ -28,7 +28,8 @@ class _Sent(msgspec.Struct, forbid_unknown_fields=True):
 class _SentFix(msgspec.Struct, gc=False):
     """A receiver's other fields, such as its speed, are ignored."""
 
-    time: str
+    time: str | float
+    """A number is refused like any other text that is no time, with an example."""
     lat: float
     lon: float
 
@@ -53,20 +54,22 @@ async def read_recording(body: AsyncIterator[bytes], zone: dt.tzinfo) -> Recordi
 
 async def _fixes(array: memoryview, zone: dt.tzinfo) -> tuple[list[Timed], bool]:
     fixes: list[Timed] = []
-    has_zone = False
+    has_zone, sent = False, 0
     async for items in bodies.objects(_in_pieces(array), _DECODE_ROWS, "fixes"):
-        if len(fixes) + len(items) > MAX_FIXES:
+        if (sent := sent + len(items)) > MAX_FIXES:
             raise ValueError(TOO_MANY)
-        for item in items:
+        for number, item in enumerate(items, sent - len(items)):
+            if (item.get("lat", 0), item.get("lon", 0)) == (None, None):  # as in a tunnel
+                continue
             try:
                 fix = msgspec.convert(item, _SentFix, strict=False)
-                check_fix(time := written_time(fix.time.strip()), fix.lat, fix.lon)
+                check_fix(time := written_time(str(fix.time).strip()), fix.lat, fix.lon)
             except ValueError as error:
-                raise ValueError(f"fix {len(fixes)}: {error}") from None
+                raise ValueError(f"fix {number}: {error}") from None
             has_zone |= time.tzinfo is not None
             unix_s = (time if time.tzinfo else time.replace(tzinfo=zone)).timestamp()
             fixes.append((unix_s, fix.lat, fix.lon))
-    if len(fixes) < 2:
+    if all(one[0] == fixes[0][0] for one in fixes):
         raise ValueError(too_few(len(fixes)))
     return fixes, has_zone
 
