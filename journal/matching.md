@@ -96,6 +96,21 @@ held-out trip's time. Hivewise beats the scaled map on all five folds, but mostl
 whole trips is 27.9% for the scaled map, 23.0% with no rides at all, and 22.4% with them. The medians are 23.6, 21.0 and 15.3%.
 So `bench.rides.commutes` has SUMO drive denser rides on the same map.
 
+## Why 79% of Porto's whole trips are on time
+
+The meter runs while a passenger gets in and pays, and a trip covers only the road. These are the 845 held-out trips of all five folds.
+
+| Time taken off the true trip | Its mean | Predicted over true, median | On time |
+| --- | ---: | ---: | ---: |
+| None | | 0.93 | 79.4% |
+| That spent within 15 m of its first or last fix | 42 s | 1.00 | 86.0% |
+| Within 30 m | 59 s | 1.02 | 87.9% |
+| Within 50 m | 72 s | 1.04 | 89.3% |
+
+What is left lies in the morning rush. With 30 m, 82% of the 389 trips from 08:00 to 10:00 are on time, and all 159 from 06:00 to 08:00.
+Three quarters of the time is filled from the map, so the likely cause is that Porto's rush comes later than the prior's. That was not tested.
+No allowance was added, since a rider in their own car has no fare to pay.
+
 ## Legs that are timed to the minute
 
 With no `journey`, a leg's next had to begin within 2 s of its end, which whole minutes never do. So such logs had no turns.

@@ -131,7 +131,9 @@ class _Trace:
             close = [start - along + dist(self._points[first], point) for point in points]
         times = [*self._times[first:following], self._times[last]]
         gap_s = self._gap_s if following == last else _GAP_S[0]
-        time_s, is_sure = times[0], True
+        # With no signal, some receivers repeat their last place, and then leap ahead.
+        leap_m = dist(self._points[following - 1], self._points[last])
+        time_s, is_sure = times[0], leap_m <= SPACING_M + FASTEST_M_S * (times[-1] - times[-2])
         # A standing rider's fixes wander to and fro, so add up the time short of the junction.
         past = zip([start - along, *close, end - along], times, strict=True)
         for (one_m, from_s), (other_m, to_s) in pairwise(past):
@@ -140,10 +142,7 @@ class _Trace:
             elif one_m <= 0 or other_m <= 0:
                 short_s = (to_s - from_s) * -min(one_m, other_m) / abs(other_m - one_m)
                 is_close = min(short_s, to_s - from_s - short_s) <= _CLOSE_S
-                # With no signal, some receivers repeat their last place, and then leap ahead.
-                leaps = other_m - one_m > SPACING_M + FASTEST_M_S * (to_s - from_s)
-                time_s += short_s
-                is_sure = is_sure and not leaps and (is_close or to_s - from_s <= gap_s)
+                time_s, is_sure = time_s + short_s, is_sure and (is_close or to_s - from_s <= gap_s)
         return time_s, is_sure
 
     def stood(self, run: Run, start: float, end: float) -> bool:
