@@ -6,8 +6,9 @@
 from collections import Counter
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.messages import Ping, Reply
+from hivewise.routing.messages import Ping, Reply, View
 from hivewise.routing.peer import Peer
+from hivewise.routing.pressure import STRAINED
 from tests.sim.town import SPARE, any_seed, both_ways, keepers, listen, named, shares, town
 
 pytestmark = any_seed
@@ -90,3 +91,27 @@ def test_a_road_is_not_called_unknown_because_the_box_that_knows_it_was_busy(see
         asked = story.load(named(story, "p"), [SPARE], 200, 1)
         assert "unknown" not in {one.outcome.reason for one in asked}
         story.publish(name, {SPARE: 0})
+
+
+def test_a_lost_view_from_a_strained_box_costs_no_label(seed):
+    story = Story(Peer, seed=seed, links="none")
+    story.boxes(["f0"], capacity=100)
+    story.phone("ann", {SPARE: 0.5}, relay=False)
+    story.phone("p0", relay=False)
+    story.phone("p1", relay=False)
+    story.settle()
+    lost, asked = [], []
+
+    def note(_, to, message):
+        if to == "p1" and isinstance(message, View) and not lost:
+            assert message.load >= STRAINED
+            lost.append(message)
+            story.network.at(story.now + 0.01, story.cut(["f0"], ["p1"]))
+
+    for second in range(24):
+        story.on_sent = note if second >= 8 else lambda *_: None
+        asked.append(story.send("p1", SPARE))
+        for _ in range(80):
+            story.run(1 / 80)
+            story.send("p0", SPARE)
+    assert lost and all(one.vouched for one in asked)
