@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager
 import pytest
 
 from hivewise import Area, BadRequest, embed
-from hivewise.node.runtime import rowfile
+from hivewise.node.runtime import peering, rowfile
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import answered, confirmed, eventually, trips
 from tests.deposits.test_shelf import no_room
@@ -188,3 +188,13 @@ async def test_a_crash_between_a_keeper_s_memory_and_its_note_costs_no_deposit(s
     note.rename(note.with_suffix(".of-the-write-before"))
     async with street.box() as box:
         assert (await answered(box)).deposited
+
+
+async def test_one_of_two_boxes_answers_as_soon_as_it_is_ready_again(street, monkeypatch):
+    monkeypatch.setattr(peering, "_FIND_FELLOW_S", 3600.0)  # however slow the machine is
+    street.town.authority.list_hubs(["box", "other"])
+    other, _ = await street.town.start("other")
+    async with street.box(kind="fog", seeds=(other.peer,)) as box:
+        await street.deposit(box)
+    async with street.box(kind="fog", seeds=(other.peer,)) as box:
+        assert (await ask(box, 1)).deposited

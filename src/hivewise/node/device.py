@@ -413,7 +413,7 @@ class Device:
             node=self.peering.credentials.name,
             kind=self.config.kind,
             role=routed.role,
-            ready=routed.ready and admitted,
+            ready=self.peering.is_ready(routed) and admitted,
             settled=routed.settled and admitted,
             observations=self._store.count,
             model_version=self.archive.model.version,

@@ -53,6 +53,7 @@ _CHECK_PATHS_AFTER_S: Final = 10.0
 _CHECK_PATHS_EVERY_S: Final = 600.0
 _WAKE_EVERY_S: Final = 20.0
 """So that an app which keeps naming a wrong road does not keep the radio on."""
+_FIND_FELLOW_S: Final = 2.0
 _CONFIRM_S: Final = 2.0
 """A rider's control waits this long for its receipts, since the app may be frozen just after."""
 _SILENT_CALLER_S: Final = 600.0
@@ -181,6 +182,13 @@ class Peering:
     def address(self) -> Address | None:
         """Where others can dial this node."""
         return self._names.own
+
+    def is_ready(self, routed: routing.Status) -> bool:
+        """One of two boxes is a quorum alone. But just after a restart it serves no deposit, so it
+        needs the other."""
+        is_alone = routed.gauges.get("hubs", 2) - routed.gauges.get("hubs_missing", 0) < 2
+        is_early = clock() < self._first_joined_at + _FIND_FELLOW_S
+        return routed.ready and not (is_alone and is_early and len(self._hubs.current.seat_of) > 1)
 
     @property
     def admitted(self) -> bool:
