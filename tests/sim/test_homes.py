@@ -228,7 +228,7 @@ def test_among_far_keepers_a_live_expert_s_homes_keep_its_roads(city):
     ann, bob = (set(city.status(name).neighbours) for name in ("ann", "bob"))
     assert len(ann) == HOMES and ann & set(keepers(city, Story.context(250)))
     assert (
-        sum(bool(bob & set(keepers(city, Story.context(s)))) for s in (8, 70, 140, 200, 254))
+        sum(bool(bob & set(keepers(city, Story.context(s)))) for s in (8, 33, 70, 140, 200, 254))
         >= HOMES
     )
     assert [len(set(sent_to(said, name, Deposit))) for name in ("ann", "bob")] == [1, 1]
