@@ -130,8 +130,11 @@ async def audit(world: Path, run: Path, options: argparse.Namespace) -> Record:
     record = Record(read_questions(world, Random(options.seed)))
     asked = Counter(question.context for question in record.questions)
     stored, contexts = read_history(world, asked)
+    roads = world / "segments.csv"
     with lab_up(world, run) as nodes:
-        devices = [Device(n, record, stored[n["device"]], contexts[n["device"]]) for n in nodes]
+        devices = [
+            Device(n, record, stored[n["device"]], contexts[n["device"]], roads) for n in nodes
+        ]
         try:
             say("asking each device what it offers")
             for first in range(0, len(devices), 10):

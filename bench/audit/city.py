@@ -75,6 +75,8 @@ class Device:
     stored: int
     contexts: set[Context]
     """Those that anyone will ask about, and of which it has ever held an observation."""
+    roads: Path
+    """The map's CSV."""
     process: subprocess.Popen | None = None
     acknowledged: list[Observation] = field(default_factory=list)
     spread: float = 0.02
@@ -90,7 +92,7 @@ class Device:
         self.settings = tomllib.loads(self.config.read_text())
         self.data = self.config.parent / self.settings["data"]
         self.today = date.fromisoformat(self.settings["today"])
-        self.free_flow_s = _free_flow_s(self.config.parent / self.settings["map"])
+        self.free_flow_s = _free_flow_s(self.roads)
         self.record.spells[self.name] = [Spell(-inf)]
         self.record.surveys[self.name] = []
         if self.row["kind"] == "phone":

@@ -105,7 +105,7 @@ def main() -> None:
     parser.add_argument("--boxes", type=int, default=20)
     parser.add_argument("--phones", type=int, default=77, help="that sleep, beside 3 that ask")
     parser.add_argument("--port", type=int, default=5000, help="the first of 3 for each device")
-    parser.add_argument("--mobile", action="store_true", help="idle radios, and NATs that forget")
+    parser.add_argument("--links", choices=["city", "mobile", "none"], default="city")
     parser.add_argument("--faketime", help="libfaketime's path: nodes get clocks hours apart")
     told = f"in this order, or seconds of calm: {' '.join(ALL)}"
     parser.add_argument("--ordeals", nargs="+", default=USUAL.split(), help=told)

@@ -89,7 +89,8 @@ class Fleet:
             lawful = self._servable(question.context, question) | self._own(question)
             check = "receipts: no more devices are pooled than may be"
             verdicts.expect(check, reply.consensus.experts <= len(lawful), (question, lawful))
-        if (nearby := reply.nearby) and nearby.node != question.device:
+        nearby = reply.nearby  # surveys are of weekdays alone
+        if nearby and nearby.days == "weekday" and nearby.node != question.device:
             context = Context(question.context.segment, nearby.hour, nearby.weather)
             held = self._name(nearby.node) in self._servable(context, question)
             verdicts.expect("receipts: what one replaced is not nearby", held, question)

@@ -59,14 +59,15 @@ class Network:
         self._spreads = dict.fromkeys(CONTEXTS, SPREAD)
         self.operator = asyncio.Lock()
         self._locks: dict[Device, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._switched, mobile = options.links != "none", options.links == "mobile"
         spawn = get_context("spawn")
         self._cuts = spawn.RawArray("b", len(self.names) ** 2)
         stations = [Station(*self._ports(name)[:2], role_of(name) != "fog") for name in self.names]
         for n, station in enumerate(stations):
-            if options.mobile and station.phone:
+            if mobile and station.phone:
                 stations[n] = station._replace(nat_s=60 if n % 5 else 20)
         self._switch = spawn.Process(
-            target=carry, args=(stations, self._cuts, options.mobile, self.random.getrandbits(32))
+            target=carry, args=(stations, self._cuts, mobile, self.random.getrandbits(32))
         )
         self._switch.start()
 
@@ -78,6 +79,11 @@ class Network:
                 if device in self.phones:
                     await self.settle(device, time.monotonic() - 60)
                     self._sleep(device)
+
+        async def join_all(devices: list[Device]) -> None:
+            async with asyncio.TaskGroup() as group:  # so that none starts after a failure
+                for device in devices:
+                    group.create_task(join(device))
 
         self.folder.mkdir(parents=True)
         roads = (f"{n},{2 * n},{2 * n + 1},{x},{y},400,30\n" for n, (x, y) in ROADS.items())
@@ -92,11 +98,11 @@ class Network:
             await asyncio.to_thread(subprocess.run, command, check=True, env=early)
         for name in first:
             self.install(name)
-        await asyncio.gather(*map(join, self.boxes))
+        await join_all(self.boxes)
         await asyncio.sleep(8)
         await self.boxes[0].client.init()
         await asyncio.to_thread(hivewise, "wait", "--config", self.boxes[0].config)
-        await asyncio.gather(*map(join, self.askers + self.phones))
+        await join_all(self.askers + self.phones)
         await asyncio.gather(*(self.settle(d, -inf) for d in self.boxes + self.askers))
 
     def set_clock(self, home: Path, offset: str) -> dict[str, str]:
@@ -123,7 +129,8 @@ class Network:
         config = home / "hivewise.toml"
         config.write_text("".join(f"{k} = {json.dumps(v)}\n" for k, v in settings.items()))
         row = {"device": name, "kind": kind, "pid": "0", "api": f"http://{HOST}:{api}"}
-        device = Device(row | {"token": token, "config": str(config)}, self.record, 0, set())
+        roads = self.folder / "segments.csv"
+        device = Device(row | {"token": token, "config": str(config)}, self.record, 0, set(), roads)
         self.record.spells[name] = [Spell(-inf, -inf)]
         device.environment = self.set_clock(home, self.random.choice(CLOCKS))
         groups = {"fog": self.boxes, "asker": self.askers, "phone": self.phones}
@@ -213,6 +220,8 @@ class Network:
 
     async def block(self, pairs: list[tuple[str, str]], seconds: float) -> None:
         """Loses what the first of each pair sends to the second."""
+        if not self._switched:
+            raise ValueError("a cut needs city or mobile links")
         self.record.count("cuts")
         number = self.names.index
         for step, wait_s in (1, seconds), (-1, 0):
@@ -225,6 +234,7 @@ class Network:
         await asyncio.gather(*(device.close() for device in self.devices))
         self._switch.kill()
 
-    def _ports(self, name: str) -> range:
+    def _ports(self, name: str) -> tuple[int, int, int]:
+        """Its own, the one by which others know it, and its API's."""
         first = self.port + 3 * self.names.index(name)
-        return range(first, first + 3)
+        return first, first + self._switched, first + 2
