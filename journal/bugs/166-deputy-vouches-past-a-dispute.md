@@ -18,6 +18,6 @@ or until the hub answers otherwise, and meanwhile gives no undisputed answer of 
 **What failed.** The first half of the fix was not enough alone. A deputy that has never heard of the dispute still
 answers from what it holds, as a full hub does.
 
-**Test.** In `tests/sim/test_deputies.py`, `test_a_deputy_passes_on_that_an_answer_is_disputed` and
-`test_a_deputy_whose_loans_are_lost_does_not_vouch_past_a_dispute_that_it_has_heard_of`. It was seen only in the
+**Test.** In `tests/sim/test_copies.py`, `test_a_volunteer_passes_on_that_an_answer_is_disputed` and
+`test_a_volunteer_whose_copies_are_often_lost_never_vouches_past_a_dispute`. It was seen only in the
 simulator.
