@@ -128,3 +128,4 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [runs](runs.md) | Every run on 1,000 processes | |
 | [gate](gate.md) | A gate for merges, and compiling only what changed | |
 | [retold-stories](retold-stories.md) | Are the fault stories as strict through the new router? | |
+| [audit-of-deposits](audit-of-deposits.md) | An audit of deposits | |

@@ -15,6 +15,7 @@ from hivewise.routing.messages import LEVEL, Carry, Deposit, Leased, Record
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.records import HELD_S
+from hivewise.routing.rule import POLL_S
 
 _KEPT: Final = 16
 _PING_S: Final = 0.9
@@ -77,7 +78,8 @@ class Carrying:
         for address, at in self._apart.get(sender.session.address, {}).items():
             if (link := hubs.get(address)) is not None and link.usable and now < at + HELD_S:
                 self._give_records(link)
-                link.send(Carry(carry.note))
+                if sender.rtt_s + link.rtt_s < POLL_S:  # or the answer would be too late to count
+                    link.send(Carry(carry.note))
 
     def answered(self, address: Address) -> None:
         now, links = self._agenda.now, self._links.all.values()
