@@ -1,75 +1,72 @@
-# What is left before the router for deposits replaces the first
+# What is left, now that the router for deposits is the only one
 
-[deposits.md](deposits.md) says what is built. These parts touch mostly different files, so they can be taken side by side.
-A seed is played by `python -m bench.deposits schedules SEED --keep DIR`, with `--sleep` from 30000 on.
-Unless it says *traced*, a cause is read from the schedule's faults and the time of its first breach.
+## `.ci/run` fails
 
-## 1. Late receipts (`rule.py`, `pki/hublist.py`, `lab/check/receipts.py`)
+On `cc33b2c6`, 33 of its 1,600 schedules fail. `python -m bench.schedules SEED` plays one. None is traced.
 
-They fail one schedule in seven. Of the 25 among 172:
+| Breach | Seeds |
+| --- | --- |
+| Late receipts, in the larger cities | 20009 20039 20049 20459 20499 20518 20579 20679 20698 20708 20769 20809 20819 20948 20979 20998 21048 21049 21068 21089 21109 21169 21239 21329 21429 21549 21579 |
+| Late receipts, in others | 20385 20862 21007 21422 |
+| A late start | 21469 |
+| An unpublished confidence | 21131 |
 
-| Count | When | What is needed |
-| ---: | --- | --- |
-| 15 | After a box was added or retired (20056, 20076) | Two thirds are counted on every list in use, and the checker counts on the newest. So a retired box is missing for 31 days, unless it is said to be switched off: **retire over a third, and receipts stop for a month.** Let a retired box that still runs go on voting. |
-| 7 | Hubs are blocked from each other (20041) | The phone reaches two thirds of them, but no hub does. Either the phone gathers the receipt from several sides, or the promise must ask that the hubs reach each other. |
-| 3 | Heavy loss, or starved boxes (20064) | Probably limits, like known issues 85 and 87. |
+In the first row each example is a box's own record, nearly always 53 to 84 s in, which is about when it is first renewed.
+On `12588fc8`, 3 of the 1,374 schedules with up to 40 boxes failed, and earlier samples of larger ones were nearly clean.
+The guess is that [the savings for strained hubs](triggers.md), which came later, hold renewals up. They made `bench.triggers` pass, so run both after any change.
 
-40055 has two more, 10 s after a heal.
+- `test_a_slow_keeper_is_waited_for_as_long_as_it_has_lately_taken[1-live]` counts 9 stores and 10 replies.
+- `test_a_hub_that_wakes_from_a_pause_strands_nobody_and_forwards_nothing_stale` sometimes loses a phone in the short pause.
+- `60e58c41` dropped that same check from `test_short_pauses.py`, and should be undone. One phone that was traced there had been advised to move before the pause.
 
-## 2. Changes and sides (`phone/`, `lab/check/news.py`)
+## Not yet met
 
-- A phone that reaches two sides deposits on both, but asks only one. Traced: 20157 with `--deposit-s 0` has a poor stable period. Asking both needs `Attempt`, as second tries do.
-- `outdated_pool` and `outdated_deposit` fire where a phone changed while cut off from the hub that answers (20152, 20191, 40050, 40067). The checker asks whether the *asker* could reach the phone. Trace each, and mend whichever is wrong.
-- 40090 has a missing label, after both boxes lost 60% of their packets for 14 s.
-- An idle phone learns only at its next check-in, up to a minute on, that its side has no keeper. A period is stable after 15 s.
-- Schedules need erases and `save`/`restore` of observations. Then run all 1,600, and 3,000 fresh ones, both ways.
+| What | State |
+| --- | --- |
+| Schedules with `--deposit-s 0` and `--sleep` | Only some hundreds were played, and CI has none. 60176 (live) and 41126 (sleep) fail. |
+| `stadium` on 1,000 processes | 97.1 to 99.97% at `cc7a1dc7`, against 99.5 to 99.95%. The loss is in the first 3 s, as resting phones resume. The mend was only simulated. |
+| `weak-hubs` | One real run had two missing labels, with a likely cause mended since. On one simulated seed of five, phones keep asking a full volunteer. |
+| `no-fog`, with 1,000 phones | 99.67% against 99.77% |
+| Losing 30% of busy boxes | 97.0% in the worst 5 s. Entries that took the dead boxes' phones say `busy`. |
+| The end of a surge | Back in 32 s, since questions to dismissed volunteers time out |
+| A road that takes 1.5 times as long | [Three newer riders](news.md) dispute it in only 55% of cases. |
+| A changed map with no edition | Deposits are dropped, and their loss has no label. |
 
-## 3. News against sleepers (`model/consensus.py`, `hub/table.py`)
+## Known and not mended
 
-**Three newer riders do not get a surer sleeper labelled on a busy road.** Traced: in `asleep-news` the twelve most asked roads keep their old times, unlabelled.
-On the first, the witnesses are three of 41 experts. Age is published only in periods of 14 days, so nothing says that they are newer.
-Against a lone sleeper they do win. A keeper could note when a record's figures last changed, but that time, on a disk, could join aliases.
+- After a cut, a hub's stream waits out its back-off, and can miss a short contact.
+- Two deposits of 4 MB toward a paused keeper end the hubs' link, since a batch is bounded by items and not by bytes.
+- A longer or rounded export of a ride counts as another ride. Three copies are enough to publish it.
+- `Route` is neither sent nor taken, the list has 8,192 seats, and nothing reads `Host.memory_age_s`.
+- docs/learning.md has the first router's figures. The ablations below have yet to replace them.
 
-## 4. What a record still lacks (`depositing.py`, `model/publishing.py`)
+## Ablations
 
-- **A restored phone does not withdraw** from zones in which it first deposited after the backup. It cannot know them. They stand until their lease ends.
-- `Record.coming` is neither filled nor read, so a sleeper's answers do not change at midnight.
-- `Record.edition`, `Question.edition` and `Question.day` are not read. A deposit that was dated by an old calendar is served with no label.
-- A reply does not wait for its hub's greeting, as it does in the first router.
-- `bench/privacy` has not been run on this router, nor any world with `--hold-back`. A phone renews all its records at once.
+`python -m bench.ablations`, simulated with 400 devices, one run each, before the last savings for strained hubs.
 
-## 5. Tables that cannot become whole (`hub/tables.py`, the authority)
-
-Each of these labels for three days, and serves only phones that run. One signed statement by the operator, that some zones' past is void, would end them all.
-
-- Half of a zone's disks are lost while no keeper is whole.
-- `init` is never called, or is called before a third of the boxes are linked.
-- All of a zone's keepers are replaced at once.
-- The register changes, as when an unpublished map is edited.
-
-Hubs tell of such tables in 64 bits, which a long list can fill. `Keepers.kept_since` cannot see a box that was added and struck off unseen.
-
-## 6. Size and load (`hub/tables.py`, `hub/intake.py`, `calls.py`)
-
-- Keepers hold every record. Sift them with `worth_keeping`, and keep the rest as confidences alone, which `Record.offers` can already carry.
-- A hub hashes every revoked key for every zone that it keeps, at each start.
-- Phones are not paced or throttled, and nothing replaces deputies. `stadium`, `weak-hubs` and `bench.triggers` have not been run. 30037 fails after a surge.
-- `Attempt`, `Ping`, `Route` and `Copy` have their bytes, but nobody sends or takes them. The router does not use `Endpoint.ask`.
-- A phone pings every missing hub of its roster while it is asking. The first router spares that on long lists.
-
-## 7. Asking live, and networks with no box (`hub/live.py`, `hub/advice.py`)
-
-`no-fog` is at 99.64% against 99.82%. A keeper that has no link to the expert could pass the question to a fellow that has.
-Listed phones that are absent or weak are not replaced by volunteers. Live records are renewed whole, each minute.
-
-## 8. The switch
-
-[deposits-on-real-nodes.md](deposits-on-real-nodes.md) has the node's side.
-
-- Move out what this router uses of the first, and delete the rest. It uses `interface`, `params`, `neighbour`, `neighbours`, `ring`, `pressure`, `recent`, `rosters`, `revisions` and most of `hub/membership`.
-  It also uses `calls.is_sound`, `next_hop.load_of` and `Adviser.roster`.
-- `Mesh` still runs the old `HubTrust`, for `born_at`, for `steady` in heartbeats, and to decide when to search. Give it `Hearing`. It must then search below two thirds, and link to seven neighbours on each side of the ring.
-- Freeze `Hello`, `Goodbye`, `Revoked`, `Member` and `Roster`, with sample bytes. Lift the cap on `Estimate.turns`. Until the release, `tests/deposits/wire.json` may still be made anew.
-- The two floors, `LEAST_TO_ASK` and `LEAST_TO_OFFER`, are constants. They belong in the edition.
-- Tell the stories of `tests/sim` and `tests/known` through this router, and port `bench.mutations`, the ablations and the console. `entries()` gives aliases, not names.
-- Write the manual.
+| Scenario | Variant | Good, % | Worst 5 s | p50 / p99, ms | Hops | Broken |
+| --- | --- | ---: | ---: | ---: | ---: | --- |
+| `blackout` | no-delay | 97.51 | 85.6 | 57 / 367 | 1.61 |  |
+| `blackout` | no-feedback | 97.12 | 85.0 | 57 / 367 | 1.60 |  |
+| `blackout` | no-loss | 97.60 | 85.7 | 56 / 367 | 1.62 |  |
+| `blackout` | no-silence | 97.01 | 85.0 | 57 / 367 | 1.60 |  |
+| `blackout` | one-try | 96.22 | 85.5 | 52 / 367 | 1.58 |  |
+| `blackout` | one-try+no-feedback | 91.57 | 45.8 | 53 / 367 | 1.49 |  |
+| `blackout` | shipped | 97.51 | 85.6 | 56 / 367 | 1.61 |  |
+| `rush-hour` | live | 99.95 | 99.9 | 93 / 181 | 2.29 |  |
+| `rush-hour` | live+lease-0 | 98.56 | 98.2 | 104 / 193 | 2.96 |  |
+| `rush-hour` | live+random-homes | 100.00 | 100.0 | 93 / 183 | 2.38 |  |
+| `rush-hour` | random-homes | 100.00 | 100.0 | 53 / 126 | 1.72 |  |
+| `rush-hour` | shipped | 100.00 | 100.0 | 52 / 125 | 1.64 |  |
+| `rush-hour` | sick-hubs+no-delay | 98.79 | 94.8 | 53 / 353 | 1.66 |  |
+| `rush-hour` | sick-hubs+no-feedback | 94.70 | 82.1 | 53 / 367 | 1.70 |  |
+| `rush-hour` | sick-hubs+no-loss | 95.33 | 85.0 | 53 / 367 | 1.65 |  |
+| `rush-hour` | sick-hubs+no-silence | 98.80 | 95.1 | 53 / 348 | 1.68 |  |
+| `rush-hour` | sick-hubs+one-try | 95.39 | 85.4 | 53 / 367 | 1.63 |  |
+| `rush-hour` | sick-hubs+one-try+no-feedback | 93.76 | 80.3 | 53 / 367 | 1.63 |  |
+| `rush-hour` | sick-hubs+shipped | 98.85 | 94.9 | 53 / 344 | 1.66 |  |
+| `storm` | shipped | 100.00 | 100.0 | 52 / 123 | 1.65 |  |
+| `storm` | stale-summaries | 62.07 | 32.4 | 52 / 124 | 1.66 | one_reply, quality |
+| `weak-hubs` | no-copies | 21.66 | 19.9 | 0 / 99 | 0.55 |  |
+| `weak-hubs` | no-load | 94.16 | 67.7 | 74 / 140 | 1.11 |  |
+| `weak-hubs` | shipped | 96.04 | 75.9 | 75 / 139 | 1.12 |  |
