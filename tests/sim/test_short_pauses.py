@@ -5,10 +5,12 @@ import pytest
 from tests.sim.town import both_ways, town
 
 
-@pytest.mark.parametrize("seed", [1, 17, 20])
+@pytest.mark.parametrize("seed", [1, 7, 17, 20, 26])
 @both_ways
 def test_after_a_short_pause_phones_keep_their_home_and_are_served_at_once(seed, deposit_s):
-    """On these seeds the hub is absent for a moment, or has swallowed a phone's whole trip."""
+    """On these seeds the hub is absent for a moment, or has swallowed a phone's whole trip. Or a
+    phone has just moved, or the spare advises it to.
+    """
     story = town(fog=2, phones=8, seed=seed, links="none", lease_s=0, deposit_s=deposit_s)
     story.run(story.random.random() * 2)
     linked = story.status("f0").neighbours
@@ -23,8 +25,7 @@ def test_after_a_short_pause_phones_keep_their_home_and_are_served_at_once(seed,
     story.run(1.9)
     story.resume("f0")
     story.run(1)
-    # A phone that deposits may move to the spare that answered, which hides none of its answers.
-    assert deposit_s or set(story.status("f0").neighbours) >= set(linked)
+    assert set(story.status("f0").neighbours) >= set(linked)
     for name in linked:
         asked = trip(name)
         story.run(0.05)

@@ -8,6 +8,7 @@ deadline. A phone then has enough homes to keep every zone between them.
 from bisect import bisect_left
 from functools import partial
 from itertools import groupby, product
+from math import inf
 from typing import Final
 from zlib import crc32
 
@@ -18,7 +19,7 @@ from hivewise.routing.hub.membership.volunteers import is_relieved
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
 from hivewise.routing.next_hop import FILLING, FULL, load_of
-from hivewise.routing.params import HOMES
+from hivewise.routing.params import HOMES, PRESENT_S
 from hivewise.routing.pressure import STRAINED
 from hivewise.routing.records import MOST_HOMES
 
@@ -40,6 +41,8 @@ class Advice:
     def is_due(self) -> bool:
         """Whether to advise a phone that has not asked. Each move costs a handshake."""
         mesh = self._mesh
+        if self._host.agenda.listened_s(-inf) < PRESENT_S:  # what it knows of the others is stale
+            return False
         if self._host.agenda.behind:
             return self._host.random.random() < 4 * _UNASKED and bool(self._lighter(mesh.seat))
         young = mesh.is_young(mesh.seat)  # then it may know few others, unless all are new

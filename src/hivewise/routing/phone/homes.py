@@ -195,6 +195,10 @@ class Homes:
         coming = unviewed or bool(self._links.endpoint.dialling - self.search.aside)
         return coming and self._agenda.now < self._moved_at + _MOVE_S
 
+    def is_half_moved(self, live: bool) -> bool:
+        """Whether it has its old home beside the new. If it rested now, it would stay so."""
+        return not live and self._agenda.now < self._moved_at + GRACE_S and len(self.usable()) > 1
+
     # Upkeep
 
     def linked(self, link: Neighbour) -> None:
@@ -232,27 +236,27 @@ class Homes:
             self.search.end()  # a standby that has yet to greet may be no hub
         if len(only) == 1 and only[0].link.fault > _FAULTY and self.has_room():
             self._take_a_spare()
-        kept, sides, next_at = self.kept(live), self.sides(), inf
-        steady = bool(kept) and kept[0].view is not None and kept[0].view.steady
-        too_few = live and steady and len(only) <= HOMES
-        for home in self._proper():
-            link = home.link
+        self._leave_needless(live)
+        sides, next_at = self.sides(), inf
+        for home in [home for home in self._proper() if home.link.usable]:
             every_s = _FRESH_S if home.lost_a_view else period_s if home in sides else others_s
+            if now >= home.checked_at + every_s:
+                self.check_in(home, live)
+            next_at = min(next_at, home.checked_at + every_s)
+        return min(next_at, now + period_s)
+
+    def _leave_needless(self, live: bool) -> None:
+        now, kept = self._agenda.now, self.kept(live)
+        steady = bool(kept) and kept[0].view is not None and kept[0].view.steady
+        too_few = live and steady and len(self.usable()) <= HOMES
+        for home in self._proper() if kept else ():
+            link = home.link
             needless = home.view is not None and home not in kept and link.usable and not too_few
             needless &= link.session.address not in self._wanted(live)
             needless &= not live or now > self._moved_at + PRESENT_S  # keepers still ask through it
             in_use = link.calls or (link.usable and self.carrying.needs(link.session.address))
-            if (
-                kept
-                and not in_use
-                and (needless or link.silent_s > (PRESENT_S if live else _STALL_S))
-            ):
+            if not in_use and (needless or link.silent_s > (PRESENT_S if live else _STALL_S)):
                 self._links.close(link)
-            elif link.usable:
-                if now >= home.checked_at + every_s:
-                    self.check_in(home, live)
-                next_at = min(next_at, home.checked_at + every_s)
-        return min(next_at, now + period_s)
 
     def _take_a_spare(self) -> bool:
         """One that has just answered becomes a home."""
@@ -313,7 +317,7 @@ class Homes:
             self._roster_sum = crc32(view.roster)
             unheard = sum([1 << seat for seat in view.absent])
             self.search.roster = better_roster(view.roster, self.search.roster, unheard)
-        if view.homes:
+        if view.homes and (live or self._may_advise(home)):
             if live and view.homes == self.advised:
                 self._make_up_homes(view)
             if self.advised and self.advised != view.homes[:MOST_HOMES]:
@@ -334,6 +338,13 @@ class Homes:
         self._parts.depositing.refresh(view.needy)
         if old is None or _reach(old) != _reach(view):
             self._parts.depositing.hubs_changed(view.needy)
+
+    def _may_advise(self, adviser: Home) -> bool:
+        """While its entry is fit, only that moves it. Other hubs shun one that has just paused."""
+        entry = next((home for link, home in self.all.items() if self.is_entry(link)), adviser)
+        if entry is adviser or entry.view is None:
+            return True
+        return not entry.view.steady if entry.link.usable else entry.link.silent_s > PRESENT_S
 
     def _make_up_homes(self, view: View) -> None:
         """It has had this advice before, so it may be blocked from those hubs. Any will do."""

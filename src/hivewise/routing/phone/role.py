@@ -226,7 +226,7 @@ class Phone:
         if now > max(self._check_in_at + _TRYING_S, self._called_at + GRACE_S):
             self._check_in_at = now + _CHECK_IN_S
         watchful = now <= self._where.active_until or bool(depositing.unsettled) or not self.joined
-        watchful |= not self.knows_the_hubs
+        watchful |= not self.knows_the_hubs or homes.is_half_moved(self._live)
         if now < depositing.changed_at + GRACE_S:  # a hub that its home misses may be a second side
             watchful |= any(home.view and home.view.absent for home in homes.usable())
         next_at = min(self._check_in_at, depositing.due_at)
@@ -375,7 +375,8 @@ class Phone:
 
     @property
     def settled(self) -> bool:
-        return not (self._parts.links.endpoint.dialling or self._lacks_spares())
+        moving = self._parts.links.endpoint.dialling or self.homes.is_half_moved(self._live)
+        return not (moving or self._lacks_spares())
 
     @property
     def labelling(self) -> bool:
