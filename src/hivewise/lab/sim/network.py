@@ -24,6 +24,7 @@ from hivewise.node.runtime.reactor import TICK_S
 from hivewise.pki.hublist import KnownList
 from hivewise.pki.seating import LISTED_RELAYS
 from hivewise.routing.interface import Host, Router, RouterFactory, Settings, Shelf, Status
+from hivewise.routing.peer import Peer
 
 GOODBYE_S: Final = 0.3
 SOCKET_PACKETS: Final = 256
@@ -214,6 +215,8 @@ class Network(Medium):
         if device.processor is not None:
             device.processor.begin(self.now)
         device.router = (router or self._router)(host)
+        if isinstance(device.router, Peer):
+            device.router.parts.double_checks = True
         self._set_alarm(device)
 
     def kill(self, device: Device) -> None:

@@ -5,6 +5,7 @@ and its answer may then be repeated for a second. After that it still serves as 
 consensus, until the expert's record says that something has changed.
 """
 
+from collections.abc import Callable
 from functools import cache, partial
 from itertools import takewhile
 from math import inf
@@ -22,11 +23,12 @@ from hivewise.model.news import Verdict, judge
 from hivewise.routing.asking import Expert
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.live import Live
+from hivewise.routing.hub.made import Basis, LiveExpert
 from hivewise.routing.hub.query import Query
 from hivewise.routing.hub.table import Offer, Table
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.interface import Answer, Host
-from hivewise.routing.messages import Reply
+from hivewise.routing.messages import Reply, Witnesses
 from hivewise.routing.params import GRACE_S, LEASE_S, OPINION_S
 from hivewise.routing.records import confidence_of, is_near, is_of_its_day
 from hivewise.routing.rule import Hearing
@@ -82,12 +84,15 @@ class Consulting:
     ) -> None:
         self._host, self._agenda, self._hearing = host, host.agenda, hearing
         self._tables, self._live, self._expert = tables, live, expert
+        self.on_made: Callable[[Query, Table, Reply, Basis], None] | None = None
         live.on_news = self.consult
 
     def consult(self, query: Query) -> None:
         """Finishes it, or has this called again when an expert answers or is overdue."""
         table = self._tables.kept(query.zone)
         cancel(query.timer)
+        usual = query.timer is None and not query.known and self._agenda.now < query.deadline
+        query.basis = Basis() if usual else None
         if table is None:
             query.finish(Reply(0, reason="catching_up"))
         while table is not None and query.is_open:
@@ -99,8 +104,15 @@ class Consulting:
                 query.refused.nearby = query.target & SLOT_MASK, reply.answer, disputed
                 query.refused.consensus = reply.consensus
             if reply.answer is not None or not self._turn_nearby(query, table):
-                query.finish(query.refused or reply)
+                self._finish(query, table, query.refused or reply)
             query.refused = query.refused or reply
+
+    def _finish(self, query: Query, table: Table, reply: Reply) -> None:
+        if query.asked or query.aside or not table.standing.is_whole(self._agenda.now):
+            query.basis = None
+        if query.basis is not None and (on_made := self.on_made) is not None:
+            on_made(query, table, reply, query.basis)
+        query.finish(reply)
 
     def _turn_nearby(self, query: Query, table: Table) -> bool:
         """To the next nearest slot of the same road that anybody offers."""
@@ -118,6 +130,7 @@ class Consulting:
         context, exit = query.target, query.question.exit
         voices, unheard, best = self._gather(table, context, query)
         have = voices[0].confidence if voices else 0
+        self._note_basis(query, table, unheard, have)
         if unheard:
             again_at = self._ask_better(query, unheard, have)
             if self._waits(query, min(again_at, self._ask_opinions(query, table, unheard))):
@@ -127,6 +140,7 @@ class Consulting:
             verdict = self._judge(table, context, exit, voices)
             ahead = takewhile(lambda one: not one.fresh, [voices[n] for n in verdict.winners])
             due = [one.offer for one in ahead if one.offer is not None]
+            query.basis = None if due else query.basis
             if due and self._waits(query, self._ask_better(query, due, 0)):
                 return None
             if len(due) == len(verdict.winners) and self._agenda.now >= query.deadline:
@@ -135,11 +149,37 @@ class Consulting:
             if (observer := self._host.observer) is not None:
                 behind = [voices[place].answer for place in verdict.behind]
                 observer.pooled(query.app_id, query.zone, behind)
+                if query.basis is not None:
+                    query.basis.pooled = behind
         shortfall = query.shortfall if self._agenda.now < query.deadline else "timeout"
-        _label(reply, have, shortfall, self._vouches(query, table))
+        vouches = self._vouches(query, table)
+        _label(reply, have, shortfall, vouches)
+        if query.basis is not None:
+            query.basis.vouched = vouches
         query.note("", have / 1000, f"replies: {reply.reason or 'vouched for'}")
         # A busy expert may stay so, and then a retry is better than a poor answer.
         return Reply(0, reason="busy", best=best) if reply.reason == "busy" else reply
+
+    def _note_basis(self, query: Query, table: Table, unheard: list[Offer], have: int) -> None:
+        """A reply has no basis if the next question might have to ask some live expert."""
+        basis, context = query.basis, query.target
+        if basis is None:
+            return
+        basis.own.append((context, self._expert.answer(context)))
+        panel = table.rows[context].panel(query.question.exit) if unheard else unheard
+        for offer in table.ranking(context, self._agenda.now):
+            if not offer.deposited and offer.node != query.name:
+                expert = LiveExpert(offer, offer not in unheard, self._stands(table, offer))
+                basis.live.append(expert)
+                wanted = have < _TIE * offer.confidence or (offer in panel and not expert.stands)
+                if offer.node in query.path or (wanted and not expert.fresh):
+                    query.basis = None
+
+    def is_as_it_was(self, table: Table, expert: LiveExpert) -> bool:
+        offer = expert.offer
+        if offer.answer is not expert.answer or self._is_fresh(None, offer) != expert.fresh:
+            return False
+        return expert.fresh or self._stands(table, offer) == expert.stands
 
     def ready(
         self, table: Table, context: Context, exit: int | None = None
@@ -310,19 +350,30 @@ class Consulting:
             # Its true age would be the same under each of the phone's aliases.
             reply.deposited, reply.age_ms = True, in_ms(settings.deposit_s)
         elif offer is not None and (query is None or offer not in query.asked):
-            age_s = self._agenda.now - offer.asked_at
-            reply.age_ms = max(in_ms(age_s), 1)
-            age_s = min(age_s, self._agenda.now - offer.held.renewed_at)
-            if query is not None and 0 < _RENEW_FROM * settings.lease_s < age_s:
+            reply.age_ms = self.age_ms(offer)
+            if query is not None and query.basis is not None:
+                query.basis.winner = offer
+            if query is not None and self.is_due(offer):
                 offer.held.renewed_at = self._agenda.now
                 self._fetch_aside(query, offer)
 
+    def age_ms(self, offer: Offer) -> int:
+        return max(in_ms(self._agenda.now - offer.asked_at), 1)
+
+    def is_due(self, offer: Offer) -> bool:
+        """Whether to ask again for a live answer that is being repeated."""
+        age_s = self._agenda.now - max(offer.asked_at, offer.held.renewed_at)
+        return 0 < _RENEW_FROM * self._host.settings.lease_s < age_s
+
     def _vouches(self, query: Query, table: Table) -> bool:
-        now, hearing = self._agenda.now, self._hearing
         if not is_of_its_day(self._host.calendar(), query.question.slot, query.question.day):
             return False
-        for seat, since_ms, until_ms in query.question.witnesses:
+        return self.vouches(table, query.relays, query.question.witnesses)
+
+    def vouches(self, table: Table, relays: list[int], witnesses: Witnesses) -> bool:
+        now, hearing = self._agenda.now, self._hearing
+        for seat, since_ms, until_ms in witnesses:
             if not hearing.was_with(seat, now - since_ms / 1000, now - until_ms / 1000, now):
                 return False
-        relayed = all(hearing.has_been_with(seat, now) for seat in query.relays)
+        relayed = all(hearing.has_been_with(seat, now) for seat in relays)
         return relayed and table.standing.vouches(hearing, now)

@@ -5,16 +5,38 @@ from collections.abc import Callable
 from hivewise.links.agenda import Timer, cancel
 from hivewise.model.context import context_of
 from hivewise.routing.claims import may_ask_phones
+from hivewise.routing.hub.made import Basis
 from hivewise.routing.hub.messages import Passed
 from hivewise.routing.hub.table import Offer
 from hivewise.routing.interface import MAX_HOP_LIMIT, Step
 from hivewise.routing.messages import Claim, Reply
 
 
+class Judged:
+    """Counts the replies that a hub has made."""
+
+    def __init__(self) -> None:
+        self.vouched = self.degraded = self.unknown = self.failed = 0
+
+    def count(self, reply: Reply) -> None:
+        if not reply.reason:
+            self.vouched += 1
+        elif reply.answer is not None:
+            self.degraded += 1
+        elif reply.reason == "unknown":
+            self.unknown += 1
+        else:
+            self.failed += 1
+
+    def report(self, counters: dict[str, int]) -> None:
+        counters["judged_vouched"], counters["judged_degraded"] = self.vouched, self.degraded
+        counters["judged_unknown"], counters["judged_failed"] = self.unknown, self.failed
+
+
 class Query:
     def __init__(
         self, passed: Passed, zone: int, name: str, seat: int, deadline: float,
-        done: Callable[[Reply], None], judged: dict[str, int],
+        done: Callable[[Reply], None], judged: Judged,
     ) -> None:  # fmt: skip
         """`name` and `seat` are this hub's, and `judged` counts the replies that it makes."""
         question = self.question = passed.question
@@ -41,6 +63,8 @@ class Query:
         self.refused: Reply | None = None
         """What came of its own context, once it has turned to a nearby one."""
         self.steps: list[Step] | None = [] if question.explain else None
+        self.basis: Basis | None = None
+        """Set at its keeper, for as long as its reply would do for other questions too."""
         self.timer: Timer | None = None
         self._done: Callable[[Reply], None] | None = done
         self._judged = judged
@@ -58,11 +82,8 @@ class Query:
             self.steps.append(Step(self.name, chose, expected, why))
 
     def finish(self, reply: Reply) -> None:
-        if reply.answer is None:
-            quality = "judged_unknown" if reply.reason == "unknown" else "judged_failed"
-        else:
-            quality = "judged_degraded" if reply.reason else "judged_vouched"
-        self._judged[quality] += self.is_open
+        if self.is_open:
+            self._judged.count(reply)
         reply.expert = self.expert if reply.reason == "expert_lost" else ""
         self.pass_back(reply)
 

@@ -1,6 +1,7 @@
 """A node while it is a hub: its parts, the messages that go to each, and the tick.
 
 serving.py, consulting.py, live.py    a question: to a keeper, at the keeper, to a live expert
+ready.py, made.py                     the replies that a keeper has made, to give again
 riders.py, intake.py                  phones' check-ins, and their deposits
 tables.py, merging.py                 what it keeps, and how it catches up
 timing.py                             roads' present times, from boxes to keepers
@@ -27,6 +28,8 @@ from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
 from hivewise.routing.hub.membership.versions import Versions, hubs_before_upgrade
 from hivewise.routing.hub.membership.volunteers import Volunteers
 from hivewise.routing.hub.merging import Merging
+from hivewise.routing.hub.query import Judged
+from hivewise.routing.hub.ready import Ready
 from hivewise.routing.hub.riders import Riders
 from hivewise.routing.hub.serving import Serving
 from hivewise.routing.hub.tables import Tables
@@ -65,7 +68,10 @@ class Hub:
         self._live = live = Live(host, mesh, tables, ways, calls, answering)
         consulting = Consulting(host, hearing, tables, live, expert)
         self._timing = timing = Timing(host, mesh, keepers, ways)
-        self._serving = Serving(host, mesh, tables, ways, calls, visits, consulting, expert, timing)
+        ready = Ready(parts, tables, consulting, Judged())
+        self._serving = Serving(
+            host, mesh, tables, ways, calls, visits, consulting, expert, timing, ready
+        )
         self._riders = Riders(host, links, mesh, keepers, hearing, tables, ways, intake, live)
         self.copies = HubCopies(
             parts, mesh, keepers, hearing, tables, ways, live, consulting, self._serving, answering
@@ -185,7 +191,9 @@ class Hub:
         gauges["direct_links"] = len(self._ways.direct)
         gauges["other_protocols"] = self._versions.others()
         counters["forwards"] = self._serving.forwards
-        counters |= self._serving.judged
+        counters["forwards_corrected"] = self._serving.forwards_corrected
+        counters["ready_replies"] = self._serving.ready.hits
+        self._serving.judged.report(counters)
         counters["asks_direct"] = self._live.asks_direct
         counters["asks_via_home"] = self._live.asks_via_home
 

@@ -4,7 +4,9 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Final
 
-from hivewise.model.context import SLOTS
+from msgspec.structs import replace
+
+from hivewise.model.context import SLOTS, context_of
 from hivewise.routing.asking import Expert
 from hivewise.routing.calls import Calls, refusal
 from hivewise.routing.claims import TAKEN
@@ -12,6 +14,7 @@ from hivewise.routing.hub.consulting import Consulting
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import Passed
 from hivewise.routing.hub.query import Query
+from hivewise.routing.hub.ready import Ready
 from hivewise.routing.hub.table import Table
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.timing import Timing
@@ -37,17 +40,17 @@ _STEP_S: Final = 0.015
 class Serving:
     def __init__(
         self, host: Host, mesh: Mesh, tables: Tables, ways: Ways, calls: Calls, visits: Visits,
-        consulting: Consulting, expert: Expert, timing: Timing,
+        consulting: Consulting, expert: Expert, timing: Timing, ready: Ready,
     ) -> None:  # fmt: skip
         self._host, self._agenda, self._mesh, self._tables = host, host.agenda, mesh, tables
         self._ways, self._calls, self._visits = ways, calls, visits
         self._consulting, self._expert, self.timing = consulting, expert, timing
         self._register = register_of(host.city)
-        self.forwards = 0
+        self.forwards = self.forwards_corrected = 0
+        """The second counts those to another keeper than the list alone would give."""
         self.follow_up: Callable[[Query, Reply], None] = lambda query, reply: query.pass_back(reply)
         self.from_copy: Callable[[Query], Reply | None] = lambda query: None
-        self.judged = {f"judged_{one}": 0 for one in ("vouched", "degraded", "unknown", "failed")}
-        self.judged["forwards_corrected"] = 0  # to another keeper than the list alone would give
+        self.ready, self.judged = ready, ready.judged
         calls.claims.judge_later_try = self._judge_later_try
 
     # This hub's own questions
@@ -119,6 +122,17 @@ class Serving:
             return
         if zone in self.timing.zones:
             done = partial(self.timing.add_now, zone, question, done)
+        if not (passed.known or question.explain) and self._agenda.now < deadline:
+            ready = self.ready.zone(zone, passed.seats, question.witnesses, passed.path)
+            context, app_id = (
+                context_of(question.segment, question.slot),
+                question.id ^ question.salt,
+            )
+            made = (
+                None if ready is None else ready.reply(context, question.exit, question.day, app_id)
+            )
+            if made is not None:
+                return done(replace(made.reply, reached=[]))
         passed.known = [answer for answer in passed.known if is_sound(answer)]
         query = Query(passed, zone, self._expert.name_in(zone), own, deadline, done, self.judged)
         table, chosen = self._tables.kept(zone), bool(passed.seats) and passed.to == own
@@ -199,7 +213,7 @@ class Serving:
         ways, zone = self._ways, query.zone
         ways.want_direct(to)
         self.forwards += 1
-        self.judged["forwards_corrected"] += to != ways.reserved(zone, self._mesh.seat)
+        self.forwards_corrected += to != ways.reserved(zone, self._mesh.seat)
         direct = link is ways.link_to(to)
         query.note(link.public(zone), 1.0, "keeps the zone" if direct else "leads to a keeper")
         question, own = query.question, self._expert.answer(query.context)

@@ -12,11 +12,13 @@ from msgspec.structs import replace
 
 from hivewise.model.calendar import Calendar, digest_until
 from hivewise.model.choosing import MOST_POOLED, outline, worth_hearing, worth_keeping
+from hivewise.model.citymap import CityMap
 from hivewise.model.context import SLOTS, Context, context_of
 from hivewise.model.estimate import MOST_TURNS, Estimate
 from hivewise.model.news import Verdict
 from hivewise.model.rounding import PERIOD_DAYS
 from hivewise.routing.clock import AGREED_S
+from hivewise.routing.hub.made import Made
 from hivewise.routing.interface import Answer
 from hivewise.routing.messages import Item, Offered, Record
 from hivewise.routing.records import confidence_of, is_sound
@@ -118,6 +120,7 @@ _NO_OFFERS: Final[list[Offer]] = []
 _NO_PANELS: Final[dict[int | None, list[Offer]]] = {}
 _NO_ANSWERS: Final[list[Answer]] = []
 _NO_VERDICTS: Final[dict[int | None, Verdict]] = {}
+_NONE_HELD: Final[list[Held]] = []
 
 
 class Row:
@@ -178,6 +181,9 @@ class Table:
         """The seals of revoked keys."""
         self.generation = 0
         """It rises whenever a record's answers come, go or change."""
+        self.ready: dict[Context, Made] = {}
+        """The replies that have been made in this generation."""
+        self._city: CityMap | None = None
         self._due: list[tuple[float, str]] = []
         """When each record lapses, or reaches a midnight."""
         self._crowded: list[Context] = []
@@ -206,6 +212,16 @@ class Table:
             heappush(self._due, (until - left_ms / 1000, record.node))
         return held
 
+    def _next_generation(self) -> None:
+        self.generation += 1
+        self.ready.clear()
+
+    def serve_by(self, city: CityMap) -> None:
+        """A reply names its edition, and weighs the answers by the road that this describes."""
+        if city is not self._city:
+            self._city = city
+            self.ready.clear()
+
     def _says_the_same(self, held: Held, record: Record) -> bool:
         old = held.record
         alike = old.digest == record.digest and held.outdated == self._is_outdated(record)
@@ -219,7 +235,7 @@ class Table:
     def _index(self, held: Held) -> None:
         record = held.record
         held.outdated = self._is_outdated(record)
-        self.generation += 1
+        self._next_generation()
         for item in record.items:
             answer = Answer(record.node, item.version, item.estimate, held.outdated)
             if is_sound(answer) and len(item.estimate.turns) <= MOST_TURNS:
@@ -254,7 +270,7 @@ class Table:
         for one in sifted:
             self.rows[_context(one)].count_sifted(one.confidence, -1)
         left, held.contexts = [*held.contexts, *[_context(one) for one in sifted]], []
-        self.generation += 1
+        self._next_generation()
         return left
 
     def _prune(self, contexts: list[Context]) -> None:
@@ -285,6 +301,8 @@ class Table:
 
     def lapsed(self, now: float) -> list[Held]:
         """Call it before each use. It also passes midnights, and sifts the rows that have grown."""
+        if not (self._crowded or self._half_sifted or (self._due and self._due[0][0] <= now)):
+            return _NONE_HELD
         found: dict[str, Held] = {}
         while self._due and self._due[0][0] <= now:
             held = self.held.get(heappop(self._due)[1])
@@ -333,6 +351,7 @@ class Table:
             held.record = replace(held.record, items=items, offers=bare)
             held.contexts = [c for c in held.contexts if held.record.node in self.rows[c].offers]
             self._resifted[held.record.node] = held
+        self.ready.clear()
         self._half_sifted.update([] if whole else self._crowded)
         self._crowded = []
 
