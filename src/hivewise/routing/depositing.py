@@ -35,6 +35,8 @@ _APART_S: Final = 30.0
 """Between resends on a side that can give no receipt, once its keepers have the record."""
 _REFRESH_S: Final = 55.0
 """Between renewals of live offers, and of deposits where no keeper's table is whole."""
+_LEAST_SHARE: Final = 0.8
+"""Of the lease, for which a record lasts."""
 _LONGEST_WAIT_S: Final = 3600.0
 """After a refusal, which only an upgrade is likely to end."""
 _HIGHEST: Final = 1 << 61
@@ -56,7 +58,7 @@ class Own:
     def __init__(self, key: bytes, zone: int) -> None:
         secret = int.from_bytes(blake2s(b"lease %d" % zone, key=key, digest_size=8).digest())
         # Numbers and expiries are on keepers' disks. If they agreed, they would join the aliases.
-        self.shift, self.share = secret >> 24, 0.8 + 0.15 * (secret & 0xFFFFFF) / 0xFFFFFF
+        self.shift, self.share = secret >> 24, _LEAST_SHARE + 0.15 * (secret & 0xFFFFFF) / 0xFFFFFF
         self.renewal = 0.26 + 0.12 * (secret & 0xFFF) / 0xFFF
         """The share of the lease after which it is renewed, so that records fall out of step."""
         self.stagger = 1 + (secret & 0xFFF) / 0xFFF
@@ -84,6 +86,11 @@ class Own:
         """Whether no record with the present answers has had a receipt."""
         self.earlier: saved.Sent | None = None
         """From the last run, until the hubs' clock can tell how old that is."""
+
+    def is_routine(self) -> bool:
+        """Whether it has a receipt or can get none on this side, and no keeper needs it sooner."""
+        rested = self.due_at >= self.sent_at + _APART_S
+        return self.spread and rested and self.wanted_at >= self.sent_at + _REFRESH_S
 
 
 class Depositing:
@@ -253,10 +260,12 @@ class Depositing:
         for zone, own in self.zones.items():
             if own.unshelved or zone in self._unreviewed:
                 continue
-            routine = box_spares and own.spread and own.wanted_at >= own.sent_at + _REFRESH_S
+            routine = box_spares and own.is_routine()
             if not own.changed and (routine or (sparing and not own.safe)):
-                gaps = 0.2 + 0.8 * own.stagger if routine else own.stagger + own.spread / 2
-                until = own.sent_at + _REFRESH_S * gaps
+                if routine:  # as late as leaves it the time for a receipt that any record has
+                    until = own.sent_at + _REFRESH_S + (own.share - _LEAST_SHARE) * LIVE_S
+                else:
+                    until = own.sent_at + _REFRESH_S * (own.stagger + own.spread / 2)
                 if now < until:
                     self.due_at = min(self.due_at, until)
                     continue
