@@ -26,7 +26,7 @@ import importlib, pkgutil, sys, urllib.request
 import hivewise
 
 for module in pkgutil.walk_packages(hivewise.__path__, "hivewise."):
-    if not module.name.endswith(".metrics"):  # an extra
+    if not module.name.endswith((".metrics", ".ask_tokens")):  # extras
         importlib.import_module(module.name)
 with hivewise.BlockingClient(hivewise.embed(sys.argv[1])) as node:
     node.wait_until_ready()

@@ -6,7 +6,7 @@ from typing import Annotated, Any
 import typer
 
 import hivewise
-from hivewise.cli import ask, ca, demo, export, lab, map, observe, ride, rider, status
+from hivewise.cli import ask, ca, demo, export, fleet, lab, map, observe, ride, rider, status
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -42,7 +42,15 @@ _PANELS: dict[str, list[Any]] = {
     "Try it": [demo.demo],
     "Use a node": [ask.ask, ask.trip, ride.ride, observe.observe],
     "The rider's controls": [rider.shared, rider.private, rider.erase, rider.control],
-    "Operate": [node, status.init, status.status, status.wait, status.reload, export.export],
+    "Operate": [
+        node,
+        status.init,
+        status.status,
+        fleet.fleet,
+        status.wait,
+        status.reload,
+        export.export,
+    ],
 }
 _NEGATIVE_IDS = {"ignore_unknown_options": True}  # or a segment such as -5 is taken for an option
 for panel, commands in _PANELS.items():

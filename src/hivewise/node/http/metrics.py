@@ -37,6 +37,7 @@ class _Metrics(Collector):
             "This node's map. Equal maps have equal digests.",
             {"digest": device.city.digest, "segments": str(len(device.city.segments))},
         )
+        yield InfoMetricFamily("hivewise_build", "The release.", {"version": status.version})
         for name, meaning, value in (
             ("ready", "1 once joined, with this device's offers delivered.", status.ready),
             ("edition", "The number of the edition in force, or 0.", status.edition),

@@ -11,6 +11,7 @@ from hivewise.api import stream
 from hivewise.api.encoding import Failure
 from hivewise.api.meanings import REASONS, REPLY_FIELDS
 from hivewise.api.replies import WORTH_A_RETRY
+from hivewise.node.fleet.survey import FLEET
 from hivewise.node.http.calls import CALLS, Call
 
 _PLAIN: Final = {
@@ -30,7 +31,8 @@ _SEGMENT_ID: Final = {
 @cache
 def document() -> bytes:
     types = [Failure]
-    for call in CALLS:
+    calls = (*CALLS, FLEET)
+    for call in calls:
         types += [call.documented_as or call.takes, call.returns]
     (failure, *schemas), components = msgspec.json.schema_components(
         types, ref_template="#/components/schemas/{name}"
@@ -44,12 +46,13 @@ def document() -> bytes:
     for name, meaning in REPLY_FIELDS.items():
         components["Reply"]["properties"][name]["description"] = meaning
     paths: dict[str, dict[str, Any]] = {}
-    for call, takes, returns in zip(CALLS, schemas[::2], schemas[1::2], strict=True):
+    for call, takes, returns in zip(calls, schemas[::2], schemas[1::2], strict=True):
         operation = paths.setdefault(call.path, {})[call.method.lower()] = {
             "operationId": call.handle.__name__,
             "summary": call.handle.__doc__,
             "responses": {
                 "200": {"description": "Done.", **_json(returns)},
+                "429": {"description": "Too often: wait for Retry-After.", **_json(failure)},
                 "4XX": {"description": "Wrong or not allowed: do not retry.", **_json(failure)},
                 "5XX": {"description": "Not possible now: worth a retry.", **_json(failure)},
             },

@@ -7,11 +7,13 @@ import json
 import logging
 import ssl
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import AsyncExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from importlib import import_module
-from typing import Annotated, Any, Final
+from math import ceil
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Final
 
 import msgspec
 from aiohttp import web
@@ -26,8 +28,10 @@ from hivewise.files.observations import parse_mode, parse_weather
 from hivewise.model.citymap import CityMap
 from hivewise.node.config import ConfigError, PublicApi, join_address, split_address
 from hivewise.node.device import Device
+from hivewise.node.fleet.survey import FLEET
 from hivewise.node.folder import Folder
 from hivewise.node.http import bodies, openapi
+from hivewise.node.http.access import BadToken, TooOften, allow_origins, checked_origins
 from hivewise.node.http.calls import CALLS, SHORT_BODY_BYTES, Call, Upload, read_upload
 from hivewise.node.http.connections import Connection, Listener
 from hivewise.node.http.deadline import arrival
@@ -38,6 +42,9 @@ from hivewise.node.runtime.ask_stream import AskStream
 from hivewise.node.store.database import StoreError, StoreUnwritable
 from hivewise.node.threads import in_thread
 from hivewise.pki.certs import CertificateError
+
+if TYPE_CHECKING:
+    from hivewise.node.http.ask_tokens import AskTokens
 
 MAX_UPLOADS: Final = 4
 """Long bodies that are read and held at once. Others wait their turn, unread."""
@@ -50,17 +57,14 @@ class _WithSegments(msgspec.Struct):
     segments: Annotated[list[int | float | str], msgspec.Meta(max_length=100_000)] | None = None
 
 
-class _BadToken(NotAllowed):
-    pass
-
-
 _STATUSES: Final[dict[type[Exception], int]] = {
     Conflict: 409,
     TooLarge: 413,
     BadRequest: 400,
     CertificateError: 400,
     ConfigError: 400,
-    _BadToken: 401,
+    BadToken: 401,
+    TooOften: 429,
     NotAllowed: 403,
     Unavailable: 503,
     StoreUnwritable: 507,
@@ -79,13 +83,28 @@ class Server:
         self._uploads = asyncio.Semaphore(MAX_UPLOADS)
         self._folder = Folder(device.config.data).identity()
         self._listener: Listener | None = None
+        self._origins: Collection[str] = ()
+        self._signed: AskTokens | None = None
+        self._metrics_token = None if token else Folder(device.config.data).token("metrics-token")
+
+    def admit_riders(self, origins: Collection[str], token_keys: Path | None) -> None:
+        """Before `listen`: the web pages that may call, and the keys that sign ask tokens."""
+        self._origins = checked_origins(origins)
+        if token_keys is not None:
+            try:  # here, since a phone has no use for the library
+                from hivewise.node.http.ask_tokens import AskTokens
+            except ModuleNotFoundError:
+                raise ConfigError("public_api.token_keys: install hivewise-embed[tokens]") from None
+            self._signed = AskTokens(token_keys)
 
     async def listen(
         self, bind: str, closing: AsyncExitStack, tls: ssl.SSLContext | None = None
     ) -> str:
         """Returns its URL."""
         app = web.Application(middlewares=[_known_to_its_connection, _errors_as_json])
-        for call in CALLS:
+        if self._origins:
+            allow_origins(app, self._origins, {call.path for call in CALLS if call.public})
+        for call in (*CALLS, FLEET):
             app.router.add_route(call.method, call.path, self._handler(call))
         app.router.add_get(stream.PATH, self._stream)
         app.router.add_get("/healthz", self._health)
@@ -109,10 +128,13 @@ class Server:
             self._listener.tls = tls_context(public)
         except ConfigError as error:
             raise ConfigError(f"{error}; the listener keeps its old certificate") from None
+        finally:  # a bad certificate must not keep a leaked key in force
+            if self._signed is not None:
+                self._signed.reload()
 
     @contextmanager
     def _admitted(self, request: web.Request, *, public: bool) -> Iterator[Connection]:
-        self._check_token(request, public=public)
+        self._check_token(request, public=public, charge=True)
         if request.headers.get(FOLDER_HEADER, self._folder) != self._folder:
             raise Unavailable(
                 f"the node at {request.host} runs from another data folder, of which this config's"
@@ -126,21 +148,27 @@ class Server:
         finally:
             connection.end_call()
 
-    def _check_token(self, request: web.Request, *, public: bool) -> bool:
+    def _check_token(self, request: web.Request, *, public: bool, charge: bool = False) -> bool:
         """Returns whether the caller is the device's owner, on this machine."""
         proxied = self._token is None or is_proxied(request)
         if proxied and not public:
             raise NotAllowed("this call is refused from any other machine, and through a proxy")
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        matches = partial(hmac.compare_digest, token.strip())
-        if scheme.lower() == "bearer" and token.isascii():
+        if token := _bearer(request):
+            matches = partial(hmac.compare_digest, token)
             if self._token is not None and matches(self._token):
                 return not proxied
             if matches(self._ask_token):
                 if public:
                     return False
                 raise NotAllowed("the ask-only token allows only questions")
-        raise _BadToken(
+            if self._signed is not None and public and "." in token:
+                claims = self._signed.check(token)
+                if request.path == stream.PATH:  # it would outlast the token, and escape its limit
+                    raise NotAllowed("a signed token allows no stream; use /v1/ask or /v1/trip")
+                if charge:
+                    self._signed.charge(claims, time.monotonic())
+                return False
+        raise BadToken(
             "send 'Authorization: Bearer TOKEN', with a token from the node's data folder"
         )
 
@@ -214,16 +242,19 @@ class Server:
     async def _metrics(self, request: web.Request) -> web.Response:
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
         for_owner = False
-        with suppress(NotAllowed):
-            for_owner = self._check_token(request, public=True)
-        with self._admitted(request, public=True) if self._token is None else nullcontext():
-            try:  # at the first scrape, since most nodes never have one
-                metrics = await in_thread(import_module, "hivewise.node.http.metrics")
-            except ModuleNotFoundError:
-                raise BadRequest(
-                    "metrics need a library; install hivewise-embed[metrics]"
-                ) from None
-            return web.Response(body=metrics.render(self._device, for_owner), headers=headers)
+        if self._metrics_token is None:
+            with suppress(NotAllowed):
+                for_owner = self._check_token(request, public=True)
+        elif not hmac.compare_digest(_bearer(request), self._metrics_token):
+            raise BadToken("/metrics needs the metrics-token from the node's data folder")
+        elif (connection := _connection(request)) is not None:
+            connection.begin_call()  # it is no stranger, so it may stay open between scrapes
+            connection.end_call()
+        try:  # at the first scrape, since most nodes never have one
+            metrics = await in_thread(import_module, "hivewise.node.http.metrics")
+        except ModuleNotFoundError:
+            raise BadRequest("metrics need a library; install hivewise-embed[metrics]") from None
+        return web.Response(body=metrics.render(self._device, for_owner), headers=headers)
 
     async def _openapi(self, _: web.Request) -> web.Response:
         return web.Response(body=openapi.document(), content_type="application/json")
@@ -238,6 +269,11 @@ def tls_context(public: PublicApi) -> ssl.SSLContext:
             f"public_api: cannot use {public.certificate} with {public.key}: {error}"
         ) from None
     return context
+
+
+def _bearer(request: web.Request) -> str:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    return token.strip() if scheme.lower() == "bearer" and token.isascii() else ""
 
 
 def _is_upload(call: Call, request: web.Request) -> bool:
@@ -340,6 +376,8 @@ async def _errors_as_json(request: web.Request, handler: Handler) -> web.StreamR
         response = _json(Failure(str(error), conflicts), status)
         if status == 401:
             response.headers["WWW-Authenticate"] = "Bearer"
+        elif isinstance(error, TooOften):
+            response.headers["Retry-After"] = str(ceil(error.wait_s))
         return response
 
 

@@ -26,6 +26,8 @@ from hivewise.model.publishing import Snapshot
 from hivewise.node.config import Config, ConfigError
 from hivewise.node.editions import choice
 from hivewise.node.editions.following import Following
+from hivewise.node.fleet.census import Census
+from hivewise.node.fleet.reporting import Reporting
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.addresses import Names
 from hivewise.node.runtime.desk import Desk
@@ -78,6 +80,7 @@ class Peering:
     ) -> None:
         self.credentials = credentials
         self.wire: SecureWire | None = None
+        self.census: Census | None = None
         self.on_reload: Callable[[], None] = lambda: None
         self._config, self._editions, self._archive = config, editions, archive
         self._desk, self._driver = desk, desk.driver
@@ -372,7 +375,12 @@ class Peering:
         router = self._make_router(host)
         if isinstance(endpoint := wire.listener, Endpoint):
             endpoint.on_large_unheeded = wire.check_path
-            endpoint.share_with(self._editions)
+            is_phone = config.kind == "phone"
+            reporting = Reporting(
+                agenda, router, self._editions, is_phone, lambda: self.credentials.expires_at
+            )
+            endpoint.share_with(reporting)
+            self.census = reporting.census
         self._editions.restart(agenda)
         self._joined = settings
         self._check_paths_at = clock() + _CHECK_PATHS_AFTER_S
@@ -484,7 +492,7 @@ class Peering:
             self._driver.detach()
             self._note_what_is_out()
             self._editions.restart(self._driver.agenda)
-            self.wire = None
+            self.wire = self.census = None
             # A router's cycles last until a full collection, which is rare.
             self._host.city = _NO_MAP
             self._revocations.on_change = self._hubs.on_change = lambda: None

@@ -1,0 +1,82 @@
+# Prometheus alert rules for one network. Name this file under `rule_files`.
+groups:
+  - name: hivewise
+    rules:
+      - alert: HivewiseNotReady
+        expr: hivewise_ready == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has not joined, or is revoked."
+      - alert: HivewiseHubCutOff
+        expr: hivewise_neighbours == 0 and hivewise_routing_hubs > 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no neighbours."
+      - alert: HivewiseBoxesDown
+        expr: min(hivewise_routing_hubs_missing) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} listed boxes are down. `hivewise fleet` names them."
+      - alert: HivewiseTooFewBoxesForReceipts
+        expr: min(hivewise_routing_hubs_missing / hivewise_routing_hubs) > 1 / 3
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No box hears two thirds of the list."
+      - alert: HivewiseNotVouching
+        expr: hivewise_routing_steady == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} vouches for nothing."
+      - alert: HivewiseZonesStayLabelled
+        expr: hivewise_routing_zones_catching_up > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot catch up on {{ $value }} zones. Their disks may be lost."
+      - alert: HivewiseNoReceipts
+        expr: hivewise_routing_zones_without_receipt > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Keepers do not confirm the changes of {{ $labels.instance }}."
+      - alert: HivewiseOtherProtocol
+        expr: max(hivewise_routing_other_protocols) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A box runs a release that the others cannot work with."
+      - alert: HivewiseListNotSpread
+        expr: max(hivewise_routing_list_number) > min(hivewise_routing_list_number)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some boxes lack the newest list of hubs."
+      - alert: HivewiseEditionNotSpread
+        expr: max(hivewise_edition) > min(hivewise_edition)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some nodes lack edition {{ $value }}."
+      - alert: HivewiseOtherMaps
+        expr: hivewise_other_maps > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has neighbours whose map has other ids."
+      - alert: HivewiseCertificateNearItsEnd
+        expr: hivewise_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends in under 14 days."
+      - alert: HivewiseFewAnswersVouchedFor
+        expr: sum(rate(hivewise_judged_total{quality="vouched"}[5m])) / sum(rate(hivewise_judged_total{quality!="unknown"}[5m])) < 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Hubs vouch for only {{ $value | humanizePercentage }} of answers."

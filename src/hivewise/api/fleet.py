@@ -1,0 +1,38 @@
+"""What `hivewise fleet` reports."""
+
+import msgspec
+
+
+class Box(msgspec.Struct, frozen=True):
+    """A listed box. The fields from `version` on are null if it sent no report in time."""
+
+    name: str
+    up: bool
+    sector: str
+    address: str | None
+    version: str | None = None
+    edition: int | None = None
+    load_percent: int | None = None
+    vouching: bool | None = None
+    certificate_expires: str | None = None
+
+
+class ShortZone(msgspec.Struct, frozen=True):
+    """A zone with under half of its keepers up."""
+
+    zone: int
+    keepers: int
+    down: list[str]
+
+
+class Fleet(msgspec.Struct, frozen=True):
+    """The network as one box sees it.
+
+    `phones` counts by version the phones' open links to the boxes that reported. A sleeping phone
+    soon has none, and a running one may have several.
+    """
+
+    seen_from: str
+    boxes: list[Box]
+    short_zones: list[ShortZone]
+    phones: dict[str, int]

@@ -1,0 +1,1 @@
+"""The state of every box, gathered when an operator asks for it."""

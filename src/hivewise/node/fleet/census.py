@@ -1,0 +1,80 @@
+"""Gathers a report from each hub, over the links that hubs have anyway.
+
+A hub splits the seats that it is asked for among its neighbours, and replies once, when they all
+have or its time is up. Each seat goes down one branch, so nothing is flooded. On the grid that is
+two levels. Each level has less time than the one above, which also ends any circle.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import partial
+from typing import Final
+
+from hivewise.links.agenda import Agenda
+from hivewise.links.link import Link
+from hivewise.node.fleet.messages import Poll, Report, Reports
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.params import PRESENT_S
+from hivewise.routing.ring import corners
+
+MAX_ROUNDS: Final = 256
+_LEVEL_MS: Final = 400
+
+
+@dataclass(slots=True)
+class _Round:
+    reports: list[Report]
+    awaited: dict[Link, set[int]]
+    done: Callable[[list[Report]], None]
+
+
+class Census:
+    def __init__(
+        self, agenda: Agenda, mesh: Callable[[], Mesh | None], report: Callable[[Mesh], Report]
+    ) -> None:
+        """`mesh` gives None while this node is no hub."""
+        self._agenda, self.mesh, self._report = agenda, mesh, report
+        self._rounds: dict[int, _Round] = {}
+        self._number = 0
+
+    def gather(
+        self, mesh: Mesh, seats: Iterable[int], wait_ms: int, done: Callable[[list[Report]], None]
+    ) -> None:
+        wanted = set(seats)
+        begun = _Round([self._report(mesh)] if mesh.seat in wanted else [], {}, done)
+        if wait_ms >= _LEVEL_MS and len(self._rounds) < MAX_ROUNDS:
+            for seat in wanted - {mesh.seat}:
+                if (link := self._toward(mesh, seat)) is not None:
+                    begun.awaited.setdefault(link, set()).add(seat)
+        if not begun.awaited:
+            done(begun.reports)
+            return
+        number = self._number = self._number + 1
+        self._rounds[number] = begun
+        self._agenda.at(self._agenda.now + wait_ms / 1000, partial(self._end, number))
+        for link, theirs in list(begun.awaited.items()):
+            link.send(Poll(number, sorted(theirs), wait_ms - _LEVEL_MS))
+
+    def _toward(self, mesh: Mesh, seat: int) -> Link | None:
+        for via in (seat, *corners(mesh.seat, seat)):
+            if mesh.is_present(via) and (link := mesh.link_to(via)) is not None:
+                return link
+        return mesh.presence.source(seat, self._agenda.now - PRESENT_S)
+
+    def on_poll(self, link: Link, poll: Poll) -> None:
+        """Only a listed hub may ask, so that no rider's phone can set the whole city to work."""
+        if (mesh := self.mesh()) is not None and link.name in mesh.directory.seating.seat_of:
+            self.gather(
+                mesh, poll.seats, poll.wait_ms, lambda got: link.send(Reports(poll.number, got))
+            )
+
+    def on_reports(self, link: Link, reply: Reports) -> None:
+        begun = self._rounds.get(reply.number)
+        if begun is not None and (seats := begun.awaited.pop(link, None)):
+            begun.reports += {one.seat: one for one in reply.reports if one.seat in seats}.values()
+            if not begun.awaited:
+                self._end(reply.number)
+
+    def _end(self, number: int) -> None:
+        if (begun := self._rounds.pop(number, None)) is not None:
+            begun.done(begun.reports)

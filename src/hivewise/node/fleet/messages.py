@@ -1,0 +1,43 @@
+"""What a census sends. Tags 110 to 119 are kept for this."""
+
+from typing import Annotated, Final, TypeAlias
+
+import msgspec
+from msgspec import Meta
+
+from hivewise.node.editions.messages import Count, Message
+from hivewise.routing.greetings import SEATS, Percent, Seat
+
+MAX_VERSIONS: Final = 16
+MAX_WAIT_MS: Final = 3000
+
+Version: TypeAlias = Annotated[str, Meta(pattern=r"\A[0-9A-Za-z.+!-]{1,32}\Z")]
+
+
+class Report(msgspec.Struct, frozen=True, array_like=True):
+    seat: Seat
+    version: Version
+    edition: Count
+    load: Percent
+    vouching: bool
+    expires_at: Annotated[int, Meta(ge=0, le=1 << 37)]
+    phones: Annotated[dict[Version, Count], Meta(max_length=MAX_VERSIONS)]
+
+
+class Release(Message, frozen=True, tag=110):
+    """A phone's version, on each link that it opens."""
+
+    version: Version
+
+
+class Poll(Message, frozen=True, tag=111):
+    """Asks a hub for the reports of these seats, which may include its own."""
+
+    number: Count
+    seats: Annotated[list[Seat], Meta(max_length=SEATS)]
+    wait_ms: Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)]
+
+
+class Reports(Message, frozen=True, tag=112):
+    number: Count
+    reports: Annotated[list[Report], Meta(max_length=SEATS)]

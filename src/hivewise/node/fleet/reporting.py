@@ -1,0 +1,66 @@
+"""What a node says of itself in a census, and how that shares the router's links."""
+
+from collections import Counter
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import hivewise
+from hivewise.links.agenda import Agenda
+from hivewise.links.link import Link
+from hivewise.node.editions.following import Following
+from hivewise.node.fleet.census import Census
+from hivewise.node.fleet.messages import MAX_VERSIONS, Poll, Release, Report, Reports
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.role import Hub
+from hivewise.routing.interface import Router
+from hivewise.routing.peer import Peer
+
+
+class Reporting:
+    """Implements the links' `Guest`, for the editions too, since there is only one."""
+
+    def __init__(
+        self, agenda: Agenda, router: Router, editions: Following, is_phone: bool,
+        expires_at: Callable[[], float],
+    ) -> None:  # fmt: skip
+        self._agenda, self._router, self._editions = agenda, router, editions
+        self._is_phone, self._expires_at = is_phone, expires_at
+        self._versions: dict[Link, str] = {}
+        self.census = Census(agenda, self._mesh, self._report)
+
+    @property
+    def handlers(self) -> Mapping[type, Callable[[Any, Any], None]]:
+        return {
+            **self._editions.handlers,
+            Release: self._on_release,
+            Poll: self.census.on_poll,
+            Reports: self.census.on_reports,
+        }
+
+    def linked(self, link: Link) -> None:
+        self._editions.linked(link)
+        if self._is_phone and link.session.dialled:
+            link.send(Release(hivewise.__version__))
+
+    def unlinked(self, link: Link) -> None:
+        self._editions.unlinked(link)
+        self._versions.pop(link, None)
+
+    def _on_release(self, link: Link, release: Release) -> None:
+        if link.open:
+            self._versions[link] = release.version
+
+    def _mesh(self) -> Mesh | None:
+        role = self._router.role if isinstance(self._router, Peer) else None
+        return role.mesh if isinstance(role, Hub) else None
+
+    def _report(self, mesh: Mesh) -> Report:
+        return Report(
+            mesh.seat,
+            hivewise.__version__,
+            self._editions.held.signed.edition.number,
+            mesh.load,
+            mesh.hearing.is_steady(self._agenda.now),
+            int(self._expires_at()),
+            dict(Counter(self._versions.values()).most_common(MAX_VERSIONS)),
+        )

@@ -1,0 +1,64 @@
+"""The call behind `hivewise fleet`: the list of hubs, who is present, and their reports."""
+
+import asyncio
+from collections import Counter
+from typing import Final
+
+from hivewise.api.errors import BadRequest, Unavailable
+from hivewise.api.fleet import Box, Fleet, ShortZone
+from hivewise.model.citymap import CityMap
+from hivewise.node.config import join_address
+from hivewise.node.device import Device
+from hivewise.node.fleet.messages import MAX_WAIT_MS, Report
+from hivewise.node.http.calls import Call
+from hivewise.node.threads import in_thread
+from hivewise.pki.identity import date_text
+from hivewise.routing.greetings import Member
+from hivewise.routing.ring import Seating, seats_in
+
+
+async def fleet(device: Device, _: None) -> Fleet:
+    """Every listed box's state, the zones that are short of keepers, and phones by version."""
+    census = device.peering.census
+    if census is None or (mesh := census.mesh()) is None:
+        raise BadRequest("this node is no hub; ask a fog box that is on the list")
+    gathered: asyncio.Queue[list[Report]] = asyncio.Queue()
+    with device.driver:
+        mesh.catch_up_with_clock()
+        seating = mesh.directory.seating
+        seats = seats_in(mesh.present & seating.listed)
+        census.gather(mesh, seats, MAX_WAIT_MS, gathered.put_nowait)
+    try:
+        reports = await asyncio.wait_for(gathered.get(), 3 * MAX_WAIT_MS / 1000)
+    except TimeoutError:
+        raise Unavailable("this box left the network while it was asking the others") from None
+    # A city's zones take too long for the loop that answers questions.
+    known = mesh.directory.own.name, seating, dict(mesh.directory.members), mesh.present
+    return await in_thread(_describe, *known, reports, device.city)
+
+
+def _describe(
+    own: str, seating: Seating, members: dict[int, Member], present: int, reports: list[Report],
+    city: CityMap,
+) -> Fleet:  # fmt: skip
+    by_seat = {report.seat: report for report in reports}
+    up = {*seats_in(present), *by_seat}
+    boxes, short, phones = [], [], Counter[str]()
+    for name, seat in sorted(seating.seat_of.items()):
+        address = join_address(*members[seat].address) if seat in members else None
+        listed = name, seat in up, seating.sector_of[seat], address
+        if (told := by_seat.get(seat)) is None:
+            boxes.append(Box(*listed))
+            continue
+        ends = date_text(told.expires_at)
+        boxes.append(Box(*listed, told.version, told.edition, told.load, told.vouching, ends))
+        phones.update(told.phones)
+    for zone in city.zones if seating.names.keys() - up else ():
+        keepers = seating.keepers(city.place_of[zone], seating.listed)
+        down = sorted(seating.names[seat] for seat in keepers if seat not in up)
+        if 2 * len(down) > len(keepers):
+            short.append(ShortZone(zone, len(keepers), down))
+    return Fleet(own, boxes, short, dict(phones.most_common()))
+
+
+FLEET: Final = Call("GET", "/v1/fleet", fleet, None, Fleet)

@@ -1,0 +1,3 @@
+from tests.client.conftest import box, town
+
+__all__ = ["box", "town"]

@@ -1,0 +1,140 @@
+"""`hivewise fleet` on real nodes, its census on a city's grid, and the alert rules."""
+
+import asyncio
+import json
+import re
+import shutil
+import subprocess
+import sys
+from collections import deque
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+import hivewise
+from hivewise.links.agenda import Agenda
+from hivewise.node.fleet.census import Census
+from hivewise.node.fleet.messages import MAX_WAIT_MS, Poll, Report
+from hivewise.routing.params import GRID
+from hivewise.routing.ring import FIRST_LISTED
+from tests.client.town import answered, eventually, http
+
+ALERTS = Path(__file__).parents[2] / "deploy/alerts.yml"
+
+
+async def command(config, *words):
+    line = [sys.executable, "-m", "hivewise", "fleet", "--config", config, *words]
+    return await asyncio.to_thread(subprocess.run, line, capture_output=True, text=True)
+
+
+@pytest.mark.long
+async def test_any_box_reports_the_others_and_names_the_dead(town):
+    first, _ = await town.start("a")
+    configs = [town.configure(name, kind="fog", seeds=(first.peer,)) for name in "bc"]
+    processes = [(await town.spawn(config))[0] for config in configs]
+
+    async def all_report():
+        done = await command(configs[0], "--json")
+        boxes = json.loads(done.stdout)["boxes"] if done.stdout else []
+        told = [(box["name"], box["up"], box["version"], box["edition"]) for box in boxes]
+        return told == [(name, True, hivewise.__version__, 0) for name in "abc"]
+
+    await eventually(all_report, 90)
+    for process in processes:
+        process.kill()
+
+    async def two_are_down():
+        text = (await command(town.folder / "a/node.toml")).stdout
+        return re.findall(r"^(\w) +down", text, re.M) == ["b", "c"] and text
+
+    print(text := await eventually(two_are_down, 90))
+    assert "2 of 3 are down: b c" in text
+
+
+async def test_a_box_counts_its_phones_and_a_phone_cannot_survey(town, box):
+    node, _ = box
+    phone, client = await town.start("phone", seeds=(node.peer,))
+
+    async def counted():
+        await answered(client)
+        return (await http(f"{node.api}/v1/fleet", token=node.token))[1]["phones"]
+
+    assert await eventually(counted) == {hivewise.__version__: 1}
+    status, body = await http(f"{phone.api}/v1/fleet", token=phone.token)
+    assert status == 400 and "no hub" in body["error"]
+
+
+class Grid:
+    """Real censuses, on hubs that are linked along rows and columns by a queue."""
+
+    def __init__(self, count, silent=()):
+        self.agenda, self.queue, self.sent, self.links = Agenda(0.0), deque(), 0, {}
+        self.seats, self.silent = range(FIRST_LISTED, FIRST_LISTED + count), silent
+        self.hubs = {seat: self.hub(seat) for seat in self.seats}
+
+    def hub(self, seat):
+        mesh = SimpleNamespace(
+            seat=seat,
+            is_present=self.seats.__contains__,
+            link_to=lambda other: self.link(seat, other),
+            directory=SimpleNamespace(seating=SimpleNamespace(seat_of=self.seats)),
+        )
+        return Census(self.agenda, lambda: mesh, lambda _: Report(seat, "1", 0, 0, True, 0, {}))
+
+    def link(self, one, other):
+        (row, column), (to_row, to_column) = (divmod(s - FIRST_LISTED, GRID) for s in (one, other))
+        if row == to_row or column == to_column:
+            return self.links.setdefault((one, other), End(self.queue, one, other))
+        return None
+
+    def survey(self):
+        got, first = [], self.hubs[FIRST_LISTED]
+        first.gather(first.mesh(), self.seats, MAX_WAIT_MS, got.append)
+        while not got:
+            if not self.queue:
+                self.agenda.run(self.agenda.due())
+                continue
+            sender, receiver, message = self.queue.popleft()
+            self.sent += 1
+            if receiver not in self.silent:
+                hub = self.hubs[receiver]
+                handle = hub.on_poll if isinstance(message, Poll) else hub.on_reports
+                handle(self.link(receiver, sender), message)
+        return sorted(report.seat for report in got[0])
+
+
+class End:
+    def __init__(self, queue, own, name):
+        self.name, self.send = name, lambda message: queue.append((own, name, message))
+
+
+def test_a_census_of_a_city_takes_two_messages_a_box():
+    grid = Grid(10_000)
+    assert grid.survey() == list(grid.seats)
+    assert grid.sent == 2 * 9_999 and grid.agenda.now == 0
+
+
+def test_a_silent_box_costs_no_report_of_those_beside_it():
+    grid = Grid(300, silent={silent := FIRST_LISTED + GRID + 5})
+    assert grid.survey() == [seat for seat in grid.seats if seat != silent]
+
+
+def test_a_poll_from_a_node_that_is_not_listed_is_ignored():
+    grid = Grid(10)
+    phone = End(grid.queue, FIRST_LISTED, "phone")
+    grid.hubs[FIRST_LISTED].on_poll(phone, Poll(1, list(grid.seats), MAX_WAIT_MS))
+    assert not grid.queue
+
+
+async def test_a_box_has_every_metric_that_an_alert_reads(box):
+    await answered(box[1])
+    _, text = await http(f"{box[0].api}/metrics")
+    read = set(re.findall(r"hivewise_\w+", ALERTS.read_text()))
+    assert read and read <= set(re.findall(r"^hivewise_\w+", text, re.M))
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
+def test_promtool_accepts_the_alerts():
+    said = subprocess.check_output(["promtool", "check", "rules", ALERTS], text=True)
+    assert f"SUCCESS: {ALERTS.read_text().count('- alert:')} rules" in said
