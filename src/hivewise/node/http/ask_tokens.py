@@ -12,6 +12,7 @@ import msgspec
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import load_pem_public_key
+from jwt.algorithms import OKPAlgorithm
 
 from hivewise.node.config import ConfigError
 from hivewise.node.http.access import BadToken, TooOften
@@ -61,7 +62,7 @@ class AskTokens:
             raise ConfigError(
                 f"public_api.token_keys: {self._path} must hold only Ed25519 public keys, as PEM"
             )
-        self._keys = keys
+        self._keys = [jwt.PyJWK(OKPAlgorithm.to_jwk(key, as_dict=True)) for key in keys]
         self._claims.cache_clear()
 
     def check(self, token: str) -> Claims:
