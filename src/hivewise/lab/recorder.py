@@ -171,13 +171,16 @@ class Recorder(Observer):
             self._state(b"".join(claims))
 
     def _passed_on(self, record: messages.Record) -> list[bytes]:
-        """A hub's own record is held to its model, and another's to what somebody published."""
+        """A hub's own record is held to its model, and another's to what somebody published.
+
+        A wiped box gets its former records back from fellows. They were judged when it made them.
+        """
         if not self._is_new((record.zone, record.node, record.number)):
             return []
-        claims = []
+        claims, is_own = [], record.node == self._device and record.zone in self._sent_at
         for context, what in messages.Deposit(0, [(record, 0)]).disclosures():
             confidence = what.estimate.confidence if isinstance(what, Answer) else what
-            claims.append(self._confidence(context, confidence, record.node == self._device))
+            claims.append(self._confidence(context, confidence, is_own))
         return claims
 
     def _disclosures(self, message: Any) -> Iterable[tuple[Context, Answer | float]]:
