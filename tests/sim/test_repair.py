@@ -153,6 +153,9 @@ def test_a_slow_keeper_is_waited_for_as_long_as_it_has_lately_taken(seed, deposi
         story.run(3)
     assert len(kept_by) <= len(sent(said, Stored, to=agent))
     assert len(sent(said, Store, agent)) == len(sent(said, Stored, to=agent))
+    (number,) = {record.number for record, _ in sent(said, Deposit, "best")[-1].records}
+    numbers = [record.number for store in sent(said, Store, agent) for record, _ in store.records]
+    assert numbers.count(number) == len(kept_by), "no keeper is sent it twice"
 
 
 def test_keepers_that_restart_together_have_every_offer_once_they_have_met(seed, deposit_s):

@@ -88,6 +88,8 @@ class Intake:
         self.backlogs, self._poll_at = Backlogs(), -inf
         self._slow_at = -inf
         self._replied_at: dict[int, float] = {}
+        self._sent_twice: dict[int, tuple[Stored, float]] = {}
+        """A keeper's first reply to a batch that was sent again, and how long it took."""
         self._outboxes: dict[int, Outbox] = {}
         self._unsaved: deque[tuple[int, Stored]] = deque(maxlen=_UNSAVED)
         """What this keeper took while it could not use its disk, with each entry."""
@@ -243,9 +245,14 @@ class Intake:
                 one.saved.update([seat] * stored.saved)
                 one.whole |= whole
             outbox.since.pop((zone, node), None)  # if it is still owed, it goes to the back
+        first = self._sent_twice.pop(seat, None)
+        if first is not None and first[0] == stored:  # nothing was lost, so the keeper is slow
+            self._round_trip.measured(first[1])
         if len(outbox.since) < owed:
             if outbox.tries == 1:
                 self._round_trip.measured(self._agenda.now - outbox.sent_at)
+            elif outbox.tries == 2:
+                self._sent_twice[seat] = stored, self._agenda.now - outbox.sent_at
             outbox.tries, outbox.due_at = 0, -inf
             self._send(seat, outbox)
 
