@@ -54,6 +54,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [quiet-phones](quiet-phones.md) | Phones at rest, and which side they are on | |
 | [second-tries](second-tries.md) | A second try that visits no node twice | |
 | [short-buffer](short-buffer.md) | Letting the kernel drop a surge | |
+| [slow-keepers-round-trip](slow-keepers-round-trip.md) | An entry never learned a slow keeper's round trip | |
 | **Links and certificates** | | |
 | [transport](transport.md) | UDP, a TLS handshake, then bare AES-GCM | In part, by resumption |
 | [packets](packets.md) | The cost of a packet, a handshake and an idle hub | |
