@@ -11,6 +11,12 @@ the busiest phone process's share: near 100%, it is the limit and not the hub.
 
 `--surge RATE...` sends questions that were sealed beforehand, and heeds no pacing, as millions of
 phones that each ask once would. It prints the right answers in each second.
+
+`--flat-out` sends a sealed question for each reply, and so finds the hub's limit. It then does the
+same to the C roofline, Valkey and NATS on that core.
+
+`--beside CHECKOUT...` then runs earlier releases, each built in its own .venv, at the same rates.
+Questions are uneven: the nth most popular context has 1/n of the first's share.
 """
 
 import argparse
@@ -31,6 +37,7 @@ from random import Random
 
 import uvloop
 
+from bench import yardsticks
 from hivewise import Client
 from hivewise.files.maps import COLUMNS, read_map
 from hivewise.links.agenda import Agenda
@@ -57,12 +64,23 @@ EXPERTS = 4
 """For each context."""
 SIDE, SLOTS = 100, 5
 CONTEXTS = [context_of(segment, slot) for segment in range(SIDE * SIDE) for slot in range(SLOTS)]
+ASKED = yardsticks.uneven(CONTEXTS)
 CAPACITY = 1_000_000
 DEADLINE_S = 0.4
 HOP_LIMIT = 6
 GOAL = 0.99
 WARM_UP, WARM_UP_ROUNDS = (5_000, 10.0), 2
 RATES = (10_000, 15_000, 20_000, 25_000, 30_000, 35_000, 40_000)
+MOST_A_SECOND = 300_000
+_EARLIER_RELEASE = """
+import sys
+from bench import hub
+knowledge = hub.deal_knowledge()
+hub.deal_knowledge = lambda: knowledge
+hub.CONTEXTS = [hub.CONTEXTS[int(place)] for place in sys.stdin.read().split()]
+hub.main()
+"""
+"""Its own benchmark speaks its wire. This gives that the same uneven questions."""
 
 
 def deal_knowledge():
@@ -84,7 +102,7 @@ class Crowd(Hooks):
 
     def __init__(self, folder, hub, names, knowledge, deposit_s):
         self.knowledge, self.deposit_s, self.rng = knowledge, deposit_s, Random()
-        self.sealed, self.came_at = None, None
+        self.sealed, self.came_at, self.hub, self.wires = None, None, hub, {}
         self.packets, self.waits_s, self.ended = 0, [], 0
         self.city = read_map(folder / "map.csv")
         self.keys = {name: Credentials.load(folder / name).identity.alias_key for name in KNOWERS}
@@ -104,6 +122,7 @@ class Crowd(Hooks):
         settings = replace(settings, deposit_s=self.deposit_s)
         host = Host(settings, self.city, Snapshot(1, estimates), agenda, wire, Random())
         driver.attach(Peer(host), agenda, wire.receive)
+        self.wires[driver] = wire
         return driver
 
     def wrap(self, send, receive, turn):
@@ -122,7 +141,7 @@ class Crowd(Hooks):
     async def seal(self, rate, seconds):
         self.sealed, self.plan, register = [], {}, register_of(self.city)
         for number in range(int(rate * seconds)):
-            query, context = self.rng.getrandbits(63), self.rng.choice(CONTEXTS)
+            query, context = self.rng.getrandbits(63), self.rng.choice(ASKED)
             self.plan[query] = number / rate, context
             question = Question(query, 400, LEVEL, register, *split(context), HOP_LIMIT, 0)
             self.rng.choice(self.askers).router.parts.links.all["hub"].cast(question)
@@ -150,6 +169,24 @@ class Crowd(Hooks):
         self.came_at = None
         return right, late_s
 
+    async def flat_out(self, window, began, seconds):
+        """Returns how many were asked, and how many were answered rightly."""
+        packets, right = [data for _, data, _ in self.ready], set()
+        sent, replies = yardsticks.exchange(packets, window, self.hub, began, seconds)
+
+        def on_reply(_, reply):
+            if not reply.reason and self.is_right(self.plan[reply.id][1], reply.answer):
+                right.add(reply.id)
+
+        wires = {}
+        for driver in self.askers:
+            links = driver.router.parts.links
+            links.endpoint.handlers[Reply] = on_reply
+            wires[links.all["hub"].session.id] = self.wires[driver]
+        for data in replies:
+            wires[int.from_bytes(data[:4])].receive(data, self.hub)
+        return sent, len(right)
+
     async def offer(self, rate, seconds):
         """Poisson arrivals. Returns the number due, the right ones' waits, packets and CPU."""
         self.packets, self.waits_s, self.ended = 0, [], 0
@@ -160,7 +197,7 @@ class Crowd(Hooks):
                 await asyncio.sleep(0.001)
             if not asked % 16:
                 await asyncio.sleep(0)  # even when late, let the replies in
-            driver, context = rng.choice(self.askers), rng.choice(CONTEXTS)
+            driver, context = rng.choice(self.askers), rng.choice(ASKED)
             with driver:
                 done = partial(self.judge, context, due)
                 driver.router.ask(rng.getrandbits(63), context, DEADLINE_S, HOP_LIMIT, done)
@@ -291,6 +328,30 @@ def surge(crowds, hub, rate, seconds):
     )
 
 
+def flat_out(crowds, pid, seconds):
+    call_crowds(crowds, Crowd.seal, MOST_A_SECOND / len(crowds), seconds)
+    began = time.monotonic() + 0.5
+    for crowd in crowds:
+        crowd.send((Crowd.flat_out, yardsticks.UNDER_WAY // len(crowds), began, seconds))
+    used_s = yardsticks.used_during(pid, began, seconds)
+    yardsticks.report("Hivewise", [crowd.recv() for crowd in crowds], seconds, used_s)
+
+
+def run_earlier(checkout, options):
+    print(f"{checkout}:", flush=True)
+    flags = [
+        "--seconds",
+        options.seconds,
+        "--lease-ms",
+        options.lease_ms,
+        "--rates",
+        *options.rates,
+    ]
+    command = [checkout.resolve() / ".venv/bin/python", "-c", _EARLIER_RELEASE, *map(str, flags)]
+    places = " ".join(map(str, yardsticks.uneven(range(len(CONTEXTS)))))
+    subprocess.run(command, cwd=checkout, input=places, text=True, check=True)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rates", type=int, nargs="+", default=RATES)
@@ -299,14 +360,27 @@ def main():
     parser.add_argument("--deposit-s", type=int, default=int(LONGEST_LEASE_S))
     parser.add_argument("--crowds", type=int, default=7, help="processes for the phones")
     parser.add_argument("--surge", type=int, nargs="+", default=[], metavar="RATE")
+    parser.add_argument("--flat-out", action="store_true")
+    parser.add_argument("--beside", type=Path, nargs="+", default=[], metavar="CHECKOUT")
     options = parser.parse_args()
     *others, core = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, others)
+    run_hub(options, core)
+    if options.flat_out:
+        with tempfile.TemporaryDirectory() as folder:
+            yardsticks.time_all(Path(folder), core, options.crowds, options.seconds)
+    os.sched_setaffinity(0, [*others, core])
+    for checkout in options.beside:
+        run_earlier(checkout, options)
+
+
+def run_hub(options, core):
     with ExitStack() as closing:
         folder = Path(closing.enter_context(tempfile.TemporaryDirectory()))
         address = prepare(folder, lease_ms=options.lease_ms, deposit_s=options.deposit_s)
         names, knowledge, count = ASKERS + KNOWERS, deal_knowledge(), options.crowds
-        hub = partial(read_hub, folder, start_hub(folder, core, closing))
+        pid = start_hub(folder, core, closing)
+        hub = partial(read_hub, folder, pid)
         crowds = [
             start_crowd(closing, folder, address, names[n::count], knowledge, options.deposit_s)
             for n in range(count)
@@ -324,7 +398,9 @@ def main():
             measure(crowds, hub, *WARM_UP)
         for rate in options.surge:
             surge(crowds, hub, rate, options.seconds)
-        if options.surge:
+        if options.flat_out:
+            flat_out(crowds, pid, options.seconds)
+        if options.surge or options.flat_out:
             return
         result = f"no rate had {GOAL:.0%} right"
         for rate in options.rates:
