@@ -12,8 +12,8 @@ the busiest phone process's share: near 100%, it is the limit and not the hub.
 `--surge RATE...` sends questions that were sealed beforehand, and heeds no pacing, as millions of
 phones that each ask once would. It prints the right answers in each second.
 
-`--flat-out` sends a sealed question for each reply, and so finds the hub's limit. It then does the
-same to the C roofline, Valkey and NATS on that core.
+`--flat-out` sends a sealed question for each reply. It then does the same to the C roofline, Valkey
+and NATS on that core. It leaves the hub mostly idle, so take the hub's limit from `--rates`.
 
 `--beside CHECKOUT...` then runs earlier releases, each built in its own .venv, at the same rates.
 Questions are uneven: the nth most popular context has 1/n of the first's share.
