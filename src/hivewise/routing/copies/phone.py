@@ -21,6 +21,8 @@ _EAGER: Final = 4.0
 """A phone that asks so many questions a second dials volunteers before it needs each."""
 _DIAL_S: Final = 1.0
 """A volunteer that has not answered a dial by then is given up."""
+_FULL_S: Final = 0.5
+"""A volunteer that has sent this phone away is left alone for so long."""
 
 
 class _Choice:
@@ -58,7 +60,7 @@ class PhoneCopies:
         chosen = any(choice.address == address for choice in self._choices.values())
         calls = volunteer.hub is not None and not link.session.dialled
         if calls:
-            volunteer.askers.add(link)
+            volunteer.called(link)
         if self._choices and (chosen or calls):
             self._links[address] = link
         return chosen or calls
@@ -122,14 +124,16 @@ class PhoneCopies:
         return None
 
     def _on_refer(self, link: Neighbour, refer: Refer) -> None:
-        """From a volunteer it means that this phone should choose again."""
+        """A full volunteer names its fellows. One that is off duty names none, since they are
+        dismissed together. With none left to choose from, the phone asks its hub.
+        """
         now, volunteer = self._agenda.now, self.volunteer
         if link.member is None:
-            if not refer.referrals:
-                self._shunned[link.session.address] = now + GRACE_S
+            self._shunned[link.session.address] = now + _FULL_S
             for choice in self._choices.values():
                 if choice.address == link.session.address:
-                    choice.address, choice.referral = None, [*refer.referrals, choice.referral][0]
+                    none = Referral(choice.referral.keeper, [], [])
+                    choice.address, choice.referral = None, [*refer.referrals, none][0]
                     self._link(choice)
             return
         for referral in refer.referrals:

@@ -58,6 +58,7 @@ class Volunteer:
         if not appoint.on_duty and link is self.hub:
             self._end_duty()
         elif appoint.on_duty and link.member is not None and self.holding is None:
+            self._release_hub()
             self.hub, self.holding = link, Holding(self._host, link)
             link.calls += 1  # so that the link is kept, though the phone move to another entry
             self._tick()
@@ -82,7 +83,7 @@ class Volunteer:
         if self.holding is not None or self.askers:
             self._timer = self._agenda.at(now + WANT_S, self._tick)
         else:
-            self.hub = None
+            self._release_hub()
 
     def report(self, gauges: dict[str, float]) -> None:
         gauges["zones_copied"] = 0 if self.holding is None else len(self.holding.zones)
@@ -90,18 +91,38 @@ class Volunteer:
     def stop(self) -> None:
         cancel(self._timer)
         self._end_duty()
+        self._release_hub()
 
     def _end_duty(self) -> None:
         if self.holding is not None:
-            self.holding.lender.calls -= 1
             self.holding = None
+            self._send_askers_away()
+
+    def _release_hub(self) -> None:
+        if self.hub is not None:
+            self.hub.calls -= 1
+            self.hub = None
+
+    def doubted(self, link: Neighbour) -> None:
+        if link is self.hub and self.holding is not None and not link.usable:
+            self._send_askers_away()
+
+    def _send_askers_away(self) -> None:
+        """Before their next questions, which would have no second try."""
+        links = self._parts.links
+        links.broadcast([link for link in links.all.values() if link in self.askers], Refer([]))
 
     # Others' questions
+
+    def called(self, link: Neighbour) -> None:
+        if self.holding is None and link not in self.askers:
+            link.send(Refer([]))
+        self.askers.add(link)
 
     def on_question(self, link: Neighbour, question: Question) -> None:
         visits, hub, holding = self._parts.visits, self.hub, self.holding
         visit = visits.admit(link, question, question.id ^ question.salt, NEW)
-        if holding is None:
+        if holding is None or not holding.lender.usable:
             link.cast(Refer([]))
         elif self._host.random.random() * visits.load.percent > FILLING and self.others.referrals:
             link.cast(self.others)

@@ -13,7 +13,7 @@ from hivewise.links.wire import BRIEF_DIAL_S, Address
 from hivewise.routing.carrying import Carrying
 from hivewise.routing.messages import LEVEL, CheckIn, View
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.next_hop import FULL, load_of
+from hivewise.routing.next_hop import FILLING, FULL, load_of
 from hivewise.routing.params import GRACE_S, HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.search import ROUND_S, Search
@@ -71,6 +71,15 @@ class Home:
         """A strained hub sends a view with no news only once."""
         strained = self.view is not None and self.view.load >= STRAINED
         return strained and self.link.delivered and self.checked_at > self.viewed_at + 0.002
+
+    @property
+    def is_filling(self) -> bool:
+        """Whether its replies show it near its capacity, though it has processor time to spare. It
+        can hand phones over only when they check in.
+        """
+        prompt = self.view is not None and not (self.view.wait_ms or self.view.gap_ms)
+        fresh = self.link.load_at > self.checked_at and self.link.session.role == "fog"
+        return prompt and fresh and self.link.load >= FILLING
 
     def misses(self, other: "Home") -> bool:
         view, theirs = self.view, other.view
@@ -239,7 +248,8 @@ class Homes:
         self._leave_needless(live)
         sides, next_at = self.sides(), inf
         for home in [home for home in self._proper() if home.link.usable]:
-            every_s = _FRESH_S if home.lost_a_view else period_s if home in sides else others_s
+            soon = home.lost_a_view or home.is_filling
+            every_s = _FRESH_S if soon else period_s if home in sides else others_s
             if now >= home.checked_at + every_s:
                 self.check_in(home, live)
             next_at = min(next_at, home.checked_at + every_s)

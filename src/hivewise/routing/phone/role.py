@@ -130,7 +130,7 @@ class Phone:
         if not roster_of(self.homes.search.roster).complete:  # it could not find every side
             self._check_in_at = self._agenda.now + _TRYING_S
         for caller in self._parts.links.all.values() if view.roster else ():
-            if not caller.session.dialled:
+            if not (caller.session.dialled or caller in self.copies.volunteer.askers):
                 caller.send(m.Elsewhere(self.homes.search.roster))
         if self._was_away or view.loss > self._loss:
             self._was_away = False
@@ -311,6 +311,7 @@ class Phone:
         self._set_timer(min(self._due_at, self._agenda.now))
 
     def doubted(self, link: Neighbour) -> None:
+        self.copies.volunteer.doubted(link)
         self._soon()
 
     def _nudged(self, address: Address, token: int) -> None:
