@@ -150,6 +150,10 @@ class Homes:
         loads = [home.view.load for home in self.usable() if home.view is not None]
         return bool(loads) and loads[0] >= STRAINED
 
+    def are_slow(self) -> bool:
+        """Whether they lack processor time. A box that is only near its capacity has no queue."""
+        return self.search.hub_wait_s > 0 and self.are_strained()
+
     def _rank(self, home: Home) -> tuple[int, bool, bool, int]:
         view, link = home.view, home.link
         addresses = [address for _, address in self.advised]

@@ -114,11 +114,7 @@ class Questions:
         return True
 
     def _may_try_twice(self) -> bool:
-        return self._homes.take_deposits and self._spares.exist and not self._hubs_are_slow()
-
-    def _hubs_are_slow(self) -> bool:
-        """Silence is then most likely a queue. A full box that replies promptly has none."""
-        return self._homes.search.hub_wait_s > 0 and self._homes.are_strained()
+        return self._homes.take_deposits and self._spares.exist and not self._homes.are_slow()
 
     def _send_in_first_packet(self, tries: Tries) -> bool:
         address = self._homes.resumable()
@@ -145,7 +141,7 @@ class Questions:
             self._race(tries, question, first.session.address, [home.link.session.address])
 
     def _ping_spares(self, tries: Tries, entry: str, address: Address) -> None:
-        spared = self._stopped or self._hubs_are_slow()  # it may have learned that meanwhile
+        spared = self._stopped or self._homes.are_slow()  # it may have learned that meanwhile
         spares = [] if spared else self._spares.besides(address)
         if self._homes.search.hub_wait_s > _PROMPT_S:  # a full handshake would come too late
             spares = list(filter(self._parts.host.wire.has_ticket, spares))

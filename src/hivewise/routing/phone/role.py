@@ -34,7 +34,7 @@ from hivewise.routing.saved import Memory
 _TOUCH_S: Final = 2.0
 """Between check-ins while it must know its side. With more, a home's death would be a gap."""
 _STRAINED_TOUCH_S: Final = 4.5
-"""The same while its hub is nearly full, since check-ins are then much of the load."""
+"""The same while its hub lacks processor time, since check-ins are then much of the load."""
 _LIVE_TOUCH_S: Final = RADIO_IDLE_S - 1.0
 """The same for a phone that is asked live. Its radio stays awake, so no ask waits for paging."""
 _CHECK_IN_S: Final = 60.0
@@ -234,9 +234,9 @@ class Phone:
             period_s = _LIVE_TOUCH_S if self._live and not watchful else _TOUCH_S
             if watchful and homes.look_around():
                 period_s /= 2  # so that it can tell a second side within the grace
-            elif homes.are_strained():
+            elif homes.are_slow():
                 period_s = max(period_s, _STRAINED_TOUCH_S)
-            self._where.touch_s = _STRAINED_TOUCH_S if homes.are_strained() else _TOUCH_S
+            self._where.touch_s = _STRAINED_TOUCH_S if homes.are_slow() else _TOUCH_S
             next_at = homes.tend(self._live, period_s, _LIVE_TOUCH_S, watchful or self._live)
             self._deposit()
             if self.joined and not self.knows_the_hubs:  # its hub was wiped, and is on an island
