@@ -99,6 +99,17 @@ def test_volunteers_carry_a_rush_and_retire_after_it(seed, deposit_s):
     assert story.ask("p0", HOT).vouched
 
 
+def test_no_question_goes_to_a_volunteer_that_has_been_dismissed(seed):
+    story, _, _ = in_a_rush(seed, LONGEST_LEASE_S)
+    for _ in range(3 * int(GRACE_S)):
+        if volunteers(story):
+            story.load(named(story, "p"), ROAD, 3, 1)
+    story.run(0.5)
+    asked = story.load(named(story, "p"), ROAD, 3, 5)
+    assert {one.visits[1][0] for one in asked} == {"f"}
+    assert share(asked) == 1
+
+
 @both_ways
 def test_entries_with_room_carry_a_hot_zone_and_keep_off_erased_answers(seed, deposit_s):
     """Its four keepers can take 240 questions a second, and no phone is willing."""

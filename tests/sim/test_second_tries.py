@@ -8,7 +8,8 @@ import pytest
 from hivewise.routing.messages import Ping, Question
 from hivewise.routing.phone.spares import SPARES
 from tests.deposits.town import ROAD, Town
-from tests.sim.town import any_seed, entry_of, listen
+from tests.sim.town import any_seed, entry_of, listen, road
+from tests.sim.town import town as small_town
 
 pytestmark = any_seed
 
@@ -44,6 +45,15 @@ def test_a_box_that_asks_tries_another_keeper(seed):
     town.kill(keeper)
     asked = town.ask(entry, town.road)
     assert asked.node == "ann" and asked.vouched and asked.wait_s < 0.15
+
+
+def test_a_box_that_dies_near_its_capacity_leaves_its_phones_their_second_tries(seed):
+    story = small_town(fog=8, phones=4, seed=seed, links="none", capacity=100, relay=False)
+    story.load(["p0"], [road("p0")], 72, 5)
+    entry = entry_of(story, "p0")
+    assert story.devices["p0"].router.role.homes.are_strained()
+    story.kill(entry)
+    assert story.ask("p0", road("p1")).node == "p1"
 
 
 def test_every_leg_of_a_long_route_gets_its_second_try(seed):

@@ -95,22 +95,13 @@ class Volunteer:
 
     def _end_duty(self) -> None:
         if self.holding is not None:
-            self.holding = None
-            self._send_askers_away()
+            self.holding, links = None, self._parts.links
+            links.broadcast([link for link in links.all.values() if link in self.askers], Refer([]))
 
     def _release_hub(self) -> None:
         if self.hub is not None:
             self.hub.calls -= 1
             self.hub = None
-
-    def doubted(self, link: Neighbour) -> None:
-        if link is self.hub and self.holding is not None and not link.usable:
-            self._send_askers_away()
-
-    def _send_askers_away(self) -> None:
-        """Before their next questions, which would have no second try."""
-        links = self._parts.links
-        links.broadcast([link for link in links.all.values() if link in self.askers], Refer([]))
 
     # Others' questions
 

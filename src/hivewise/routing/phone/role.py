@@ -311,7 +311,6 @@ class Phone:
         self._set_timer(min(self._due_at, self._agenda.now))
 
     def doubted(self, link: Neighbour) -> None:
-        self.copies.volunteer.doubted(link)
         self._soon()
 
     def _nudged(self, address: Address, token: int) -> None:
