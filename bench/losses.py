@@ -12,6 +12,7 @@ import os
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from statistics import median
@@ -28,6 +29,9 @@ from hivewise.routing.interface import LONGEST_LEASE_S
 
 def play(args: argparse.Namespace, percent: int, seed: int) -> dict[str, float]:
     world = generate(f"lose-{percent}", args.devices, args.rate, args.seconds, seed, fog=args.boxes)
+    if args.capacity:
+        weak = [d._replace(capacity=args.capacity) if d.kind == "fog" else d for d in world.devices]
+        world = replace(world, devices=weak)
     with tempfile.TemporaryDirectory() as scratch:
         run = args.keep / f"{percent}-{seed}" if args.keep else Path(scratch)
         options = {"links": args.links, "deposit_s": args.deposit_s, "speed": args.speed}
@@ -57,6 +61,7 @@ def main() -> int:
         ("speed", 1),
     ):
         parser.add_argument(f"--{name}", type=float, default=value)
+    parser.add_argument("--capacity", type=int, help="of every box, to make them busy")
     parser.add_argument("--links", choices=["city", "mobile"], default="city")
     parser.add_argument("--keep", type=Path, help="keep the runs in this folder")
     args, broken = parser.parse_args(), 0.0

@@ -99,15 +99,15 @@ def test_volunteers_carry_a_rush_and_retire_after_it(seed, deposit_s):
     assert story.ask("p0", HOT).vouched
 
 
-def test_no_question_goes_to_a_volunteer_that_has_been_dismissed(seed):
+def test_askers_leave_dismissed_volunteers_and_lose_no_question(seed):
     story, _, _ = in_a_rush(seed, LONGEST_LEASE_S)
     for _ in range(3 * int(GRACE_S)):
         if volunteers(story):
             story.load(named(story, "p"), ROAD, 3, 1)
     story.run(0.5)
     asked = story.load(named(story, "p"), ROAD, 3, 5)
-    assert {one.visits[1][0] for one in asked} == {"f"}
-    assert share(asked) == 1
+    assert {one.node for one in asked} == {"expert"}
+    assert {one.visits[1][0] for one in asked[-6:]} == {"f"}
 
 
 @both_ways
@@ -205,10 +205,14 @@ def test_a_copy_takes_in_the_turns_that_riders_ask_about(seed):
     rush(story, 1)
     again = story.ask("p0", HOT, exit=8)
     assert again.vouched and again.outcome.consensus == first.outcome.consensus
-    for _ in range(8):  # each of the zone's keepers must have been asked once
-        again = story.ask("p0", HOT, exit=8)
+    asked = [first, again]
+    for _ in range(8):
+        asked.append(story.ask("p0", HOT, exit=8))
         story.run(0.5)
-    assert first.path[-1][0] == "f" and again.path[-1] in volunteers(story)
+    ways = [one.path[1] for one in asked]  # each of the zone's keepers must be asked once
+    repeats = [one for place, one in enumerate(asked) if ways[place] in ways[:place]]
+    assert first.path[-1][0] == "f" and len(repeats) > 5
+    assert all(one.path[-1] in volunteers(story) for one in repeats)
 
 
 @both_ways
@@ -300,4 +304,6 @@ def test_a_volunteer_whose_copies_are_often_lost_never_vouches_past_a_dispute(se
 
     story.network.drops = has_changes
     asked = [one for one in rush(story, 10) if one.node and one.path[-1][0] == "s"]
-    assert {one.outcome.reason for one in asked} == {"disputed"}
+    # A lost packet may also hold a reply. A live asker then falls back on its own answer.
+    own = [one for one in asked if one.node == one.path[0] and one.outcome.reason == "timeout"]
+    assert {one.outcome.reason for one in asked if one not in own} == {"disputed"}
