@@ -45,10 +45,10 @@ class Advice:
             return False
         if self._host.agenda.behind:
             return self._host.random.random() < 4 * _UNASKED and bool(self._lighter(mesh.seat))
-        if mesh.load >= FILLING and self._host.random.random() * mesh.load > STRAINED:
-            # It hands over its surplus in one round of check-ins, if others have plenty of room.
-            if any(2 * self._load(seat) < FULL for seat in self._lighter(mesh.seat)):
-                return True
+        # It hands over its surplus in one round of check-ins, if others have plenty of room.
+        surplus = mesh.load >= FILLING and self._host.random.random() * mesh.load > STRAINED
+        if surplus and any(2 * self._load(seat) < FULL for seat in self._lighter(mesh.seat)):
+            return True
         young = mesh.is_young(mesh.seat)  # then it may know few others, unless all are new
         due = not mesh.age.initialised if young else self._host.random.random() < _UNASKED
         due &= 2 * mesh.load < FILLING or (mesh.load >= STRAINED and bool(self._lighter(mesh.seat)))
