@@ -22,6 +22,7 @@ from hivewise.model.journeys import find_journeys
 from hivewise.model.observation import Observation
 from hivewise.node.device import Device
 from hivewise.node.runtime.atlas import drawn_map
+from hivewise.node.store.store import Store
 from hivewise.node.store.trip import name_of
 from hivewise.node.threads import in_thread
 
@@ -44,13 +45,15 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
     async with device.desk.workload.ride_turn:
         journey = ride.id or await spread(_digest(in_order(ride.fixes)))
         legs, timed, names = await spread(_matched(city, ride, mode, journey, zone))
-    if device.controls.hide_ends:
-        timed = await in_thread(_with_ends_to_hide, timed, city, zone)
-    if not timed:
-        return Ride(0, 0, journey, legs)
-    for last in {leg.source: place for place, leg in enumerate(timed)}.values():
-        timed[last] = replace(timed[last], ongoing=False)
-    receipt = await device.observe(timed, ids)
+        if device.config.kind == "phone" and timed:  # a box may be sent a whole fleet's rides
+            await device.archive.call(partial(_refuse_overlap, device.archive.store, timed, zone))
+        if device.controls.hide_ends:
+            timed = await in_thread(_with_ends_to_hide, timed, city, zone)
+        if not timed:
+            return Ride(0, 0, journey, legs)
+        for last in {leg.source: place for place, leg in enumerate(timed)}.values():
+            timed[last] = replace(timed[last], ongoing=False)
+        receipt = await device.observe(timed, ids)
     if receipt.conflict is None:
         return Ride(receipt.stored, receipt.duplicates, journey, legs)
     stored = await device.archive.call(partial(device.archive.store.named, names))
@@ -62,6 +65,28 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
     return Ride(0, len(timed), journey, legs)
 
 
+def _refuse_overlap(store: Store, legs: list[Observation], zone: dt.tzinfo) -> None:
+    """Nobody is on two rides at once, and three exports of one would be enough to publish it."""
+    first_s, last_s = _entered_s(legs[0], zone), _entered_s(legs[-1], zone) + legs[-1].seconds
+    for id, other in store.around(legs[0].wall_time, legs[-1].wall_time):
+        journey = other.journey
+        is_other_ride = journey and journey != legs[0].journey and id.startswith(_prefix(journey))
+        if is_other_ride and first_s < _entered_s(other, zone) + other.seconds / 2 < last_s:
+            raise Conflict(
+                f"this ride overlaps journey {journey!r} in time, so it may be another export of"
+                " it; nothing was stored. To replace that journey, erase it first"
+            )
+
+
+def _entered_s(leg: Observation, zone: dt.tzinfo) -> float:
+    return leg.time.replace(tzinfo=leg.time.tzinfo or zone).timestamp()
+
+
+def _prefix(journey: str) -> str:
+    """How the ids of a ride's legs begin."""
+    return blake2b(journey.encode(), digest_size=8).hexdigest()
+
+
 def _is_same_ride(
     stored: list[Observation], ride: Recording, mode: Mode, city: CityMap, zone: dt.tzinfo
 ) -> bool:
@@ -71,7 +96,7 @@ def _is_same_ride(
     if ride.id is None:  # so its name is a digest of these very fixes
         return True
     first_s, last_s = min(ride.fixes)[0], max(ride.fixes)[0]
-    times_s = [leg.time.replace(tzinfo=leg.time.tzinfo or zone).timestamp() for leg in stored]
+    times_s = [_entered_s(leg, zone) for leg in stored]
     is_within = first_s <= min(times_s) and max(times_s) <= last_s
     return is_within and any(leg.segment not in city.segments for leg in stored)
 
@@ -98,7 +123,7 @@ def _matched(
     found = yield from match_ride(roads, ride.fixes, mode)
     if not found:
         raise BadRequest(f"{off_the_map(roads, ride.fixes, mode)}; nothing was stored")
-    prefix = blake2b(journey.encode(), digest_size=8).hexdigest()
+    prefix = _prefix(journey)
     legs, timed, names = list[RideLeg](), list[Observation](), list[str]()
     at_start = next((leg.stops for leg in found if leg.seconds), 0)
     for number, (road, enters_s, seconds, stops) in enumerate(found):

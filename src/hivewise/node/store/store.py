@@ -9,7 +9,7 @@ import logging
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from datetime import UTC, date, tzinfo
+from datetime import UTC, date, datetime, timedelta, tzinfo
 from functools import cache, partial
 from pathlib import Path
 
@@ -48,7 +48,7 @@ from hivewise.node.store.store_state import State
 from hivewise.node.store.stored_model import StoredModel
 from hivewise.node.store.tally import Tally, new_line
 from hivewise.node.store.trip_table import Receipt as Receipt
-from hivewise.node.store.trip_table import Trip, count_trips, index_again
+from hivewise.node.store.trip_table import Trip, count_trips, index_again, microseconds
 from hivewise.node.store.wishes import Wishes, past_the_gap
 from hivewise.routing.interface import Timed
 
@@ -284,6 +284,12 @@ class Store:
     def named(self, ids: Sequence[str]) -> list[Observation]:
         """The stored observations that have those ids."""
         return [trip.observation() for trip in self._stored.table.named(ids) if trip.content()]
+
+    def around(self, first: datetime, last: datetime) -> list[tuple[str, Observation]]:
+        """Those with ids, from a day before to a day after, since a row may have another offset."""
+        day = timedelta(days=1) // timedelta.resolution
+        found = self._stored.table.scan(None, microseconds(first) - day, microseconds(last) + day)
+        return [(t.id, t.observation()) for some in found for t in some if t.id and t.content()]
 
     def _may_use(self, segment: int) -> bool:
         doomed = self._to_erase
