@@ -70,6 +70,9 @@ class Asking:
     def _end(
         self, context: Context, zone: int, done: Callable[[Outcome], None], reply: Reply
     ) -> None:
+        done(self.outcome(context, zone, reply))
+
+    def outcome(self, context: Context, zone: int, reply: Reply) -> Outcome:
         if reply.answer is not None and not is_sound(reply.answer):
             reply = refusal("no_route")
         if reply.reason == TAKEN or not reply.reason.isprintable():
@@ -87,7 +90,7 @@ class Asking:
         if reply.answer is not None and reply.answer.outdated:
             label(reply)
         self._hold_to_earlier(context, reply)
-        done(self._outcome(reply, self._expert.name_in(zone)))
+        return self._outcome(reply, self._expert.name_in(zone))
 
     def _hold_to_earlier(self, context: Context, reply: Reply) -> None:
         """A better answer that the app has just had may have no receipt, so that this keeper lacks

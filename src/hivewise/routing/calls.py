@@ -10,7 +10,7 @@ from hivewise.links.agenda import Timer, cancel
 from hivewise.routing.claims import Claims, asks_unannounced, is_granted
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Claim, Ping, Reply, Request
+from hivewise.routing.messages import Claim, Ping, Replies, Reply, Request, Response, Route
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.pressure import Pace
 from hivewise.routing.tries import Budget
@@ -46,6 +46,7 @@ class Call:
         self._wired = calls.is_box and link.session.role == "fog"
         self._queued = link.calls >= _RESENT
         self.timer: Timer | None = None
+        self.heard: Callable[[Replies], None] | None = None
 
     def send(self) -> None:
         agenda, link, deadline = self._calls.agenda, self.link, self._deadline
@@ -100,6 +101,16 @@ class Calls:
             claimed = partial(self._claimed, link, request, deadline, done)
             self._begin(link, self.ping_for(claim), deadline, claimed).send()
 
+    def make_many(
+        self, link: Neighbour, route: Route, deadline: float, heard: Callable[[Replies], None],
+        done: Callable[[Reply | None], None],
+    ) -> None:  # fmt: skip
+        """`heard` is given each leg's reply once. `route.legs` keeps those that have had none."""
+        self.make(link, route, deadline, done)
+        call = self.pending.get((link, route.id))
+        if call is not None and call.request is route:
+            call.heard = heard
+
     def adopt(
         self, link: Neighbour, request: Request, deadline: float,
         done: Callable[[Reply | None], None],
@@ -132,13 +143,33 @@ class Calls:
 
     def on_reply(self, link: Neighbour, reply: Reply) -> None:
         call = self.pending.get((link, reply.id))
-        if call is None:
+        if call is not None:
+            self._learn(call, reply)
+            self.end(call, reply)
+
+    def on_replies(self, link: Neighbour, replies: Replies) -> None:
+        call = self.pending.get((link, replies.id))
+        if call is None or call.heard is None or len(replies.places) != len(replies.bodies):
             return
+        route, places = call.request, set(replies.places)
+        assert isinstance(route, Route)
+        self._learn(call, replies)
+        call.timed = False
+        legs = route.legs
+        route.legs = [leg for leg in legs if leg[0] not in places]
+        if len(legs) - len(route.legs) < len(replies.places):  # some have come before
+            bodies = dict(zip(replies.places, replies.bodies, strict=True))
+            replies.places = list({leg[0]: None for leg in legs if leg[0] in places})
+            replies.bodies = [bodies[place] for place in replies.places]
+        call.heard(replies)
+        if not route.legs and (link, route.id) in self.pending:
+            self.end(call, Reply(0, held_ms=replies.held_ms))
+
+    def _learn(self, call: Call, reply: Response) -> None:
         if not isinstance(call.request, Ping):
-            link.told_load(reply.load)
+            call.link.told_load(reply.load)
         if call.timed:  # after a resend too, or a link that has slowed would never be measured
-            link.measured(max(self.agenda.now - call.began_at - reply.held_ms / 1000, 0.0))
-        self.end(call, reply)
+            call.link.measured(max(self.agenda.now - call.began_at - reply.held_ms / 1000, 0.0))
 
     def end(self, call: Call, reply: Reply | None) -> None:
         del self.pending[call.link, call.request.id]

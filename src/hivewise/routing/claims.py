@@ -59,11 +59,13 @@ class Claims:
             self._granted.turn()
         # An earlier run may have had the question. Later tries can spare this node for longer.
         unsure_s = MAX_DEADLINE_S if attempt.number else attempt.span_ms / 1000
-        holder, reply = self._granted.get(claim.query), Reply(ping.id)
-        if now < self._started_at + unsure_s or (holder is not None and holder != attempt.number):
+        queries, reply = [claim.query, *ping.also], Reply(ping.id)
+        taken = any(self._granted.get(query) not in (None, attempt.number) for query in queries)
+        if now < self._started_at + unsure_s or taken:
             reply.reason = TAKEN
         elif attempt.number:
             reply.reason = self.judge_later_try(claim)
         if is_granted(reply):
-            self._granted.new[claim.query] = attempt.number
+            for query in queries:
+                self._granted.new[query] = attempt.number
         link.cast(reply)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
 from typing import Final, Literal, Protocol, TypeAlias
 
@@ -27,6 +28,8 @@ LONGEST_LEASE_S: Final = 3 * 86_400.0
 OWN_ROWS: Final = b"o"
 """On a `Shelf`, the keys of the rows about this device's own deposits begin with this."""
 Event: TypeAlias = Literal["woke", "will_sleep", "network_changed"]
+Leg: TypeAlias = tuple[Context, int | None, int]
+"""One question of a route: its context, and its exit and day as in `Router.ask`."""
 Timed: TypeAlias = tuple[int, int, Now]
 """A segment, a mode's place in `MODES`, and how long that takes at present."""
 
@@ -228,6 +231,13 @@ class Router(Protocol):
         `day` is the ordinal of the date asked about, or 0.
         """
 
+    def ask_many(
+        self, first_id: int, legs: Sequence[Leg], deadline_s: float, hop_limit: int,
+        done: Callable[[int, Outcome], None],
+    ) -> None:  # fmt: skip
+        """As `ask` for each leg. `done` is given its place, and its id is `first_id` plus that."""
+        ask_each(self, first_id, legs, deadline_s, hop_limit, done)
+
     def set_city(self, city: CityMap) -> None:
         """Go on with a map that was built after the present one. Any other needs a new router."""
 
@@ -260,6 +270,16 @@ class Router(Protocol):
 
     def entries(self) -> dict[Context, str]:
         """For each context in the zones that it keeps, the expert that it ranks first."""
+
+
+def ask_each(
+    router: Router, first_id: int, legs: Sequence[Leg], deadline_s: float, hop_limit: int,
+    done: Callable[[int, Outcome], None],
+) -> None:  # fmt: skip
+    """`Router.ask_many` by single questions."""
+    for place, (context, exit, day) in enumerate(legs):
+        end = partial(done, place)
+        router.ask(first_id + place, context, deadline_s, hop_limit, end, False, exit, day)
 
 
 RouterFactory: TypeAlias = Callable[[Host], Router]

@@ -16,6 +16,7 @@ from typing import Annotated, Final, TypeAlias
 import msgspec
 from msgspec import Meta
 
+from hivewise.links.stream import UNREADABLE
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.context import Context, context_of
 from hivewise.model.estimate import Consensus, Estimate
@@ -260,6 +261,8 @@ class Ping(Request, tag=71):
     """
 
     claim: Claim
+    also: list[int] = []
+    """The ids of more legs of a route's first try. It claims all or none."""
 
 
 class Question(Request, tag=68):
@@ -339,37 +342,48 @@ class Ask(Request, tag=70):
     """Of that question's try, for the hubs that carry this."""
 
 
-# The rest have their form settled, but no node sends or takes them yet.
+# Routes. These are cast too. A resend names only the legs that still have no reply.
+
+ROUTE_BYTES: Final = 1040
+"""Of legs or their replies in one message, which then fits a packet."""
+PlacedLeg: TypeAlias = tuple[Count, int, Count, int | None]
+"""Its place in the route, its segment, its slot and its exit."""
 
 
 class Route(Request, tag=74):
-    """Many questions at once. Each leg is a query of its own, with `id` plus its place."""
+    """The first tries of many questions. Its `id` is that of the first leg that it had."""
 
-    level: Count
-    register: Count
-    legs: list[tuple[int, Count, int | None]]
-    """Segment, slot and exit."""
-    hops_left: Count
-    query: int
-    """The app's id of the first leg. The others' follow it."""
-    edition: Count = 0
-    day: Count = 0
-    witnesses: Witnesses = []
-    own: list[tuple[Count, Answer]] = []
-    """Each after its leg's place."""
-    attempt: Attempt | None = None
-
-    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
-        return ((-1, answer) for _, answer in self.own)
+    common: Question
+    """What the legs share. Each adds its place to this id, and to the app's."""
+    legs: list[PlacedLeg]
+    askers: dict[Zone, str] | None = None
+    """Only from an entry to a keeper: the asker's alias in each of the legs' zones."""
 
 
-class Replies(Message, tag=75):
+class Replies(Response, tag=75):
     """To some of a route's legs. They come as their keepers answer."""
 
-    replies: list[Reply]
+    places: list[Count] = []
+    bodies: list[bytes] = []
+    """An encoded `Reply` for each. Its id, load, `held_ms` and `gap_ms` mean nothing."""
+    reached: list[str] = []
+    """Who received them all after the sender, and before those that each reply names."""
+    unusual: list[Count] = []
+    """The places of those that an entry must read. It passes the others on as they are."""
+    gap_ms: Milliseconds = 0
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
-        return (told for reply in self.replies for told in reply.disclosures())
+        return (told for body in self.bodies for told in read(body).disclosures())
+
+
+_decode_reply: Final = msgspec.msgpack.Decoder(Reply).decode
+
+
+def read(body: bytes) -> Reply:
+    try:
+        return _decode_reply(body)
+    except UNREADABLE:
+        return Reply(0, reason="no_route")
 
 
 FROZEN: Final[tuple[type[Message], ...]] = (

@@ -7,7 +7,7 @@ hub/            keeping zones, and serving others' questions
 rule.py         when a receipt may be given, and when an answer needs a label
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from math import inf
 from typing import Any, Final
 
@@ -37,7 +37,16 @@ from hivewise.routing.greetings import (
 from hivewise.routing.hub.membership.directory import is_sane
 from hivewise.routing.hub.messages import ON_LINKS, PROTOCOL
 from hivewise.routing.hub.role import Hub
-from hivewise.routing.interface import AlreadyInitialised, Event, Host, Outcome, Status
+from hivewise.routing.interface import (
+    AlreadyInitialised,
+    Event,
+    Host,
+    Leg,
+    Outcome,
+    Status,
+    ask_each,
+)
+from hivewise.routing.legs import Legs
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import ENOUGH_HUBS
 from hivewise.routing.parts import Parts
@@ -90,6 +99,7 @@ class Peer:
             Members: self._on_members,
             Recruit: self._on_recruit,
             m.Reply: parts.calls.on_reply,
+            m.Replies: parts.calls.on_replies,
             m.Ping: parts.calls.claims.on_ping,
             m.Ask: Answering(self._host, parts.visits, parts.expert, parts.depositing).on_ask,
         }
@@ -184,6 +194,17 @@ class Peer:
             end(refusal("hop_limit"))
         else:
             self.role.ask(question, self._host.agenda.now + deadline_s, end)
+
+    def ask_many(
+        self, first_id: int, legs: Sequence[Leg], deadline_s: float, hop_limit: int,
+        done: Callable[[int, Outcome], None],
+    ) -> None:  # fmt: skip
+        host, role = self._host, self.role
+        if isinstance(role, Phone) and legs and hop_limit and self._last_memory is None:
+            deadline = host.agenda.now + deadline_s
+            role.ask_many(Legs(host, self._asking, first_id, legs, deadline, hop_limit, done))
+        else:
+            ask_each(self, first_id, legs, deadline_s, hop_limit, done)
 
     def set_city(self, city: CityMap) -> None:
         self._host.city = city

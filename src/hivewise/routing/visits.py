@@ -6,7 +6,7 @@ from typing import Final
 from hivewise.routing.calls import refusal
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.interface import MAX_DEADLINE_S, Host
-from hivewise.routing.messages import Ping, Reply, Request, View
+from hivewise.routing.messages import Ping, Replies, Reply, Request, View
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.pressure import NEW, STRAINED, Load, Spacing
 from hivewise.routing.recent import Recent
@@ -27,7 +27,11 @@ class Visit:
         self.deadline = agenda.now - agenda.waited_s + min(request.left_ms / 1000, MAX_DEADLINE_S)
         self.sent = b""
 
-    def reply(self, reply: Reply) -> None:
+    def is_given_up(self) -> bool:
+        """By its sender."""
+        return self._visits.agenda.now >= self.deadline + self.link.rtt_s
+
+    def reply(self, reply: Reply | Replies) -> None:
         reply.id, reply.load = self._id, self._visits.load.percent
         reply.held_ms = in_ms(self._visits.agenda.now - self._began_at)
         reply.gap_ms = self._visits.spacing.gap_ms if self.link.member is None else 0
@@ -66,6 +70,17 @@ class Visits:
 
     def admit(self, link: Neighbour, request: Request, query: int, reserve: float) -> Visit | None:
         """None if it has been dealt with. `query` is the id that the lab knows it by."""
+        visit = self.begin(link, request)
+        if visit is None:
+            return None
+        served = self.count(visit, query, reserve)
+        self.note(visit, request, reserve, served)
+        if not (served or visit.is_given_up()):
+            visit.reply(refusal("busy"))
+        return visit if served else None
+
+    def begin(self, link: Neighbour, request: Request) -> Visit | None:
+        """None for a resend."""
         earlier = self._recent.get(request.id)
         if earlier is not None and earlier.link is link:
             if earlier.sent:
@@ -77,18 +92,20 @@ class Visits:
             self._turn_at = self.agenda.now + _REMEMBERED_S
             self._recent.turn()
         visit = self._recent.new[request.id] = Visit(self, link, request)
-        wanted = self.agenda.now < visit.deadline + link.rtt_s  # or its sender has given up
-        served = wanted and self.load.admit(reserve)
-        if reserve == NEW:
-            self.spacing.note(link.name, served or not wanted)
-        if (on_request := self.on_request) is not None:
-            on_request(link, request)
+        return visit
+
+    def count(self, visit: Visit, query: int, reserve: float) -> bool:
+        """Once for each query in a request. Returns whether to serve it."""
+        served = not visit.is_given_up() and self.load.admit(reserve)
+        self.served += served
+        self.busy += not served
         if self._observer is not None:
             self._observer.visited(query, served)
-        if served:
-            self.served += 1
-            return visit
-        self.busy += 1
-        if wanted:
-            visit.reply(refusal("busy"))
-        return None
+        return served
+
+    def note(self, visit: Visit, request: Request, reserve: float, served: bool) -> None:
+        """Once for each request, since phones are paced by those."""
+        if reserve == NEW:
+            self.spacing.note(visit.link.name, served or visit.is_given_up())
+        if (on_request := self.on_request) is not None:
+            on_request(visit.link, request)

@@ -5,7 +5,6 @@ import datetime as dt
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
-from functools import partial
 from random import Random
 from typing import Final
 
@@ -39,6 +38,7 @@ from hivewise.node.runtime.workload import Workload
 from hivewise.routing.interface import (
     MAX_DEADLINE_S,
     Answer,
+    Leg,
     Observer,
     Outcome,
     Router,
@@ -229,10 +229,8 @@ class Desk:
         `by_rider` is for the owner's token alone. A hop limit of 0 asks what this node offers.
         """
         router = self.router
-        asked = _Asked(self, query_id, self.driver.agenda.now - waited_s, done)
-        asked.date, asked.context = date, context
-        if by_rider and hop_limit and router is not None:
-            asked.own, asked.riders_context = self.withheld(context), context
+        asked = self._asked(query_id, context, date, by_rider and hop_limit > 0, done)
+        asked.began -= waited_s
         refusal: RoutingReason
         if router is None:
             refusal = "unavailable"
@@ -256,6 +254,39 @@ class Desk:
         if self._observer is not None:
             self._observer.visited(query_id, None)
         asked(Outcome([self.name], reason=refusal))
+
+    def ask_many(
+        self, first_id: int, legs: list[tuple[Context, dt.date | None, int | None]], left_s: float,
+        hop_limit: int, explain: bool, done: Callable[[Reply], None], by_rider: bool,
+    ) -> None:  # fmt: skip
+        """As `ask` for each context, date and exit. Their ids count up from the first."""
+        router = self.router
+        if router is None or explain or not 1 < len(legs) <= MAX_PENDING - len(self._pending):
+            for id, (context, date, exit) in enumerate(legs, first_id):
+                self.ask(id, context, left_s, hop_limit, explain, done, 0.0, by_rider, date, exit)
+            return
+        every, wanted = list[_Asked](), list[Leg]()
+        for id, (context, date, exit) in enumerate(legs, first_id):
+            asked = self._asked(id, context, date, by_rider and hop_limit > 0, done)
+            self._pending[id] = asked
+            every.append(asked)
+            wanted.append((context, exit, self._day if date is None else date.toordinal()))
+        try:
+            router.ask_many(first_id, wanted, left_s, hop_limit, lambda n, end: every[n](end))
+        except Exception as error:
+            self.driver.fault(error)
+            for asked in every:
+                asked(Outcome([self.name], reason="unavailable"))
+
+    def _asked(
+        self, query_id: int, context: Context, date: dt.date | None, by_rider: bool,
+        done: Callable[[Reply], None],
+    ) -> _Asked:  # fmt: skip
+        asked = _Asked(self, query_id, self.driver.agenda.now, done)
+        asked.date, asked.context = date, context
+        if by_rider and self.router is not None:
+            asked.own, asked.riders_context = self.withheld(context), context
+        return asked
 
     def _make_room(self) -> bool:
         """Ends the oldest question if a fault has made the router forget it."""
@@ -319,21 +350,27 @@ class Batch:
         date_of: Callable[[Context], dt.date | None],
         exits: Mapping[int, int],
     ) -> None:
-        """In one turn, so that queries bound for one neighbour share packets."""
-        desk, hop_limit, explain = self._desk, self._hop_limit, self._explain
+        """As one request to the network."""
+        desk, first_id = self._desk, self._desk.new_id() // 2
         # With no time left, a lease or this device's own model is as quick as a refusal.
         left_s = max(self._deadline.left_s(), _NO_TIME_S)
         self._ends = time.monotonic() + left_s
-        with desk.driver:
-            for context in contexts:
+        legs: list[tuple[Context, dt.date | None, int | None]] = []
+        for context in contexts:
+            segment = context >> SLOT_BITS
+            if desk.is_open(segment):
+                self._ids[context] = first_id + len(legs)
+                legs.append((context, date_of(context), exits.get(segment)))
+            else:
                 query_id = self._ids[context] = desk.new_id()
-                segment = split(context)[0]
-                end, day = partial(self._collect, context), date_of(context)
-                if desk.is_open(segment):
-                    how = left_s, hop_limit, explain, end, 0.0, self._by_rider
-                    desk.ask(query_id, context, *how, day, exits.get(segment))
-                else:
-                    end(Reply(query_id, "refusal", [], "invalid"))
+                self._replies[context] = Reply(query_id, "refusal", [], "invalid")
+
+        def end(reply: Reply) -> None:
+            self._collect(legs[reply.id - first_id][0], reply)
+
+        with desk.driver:
+            how = left_s, self._hop_limit, self._explain, end, self._by_rider
+            desk.ask_many(first_id, legs, *how)
 
     def _collect(self, context: Context, reply: Reply) -> None:
         self._replies[context] = reply

@@ -21,7 +21,8 @@ from hivewise.routing.hub.query import Query
 from hivewise.routing.hub.serving import Serving
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
-from hivewise.routing.messages import Question, Reply, Request
+from hivewise.routing.legs import question_of
+from hivewise.routing.messages import Question, Reply, Request, Route
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FILLING, load_of
 from hivewise.routing.params import PRESENT_S
@@ -88,10 +89,19 @@ class HubCopies:
         holding = self._borrowed.get(query.zone)
         return None if holding is None else holding.reply(query.question, query.zone, query.name)
 
+    def has_copy_for(self, zone: int, legs: int) -> bool:
+        """If not, so many legs of a route are passed on together, and `reply` sees none."""
+        borrowed = zone in self._borrowed
+        self._passing[zone] += 0 if borrowed else legs
+        return borrowed
+
     def _note(self, link: Neighbour, request: Request) -> None:
         """Sees each new request, though it be refused."""
         if self._load.percent < FILLING and not (self._referred or self._lending.borrowers):
             return
+        if isinstance(request, Route):
+            for leg in request.legs:
+                self._note(link, question_of(request.common, leg))
         question = request.question if isinstance(request, Passed | Unheld) else request
         if not isinstance(question, Question):
             return

@@ -65,6 +65,9 @@ class PhoneCopies:
 
     # Its own questions
 
+    def is_referred(self) -> bool:
+        return any(self._agenda.now < choice.until for choice in self._choices.values())
+
     def ask(
         self, question: Question, deadline: float, done: Callable[[Reply], None], live: bool
     ) -> bool:

@@ -32,6 +32,7 @@ from hivewise.routing.hub.query import Judged
 from hivewise.routing.hub.ready import Ready
 from hivewise.routing.hub.riders import Riders
 from hivewise.routing.hub.serving import Serving
+from hivewise.routing.hub.splitting import Splitting
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.timing import Timing
 from hivewise.routing.hub.ways import Ways
@@ -77,6 +78,7 @@ class Hub:
             parts, mesh, keepers, hearing, tables, ways, live, consulting, self._serving, answering
         )
         self._serving.from_copy = self.copies.reply
+        self._splitting = Splitting(parts, mesh, self._serving, self.copies.has_copy_for)
         self._riders.add_load = visits.add_load
         self._serving.follow_up = live.follow_up
         self._door = Door(host.agenda, host.wire)
@@ -104,6 +106,7 @@ class Hub:
         directory, from_hub = self.mesh.directory, self._from_hub
         return {
             m.Question: partial(self._timely, self._serving.on_question),
+            m.Route: self._on_route,
             m.CheckIn: partial(self._timely, self._riders.on_check_in),
             m.Deposit: self._riders.on_deposit,
             m.Carry: partial(self._timely, self._riders.gathering.on_carry),
@@ -247,6 +250,10 @@ class Hub:
             roster = roster_of(elsewhere.roster)
             self._strangers[:] = [*[address for _, address in roster.hubs], *roster.standbys]
             self._has_roster = roster.quorate
+
+    def _on_route(self, link: Neighbour, route: m.Route) -> None:
+        if route.askers is None or self._is_fellow_hub(link):
+            self._timely(self._splitting.on_route, link, route)
 
     def _timely(self, handler: Callable[[Neighbour, Any], None], link: Neighbour, one: Any) -> None:
         self.mesh.catch_up_with_clock()

@@ -33,7 +33,7 @@ LEAST_TO_ASK: Final = 1
 """The oldest level of phone whose questions are still served."""
 _PATIENCE_S: Final = 0.05
 """Before the second try of a box's own question. A keeper that asks another box takes less."""
-_STEP_S: Final = 0.015
+PING_STEP_S: Final = 0.015
 """A keeper that has not answered a ping by then has its fellows pinged too."""
 
 
@@ -134,7 +134,7 @@ class Serving:
             if made is not None:
                 return done(replace(made.reply, reached=[]))
         passed.known = [answer for answer in passed.known if is_sound(answer)]
-        query = Query(passed, zone, self._expert.name_in(zone), own, deadline, done, self.judged)
+        query = self._query(passed, zone, deadline, done)
         table, chosen = self._tables.kept(zone), bool(passed.seats) and passed.to == own
         if table is not None and (chosen or not self._is_filling(table)):
             self._consulting.consult(query)
@@ -142,6 +142,36 @@ class Serving:
             query.finish(reply)
         else:
             self._pass_on(query, passed.to, "no_route")
+
+    def straight_way(self, common: Question, zone: int) -> tuple[Neighbour, int, bool] | None:
+        """For a route's legs at their entry: the keeper that `begin` would send them straight to,
+        its seat, and whether it must be pinged first.
+        """
+        if self._tables.kept(zone) is not None or common.register != self._register:
+            return None
+        query = self._query(Passed(0, 0, 0, common, [""], []), zone, 0.0, lambda reply: None)
+        first = next(self._steps(query, self._ways.keepers_for(zone, query.seats)), None)
+        if first is None or first[0] is not self._ways.link_to(first[1]):
+            return None
+        claim, (link, seat) = query.claim, first
+        return link, seat, claim is not None and not self._is_reserved(query, claim, link)
+
+    def go_on(
+        self, passed: Passed, deadline: float, done: Callable[[Reply], None], link: Neighbour,
+        to: int, reply: Reply | None,
+    ) -> None:  # fmt: skip
+        """With a leg that went that way among others, as if it had gone alone."""
+        zone = self._host.city.zone_of.get(passed.question.segment)
+        if zone is None:
+            done(refusal("no_route"))
+        else:
+            self._replied(self._query(passed, zone, deadline, done), link, to, reply)
+
+    def _query(
+        self, passed: Passed, zone: int, deadline: float, done: Callable[[Reply], None]
+    ) -> Query:
+        name = self._expert.name_in(zone)
+        return Query(passed, zone, name, self._mesh.seat, deadline, done, self.judged)
 
     def _is_filling(self, table: Table) -> bool:
         """Whether it is so new that a fellow's table probably has more."""
@@ -162,7 +192,7 @@ class Serving:
         else:
             choice = [first, *steps]
             ping = partial(self._ping, claim, query.deadline, choice)
-            step_s = max(2 * first[0].rtt_s, _STEP_S)
+            step_s = max(2 * first[0].rtt_s, PING_STEP_S)
             won = partial(self._won, query, choice)
             Race(self._agenda, len(choice), step_s, ping, won).widen(1)
 

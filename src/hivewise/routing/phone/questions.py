@@ -56,9 +56,7 @@ class Questions:
         self, question: Question, deadline: float, done: Callable[[Reply], None], live: bool
     ) -> bool:
         """Returns whether it had a link to leave by."""
-        now = self._agenda.now
-        for seat, (since, until) in self._where.witnesses(now).items():
-            question.witnesses.append((seat, in_ms(now - since), in_ms(now - until)))
+        self._add_witnesses(question)
         if live:
             question.own = self._parts.expert.answer(context_of(question.segment, question.slot))
         tries = Tries(self._calls.budget, question, deadline, done)
@@ -85,21 +83,33 @@ class Questions:
 
     # The first try
 
+    def _add_witnesses(self, question: Question) -> None:
+        now = self._agenda.now
+        for seat, (since, until) in self._where.witnesses(now).items():
+            question.witnesses.append((seat, in_ms(now - since), in_ms(now - until)))
+
     def _zone(self, tries: Tries) -> int:
         return self._parts.host.city.zone_of.get(tries.question.segment, 0)
 
     def _send(self, tries: Tries) -> bool:
-        now, home = self._agenda.now, self._homes.entry_for(self._zone(tries))
+        home = self._homes.entry_for(self._zone(tries))
         if home is None:
             return False
-        link, view, pace = home.link, home.view, self._calls.pace
-        if not pace.admits(link):
+        link = home.link
+        if not self._calls.pace.admits(link):
             tries.ended(refusal("busy"))
             return True
         most = max(tries.question.hops_left // _SIDE_HOPS - 1, 0)
         if others := self._homes.other_sides(home)[:most]:
             self._ask_other_sides(tries, link, others)
-        elif self._may_try_twice() and not pace.is_crowded(link):
+        else:
+            self._plan_second(tries, home)
+        self._calls.make(link, tries.question, tries.deadline, partial(self._replied, tries, link))
+        return True
+
+    def _plan_second(self, tries: Tries, home: Home) -> None:
+        now, link, view = self._agenda.now, home.link, home.view
+        if self._may_try_twice() and not self._calls.pace.is_crowded(link):
             known = view is not None and now < home.viewed_at + _LIST_KNOWN_S
             least_s = self._homes.search.patience_s(now > link.heard_at + RADIO_IDLE_S)
             if now < link.opened_at + _NEW_LINK_S and self._homes.is_entry(link):
@@ -110,8 +120,6 @@ class Questions:
             )
             tries.entry = link
             tries.again = partial(self._ping_spares, tries, link.name, link.session.address)
-        self._calls.make(link, tries.question, tries.deadline, partial(self._replied, tries, link))
-        return True
 
     def _may_try_twice(self) -> bool:
         return self._homes.take_deposits and self._spares.exist and not self._homes.are_strained()
@@ -202,15 +210,19 @@ class Questions:
                 name = self._parts.expert.name_in(zone)
                 reply.steps = [Step(name, reply.reached[0], 1.0, "is its best home"), *reply.steps]
             tries.ended(reply)
-        elif self._stopped:
-            tries.ended(refusal("unavailable"))
-        elif link is not None:
-            self._calls.pace.unanswered(link)
-            tries.ended(refusal("timeout"))
-        elif any(self._parts.host.wire.is_outdated(to) for _, to in self._homes.advised):
-            tries.ended(refusal("upgrade_required"))
         else:
-            tries.ended(refusal("no_route"))
+            tries.ended(refusal(self._silence(link)))
+
+    def _silence(self, link: Neighbour | None) -> str:
+        """Notes that a request has had no reply, and returns the likely reason."""
+        if self._stopped:
+            return "unavailable"
+        if link is not None:
+            self._calls.pace.unanswered(link)
+            return "timeout"
+        if any(self._parts.host.wire.is_outdated(to) for _, to in self._homes.advised):
+            return "upgrade_required"
+        return "no_route"
 
 
 def _note_link(

@@ -20,11 +20,12 @@ from hivewise.routing import messages as m
 from hivewise.routing.asking import label
 from hivewise.routing.copies.phone import PhoneCopies
 from hivewise.routing.greetings import Members, Sync, encode
+from hivewise.routing.legs import Legs
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.homes import Home, Homes
-from hivewise.routing.phone.questions import Questions
+from hivewise.routing.phone.routes import Routes
 from hivewise.routing.phone.search import TURN_S
 from hivewise.routing.phone.spares import Spares
 from hivewise.routing.rosters import better_roster, roster_of
@@ -72,7 +73,9 @@ class Phone:
         """Of the hubs' common clock, once a steady hub has told it."""
         self._lease_s = parts.depositing.longest_s
         self._spares = Spares(parts, self.homes)
-        self._questions = Questions(parts, self.homes, self._spares, self._where)
+        self._questions = Routes(
+            parts, self.homes, self._spares, self._where, self.ask, self._judge
+        )
         self.copies = PhoneCopies(parts, self._where)
         self._timer: Timer | None = self._agenda.at(now, self._tick)
         parts.depositing.on_change = self._soon
@@ -107,11 +110,17 @@ class Phone:
         if not (was_asking and sent):
             self._tick()
 
+    def ask_many(self, legs: Legs) -> None:
+        self._questions.ask_many(legs, self._live, not self.copies.is_referred())
+
     def _replied(self, done: Callable[[m.Reply], None], reply: m.Reply) -> None:
+        self._judge(reply)
+        done(reply)
+
+    def _judge(self, reply: m.Reply) -> None:
         self._notice_pause()
         if self._where.is_lost(self._agenda.now):
             label(reply)
-        done(reply)
 
     # Deposits
 
