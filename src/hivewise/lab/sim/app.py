@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from hivewise.api.asker import RETURN_S
 from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT, inside
@@ -25,48 +26,50 @@ class Question:
     node_replied: bool = False
 
 
-def ask(network: Network, question: Question) -> None:
-    """Calls `question.on_reply` once, before the deadline. A router that replies twice raises."""
-    ends = network.now + inside(question.deadline_ms)
+def ask(network: Network, *questions: Question) -> None:
+    """Calls each one's `on_reply` once, before the deadline. A router that replies twice raises.
 
-    def reply(outcome: Outcome) -> None:
+    Several are the legs of a route: their ids count up, and they have the first's asker and limits.
+    """
+    first, asker = questions[0], questions[0].asker
+    ends = network.now + inside(first.deadline_ms)
+
+    def reply(question: Question, outcome: Outcome) -> None:
         if not question.replied:
             question.replied = True
             question.on_reply(question, outcome)
 
     def give_up() -> None:
-        if not question.replied:
-            reply(Outcome([question.asker.name], reason="unavailable"))
+        for question in questions:
+            if not question.replied:
+                reply(question, Outcome([asker.name], reason="unavailable"))
 
-    def done(outcome: Outcome) -> None:
+    def done(place: int, outcome: Outcome) -> None:
+        question = questions[place]
         if question.node_replied:
-            raise AssertionError(f"{question.asker.name} replied twice to query {question.id}")
+            raise AssertionError(f"{asker.name} replied twice to query {question.id}")
         question.node_replied = True
-        at = network.time_on(question.asker)
-        if (waits := question.asker.waits) is not None:
+        at = network.time_on(asker)
+        if (waits := asker.waits) is not None:
             at += waits.reply_s()
         if at > network.now:
-            network.at(at, lambda: reply(outcome))
+            network.at(at, lambda: reply(question, outcome))
         else:
-            reply(outcome)
+            reply(question, outcome)
 
     def hand_over(router: Router) -> None:
-        left_s = ends - RETURN_S - network.time_on(question.asker)
-        if left_s > 0:
-            router.ask(
-                question.id,
-                question.context,
-                left_s,
-                question.hop_limit,
-                done,
-                question.explain,
-                question.exit,
-            )
-        else:  # a phone must know that it has asked
-            router.ask(question.id, question.context, 0.0, question.hop_limit, lambda _: None)
+        left_s = max(ends - RETURN_S - network.time_on(asker), 0.0)
+        # With no time left, a phone must still know that it has asked.
+        end = done if left_s else lambda place, outcome: None
+        if len(questions) > 1:
+            legs = [(question.context, question.exit, 0) for question in questions]
+            router.ask_many(first.id, legs, left_s, first.hop_limit, end)
+        else:
+            how = left_s, first.hop_limit, partial(end, 0), first.explain, first.exit
+            router.ask(first.id, first.context, *how)
 
-    if question.asker.state == "down" or question.asker.leaving:
+    if asker.state == "down" or asker.leaving:
         return give_up()
-    network.call(question.asker, hand_over)
-    if not question.replied:
+    network.call(asker, hand_over)
+    if not all(question.replied for question in questions):
         network.at(ends, give_up)

@@ -45,6 +45,7 @@ class Feed:
             yield
 
     def questions(self, replies: ReplyLog) -> Iterator[None]:
+        """Rows that follow each other, with the same device and time, are asked as one route."""
         city, table, network = self._city, self._city.world.questions, self._city.network
 
         def on_reply(question: Question, outcome: Outcome) -> None:
@@ -54,9 +55,17 @@ class Feed:
         for rows in _by_second(city.rows_here(table.device), table.at_s):
             ids, due = self._noise[rows] << self._row_bits | rows, table[rows]
             columns = ids, due.at_s, due.device, due.segment, self._slots[rows]
+            routes: list[tuple[tuple[float, int], list[Question]]] = []
             for id_, at_s, device, *where in zip(*(c.tolist() for c in columns), strict=True):
                 question = Question(id_, network.devices[device], context_of(*where), on_reply)
-                city.at(at_s, partial(ask, network, question))
+                last = routes[-1][1][-1] if routes and routes[-1][0] == (at_s, device) else None
+                if last is not None and (id_ - last.id) % (1 << self._row_bits) == 1:
+                    question.id = last.id + 1
+                    routes[-1][1].append(question)
+                else:
+                    routes.append(((at_s, device), [question]))
+            for (at_s, _), legs in routes:
+                city.at(at_s, partial(ask, network, *legs))
             yield
 
 

@@ -24,6 +24,7 @@ from hivewise.lab.sim.faults import Fault, brief, draw_fault, next_edition, seed
 from hivewise.lab.sim.lateness import late_without_cause
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.plots import draw_plot
+from hivewise.lab.sim.routes import in_routes
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.traffic import CALM_S, Traffic
 from hivewise.lab.world import Device, Event, write_world
@@ -83,6 +84,8 @@ class Schedule:
     skipped: frozenset[int] = frozenset()
     """The faults, by their places, that are left out in the search for those that matter."""
     deposit_s: float = LONGEST_LEASE_S
+    routes: bool = False
+    """Whether riders ask about whole routes."""
 
     @classmethod
     def draw(cls, seed: int, boxes: int | None = None) -> "Schedule":
@@ -123,7 +126,7 @@ class Schedule:
         head += ", untidy links" * bool(self.usual) + f", speed {self.speed}" * bool(self.speed)
         head += f", busy at the start: {brief(self.busy)}" * bool(self.busy)
         head += f", on an old edition: {brief(self.old_maps)}" * bool(self.old_maps)
-        head += ", all asked live" * (not self.deposit_s)
+        head += ", all asked live" * (not self.deposit_s) + ", in routes" * self.routes
         faults = (f"{n:3} {fault}" for n, fault in enumerate(self.faults) if n not in self.skipped)
         return "\n".join([head, *faults])
 
@@ -167,6 +170,7 @@ class Schedule:
                 watch(city)
 
         world = Traffic(self.seed, self.devices, self.faults, self.seconds).world(self.happening)
+        world = in_routes(world, self.seed) if self.routes else world
         write_world(world, folder / "world")
         editions = [next_edition(world.city, world, random := Random(f"editions {self.seed}"))]
         for _ in self._publications():

@@ -300,8 +300,27 @@ class Story:
         exit: int | None = None,
     ) -> Asked:
         """Ask without waiting. The result fills in as the story runs."""
-        query_id, asked = self.random.getrandbits(63), Asked(self.now, hop_limit)
-        self.asked[query_id] = asked
+        query_id = self.random.getrandbits(63)
+        question = self._question(query_id, name, context, deadline_ms, hop_limit)
+        question.explain, question.exit = explain, exit
+        ask(self.network, question)
+        return self.asked[query_id]
+
+    def send_route(
+        self, name: str, contexts: Sequence[Context], hop_limit: int = HOP_LIMIT
+    ) -> list[Asked]:
+        """As `send` for each leg, but as one request."""
+        legs = [
+            self._question(query_id, name, context, DEADLINE_MS, hop_limit)
+            for query_id, context in enumerate(contexts, self.random.getrandbits(62))
+        ]
+        ask(self.network, *legs)
+        return [self.asked[leg.id] for leg in legs]
+
+    def _question(
+        self, query_id: int, name: str, context: Context, deadline_ms: float, hop_limit: int
+    ) -> Question:
+        asked = self.asked[query_id] = Asked(self.now, hop_limit)
 
         def on_reply(_: Question, outcome: Outcome) -> None:
             asked.outcome, asked.wait_s = outcome, self.now - asked.asked_s
@@ -309,12 +328,7 @@ class Story:
             if outcome.answer is not None:
                 asked.node = self.resolve(outcome.answer.node, context)
 
-        asker = self.devices[name]
-        ask(
-            self.network,
-            Question(query_id, asker, context, on_reply, deadline_ms, hop_limit, explain, exit),
-        )
-        return asked
+        return Question(query_id, self.devices[name], context, on_reply, deadline_ms, hop_limit)
 
     def ask(self, name: str, context: Context, **more: Any) -> Asked:
         """Ask, and run until the reply."""
