@@ -359,6 +359,9 @@ class Route(Request, tag=74):
     askers: dict[Zone, str] | None = None
     """Only from an entry to a keeper: the asker's alias in each of the legs' zones."""
 
+    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
+        return self.common.disclosures()
+
 
 class Replies(Response, tag=75):
     """To some of a route's legs. They come as their keepers answer."""
