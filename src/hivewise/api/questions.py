@@ -45,7 +45,7 @@ class Route(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 
     Give the `time` of departure, or `arrive_by`. Either is HH:MM, or a full date and time.
     `also_at` lists further departures on the same date. `deadline_ms` is 350 by default, or 2,000
-    with a `line` or `arrive_by`.
+    with a `line` or `arrive_by`. With `totals_only` the reply lists no legs.
     """
 
     segments: list[int] = []
@@ -58,6 +58,7 @@ class Route(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     hop_limit: int = HOP_LIMIT
     also_at: list[str] = []
     mode: Mode = "car"
+    totals_only: bool = False
 
     @property
     def allowed_ms(self) -> int:

@@ -89,11 +89,10 @@ class Passage:
             self._parts[leg].append((len(self.roads), 1.0))
             self.roads.append(_stand_in(road, covers, leg))
 
-    def as_asked(self, trip: Trip) -> Trip:
-        """With one leg for each of the app's segments."""
-        legs = [
-            self._leg(id, parts, trip) for id, parts in zip(self._route, self._parts, strict=True)
-        ]
+    def as_asked(self, trip: Trip, totals_only: bool = False) -> Trip:
+        """With one leg for each of the app's segments, or with none."""
+        asked = () if totals_only else zip(self._route, self._parts, strict=True)
+        legs = [self._leg(id, parts, trip) for id, parts in asked]
         return replace(trip, legs=legs, off_map=self.off_map, off_map_m=self._off_map_m, also=[])
 
     def _leg(self, id: int, parts: list[tuple[int, float]], trip: Trip) -> Leg:

@@ -67,7 +67,7 @@ async def _plan(
         same_ids = desk.ids.city.shares_ids_with(ids.city.lineage)
         same_date = when.has_date or desk.config.today_by(calendar) == desk.today
         if same_ids and same_date and _agree_on(trip, calendar, desk.calendar):
-            return await _written(trip, passage, job)
+            return await _written(trip, passage, job, route.totals_only)
     if desk.ids.map is not ids.map:
         raise Unavailable("the map changed during this call; ask again with the new map's ids")
     # A new edition has come, by which the route is on other contexts. Replies that it dates
@@ -124,11 +124,11 @@ async def _ask_all(
     return replies
 
 
-async def _written(trip: Trip, passage: Passage, job: Job) -> msgspec.Raw:
+async def _written(trip: Trip, passage: Passage, job: Job, totals_only: bool) -> msgspec.Raw:
     also = []
     for other in trip.also:
-        also.append(msgspec.Raw(encode(passage.as_asked(other))))
+        also.append(msgspec.Raw(encode(passage.as_asked(other, totals_only))))
         await job.pause()
-    first = encode(passage.as_asked(trip))
+    first = encode(passage.as_asked(trip, totals_only))
     fields: dict[str, Any] = msgspec.json.decode(first, type=dict[str, msgspec.Raw])
     return msgspec.Raw(msgspec.json.encode(fields | {"also": also}))
