@@ -9,7 +9,7 @@ import pytest
 from hivewise import Unavailable
 from hivewise.api import trips as trips_module
 from hivewise.node.runtime import workload
-from hivewise.routing.interface import Outcome
+from hivewise.routing.interface import Outcome, Router
 from tests.client.town import answered, eventually
 from tests.known.issues import known_issue, should
 
@@ -47,7 +47,7 @@ async def test_a_trip_stops_asking_in_time_to_work_out_its_departures(box, monke
     leg_takes(monkeypatch, 0.001)
     given_s = []
 
-    class Quick:
+    class Quick(Router):
         def ask(self, query_id, context, left_s, hop_limit, done, *_):
             given_s.append(left_s)
             done(Outcome(["box"], reason="unknown"))

@@ -10,18 +10,20 @@ from functools import partial
 from typing import Final
 
 from hivewise.links.agenda import Timer, cancel
-from hivewise.model.context import context_of
+from hivewise.model.context import SLOTS, context_of
 from hivewise.routing.calls import refusal
 from hivewise.routing.claims import is_granted
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import Passed
+from hivewise.routing.hub.ready import ReadyZone
 from hivewise.routing.hub.serving import LEAST_TO_ASK, PING_STEP_S, Serving
 from hivewise.routing.legs import id_of, is_plain, question_of
 from hivewise.routing.messages import ROUTE_BYTES, Claim, PlacedLeg, Replies, Reply, Route, read
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.parts import Parts
 from hivewise.routing.pressure import NEW, PASSED_ON
+from hivewise.routing.records import register_of
 from hivewise.routing.visits import Visit
 
 _BESIDE_BODY: Final = 9
@@ -41,12 +43,19 @@ class _Taken:
         self._unusual: list[int] = []
         self._sent: list[tuple[list[int], bytes]] = []
 
-    def reply(self, place: int, reply: Reply) -> None:
-        if not is_plain(reply.reason):
-            self._unusual.append(place)
-        self.add(place, encode(reply))
+    def came_by(self, zone: int) -> tuple[list[str], list[int]]:
+        """Who had that zone's legs before this hub, and the seats of the hubs among them."""
+        link = self.visit.link
+        if self.askers is None or link.member is None:
+            return [link.public(zone)], []
+        return [self.askers.get(zone, ""), link.public(zone)], [link.member.seat]
 
-    def add(self, place: int, body: bytes) -> None:
+    def reply(self, place: int, reply: Reply) -> None:
+        self.add(place, encode(reply), reply.reason)
+
+    def add(self, place: int, body: bytes, reason: str) -> None:
+        if not is_plain(reason):
+            self._unusual.append(place)
         self._places.append(place)
         self._bodies.append(body)
         if not self.gathering:
@@ -98,7 +107,7 @@ class Splitting:
         self._mesh, self._serving = mesh, serving
         self._open: dict[int, _Taken] = {}
         self._by_age: deque[_Taken] = deque()
-        self._has_copy = has_copy
+        self._has_copy, self._register = has_copy, register_of(parts.host.city)
 
     def on_route(self, link: Neighbour, route: Route) -> None:
         """From a phone, or from its entry."""
@@ -148,8 +157,23 @@ class Splitting:
         return by_zone
 
     def _serve(self, taken: _Taken, zone: int, legs: list[PlacedLeg]) -> None:
+        common, ready = taken.common, self._ready(taken, zone)
+        first, day = common.id ^ common.salt, common.day
         for leg in legs:
-            self._serve_alone(taken, leg)
+            place, segment, slot, exit = leg
+            made = None
+            if ready is not None and slot < SLOTS:
+                made = ready.reply(context_of(segment, slot), exit, day, id_of(first, place))
+            if made is None:
+                self._serve_alone(taken, leg)
+            else:
+                taken.add(place, made.body, made.reply.reason)
+
+    def _ready(self, taken: _Taken, zone: int) -> ReadyZone | None:
+        if zone in self._serving.timing.zones or taken.common.register != self._register:
+            return None
+        path, relays = taken.came_by(zone)
+        return self._serving.ready.zone(zone, relays, taken.common.witnesses, path)
 
     def _serve_alone(self, taken: _Taken, leg: PlacedLeg) -> None:
         done = partial(taken.reply, leg[0])
@@ -157,13 +181,9 @@ class Splitting:
 
     def _passed(self, taken: _Taken, leg: PlacedLeg) -> Passed:
         """The leg as it would have come by itself."""
-        question, link = question_of(taken.common, leg), taken.visit.link
-        zone = self._host.city.zone_of.get(leg[1], 0)
-        passed = Passed(question.id, 0, self._mesh.seat, question, [link.public(zone)], [])
-        if taken.askers is not None:
-            passed.path.insert(0, taken.askers.get(zone, ""))
-            passed.seats = [] if link.member is None else [link.member.seat]
-        return passed
+        question = question_of(taken.common, leg)
+        path, relays = taken.came_by(self._host.city.zone_of.get(leg[1], 0))
+        return Passed(question.id, 0, self._mesh.seat, question, path, relays)
 
     # At the entry
 
