@@ -1,6 +1,7 @@
 """A large trip is in time or refused at once, and others are served while it is worked out."""
 
 import asyncio
+import json
 import time
 from contextlib import nullcontext
 
@@ -8,7 +9,9 @@ import pytest
 
 from hivewise import Unavailable
 from hivewise.api import trips as trips_module
+from hivewise.api.questions import Route
 from hivewise.node.runtime import workload
+from hivewise.node.runtime.planning import plan
 from hivewise.routing.interface import Outcome, Router
 from tests.client.town import answered, eventually
 from tests.known.issues import known_issue, should
@@ -125,3 +128,14 @@ async def test_a_trip_that_can_no_longer_finish_is_refused_then():
     job = workload.Job([], 100, 10, 1.0, time.monotonic() + 100)
     [result] = await asyncio.gather(job.resume(), return_exceptions=True)
     should(isinstance(result, Unavailable), "it went on")
+
+
+async def test_totals_come_without_their_legs(box):
+    async def planned(**more):
+        route = Route(segments=[1, 2], time="08:00", also_at=["09:00"], weather="rain", **more)
+        return json.loads(bytes(await plan(box[0].device.desk, route, time.monotonic(), True)))
+
+    whole = await planned(deadline_ms=5000)
+    assert len(whole["legs"]) == 2
+    totals = await planned(deadline_ms=5000, totals_only=True)
+    assert totals == whole | {"legs": [], "also": [whole["also"][0] | {"legs": []}]}
