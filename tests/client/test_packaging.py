@@ -15,7 +15,7 @@ def test_an_embedded_node_has_all_the_source_but_the_commands_the_authority_and_
     left_out = {f"hivewise/{part.relative_to(package)}" for part in parts} - {*included.values()}
     left_out = {name.removeprefix("hivewise/") for name in left_out}
     assert left_out - {"__pycache__", "_compiled", "pki", "maps"} == {
-        *("__main__.py", "_packets.c", "cli", "lab", "maps/overlaying.py"),
+        *("__main__.py", "_packets.c", "cli", "enrolment", "lab", "maps/overlaying.py"),
         *(f"pki/{name}.py" for name in ("authority", "ledger", "seating", "series")),
         *(f"maps/{name}.py" for name in ("building", "geojson", "publishing", "review")),
     }
