@@ -2,22 +2,22 @@
 
 ## `.ci/run` fails
 
-On `cc33b2c6`, 33 of its 1,600 schedules fail. `python -m bench.schedules SEED` plays one. None is traced.
+On `cc33b2c6`, 33 of its 1,600 schedules failed. `python -m bench.schedules SEED` plays one.
 
-| Breach | Seeds |
-| --- | --- |
-| Late receipts, in the larger cities | 20009 20039 20049 20459 20499 20518 20579 20679 20698 20708 20769 20809 20819 20948 20979 20998 21048 21049 21068 21089 21109 21169 21239 21329 21429 21549 21579 |
-| Late receipts, in others | 20385 20862 21007 21422 |
-| A late start | 21469 |
-| An unpublished confidence | 21131 |
+Most had one cause. A strained box put off each renewal by 55 to 99 s, whatever that record's lease, though the shortest receipt
+runs short after 75 s. It also put off records that still lacked a receipt. Since `6ada5156` a renewal waits only as much longer as its
+own lease is. With that change alone, 7 schedules fail, and `bench.triggers` still passes. Any change of the router may swap these seeds for others.
 
-In the first row each example is a box's own record, nearly always 53 to 84 s in, which is about when it is first renewed.
-On `12588fc8`, 3 of the 1,374 schedules with up to 40 boxes failed, and earlier samples of larger ones were nearly clean.
-The guess is that [the savings for strained hubs](triggers.md), which came later, hold renewals up. They made `bench.triggers` pass, so run both after any change.
+| Seed | Breach | Cause | A mend to try |
+| --- | --- | --- | --- |
+| 20009, 20049 | Late receipts | Blocks flap among over 100 boxes. Heartbeats get round them, but `Store` keeps taking blocked links, which are doubted only after seconds, and backs off. | Repeat it through the neighbour that last brought word of the keeper, and let the reply retrace that way. |
+| 21422 | Late receipts | A moment of contact with an absent keeper begins the wait for it again. | Pass over a keeper as soon as it is absent. Doing so only once the record is overdue was tried: `--skip 0 1 2 3 7 8 9 10` still fails. |
+| 20862 | Late receipts | A phone leaves a sound entry for its advised, lossy one, and ignores the receipts that the first then sends. | Keep an entry until its receipts have come. |
+| 20518 | Late receipts | The receipt was in time. The phone's clock stepped 2 s, so `receipts.csv` dates the deposit before the change that it covers. | Record the time at which that record was sent, not its age. |
+| 21131 | An unpublished confidence | A wiped box relays a `Fetched` with its own old record, which the recorder takes for its own claim. | Tell a relayed letter from the box's own. |
+| 21469 | A late start | Not traced. Wiped phones join while over half of the boxes are wiped and starved. | |
 
 - `test_a_slow_keeper_is_waited_for_as_long_as_it_has_lately_taken[1-live]` counts 9 stores and 10 replies.
-- `test_a_hub_that_wakes_from_a_pause_strands_nobody_and_forwards_nothing_stale` sometimes loses a phone in the short pause.
-- `60e58c41` dropped that same check from `test_short_pauses.py`, and should be undone. One phone that was traced there had been advised to move before the pause.
 
 ## Not yet met
 
