@@ -11,7 +11,7 @@ own lease is. With that change alone, 7 schedules fail, and `bench.triggers` sti
 | Seed | Breach | Cause | A mend to try |
 | --- | --- | --- | --- |
 | 20009, 20049 | Late receipts | Blocks flap among over 100 boxes. Heartbeats get round them, but `Store` keeps taking blocked links, which are doubted only after seconds, and backs off. | Repeat it through the neighbour that last brought word of the keeper, and let the reply retrace that way. |
-| 21422 | Late receipts | A moment of contact with an absent keeper begins the wait for it again. | Pass over a keeper that is absent and still awaited. |
+| 21422 | Late receipts | A moment of contact with an absent keeper begins the wait for it again. | Pass over a keeper as soon as it is absent. Doing so only once the record is overdue was tried: `--skip 0 1 2 3 7 8 9 10` still fails. |
 | 20862 | Late receipts | A phone leaves a sound entry for its advised, lossy one, and ignores the receipts that the first then sends. | Keep an entry until its receipts have come. |
 | 20518 | Late receipts | The receipt was in time. The phone's clock stepped 2 s, so `receipts.csv` dates the deposit before the change that it covers. | Record the time at which that record was sent, not its age. |
 | 21131 | An unpublished confidence | A wiped box relays a `Fetched` with its own old record, which the recorder takes for its own claim. | Tell a relayed letter from the box's own. |
