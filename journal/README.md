@@ -130,3 +130,8 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [gate](gate.md) | A gate for merges, and compiling only what changed | |
 | [retold-stories](retold-stories.md) | Are the fault stories as strict through the new router? | |
 | [audit-of-deposits](audit-of-deposits.md) | An audit of deposits | |
+| [full-boxes](full-boxes.md) | Full boxes that die, and volunteers that are dismissed | |
+| [outside-scripts](outside-scripts.md) | The scripts of earlier faults | |
+| [ready-replies](ready-replies.md) | Ready replies | |
+| [repeated-rides](repeated-rides.md) | One ride, exported twice | |
+| [routes-as-one-request](routes-as-one-request.md) | A route as one request | |
