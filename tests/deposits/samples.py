@@ -11,12 +11,13 @@ from zlib import crc32
 from msgspec import inspect, msgpack
 
 from hivewise.node.editions.messages import Fetch, Notice, Part
+from hivewise.node.fleet.messages import Release
 from hivewise.routing.copies.messages import OF_COPIES
 from hivewise.routing.greetings import GREETINGS, Roster
 from hivewise.routing.hub.messages import Speaks
 from hivewise.routing.messages import FROZEN
 
-KINDS = [*GREETINGS, Roster, *FROZEN, *OF_COPIES, Speaks, Notice, Fetch, Part]
+KINDS = [*GREETINGS, Roster, *FROZEN, *OF_COPIES, Speaks, Notice, Fetch, Part, Release]
 BYTES = Path(__file__).with_name("wire.json")
 
 

@@ -14,7 +14,6 @@ from hivewise.node.config import ConfigError, PublicApi
 from hivewise.node.folder import Folder
 from hivewise.node.http.access import BadToken, TooOften, checked_origins
 from hivewise.node.http.ask_tokens import AskTokens, Claims
-from hivewise.node.http.server import Server, tls_context
 from tests.client.test_http_api import self_signed
 from tests.client.town import ASK, answered, eventually, http, trips
 from tests.console.test_console import CHROMIUM, OFFLINE
@@ -38,11 +37,9 @@ def write_keys(path, *keys):
 async def public_box(town, name, origins=(), **settings):
     """The node, its owner's client, and its public URL."""
     keys = write_keys(town.folder / "keys.pem", KEY)
-    public = PublicApi("127.0.0.1:0", *self_signed(town.folder))
-    node, owner = await town.start(name, **settings)
-    server = Server(node.device, Folder(node.device.config.data).token("ask-token"))
-    server.admit_riders(origins, keys)
-    return node, owner, await server.listen(public.bind, town.closing, tls_context(public))
+    public = PublicApi("127.0.0.1:0", *self_signed(town.folder), origins, keys)
+    node, owner = await town.start(name, public_api=public, **settings)
+    return node, owner, node.public_api
 
 
 @pytest.mark.long

@@ -15,7 +15,7 @@ import pytest
 import hivewise
 from hivewise.links.agenda import Agenda
 from hivewise.node.fleet.census import Census
-from hivewise.node.fleet.messages import MAX_WAIT_MS, Poll, Report
+from hivewise.node.fleet.messages import MAX_WAIT_MS, Report, RollCall
 from hivewise.routing.params import GRID
 from hivewise.routing.ring import FIRST_LISTED
 from tests.client.town import answered, eventually, http
@@ -99,7 +99,7 @@ class Grid:
             self.sent += 1
             if receiver not in self.silent:
                 hub = self.hubs[receiver]
-                handle = hub.on_poll if isinstance(message, Poll) else hub.on_reports
+                handle = hub.on_roll_call if isinstance(message, RollCall) else hub.on_reports
                 handle(self.link(receiver, sender), message)
         return sorted(report.seat for report in got[0])
 
@@ -120,10 +120,10 @@ def test_a_silent_box_costs_no_report_of_those_beside_it():
     assert grid.survey() == [seat for seat in grid.seats if seat != silent]
 
 
-def test_a_poll_from_a_node_that_is_not_listed_is_ignored():
+def test_a_roll_call_from_a_node_that_is_not_listed_is_ignored():
     grid = Grid(10)
     phone = End(grid.queue, FIRST_LISTED, "phone")
-    grid.hubs[FIRST_LISTED].on_poll(phone, Poll(1, list(grid.seats), MAX_WAIT_MS))
+    grid.hubs[FIRST_LISTED].on_roll_call(phone, RollCall(1, list(grid.seats), MAX_WAIT_MS))
     assert not grid.queue
 
 

@@ -24,12 +24,16 @@ class ConfigError(HivewiseError, ValueError):
     """The message names the setting to change."""
 
 
-class PublicApi(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class PublicApi(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """A second listener, for apps that run no node. It takes only questions, and only over TLS."""
 
     bind: str
     certificate: Path
     key: Path
+    origins: tuple[str, ...] = ()
+    """The web pages that browsers will let call."""
+    token_keys: Path | None = None
+    """The public keys of the app's backend, which signs riders' ask tokens."""
 
 
 class Config(

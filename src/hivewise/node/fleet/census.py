@@ -12,7 +12,7 @@ from typing import Final
 
 from hivewise.links.agenda import Agenda
 from hivewise.links.link import Link
-from hivewise.node.fleet.messages import Poll, Report, Reports
+from hivewise.node.fleet.messages import Report, Reports, RollCall
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.params import PRESENT_S
 from hivewise.routing.ring import corners
@@ -53,7 +53,7 @@ class Census:
         self._rounds[number] = begun
         self._agenda.at(self._agenda.now + wait_ms / 1000, partial(self._end, number))
         for link, theirs in list(begun.awaited.items()):
-            link.send(Poll(number, sorted(theirs), wait_ms - _LEVEL_MS))
+            link.send(RollCall(number, sorted(theirs), wait_ms - _LEVEL_MS))
 
     def _toward(self, mesh: Mesh, seat: int) -> Link | None:
         for via in (seat, *corners(mesh.seat, seat)):
@@ -61,11 +61,11 @@ class Census:
                 return link
         return mesh.presence.source(seat, self._agenda.now - PRESENT_S)
 
-    def on_poll(self, link: Link, poll: Poll) -> None:
+    def on_roll_call(self, link: Link, call: RollCall) -> None:
         """Only a listed hub may ask, so that no rider's phone can set the whole city to work."""
         if (mesh := self.mesh()) is not None and link.name in mesh.directory.seating.seat_of:
             self.gather(
-                mesh, poll.seats, poll.wait_ms, lambda got: link.send(Reports(poll.number, got))
+                mesh, call.seats, call.wait_ms, lambda got: link.send(Reports(call.number, got))
             )
 
     def on_reports(self, link: Link, reply: Reports) -> None:

@@ -1,4 +1,4 @@
-"""What a census sends. Tags 110 to 119 are kept for this."""
+"""What a census sends. Tags 115 to 119 are kept for this."""
 
 from typing import Annotated, Final, TypeAlias
 
@@ -24,13 +24,13 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     phones: Annotated[dict[Version, Count], Meta(max_length=MAX_VERSIONS)]
 
 
-class Release(Message, frozen=True, tag=110):
+class Release(Message, frozen=True, tag=115):
     """A phone's version, on each link that it opens."""
 
     version: Version
 
 
-class Poll(Message, frozen=True, tag=111):
+class RollCall(Message, frozen=True, tag=116):
     """Asks a hub for the reports of these seats, which may include its own."""
 
     number: Count
@@ -38,6 +38,6 @@ class Poll(Message, frozen=True, tag=111):
     wait_ms: Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)]
 
 
-class Reports(Message, frozen=True, tag=112):
+class Reports(Message, frozen=True, tag=117):
     number: Count
     reports: Annotated[list[Report], Meta(max_length=SEATS)]

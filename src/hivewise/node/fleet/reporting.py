@@ -9,7 +9,7 @@ from hivewise.links.agenda import Agenda
 from hivewise.links.link import Link
 from hivewise.node.editions.following import Following
 from hivewise.node.fleet.census import Census
-from hivewise.node.fleet.messages import MAX_VERSIONS, Poll, Release, Report, Reports
+from hivewise.node.fleet.messages import MAX_VERSIONS, Release, Report, Reports, RollCall
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.role import Hub
 from hivewise.routing.interface import Router
@@ -33,7 +33,7 @@ class Reporting:
         return {
             **self._editions.handlers,
             Release: self._on_release,
-            Poll: self.census.on_poll,
+            RollCall: self.census.on_roll_call,
             Reports: self.census.on_reports,
         }
 

@@ -68,6 +68,7 @@ async def serve(
         public_api = None
         if (public := config.public_api) is not None:
             server, tls = Server(device, ask_token), tls_context(public)
+            server.admit_riders(public.origins, public.token_keys)
             with _setting("public_api.bind", public.bind):
                 public_api = await server.listen(public.bind, listeners, tls)
             device.peering.on_reload = partial(server.reload_certificate, public)
