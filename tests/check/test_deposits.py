@@ -11,8 +11,8 @@ ZONE, LEASE_S, BOXES = zone_at(0, 0), 3000, ["fog", "fog2", "fog3"]
 
 
 def deposit(run, name, at_s, lasts_s=LEASE_S):
-    run.node(name, at_s).deposited(ZONE)
-    run.node(name, at_s + 0.1).receipted(ZONE, 0.1, lasts_s)
+    run.node(name, at_s).deposited(ZONE, 1)
+    run.node(name, at_s + 0.1).receipted(ZONE, 1, lasts_s)
 
 
 def sleeper(run, lease_s=LEASE_S):

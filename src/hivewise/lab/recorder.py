@@ -28,8 +28,6 @@ _BUSY: Final[int] = records.BUSY
 _pack_visit: Final = VISIT.pack
 _WITHDRAWN: Final = Estimate(0.0, 0.0, 0.0, 0.0, 0, 0.0, 0.0)
 _WITNESSES: Final = 8
-_TURN_S: Final = 0.5
-"""The most by which a router's clock, which is read once a turn, can be out."""
 _REMEMBERED: Final = 100_000
 """Claims that a recorder keeps in mind. Forgetting costs only a repeated record."""
 SILENT: Final = frozenset({messages.Ask, *greetings.Message.__subclasses__()})
@@ -88,7 +86,8 @@ class Recorder(Observer):
         self._disclosed: set[object] = set()
         self._offered_before: set[Context] = set()
         """In earlier lives. After a restore, the model that is loaded may lack some or all."""
-        self._sent_at: dict[int, tuple[float, ...]] = {}
+        self._sent_at: dict[int, tuple[tuple[int, float], ...]] = {}
+        """For each zone, the numbers and times of more records than can await a receipt."""
         self._messages = self._packets = self._sent_bytes = 0
 
     @classmethod
@@ -116,18 +115,14 @@ class Recorder(Observer):
     def volunteered(self, is_hub: bool) -> None:
         self._write(records.Hub(self._clock(), is_hub))
 
-    def deposited(self, zone: int) -> None:
+    def deposited(self, zone: int, number: int) -> None:
         now = self._clock()
-        self._sent_at[zone] = (*self._sent_at.get(zone, ())[-7:], now)
+        self._sent_at[zone] = (*self._sent_at.get(zone, ())[-7:], (number, now))
         self._write(records.Receipt(now, zone))
 
-    def receipted(self, zone: int, sent_ago_s: float, lasts_s: float) -> None:
-        """A busy router's clock is not quite this one, so the sending is found in the record."""
+    def receipted(self, zone: int, number: int, lasts_s: float) -> None:
         now = self._clock()
-        ages_s = [now - at for at in self._sent_at.get(zone, ())]
-        ages_s = [age_s for age_s in ages_s if abs(age_s - sent_ago_s) < _TURN_S] or [sent_ago_s]
-        age_s = min(ages_s, key=lambda one: abs(one - sent_ago_s))
-        self._write(records.Receipt(now, zone, age_s, lasts_s))
+        self._write(records.Receipt(now, zone, now - dict(self._sent_at[zone])[number], lasts_s))
 
     def pooled(self, query_id: int, zone: int, answers: list[Answer]) -> None:
         models = [(answer.node, answer.version) for answer in answers]

@@ -308,7 +308,7 @@ class Depositing:
         own.spread, own.safe = False, False
         own.shared_until = max(own.shared_until, now + lasts_s)
         if self._host.observer is not None:
-            self._host.observer.deposited(zone)
+            self._host.observer.deposited(zone, number)
         node = self._expert.name_in(zone)
         seal = seal_of(key_mark(self._host.settings.alias_key), zone)
         after_ms = in_ms(own.shared_until - now - lasts_s)
@@ -417,7 +417,7 @@ class Depositing:
         lease_s = 0.0 if self._terms is None else self._terms[0]
         if self._host.observer is not None:
             kept_s = lasts_s - min(AGREED_S, lasts_s / 20)
-            self._host.observer.receipted(zone, now - sent_at, sent_at + kept_s - now)
+            self._host.observer.receipted(zone, receipt.number, sent_at + kept_s - now)
         if not own.contexts:
             del self.zones[zone]
             return None

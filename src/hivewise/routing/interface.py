@@ -133,11 +133,11 @@ class Observer:
     def sent(self, to: str, message: msgspec.Struct) -> None:
         """A message is about to be encoded and encrypted."""
 
-    def deposited(self, zone: int) -> None:
+    def deposited(self, zone: int, number: int) -> None:
         """This device has sent its answers in a zone toward the keepers."""
 
-    def receipted(self, zone: int, sent_ago_s: float, lasts_s: float) -> None:
-        """The zone's keepers have its offers safe, as they were so long ago."""
+    def receipted(self, zone: int, number: int, lasts_s: float) -> None:
+        """The zone's keepers have its offers safe, as they were in the record with that number."""
 
     def pooled(self, query_id: int, zone: int, answers: list[Answer]) -> None:
         """This hub made a reply from these answers."""

@@ -102,11 +102,11 @@ class Counting(Observer):
     def visited(self, query_id: int, served: bool | None) -> None:
         self._recorder.visited(query_id, served)
 
-    def deposited(self, zone: int) -> None:
-        self._recorder.deposited(zone)
+    def deposited(self, zone: int, number: int) -> None:
+        self._recorder.deposited(zone, number)
 
-    def receipted(self, zone: int, sent_ago_s: float, lasts_s: float) -> None:
-        self._recorder.receipted(zone, sent_ago_s, lasts_s)
+    def receipted(self, zone: int, number: int, lasts_s: float) -> None:
+        self._recorder.receipted(zone, number, lasts_s)
 
     def keeps(self, zone: int | None, keepers: list[str]) -> None:
         self._recorder.keeps(zone, keepers)
