@@ -54,12 +54,11 @@ def test_each_bug_is_listed_with_its_status_and_an_open_one_is_a_known_issue():
     pages = {page.name: prose(page) for page in ROOT.glob("journal/bugs/[0-9]*.md")}
     status = re.compile(r"\*\*Status:\*\* (fixed|partly fixed|open|limit)")
     assert listed == {name: status.search(text)[1] for name, text in pages.items()}
-    issues = prose(ROOT / "README.md").partition("## Known issues")[2].partition("## Docs")[0]
+    _, issues, limits = re.split(r"\n## (?:Open bugs|Limits)\n", prose(ROOT / "docs/limits.md"))
     named = set(map(int, re.findall(r"\((\d+)\)", issues)))
     assert {
         int(name.split("-")[0]) for name in listed if listed[name] not in ("fixed", "limit")
     } == named
-    limits = prose(ROOT / "README.md").partition("## Limits")[2].partition("## Known issues")[0]
     named = set(map(int, re.findall(r"\((\d+)\)", limits)))
     assert {int(name.split("-")[0]) for name in listed if listed[name] == "limit"} == named
 
@@ -68,7 +67,6 @@ def test_the_changelog_starts_with_this_version():
     assert re.search(r"^## (.*)", prose(ROOT / "CHANGELOG.md"), re.M)[1] == hivewise.__version__
 
 
-@pytest.mark.xfail(strict=True, reason="the figures have not been measured again")
 def test_the_figures_are_of_this_release():
     assert (
         re.search(r"of\s+release ([\d.]+\d)", prose(ROOT / "README.md"))[1] == hivewise.__version__

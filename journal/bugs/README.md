@@ -2,7 +2,7 @@
 
 One file for each bug found in 0.5.0 or in its fixes: who found it, how it showed, its cause, the fix, what that
 cost, what failed, and its test. A bug with several causes may have a file for each. Those that are still open are
-among the [known issues](../../README.md#known-issues), and those that no design can mend among the [limits](../../README.md#limits).
+among the [open bugs](../../docs/limits.md#open-bugs), and those that no design can mend among the [limits](../../docs/limits.md#limits).
 
 A *script* is an independent tester's own reproduction on real processes. The scripts are not part of the project.
 
