@@ -34,7 +34,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [scale](scale.md) | 0.3.0's router among 4,000 simulated hubs | By list |
 | [upkeep](upkeep.md) | What a change of hubs cost in 0.4.0 | By list and repair |
 | [slow-hubs](slow-hubs.md) | Probes for a slow hub | By repair |
-| [swamped](swamped.md) | Hubs that cannot keep up with their callers | By repair and turns |
+| [swamped](swamped.md) | Hubs that cannot keep up with their callers | By repair and callers-turns |
 | [newcomers](newcomers.md) | Linking to hubs that return together | By overlay and repair |
 | [editions-in-routing](editions-in-routing.md) | Routing while the map changes | |
 | [receipts](receipts.md) | Receipts, watermarks and labels, when keepers answer for sleepers | |
@@ -59,8 +59,8 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [transport](transport.md) | UDP, a TLS handshake, then bare AES-GCM | In part, by resumption |
 | [packets](packets.md) | The cost of a packet, a handshake and an idle hub | |
 | [resumption](resumption.md) | Tickets, and the price of a full handshake | |
-| [turns](turns.md) | A crowd of callers at a slow hub | |
-| [startup](startup.md) | Restarts, and pacing handshakes | In part, by resumption and turns |
+| [callers-turns](callers-turns.md) | A crowd of callers at a slow hub | |
+| [startup](startup.md) | Restarts, and pacing handshakes | In part, by resumption and callers-turns |
 | [enrolment](enrolment.md) | How the list of hubs is signed and handed out | |
 | [revocation](revocation.md) | Revocations that spread | In part, by revoked-keys |
 | [revoked-keys](revoked-keys.md) | Revocations that outlast restores and wrong clocks | |

@@ -88,3 +88,37 @@ lossy link as a cut, and judging those gave up to 299 false findings in a run.
 A reply as a CSV row took 6.1 µs of a load generator, and as a JSON line takes 2.2. The recorder
 returns at once for messages with no field that could tell of knowledge, which a test verifies from
 their types, and keeps its files open.
+
+## What the checker of 0.7.0 lets pass
+
+`warnings` break no promise: offers over 2 s late, starts over 5 s, incomplete records and clocks over
+50 ms apart. `central_index` lists each device that held others' offers for over half of the contexts, or 20/N of them, its largest
+zone aside, where N boxes, 15 or more, always ran. `unpooled_offer` is below. `unexplained_ask` is a repeat that seems to have started its own ask, since no other
+question about its zone was open. Amid a fault or on mobile links, one that had ended explains it in two cases. That one reached the same
+expert and ended without its answer. Or it came under a lease before, and the repeat is labelled. `unasked_stale` counts `stale` answers whose expert was in reach but
+has no record of an ask. A lost ask looks the same, so it is 0 unless the links' loss would leave so many
+in under one run in 1,000.
+`unchecked` lists what could not be judged.
+
+No offer is demanded of a context with two or more trips at walking pace, or with one trip over five times
+as long as another. `offering.withheld` counts the trips that waited too long there. A version with no new trip and no
+higher count is taken for a new day's. A trip's end is not judged if its three legs could also be joined to another trip.
+`unchecked` counts the steps that follow an erase or a restore, and the devices whose ends were judged only until an erase.
+
+SIGKILL spares unsynced writes, so only a power cut tests `fsync`. Leaks by timing or figures are
+judged statistically, so a tiny run can miss them. The checker sees only the fields that
+`routing.messages.disclosures` reports, and a test fails until each new field is classed there.
+
+A replaced or withdrawn offer is overdue 10 s after a hub knew of the change. No record says when that was, so the
+checker takes the earliest of these:
+
+- 1 s after the change, if the device is a fog box.
+- When a hub vouched for one of that device's later offers for the context.
+- The end of a second in which the device ran, and no fog box and no cut had had an event for 15 s.
+
+If the hub that replied has since been cut off from the device, or has not been running, only the last counts, from when that ended.
+Each hub records in `served.csv` whose opinions it pooled. A `consensus` with no such record is listed in `unchecked`.
+
+No reply need wait for an opinion, so one may leave out a new offer. `unpooled_offer` counts the unlabelled replies of a hub that does so in
+three different seconds and never pools it. That offer must be among the best four in reach, and 11 s into a stable period.
+A pool that `served.csv` shows to be full need not have it.

@@ -109,3 +109,21 @@ The test of an interrupted blocking call hung once on a busy machine. asyncio wa
 that. But a signal's handler may run just then, and `TimeoutError` and `InterruptedError` are both kinds of `OSError`. On one core, 64 of 300 such
 errors were lost, all in that function, and none of 300 of another class. Raising another class in the test would have hidden it, but apps do raise
 `TimeoutError` on an alarm. So the client's loop ignores only errors that have the system's number, and none of 300 is lost.
+
+## The throttle and the listener's limits in 0.7.0
+
+With a node on another machine, the client measures the round trip and leaves time for it, up to half
+of what is left of the deadline.
+
+While its node is short of processor time and over a quarter of its replies are slow, the client refuses
+some questions unsent, as `busy`. Once 256 have gone to a node that has let a deadline pass in silence, it
+refuses the next unsent, as `unavailable`.
+
+Only `GET` takes a query string. A field that is unknown is refused, and so is one that is repeated in a
+call that changes something. A call whose caller has hung up before the node begins it is not carried out,
+so it cannot undo a later one. A caller that only closes its sending side, as `nc -N` does, gets its reply, except over TLS.
+
+A body, unzipped, has at most 32 MiB for observations, 16 MiB for a ride, 1 MiB for `erase`, 128 KiB for a trip and 64 KiB otherwise. A
+connection is closed after 10 s with no token, or 75 s with no call. A listener holds 8,192 (2,048 with
+TLS), or a third of the limit on open files, and then drops the least used. The Python client asks over
+`GET /v1/stream`, which stays open while it is idle.

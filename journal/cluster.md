@@ -30,3 +30,17 @@ The delay therefore counts from the kernel's stamp of arrival.
 
 **What the lab still costs.** At 40,000 q/s a sampling profile put the shim and the recorder at 7% of
 the phones' time and 21% of the fog boxes'. The load generators took 2.1 cores.
+
+## How the lab plays the authority
+
+In a packed run with over 100 fog boxes, each phone's four seeds are drawn from all the boxes that
+are there at the start, as if from a name that resolves to them all. The boxes share the first four.
+
+The lab plays the authority too:
+
+| Device | Its place on the list of hubs |
+| --- | --- |
+| A fog box that is there at the start | On the first list, in the order of `devices.csv` |
+| One that is `absent` | It is enrolled when it first starts, and at first it alone holds the new list. Over several machines it is on the first list. |
+| One that is wiped | It gets a new key, and keeps its name and seat. |
+| A phone | With no fog box, the first 15 that can be dialled are listed. |

@@ -84,3 +84,17 @@ An even grid that loses an edge, and moves or is numbered afresh, is the same fi
 opposite edge. One that moves by whole blocks is the same file as one that was cut further along.
 A road that takes another's id, junctions, place and length cannot be seen. Nor can a turn of
 a road that meets no other, if all junctions have new ids too.
+
+## The tolerances of 0.7.0
+
+**Two extracts** are compared by their lines, which leaves no doubts. Two roads share a stretch where each is the
+other's nearest of its kind and direction, within 10 m, or 25 m on the same OpenStreetMap way. A road with under two
+thirds of its length left is closed. A short road that was shifted along itself may pass to the next one.
+
+**A CSV** has only midpoints, lengths and junctions. A midpoint may move 25 m (or 5% of the length), and a resized road
+may change by up to 25 m and a third. Roads are followed through new ids for roads or junctions, a new origin, and a
+change to `lon,lat`. Doubts remain:
+
+- where a road and its service road both change, or all ids are new and the roads are redrawn too;
+- where an even grid moves or is numbered afresh, and gains or loses an edge;
+- where such a grid turns by right angles or moves by whole blocks.

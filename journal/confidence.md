@@ -83,3 +83,44 @@ long on Aarhus, whose map gives normal times as free flow.
 - Three trips of 30, 60 and 120 s answered 88 s, because the time's grid grew with the deviation. It
   now stops at 32%. A reader's guesses within 2% of one more trip are 10% on generated data and 18%
   on Aarhus, against 12% and 17% before (`bench/privacy/recovery.py`).
+
+## Calibration in 0.7.0
+
+These figures are of the model alone, with a keeper that hears every expert. *Error* is the mean distance of the time from the true
+median, or on the last two kinds of route from one real trip. The interval should cover 80%.
+
+| The consensus on | Error | Covers |
+| --- | ---: | ---: |
+| `rush-hour` | 8.1% | 81% |
+| A city's density | 5.8% | 80% |
+| Its roads with 100 experts or more | 3.1% | 78% |
+| Aarhus, last week held out | 7.5 to 8.0% | 84 to 86% |
+
+| A route of | Error | Covers |
+| --- | ---: | ---: |
+| 20 lights, crossings or ferries, with modes told and a marked map | 4.8% | 82% |
+| The same, on a map with no marks | 5.8% | 85% |
+| The same, with no modes either | 13.1% | 80% |
+| 20 streets, a third of them with unlike lights | 2.8% | 84 to 86% |
+| 20 legs in `rush-hour`, and 60 in rain | 11.1%, 8.5% | 80%, 89% |
+| 5 and 10 legs in Aarhus | 12.4%, 11.6% | 84% |
+
+Under 0.1% of honest answers are disputed on those single roads. In `rush-hour`, two others catch a lie of 1.5, 2 and 3 times in 39, 90 and 98% of contexts.
+
+Confidence is judged on the answers of the most confident device. The gap is what it claims, less the share that were within 5%, in each band 0.1 wide
+with 200 contexts or more.
+
+| Data | Gap |
+| --- | --- |
+| `rush-hour` | -0.03 to 0.03 |
+| `dense` | -0.05 to 0.06 |
+| A city's density: 22,040 devices on 2,000 segments | -0.01 to 0.27 |
+| Skewed, spread 0.06 to 0.45 | -0.20 to 0.04 |
+| Two generators not used in fitting | -0.14 to 0.09 |
+| Aarhus, last week held out | -0.07 to 0.09 |
+
+- The most confident of 100 or more has won partly by luck, and claims 0.10 to 0.16 too much. Confidence is up to 0.20 too low where riders
+  differ less than in `rush-hour`. No device can see either.
+- A device with under about 40 trips in all assumes a spread near 0.2, whatever the road's.
+- On a device's first day, Aarhus and `rush-hour` are calibrated as well. But where every road is steady (0.06),
+  confidence from a few trips is up to 0.41 too low. Where every road is wild (0.45), the most confident

@@ -66,3 +66,13 @@ and so took a fork (546). Now they are one only between the same junctions. Othe
 ## What stays a limit
 
 A device whose store was ever away keeps each erase's filter, sealed (361). Rows that are away leave no fingerprints, so only something that decides the filter can find them later.
+
+## The cost of large imports and erases
+
+On a busy 32-core AMD EPYC, a fog box of release 0.4.0 imported 1 million observations in 45 s and 10
+million in 624 s, using 609 MB of disk and 235 MB of memory (`python -m bench.node.imports --rows N`). Of
+500 questions a second meanwhile, 0.3% were refused and none was late.
+
+With 10 million observations, erasing one road took 9 s and one day 299 s, uncompiled (`python -m bench.node.erases --observations N`).
+No observation waited over 7 s, or 19 s on a machine that was overloaded. A call with one observation writes 22 kB
+(`python -m bench.node.commits`), or up to twice that if it gives the leg before it an exit.

@@ -37,3 +37,24 @@ on the hour. So the filled hour does all the moving.
 
 A test of rare delays had been loosened to 75 to 85%, and stood at 76%: those delays raised a route's time
 but not its variance. They now leave 2% less of the variance cancelled, and the test is back at 77 to 83%.
+
+## The rules of 0.7.0
+
+The usual pace is 1 at night, 1.2 by day and 1.5 in a weekday's rush. A bus takes 1.4 times a car's time. A bike goes at 16 km/h and a walker
+at 4.8, at any hour and in any weather. A busier hour's delay may be all congestion, so its time is used only if it is quicker than the map's.
+So may its stops: the hour is not used if they meet half of the trips or last over 2 minutes, unless they are as long as a ferry's.
+
+An hour's time holds at half past, and a leg leans from there toward the hour before or after. Its time and both ends of its interval lie
+between the two, and the route is `degraded` if either has a label. An answered hour is not blended with a filled
+one, which comes the whole way to meet it.
+
+A route's `seconds` is above the sum of its legs, because it meets its share of the stops and of the rare delays that each leg's median leaves
+out. Moving times have a correlation of 0.2, or more if both legs are filled in. Stops are added over 255 fixed, imagined journeys: each light
+stops its share of them at random, and a `jam` holds up the same ones on every leg.
+
+On a map that marks no signals or crossings, any road may have one, so `high_s` also allows for:
+
+- an ordinary light on each leg whose experts have too few trips to rule one out: 10 s on average, and 57 s on one leg alone;
+- longer waits on such a leg, if the route's other legs of few trips met them;
+- the lone stops that other legs may hide, where some legs show rare ones;
+- waits at walking pace, which riders who give no mode withhold as walks.

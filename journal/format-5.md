@@ -90,3 +90,19 @@ holiday had left as it was. It does not do the second for a road that is set asi
 - **Scaling each piece of a joined road by its length** gave 219 s for 38 and 130, and 40 s for 32 and a short queue of 40. Adding up the legs that follow each other gives 170 and 74.
 - **Not mended:** when a road with a turn's queue is split, all riders leave its first piece by the same exit. That piece pools those who turn with those who do not:
   153 s for 120. New observations would be pooled there too, since an exit looks only one road ahead.
+
+## What is learned again in 0.7.0
+
+A road is learned again from its own observations, 10,000 at a time. Writes and answers go on between those slices, and
+a restart takes the work up where it stopped.
+
+| After | Which roads | Meanwhile they |
+| --- | --- | --- |
+| A new holiday or weekend | Those driven on the dates that change | Go on answering |
+| New offsets from UTC | Those with a time that came with an offset, and moves | Are withheld |
+| An erase on a fog box | Only the contexts that lose observations, as a rule | Are withheld |
+| An erase on a phone, or a new map | Those that gain or lose observations, and those that turn into them | Are withheld |
+| A release with another model, or a damaged cache | All | Are withheld |
+
+Observations that were waiting for a step go on waiting. A context that a new calendar would move by only one or two
+observations stays as it was, since the change would show them.

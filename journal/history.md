@@ -122,3 +122,30 @@ A reader who guesses one more trip
 
 `rush-hour` became a little harder. Exactly one device is good for 63, 58 and 62% of questions on seeds 52 to
 54, against 54, 54 and 58%.
+
+## The rules of 0.7.0
+
+| Trips | 5 | 8 | 14 | 32 |
+| --- | --- | --- | --- | --- |
+| The time is the same as with none waiting | 49% | 56% | 61% | 72% |
+| It differs on average by | 6.4% | 4.0% | 2.1% | 0.9% |
+| In 19 of 20 contexts, by at most | 32% | 16% | 8% | 4% |
+
+The device's *usual spread* in each mode is worked out at midnight from what it publishes, and stands until the next, or an erase. Until
+its first midnight with something to publish, confidence assumes a spread of 0.215, and intervals rest on each
+context's own trips.
+
+| Case | Rule |
+| --- | --- |
+| Too quick for the road | Refused on input: over 1 s quicker than both 200 km/h and a quarter of the free-flow time. Except on a ferry, the limit is 100 km/h by `bike` and 30 by `walk`. |
+| Too slow for the road | Refused on input: over 10 minutes plus 250 times the free-flow time. A ferry's time of up to 2 hours is accepted beyond that, unless it would be an ordinary drive in milliseconds. |
+| `paused` | Stored, but not counted. |
+| On a road since split or joined | Scaled to each successor, and worth a `count` of 3 with a wider interval. It stops counting once the successor has three of its own. |
+| Walking, with no `mode` | Stored, but neither published nor counted: 2.5 to 8 km/h, over 3 times the free-flow time, with a spread under 0.23 (0.32 with up to 5 trips, and 0.21 beside drives). A walker's waits that average up to 5 minutes are part of the walk. The quickest of many longer, uneven waits are not taken for walks. A rider who also drives the road publishes the drives, but walks that add under 2 minutes then look like a red light. Where walks outnumber the drives, their spread must be under about 0.12. A road that the map marks as a `ferry` is not tested. |
+| A queue at walking pace, with no `mode` | Published, if there are 2.5 such trips a day on three or more days, and they are most trips or mostly on days with no quick one. With fewer, a queue as steady as a walker is taken for one. |
+| Absurd | Over 5 times the median, or under a fifth, with no other trip like it: stored, but not counted. A delay of over 10 minutes needs three like it, and one trip in 20, or two among 5 to 12 trips. |
+| An incident | Beyond 2 deviations, a trip keeps 30% of its pull. |
+| Old | Its weight halves every 60 days. A date after today counts as today, also if it was stored while the clock was ahead, once that leaves an unusual gap of over a week. If the clock was set back by over a week, the trips that it went back over move with it, and so stay older than later ones. A leap forward of over a week undoes that much of the move. |
+| Several on one day | They have a correlation of 0.06, so one day alone gives a `count` of at most 24. |
+| Very many | The latest 96 days with a trip count, and a random sample of at most 192 trips from them. |
+| The road has changed | When four or more days lie far to one side, earlier trips are dropped. With a trip a day, a change of 40% or more shows after 6 to 8 trips, and one of 25% after about 12. A return to the earlier time after 4 to 12 odd days is such a change too. On a steady road it mostly shows as soon. |

@@ -91,3 +91,20 @@ times are not the wall's: with `Hooks.time_lapse`, a trip of the world's today e
 The lab turned the defences off through a hook, which `hivewise node --config` lacks. So such a phone shifted its
 trips' hours, gave answers that no record held, and the checker called that a leak. Tying the shift to `hide_ends`
 would have taken it from a fleet's vans too. So the config says `made_up_trips`, which is refused without `today`.
+
+## The rules of 0.7.0
+
+For the wait, any observations with stops of under 5 minutes between them are one trip, of at most
+2 hours. Send each leg as it ends, or the whole trip on arrival, in one call or several. Only the lab's
+`made_up_trips` turns the wait off. A phone's `/metrics` has its count of trips only for a caller with the `token`.
+
+- It runs on the machine's uptime, so setting the clock neither shortens nor prolongs it. It outlasts a
+  restart of the node, and may start again after a reboot.
+- A trip that ended over 20 minutes ago is on offer within 2 s. If it ended in the last 140 minutes,
+  and stops on a road from which the rider has always driven on, it waits 5 minutes for the rest.
+- An app that sends each leg as it ends should set `ongoing` on all but the last. Nothing of the journey then
+  shows until 5 to 20 minutes after that leg. To end it afterwards, send the last leg again, with the same `id`
+  and without `ongoing`. With no leg for 2 hours it counts as over.
+- Without `ongoing`, a leg that is not yet sent cannot be told from the journey's end. If one road takes longer
+  than the wait, the legs before it come out while the rider is still on it.
+- An app whose own times are far behind the node's clock makes its trips look old.

@@ -40,3 +40,25 @@ offset is now keyed by its moment, which removed both steps and bug 416.
 
 Three things for old stores could not move into the conversion. Format 1 kept only a hash of a file's ids. Release 0.5.0 rounded a
 seventh decimal. And a road that 0.5.0 matched wrongly can be seen only with a map at hand.
+
+## The rules of 0.7.0
+
+| Sent with | It is known by |
+| --- | --- |
+| An `id` | Its source and id. The same pair with other content or another mode is refused. |
+| No `id`, in a file | Its source, road, time, weather and seconds, and which of the file's equal rows it is |
+| No `id`, through the API | Nothing. Each send is another observation. |
+
+One leg counts once if it comes in several of those ways. So a log may later gain ids, a source or modes, and its stored
+rows take them. Rows with different sources, or different told modes, are never one. A time with an offset is compared as a
+moment, whatever the city's clock shows.
+
+An id may have named two roads on one device, if a new CSV gave it to another. A log's rows could then mean either. They are
+refused if they are no later than that source's last observation on the former road. Give `hivewise observe --map FILE`, with
+the map whose ids the log has. Split a log that has the ids of two maps. Rows with ids are refused only if the same call
+repeats some of the former road's, and other sends through the API never are.
+
+## Exits
+
+A leg with no `next_segment` gets its exit from the leg that follows it. That one must come in the same call, or among the
+next rows stored: 16, and two more for each in its own call, if that has at most 2,000. Converting a store finds its exits too.

@@ -105,3 +105,25 @@ Simulated `no-fog` with 400 devices went from 99.76 to 99.81% good, for 4% more 
   figure. The keeper now refers no query for an answer that it knows to be disputed.
 - A keeper's asks went on spending hops after its referral had handed them back. That is the likely cause
   of one query in 8,000 that made 9 hops, which has not been seen since.
+
+## The last figures, before deposits
+
+An idle radio cannot be reached within 400 ms, so the aim on mobile links is a
+`near_best_share` of 97%. Simulated, one run each, with no promise broken:
+
+| World | Near the best | Good | Stale, of answers | Their age: p50, p99 | Radio wakings |
+| --- | ---: | ---: | ---: | --- | ---: |
+| `rush-hour`, as dense as the city | 99.06% | 96.92% | 2.2% | 27 s, 161 s | 45,451 |
+| The same on 0.4.0 | 96.91% | 96.91% | 0 | | 49,697 |
+| `pockets` | 99.49% | 99.13% | 0.4% | 33 s, 72 s | not counted |
+| The same on 0.4.0 | 99.56% | 99.56% | 0 | | 2,865 |
+
+```sh
+hivewise lab generate rush-hour world --devices 8016 --fog 16 --segments 200 --rate 80 --seconds 300 --seed 9101
+hivewise lab simulate world --out run --links mobile && hivewise lab check run
+```
+
+That world has 40 phones to a segment and 500 to a box, and each asks every 100 s. A third of the phones
+are behind a NAT. With all of them behind one, 99.06% are near the best. `pockets` has its defaults and
+`--seed 9102`. For 0.4.0 these links were added to its simulator, in which work takes no time. Wakings are
+counted in the simulator's radios. The journal has what each rule gains.

@@ -86,3 +86,12 @@ The target of 2% holds only for one look at riders who are alike.
 - Even a lasting name links only 18%, since other riders answer for the rest of the homes and offices.
   A sparser town would be worse.
 - These are two observers' results, not a bound.
+
+## The grids of 0.7.0
+
+Every field is computed from rounded values. At a spread of 0.2, the time's grid is 32% wide from 3
+trips, 16% from 6 and so on; it is finer where trips agree, down to 1%. So with few, varied trips
+`seconds` can be 17% from their median. The deviation's grid is 100% from 3 trips, 41% from 6 and so
+on. The last trip's date is rounded to 14 days, and the device's usual spread to 41%. The odds of a
+stop are rounded to 41% too, and its wait to between 3% and 65%, by the number and spread of the waits.
+Where only two trips kept moving, their time has the 32% grid.

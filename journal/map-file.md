@@ -5,7 +5,7 @@ Freeing those objects also held the event loop when a new map came (566).
 
 ## The file
 
-Only the last option was built. [The manual](../docs/maps.md#size) has its figures.
+Only the last option was built. Its figures are [at the end](#the-sizes-in-070).
 
 | Option | Verdict |
 | --- | --- |
@@ -38,3 +38,28 @@ An edition's number is not in the map, or a new holiday would send every phone a
   rows from 4.5 to 5.2 s of processor time to 3.0 to 4.0 s, in three runs of each, side by side on a busy machine.
 - **A C-level cache as the mapping's own `get`** ran no Python for a hit, but refused a list as the default.
   It is now behind a one-line method.
+
+## The sizes in 0.7.0
+
+These are single runs, not compiled, on a busy AMD EPYC, and include the interpreter.
+
+| `hivewise map build` of | Segments | Time | Peak memory | File | Travels as |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Leipzig, with `--mode car` | 36,864 | 2.0 s | 94 MB | 5.6 MB | 1.9 MB |
+| Leipzig | 132,842 | 6.1 s | 155 MB | 19 MB | 5.8 MB |
+| A made-up grid, in XML | 500,000 | 16 s | 345 MB | 61 MB | |
+| The same `--after` it, with 3% redrawn | 500,000 | 69 s | 709 MB | 61 MB | |
+
+From Andorra's extract of May 2020 to that of October 2021, 1.4% of the roads lose their history.
+
+A CSV's 500,000 segments take 41 MB. They travel as 6.3 MB, or 0.5 MB after an update of 6% of the roads.
+`python -m bench.maps.size` gives the figures below. A stall is the longest that another thread had to wait.
+
+| Step | Time | Peak memory | Stall |
+| --- | ---: | ---: | ---: |
+| Open and check it, and read 1,400 roads | 0.09 s | 42 MB | 7 ms |
+| Build it from a CSV | 5.1 s | 103 MB | 28 ms |
+| Rebuild it from an edition's changes | 1.7 s | 85 MB | 7 ms |
+| `map build --after`, on the operator's machine | 29 s | 685 MB | |
+
+Finding a road's zone takes 5 µs the first time, and 0.2 µs after that.

@@ -121,3 +121,22 @@ With no `journey`, a leg's next had to begin within 2 s of its end, which whole 
 | **Take the only leg that leaves the junction in a possible minute** | 3 µs | 0.7% |
 
 A row of legs must span two minutes, or it may be several vehicles'. A box that logs many vehicles a minute at one junction still gets no exits there.
+
+## The figures of 0.7.0
+
+On 50 real tracks of Kubička and others, `bench.rides.matching` finds 0.7, 0.7 and 1.0% of the metres added or missed, with fixes 1, 10 and 30 s apart.
+On the 16 that played no part in tuning, it finds 1.1, 1.0 and 0.8%.
+
+On Leipzig's 133,000 segments, `bench.rides.speed` matches 67,000 fixes a second, compiled, on one core of a busy AMD EPYC. That process peaks at
+56 MB over 50 rides. With sending and storing, it is 15,000 fixes a second.
+
+`bench.rides.predicting` deals raw trips to five boxes, and asks about a fifth that it held out. Porto's figures are the means of five folds.
+
+| Trips | Time on known roads | Mean error | The same for the map's times, best scaled | On time by `arrive_by` |
+| --- | ---: | ---: | ---: | ---: |
+| 990 Porto taxi trips, from the meter's start to its end | 25% | 25.7% | 29.4% | 79% |
+| Their longest rows of timed legs | 28% | 24.9% | 27.2% | 91% |
+| 2,500 commutes that SUMO drove there (`bench.rides.commutes`) | 97% | 7.7% | 14.2% | 95% |
+
+A trip is the time on the road, so add any for parking or boarding. Porto's taxis stand at a trip's ends for a minute
+on average, with the meter on. Without that time, 88% are on time.

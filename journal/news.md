@@ -47,3 +47,10 @@ The price: after a restart it has forgotten who confirmed the old time, so news 
 A live offer was only a confidence, so a keeper asked its six most confident. Six who had left a road hid all newer riders
 ([25](bugs/25-only-four-are-heard.md)), and 18 who queue to turn hid two who go straight on. An offer now has its count, age, day and exits too, and
 the same choice is made among live offers as among deposits.
+
+## The rules of 0.7.0
+
+Knowledge dates from its last trip if half of its trips are from the week before, and otherwise from the start of that trip's period of 14 days. Renewing a deposit makes nothing newer.
+
+The reply is `disputed` if three of the five are newer than the most confident, each differs from it by 16% the same way, and their median lies 35% and 2.7 standard errors from
+the older experts'. It is still the most confident one's answer, and `consensus` is the newer riders' time.

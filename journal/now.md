@@ -3,7 +3,7 @@
 ## The problem
 
 A box that had just timed 60 vehicles at 200 s still said 50 s. That is the right typical time, but a rider who leaves now meets the jam.
-[The model's page](../docs/model.md#now) has the rule and its present figures.
+The rule and its figures are [at the end](#the-rules-of-070).
 
 ## How it reaches a reply
 
@@ -53,3 +53,24 @@ The figures are the share of the typical time's error that goes: for all vehicle
 - Porto was looked at once before the constants were chosen (0.71% at once). Aarhus's last week was not.
 - The lab's simulator has no store, so its worlds have no `now`, and random fault schedules do not try it. `tests/deposits/test_now.py` tells its faults as stories.
 - A reader who knows all the other vehicles of a batch of three can place the last within about 15% either way, or half that if one of the others was far slower.
+
+## The rules of 0.7.0
+
+| Step | Rule |
+| --- | --- |
+| Which vehicles | Newly stored ones that left the road in the last 15 minutes by the box's clock, and were not `paused` |
+| Batches | The first needs five vehicles, and each later one three. A batch gives one *level*: its mean log time, in steps of 10%. Its slowest counts as at most 22% slower than the next, so one long wait does not show. |
+| `now.seconds` | The mean of the levels, which fade over 15 minutes and weigh at most 24 vehicles. A level that differs from that by over 1.7 times replaces it, so a jam's start or end shows at once. |
+| To the rider | The zone's keepers ask the box at each change and about every 3 s, and repeat its word for at most 7 s. No question waits for that. Of several boxes, the one with the latest batch speaks. |
+| Its end | 15 minutes after the last batch, or 7 s after the box goes silent. An erase of any of its vehicles or a restart of the box ends it too, until five more have passed. |
+| In a trip | A leg is multiplied by `now` over its typical time, less what chance could explain on a road of that spread. That fades with `age_ms`, and to nothing for a leg 30 minutes ahead. |
+
+The gain on real traffic is small. These are shares of the typical time's error that it removes, if a box timed every road
+(`python -m bench.model.now`). The second figure is for vehicles that took 1.5 times the typical time or more.
+
+| Data | At once | 5 minutes ahead | 15 minutes ahead | False alarms at 5 minutes |
+| --- | --- | --- | --- | --- |
+| Porto's taxis, 39,161 legs | 1.1%, 2.9% | 0.6%, 1.7% | 0.3%, 0.7% | 14% |
+| A fifth of Aarhus's five-minute means, each as three vehicles | 0.9%, 3.6% | 0.2%, 2.3% | 0.2%, 1.4% | 36% |
+
+An alarm is a factor of 1.3 or more. It is false if the vehicle then took under 1.1 times the typical time.

@@ -67,3 +67,30 @@ remains is Python's cost for each tag, node and segment, spread evenly.
   segments in Leipzig.
 - One pass, nodes then ways, is the usual way to read. Overpass may put nodes last or leave them out, and an editor's
   negative ids do not fit pyosmium's index. Each would have looked like a clipped way, and been left out in silence.
+
+## The rules of 0.7.0
+
+An extract is PBF or XML, plain or in gzip or bzip2, under any name. A way that leaves the extract ends at its last
+node there. History files and change files are refused. The map is under the
+
+| `highway` | Modes | km/h with no `maxspeed` |
+| --- | --- | --- |
+| `motorway`, `motorway_link` | car, bus | 100, 40 |
+| `trunk`, `primary`, `secondary`, `tertiary`, their links | All | 80, 60, 50, 40, 40 |
+| `unclassified`, `residential`, `living_street` | All | 30, 30, 10 |
+| `busway`, `bus_guideway` | bus | 50 |
+| `cycleway`, `path`, `track`, `service` (no driveway or parking aisle) | bike, walk | 20 |
+| `footway`, `pedestrian`, `steps` | walk | 20, 20, 3 |
+| None, with `route=ferry` | All | By its `duration`, or 10 |
+
+- **Access.** `no` or `private` in the most specific access tag bars a mode. `bus`, `psv`, `bicycle` and `foot` can also
+  admit one. `--mode car --mode bus` leaves out the other modes' roads, which makes a city's map about a third the size.
+- **Direction.** `oneway`, roundabouts and motorways bind all but walkers. Contraflow tags exempt buses and bicycles.
+- **Speed.** The free-flow time is at `maxspeed`, in km/h, mph or knots, and for each direction. It is only a ceiling
+  for walkers and cyclists, who go at their own pace.
+- **Stops.** Traffic signals, level crossings and movable bridges set `signal` and `crossing`.
+- **Short edges.** Ways are cut wherever they meet. A piece under 30 m is joined to its neighbour, unless a car can
+  turn between them or their modes differ. A path that met the street there leads to the nearer junction.
+
+Turn restrictions, barriers, conditional tags and ferries that are only relations are not read. Nor is anything
+beyond 85° of latitude. Roads drawn in an editor are read, but so are those only marked `action="delete"`.

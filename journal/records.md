@@ -68,3 +68,27 @@ no box that it knows, looks exactly like one that sleeps. So does one whose only
 
 `outdated consensus`, which was reported in sleeping cities, was the checker's guess at whose opinions were pooled ([the trace](fleet-share.md#outdated-consensus-was-the-checkers-mistake)).
 0.6.0 still reports it twice on `asleep`, and can explain 366 other replies by no offers at all. Hubs now record each pool, and the guess is deleted.
+
+## What a record shows in 0.7.0
+
+| A record has | Notes |
+| --- | --- |
+| The phone's alias in that zone | It has no name, address or key. The hub that took the deposit knows those while the phone is linked, and stores none. |
+| Its published answers there, whether or not anyone has asked for them | Road, hour, weather, kind of day and mode, with the rounded figures, the turns taken, and what will change at the next midnights. Where about 100 riders know a context, most are cut down to their confidence. |
+| How new each answer is | The period of 14 days of its last trip. The exact day is sent if half of the trips are from the week before. It reaches the disk only if the answer lies 30% from the most confident one, as news of a change does. |
+| The day on which it was sent, a rising number and an expiry | The last two, and the period of renewal, are shifted by a secret of the phone and the zone. |
+| A seal | It lets keepers drop the record if the phone's key is revoked. From then on it would join that phone's aliases in an old copy of a disk. |
+
+A record lasts three days at most after its phone last sent it. Withdrawn and lapsed figures are overwritten within a minute of the keeper's knowing. The alias stays until
+the lease ends, so that no old disk can bring them back. A phone that is asked live deposits no times: its record has
+each answer's confidence, count, age, day and exits, and the hubs that can reach the phone.
+
+**Encrypt the boxes' disks, and guard their backups.** A disk shows every rider's answers, where a reader sees only the best. Riders' figures are alike from zone to zone:
+
+| A thief with the disk of every box reads the figures, and | Of 200 riders with `hide_ends = false`, linked from home to work |
+| --- | --- |
+| nothing else, or numbers and expiries, or days | 43 to 44% |
+| which records came together, if the app runs every 10 minutes or twice a day | 77 or 90% |
+
+These are means over four simulated cities (`python -m bench.privacy.keepers --seed 51`). A file shows the order of arrival only for its last hour. Someone who controls a running box,
+or compares copies of its disk, sees more. In a large city one box keeps only a few zones.

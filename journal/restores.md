@@ -64,3 +64,19 @@ places alone would not do: on a grid, a new origin puts other roads in the same 
 `lab check` counted the trips that a restore undid as used, and so reported 1,776 small steps in
 [one audit](audit.md). It now starts a context's count again at an erase, and where a device goes back
 to an earlier version after a restart. A restart that publishes anything new is judged as before.
+
+## What 0.7.0 does after each kind of restore
+
+| What comes back | Sharing |
+| --- | --- |
+| An old `observations.db` | Goes on. The controls hold, and later erases are done again. |
+| One that was away, or lacked some trips, during an erase | Stops. The erase is usually done again, but the node cannot be sure that it found all. A copy that has got trips elsewhere since is not erased. |
+| The data folder | Goes on if no control was given since the backup, as a stamp among the credentials shows. Otherwise it stops. |
+| The data folder and the credentials | Stops, as it does if the controls cannot be read. |
+
+The stamp keeps a suspension and `--no-relay`. A suspension is also marked in a folder beside `data`, with `.marks` added
+to its name. If the node cannot write there, or that is restored too, it joins.
+
+A restore shows in the names, inodes and birth times of the `*.original.*` files. Changing the files' owner, mode, attributes
+or times is no restore, and nor is making hard links to them. It does count as one on a file system with no birth times, such
+as NFS 3, and before Android 11. **A node cannot see the rollback of a whole disk image** or of a file system's snapshot.

@@ -81,3 +81,26 @@ told routes 57.7 against 55.9, and untold ones 66.3 against 65.7.
 | A route of 500 legs, ms | 14 / 132 to 257 | 14 / 57 |
 
 The test for jams is what makes a road with lights dearer to publish.
+
+## The rules of 0.7.0
+
+Red lights, level crossings and ferries split a road's trips into a quick group and a slow one. When there
+are four or more, each group has at least two, and two groups fit clearly better than one, an answer has
+
+`confidence`, `variance` and `entropy` are those of the moving trips, so that riders who were lucky at the
+lights do not become the experts. Where 41 to 59% of trips stop, the median could be in either group, and
+they count the whole spread. Where more stop, confidence is too high.
+
+A lone stop is never published as one, since it would give away that trip. If it is over 5 times the median it does not count at all.
+The consensus adds back those that are likely to be hidden. It does that best where the map marks the road:
+
+| Mark | Until experts show stops, this share of trips | Waits on average |
+| --- | --- | --- |
+| `signal` | 45% | 30 s |
+| `crossing` | 15% | 90 s |
+| `ferry` | 50% | 15 minutes |
+
+These are rules of thumb, worth four trips, so many trips with no stop outweigh them. Where trips are few, a route's `high_s` allows for their error.
+
+Stops are a `jam` if they fall on the days when the device's other shared roads have theirs, in the same hour. A device judges that each
+midnight, and when one call brings several roads.

@@ -1,6 +1,6 @@
 # Hubs that cannot keep up with their callers
 
-Superseded by [repair.md](repair.md), and by [turns.md](turns.md) on how a hub tells callers to wait. A hub
+Superseded by [repair.md](repair.md), and by [callers-turns.md](callers-turns.md) on how a hub tells callers to wait. A hub
 that keeps callers out still labels.
 
 ## The problem

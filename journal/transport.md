@@ -68,9 +68,24 @@ trip, but would let a forged packet cost a signature and 55 KiB.
 - The replay window records the packets that are missing, not those seen. A packet in order then
   costs one comparison, and the window can be 1,024 wide.
 
-The product's own figures are in [docs/wire.md](../docs/wire.md#cost).
+The product's own figures are [at the end](#the-cost-in-060-and-070).
 
 ## What fuzzing found
 
 Nothing in the packet decoders. In the credential loader, a damaged `authority.pem` could pass one
 parser and then raise from OpenSSL's, so the loader now verifies each root's own signature.
+
+## The cost in 0.6.0 and 0.7.0
+
+From `python -m bench.node.transport`, `bench.node.sessions` and `bench.node.stampede`, on one core of an AMD EPYC.
+System calls are left out, and waits are over a city link.
+
+| Measure | Result |
+| --- | --- |
+| Full handshake | 1.1 ms of processor at a phone and 0.9 at a fog box, or three times that among thousands of sessions; p50 94 ms, p99 437 ms |
+| Resumption | 0.08 ms at each end; p50 46 ms, p99 146 ms |
+| A reply to a question in the first packet | p50 50 ms, p99 146 ms; 970 bytes |
+| Sending or receiving 80 bytes | 0.7 µs |
+| 10,000 idle links | 1.7 KiB each; 23 ms of processor a minute in all |
+| One more revocation, after 100,000 | 1.4 s to sign, 1.3 s to load, 660 bytes to pass on |
+| 4,000 boxes dial one seed at once, on imaginary processors | All linked in 9 s with a core each, and 210 s with 31 to a core |

@@ -39,3 +39,16 @@ route came to 214 s for 343. The model's own tests missed it, and a script on re
 ## Limits
 
 A keeper that holds only six offers may have none of a rare turn. The route is then labelled, and has the other turn's time. A rider whose exit is hidden counts as one who names none.
+
+## The rules for exits in 0.7.0
+
+A device names an exit once three trips have taken it, up to seven exits, and never one into a road that it withholds. The exit has figures
+of its own if its trips differ from three or more others by 15% and two standard errors. Those move with every third trip that takes it.
+
+| For a route's leg, if | The consensus is of |
+| --- | --- |
+| Some experts took its turn | Those, any who name no exit unless their mean time is 2.7 standard errors away, and any others within 20% and two standard errors |
+| None did, but some name no exit | Those, and any others as near to them |
+| All who were heard went another way | All, with `other_turn`. The route is `degraded`. |
+
+A single question, a route's last leg, and a road that a route leaves by two ways are pooled over all turns.

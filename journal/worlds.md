@@ -5,7 +5,7 @@
 Every routing figure is only as honest as its workload. If the fog boxes know most roads best, or
 any device that knows a road will do, then routing has nothing to find. So the worlds were fixed
 before routing was tuned, and are measured with the shipped model and no network
-(`bench/model/worlds.py`). The present figures are in [docs/scenarios.md](../docs/scenarios.md).
+(`bench/model/worlds.py`). Later figures are [at the end](#how-hard-they-are).
 
 ## Knowledge comes from commuting
 
@@ -73,3 +73,9 @@ contexts get a challenger. Seeds 1 to 3 of `bench.model.worlds`, at 1,000 device
 `stadium` still has one good device for each street. `stadium-shared` has 4.2 to 5, where it had 5.
 In `rush-hour`, whose trips did not change, confidences tie more often: exactly one device is good
 for 51 to 54% of answerable questions, where it was 57 to 66%.
+
+## How hard they are
+
+Finding the expert is hard. Over seeds 1 to 3 of `python -m bench.model.worlds`, exactly one device is
+good for 51 to 54% of `rush-hour`'s answerable questions, and the best fog box for 4 to 11%. In `storm`,
+half of the contexts asked about change expert.

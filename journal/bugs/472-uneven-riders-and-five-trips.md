@@ -14,7 +14,7 @@ The consensus and a trip said 84 s, with no label. 0.5.0 says 121 s, but labels 
 one who met only green (383), though the box bears it out.
 
 **Fix.** The four answers are those that a light gives, so nothing tells whether the reply or its consensus is right. The reply is now `disputed`
-where that rule has moved the consensus far from two experts who agree. docs/model.md has the limits. And the most confident is taken back
+where that rule has moved the consensus far from two experts who agree. [pool](../pool.md) has the limits. And the most confident is taken back
 if one of the two who had it left out is then outvoted. One absurd answer had moved a consensus from 40 to 63 s that way.
 
 A sweep had 13 kinds of road, 2 to 20 riders, 3 to 12 trips each, and five kinds of history on their other roads, with 150 roads

@@ -35,7 +35,7 @@ The rest of this page describes 0.6.0.
 none are the most confident.
 
 **Fix.** A leg with too few trips to rule out stops widens the route by an ordinary light or crossing. So does one
-whose waits may have been taken for walks (247). docs/model.md has the rules and the figures. Short stops that half of
+whose waits may have been taken for walks (247). [filling](../filling.md) has the rules. Short stops that half of
 the experts show stay in the consensus: one expert's were dropped, and its narrow moving interval pooled as if it were of
 all trips. The benchmark's models now have a map, as nodes do.
 
