@@ -288,6 +288,7 @@ class BlockingClient:
         return self._runners[pid]
 
     ask = _blocking(Client.ask)
+    ask_many = _blocking(Client.ask_many)
     trip = _blocking(Client.trip)
     observe = _blocking(Client.observe)
     ride = _blocking(Client.ride)

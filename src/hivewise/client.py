@@ -3,14 +3,12 @@
 import asyncio
 import datetime as dt
 import math
-import os
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
-from functools import partial
 from itertools import islice
 from pathlib import Path
 from time import monotonic
-from typing import Any, Self, TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import aiohttp
 import msgspec
@@ -28,38 +26,32 @@ from hivewise.api.device import (
     Withheld,
 )
 from hivewise.api.encoding import (
-    FOLDER_HEADER,
     ITEMIZE_HEADER,
     Failure,
     encode_request,
     encode_rows,
 )
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
-from hivewise.api.line import Line
+from hivewise.api.line import Line, Request
 from hivewise.api.notices import Notice
 from hivewise.api.questions import (
-    DEADLINE_MS,
     HOP_LIMIT,
-    MARGIN_S,
     Route,
     check_question,
     inside,
     mode_named,
     segment_id,
-    time_of_day,
 )
-from hivewise.api.replies import Reply, Trip
+from hivewise.api.replies import Trip
 from hivewise.api.rides import Fix, Ride
 from hivewise.api.speeds import Speeds, SpeedsWanted
 from hivewise.api.stream import HELD_HEADER
-from hivewise.api.target import Target
+from hivewise.asking import AskingClient
 from hivewise.files.times import period_edge
 from hivewise.files.traces import MAX_FIXES, TOO_MANY
 from hivewise.model.areas import Area
-from hivewise.model.context import WEATHERS, Mode, Weather
+from hivewise.model.context import Mode, Weather
 from hivewise.model.observation import Observation
-from hivewise.node.config import load_config
-from hivewise.node.folder import Folder
 from hivewise.routing.interface import Event
 
 Result = TypeVar("Result")
@@ -75,150 +67,14 @@ _ERRORS: dict[int, type[HivewiseError]] = {
 }
 
 
-class Client:
+class Client(AskingClient[Line]):
     """Talks to one node. It connects on first use, and again whenever the node has been away.
 
     Each event loop that uses it, in any thread or forked process, gets connections of its own.
     """
 
-    def __init__(
-        self, url: str, token: str, *, trust: str | Path | None = None, margin_s: float = MARGIN_S
-    ) -> None:
-        """`trust` is a PEM file to check an https node against, in place of the system's roots.
-
-        The client gives up `margin_s` before each deadline. Raise it if your event loop lags.
-        """
-        self._target = Target(url, token, trust)
-        self._margin_s = margin_s
-        self._lines: dict[tuple[int, asyncio.AbstractEventLoop], Line] = {}
-        """By process and loop. A child keeps its parent's untouched: they share their sockets."""
-
-    @classmethod
-    def from_config(cls, path: str | Path) -> Self:
-        """For the node that runs from this config file, wherever it listens after a restart."""
-        folder = Folder(load_config(path).data)
-        try:
-            url, token = folder.url(), folder.read_token()
-            headers = {FOLDER_HEADER: folder.identity()}
-        except FileNotFoundError:
-            token = None
-        except OSError as error:
-            raise NotAllowed(f"cannot read the node's token in {folder.path}: {error}") from None
-        if token is None:
-            raise Unavailable(f"start the node first: hivewise node --config {path}")
-        client = cls(url, token)
-        client._target.look_up = partial(_follow, client._target, folder, headers)
-        return client
-
-    @property
-    def url(self) -> str:
-        return self._target.url
-
-    def _line(self) -> Line:
-        key = os.getpid(), asyncio.get_running_loop()
-        if (line := self._lines.get(key)) is None:
-            for pid, loop in list(self._lines):
-                if pid == key[0] and loop.is_closed():
-                    self._lines.pop((pid, loop), None)
-            line = self._lines[key] = Line(self._target, self._margin_s)
-        return line
-
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
-
-    async def connect(self) -> None:
-        """Optional. It spares the first question the wait, and raises if there is no node."""
-        await self._line().asker.connect()
-
-    async def close(self) -> None:
-        """Questions that are still pending are refused."""
-        for (pid, loop), line in list(self._lines.items()):
-            if pid == os.getpid() and loop is asyncio.get_running_loop():
-                await line.close()
-            elif pid == os.getpid() and loop.is_running():
-                asyncio.run_coroutine_threadsafe(line.close(), loop)
-
-    async def ask(
-        self,
-        segment: int,
-        time: str,
-        weather: Weather,
-        *,
-        mode: Mode = "car",
-        date: dt.date | None = None,
-        deadline_ms: int = DEADLINE_MS,
-        hop_limit: int = HOP_LIMIT,
-        explain: bool = False,
-    ) -> Reply:
-        """How long the segment typically takes by `mode` at `time`, which is HH:MM in the city.
-
-        Returns an answer or a refusal inside the deadline, even if the node is dead or paused.
-        It raises only for the app's own mistakes: `BadRequest` and `NotAllowed`.
-        """
-        future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
-        self.submit(
-            segment,
-            time,
-            weather,
-            lambda reply: None if future.done() else future.set_result(reply),
-            mode=mode,
-            date=date,
-            deadline_ms=deadline_ms,
-            hop_limit=hop_limit,
-            explain=explain,
-        )
-        if future.done():  # refused at once: an app that asks in a loop must still let others run
-            await asyncio.sleep(0)
-        reply = await future
-        if reply.reason == "invalid":
-            raise BadRequest(reply.detail)
-        if reply.reason == "unavailable" and (failure := self._line().asker.failure) is not None:
-            if isinstance(failure, NotAllowed):
-                raise NotAllowed(*failure.args)
-            reply.detail = str(failure)
-        return reply
-
-    def submit(
-        self,
-        segment: int,
-        time: str,
-        weather: Weather,
-        done: Callable[[Reply], None],
-        *,
-        mode: Mode = "car",
-        date: dt.date | None = None,
-        deadline_ms: int = DEADLINE_MS,
-        hop_limit: int = HOP_LIMIT,
-        explain: bool = False,
-        due: float | None = None,
-    ) -> None:
-        """`ask` without a task. Calls `done` exactly once, perhaps before it returns.
-
-        The deadline counts from `due`, a reading of `time.monotonic()`, or else from now.
-        """
-        check_question(weather, deadline_ms, hop_limit)
-        if type(segment) is not int or not -(1 << 63) <= segment < 1 << 63:
-            segment = segment_id(segment)
-        if type(weather) is not str or type(deadline_ms) is not int:  # as from numpy
-            weather, deadline_ms = WEATHERS[WEATHERS.index(weather)], int(deadline_ms)
-        if date is not None and type(date) is not dt.date:
-            raise BadRequest(f"date must be a datetime.date, not {date!r}")
-        hour, mode = time_of_day(time).hour, mode_named(mode)
-        self._line().asker.submit(
-            segment,
-            hour,
-            weather,
-            mode,
-            date,
-            deadline_ms,
-            int(hop_limit),
-            bool(explain),
-            due,
-            done,
-        )
+    def _new_line(self) -> Line:
+        return Line(self._target, self._margin_s)
 
     async def trip(
         self,
@@ -271,9 +127,9 @@ class Client:
             left_ms = max(math.ceil(left_s * 1000), 1)
             yield encode_request(msgspec.structs.replace(route, deadline_ms=left_ms))
 
-        def timed(response: aiohttp.ClientResponse) -> None:
+        def timed(headers: Mapping[str, str]) -> None:
             with suppress(KeyError, ValueError):
-                held_s = float(response.headers[HELD_HEADER])
+                held_s = float(headers[HELD_HEADER])
                 if (now := monotonic()) <= began + wait_s:  # a later reply may show only a stall
                     target.saw_round_trip(now - sent - held_s)
 
@@ -452,29 +308,15 @@ class Client:
         returns: type[Result],
         data: bytes | AsyncIterator[bytes] | None,
         timeout_s: float,
-        on_head: Callable[[aiohttp.ClientResponse], None] = lambda _: None,
+        on_head: Callable[[Mapping[str, str]], None] = lambda _: None,
         more_headers: dict[str, str] | None = None,
         see_through: bool = False,
     ) -> Result:
-        line, tls = self._line(), self._target.tls or True
-        session = line.session
-
-        async def exchange() -> tuple[aiohttp.ClientResponse, bytes]:
-            if session.closed:
-                raise Unavailable("this client was closed")
-            url, headers = self._target.locate()
-            headers = headers | (more_headers or {})
-            async with session.request(
-                method, f"{url}/v1/{path}", data=data, headers=headers, ssl=tls
-            ) as response:
-                on_head(response)
-                return response, await response.read()
-
+        request = Request(method, f"/v1/{path}", data, more_headers or {}, on_head, see_through)
         try:
-            async with asyncio.timeout(timeout_s), line.places[method, path]:
-                call = line.see_through(exchange()) if see_through else exchange()
-                response, content = await call
-            if response.status == 200:  # not strict, since a long id comes as a string
+            async with asyncio.timeout(timeout_s):
+                status, content = await self._line().exchange(request)
+            if status == 200:  # not strict, since a long id comes as a string
                 return msgspec.json.decode(content, type=returns, strict=False)
             failure = msgspec.json.decode(content, type=Failure)
         except TimeoutError:
@@ -482,9 +324,9 @@ class Client:
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             await asyncio.sleep(0)  # it may have failed at once, and the app may retry in a loop
             raise Unavailable(f"cannot reach a node at {self.url}: {error}") from None
-        if response.status == 409:
+        if status == 409:
             raise Conflict(failure.error, failure.conflicts)
-        raise _ERRORS.get(response.status, Unavailable)(failure.error)
+        raise _ERRORS.get(status, Unavailable)(failure.error)
 
 
 def _named_fix(fix: Any) -> object:
@@ -497,12 +339,3 @@ def _names(names: Iterable[str] | None, kind: str) -> list[str] | None:
     if isinstance(names, str):
         raise BadRequest(f"{kind} must be a list of {kind}, not one string")
     return None if names is None else list(names)
-
-
-def _follow(target: Target, folder: Folder, headers: dict[str, str]) -> dict[str, str]:
-    """A file that cannot be read just now leaves what was last read."""
-    with suppress(OSError, Unavailable):
-        headers[FOLDER_HEADER] = folder.identity()
-        target.url = folder.url()
-        target.token = folder.read_token() or target.token
-    return headers

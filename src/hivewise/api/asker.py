@@ -94,6 +94,24 @@ def _refusal(response: bytes) -> str:
         return ""
 
 
+class _Gathering:
+    """Puts the replies to many questions in the order in which they were asked."""
+
+    def __init__(self, count: int) -> None:
+        self.whole: asyncio.Future[list[Reply]] = asyncio.get_running_loop().create_future()
+        self._replies: list[Any] = [None] * count
+        self._missing = count
+
+    def place(self, index: int) -> Callable[[Reply], None]:
+        def take(reply: Reply) -> None:
+            self._replies[index] = reply
+            self._missing -= 1
+            if not self._missing and not self.whole.done():
+                self.whole.set_result(self._replies)
+
+        return take
+
+
 class Asker:
     """For the loop on which it is made."""
 
@@ -166,6 +184,28 @@ class Asker:
             self._kept = self._owner()
         self._pending[query_id] = ending
         self._endings.add(ends, ending)
+
+    async def submit_many(
+        self,
+        questions: list[tuple[int, int, Weather]],
+        mode: Mode,
+        date: dt.date | None,
+        deadline_ms: float,
+        hop_limit: int,
+        due: float,
+    ) -> list[Reply]:
+        """Each question is a segment, an hour and a weather."""
+        if not questions:
+            return []
+        gathering = _Gathering(len(questions))
+        for index, (segment, hour, weather) in enumerate(questions):
+            done = gathering.place(index)
+            self.submit(
+                segment, hour, weather, mode, date, deadline_ms, hop_limit, False, due, done
+            )
+        if gathering.whole.done():  # an app that asks in a loop must still let others run
+            await asyncio.sleep(0)
+        return await gathering.whole
 
     async def connect(self) -> None:
         if self._connection is None:

@@ -12,7 +12,8 @@ from typing import Any, Final
 import msgspec
 
 from hivewise.api.errors import BadRequest
-from hivewise.files.numbers import MAX_EXACT
+from hivewise.api.questions import segment_id
+from hivewise.files.numbers import MAX_EXACT, integer
 from hivewise.model.citymap import CityMap
 
 FOLDER_HEADER: Final = "Hivewise-Data"
@@ -84,6 +85,11 @@ def encode_request(value: object) -> bytes:
 def _quoted(match: re.Match[bytes]) -> bytes:
     before, digits = match.groups()
     return b'%b"%b"' % (before, digits) if digits and abs(int(digits)) > MAX_EXACT else match[0]
+
+
+def sent_segment(sent: float | str) -> int:
+    """An id may come as a string, which is the only exact form that JavaScript has."""
+    return segment_id(integer(sent, "segment") if isinstance(sent, str) else sent)
 
 
 def check_not_rounded(segments: Sequence[int], city: CityMap) -> None:

@@ -2,16 +2,15 @@
 
 import asyncio
 import socket
-import weakref
 from collections import defaultdict
-from collections.abc import AsyncGenerator, Coroutine
-from contextlib import suppress
-from typing import Any, Final, TypeVar
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping
+from typing import Any, Final, NamedTuple, TypeVar
 
 import aiohttp
 
-from hivewise.api.asker import Asker
+from hivewise.api.errors import Unavailable
 from hivewise.api.forks import keep_from_children
+from hivewise.api.stream_line import StreamLine
 from hivewise.api.target import Target
 
 CALLS_OF_A_KIND: Final = 100
@@ -23,17 +22,25 @@ OVERDUE_S: Final = 5.0
 Result = TypeVar("Result")
 
 
-class Line:
+class Request(NamedTuple):
+    method: str
+    path: str
+    body: bytes | AsyncIterator[bytes] | None
+    headers: dict[str, str]
+    on_head: Callable[[Mapping[str, str]], None]
+    """Is given the response's headers as soon as they come."""
+    see_through: bool
+
+
+class Line(StreamLine):
     def __init__(self, target: Target, margin_s: float) -> None:
-        self.asker = Asker(target, margin_s, weakref.ref(self))
+        super().__init__(target, margin_s)
+        self._target = target
         self.places: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(CALLS_OF_A_KIND)
         )
         self._session: aiohttp.ClientSession | None = None
         self._overdue: set[asyncio.Task[Any]] = set()
-        self._ends_with_the_loop = self._close_at_last()
-        with suppress(StopIteration):
-            self._ends_with_the_loop.asend(None).send(None)
 
     @property
     def session(self) -> aiohttp.ClientSession:
@@ -45,7 +52,25 @@ class Line:
             )
         return self._session
 
-    async def see_through(self, call: Coroutine[Any, Any, Result]) -> Result:
+    async def exchange(self, request: Request) -> tuple[int, bytes]:
+        """The response's status and body."""
+        session, tls = self.session, self._target.tls or True
+
+        async def send() -> tuple[int, bytes]:
+            if session.closed:
+                raise Unavailable("this client was closed")
+            url, headers = self._target.locate()
+            headers |= request.headers
+            async with session.request(
+                request.method, url + request.path, data=request.body, headers=headers, ssl=tls
+            ) as response:
+                request.on_head(response.headers)
+                return response.status, await response.read()
+
+        async with self.places[request.method, request.path]:
+            return await (self._see_through(send()) if request.see_through else send())
+
+    async def _see_through(self, call: Coroutine[Any, Any, Result]) -> Result:
         """Lets a call that changes nothing finish, even if its caller gives up.
 
         Cancelling it would close its connection. Where it takes most of a deadline to connect,
@@ -68,20 +93,12 @@ class Line:
             task.exception()  # or asyncio would log it
 
     async def close(self) -> None:
-        """It connects again if it is used again."""
-        self.asker.close()
+        await super().close()
         for task in self._overdue:
             task.cancel()
         session, self._session = self._session, None
         if session is not None:
             await session.close()
-
-    async def _close_at_last(self) -> AsyncGenerator[None, None]:
-        """`asyncio.run` finishes the generators that were begun on its loop. No other hook does."""
-        try:
-            yield
-        finally:
-            await self.close()
 
 
 def _own_socket(address: aiohttp.AddrInfoType) -> socket.socket:

@@ -19,10 +19,21 @@ def main() -> None:
             _start_node(path)
         case ["node", option] if option.startswith("--config="):
             _start_node(option.removeprefix("--config="))
+        case ["ask", *_]:
+            _ask()
         case _:
             from hivewise.cli.app import app
 
             app(prog_name="hivewise")
+
+
+def _ask() -> None:
+    """Loading the other commands would take longer than the question does."""
+    gc.disable()
+    from hivewise.cli.ask import alone
+
+    gc.freeze()  # or the collection at exit would visit all that was imported
+    alone()(sys.argv[2:], prog_name="hivewise ask")
 
 
 def _start_node(path: str) -> None:

@@ -1,5 +1,6 @@
 """`hivewise ask` and `hivewise trip`."""
 
+import asyncio
 import datetime as dt
 import os
 import re
@@ -12,13 +13,18 @@ import typer
 
 from hivewise.api.errors import BadRequest
 from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT
+from hivewise.api.replies import Reply
+from hivewise.api.stream_line import StreamLine
+from hivewise.asking import AskingClient
 from hivewise.cli.connect import (
     ApiOption,
     ConfigOption,
     JsonOption,
     TokenOption,
     TrustOption,
+    client_for,
     connect,
+    errors_reported,
     print_json,
 )
 from hivewise.cli.show import describe_reply, describe_trip
@@ -54,17 +60,23 @@ def ask(
     trust: TrustOption = None,
 ) -> None:
     """Ask how long a road segment typically takes."""
-    with connect(config, api, token, trust) as client:
-        reply = client.ask(
-            integer(segment, "segment"),
-            time,
-            parse_weather(weather),
-            mode=parse_mode(mode),
-            date=date.date() if date else None,
-            deadline_ms=deadline_ms,
-            hop_limit=hop_limit,
-            explain=explain,
-        )
+
+    async def question() -> Reply:
+        client: AskingClient[StreamLine] = client_for(AskingClient, config, api, token, trust)
+        async with client:
+            return await client.ask(
+                integer(segment, "segment"),
+                time,
+                parse_weather(weather),
+                mode=parse_mode(mode),
+                date=date.date() if date else None,
+                deadline_ms=deadline_ms,
+                hop_limit=hop_limit,
+                explain=explain,
+            )
+
+    with errors_reported():
+        reply = asyncio.run(question())
     if as_json:
         print_json(reply, msgspec.json.encode)  # its id stays a number, though it is a long one
     else:
@@ -72,6 +84,15 @@ def ask(
     if reply.reason == "unavailable":
         typer.echo(f"error: {reply.detail or 'the node is not taking questions'}", err=True)
         raise typer.Exit(1)
+
+
+def alone() -> typer.Typer:
+    """`hivewise ask`, without the other commands."""
+    app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
+    # A segment such as -5 must not be taken for an option.
+    settings = {"help_option_names": ["-h", "--help"], "ignore_unknown_options": True}
+    app.command(context_settings=settings)(ask)
+    return app
 
 
 def trip(

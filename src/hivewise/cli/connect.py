@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Final
+from typing import TYPE_CHECKING, Annotated, Any, Final, TypeVar
 
 import msgspec
 import typer
@@ -14,8 +14,10 @@ from hivewise.api.errors import BadRequest, HivewiseError
 from hivewise.cli.local import find_config
 
 if TYPE_CHECKING:
+    from hivewise.asking import AskingClient
     from hivewise.blocking import BlockingClient
 
+AnyClient = TypeVar("AnyClient", bound="AskingClient[Any]")
 _PANEL: Final = "Which node (default: the one that runs here)"
 
 ConfigOption = Annotated[
@@ -53,13 +55,23 @@ def errors_reported() -> Iterator[None]:
 def open_client(
     config: Path | None, api: str | None, token: str | None, trust: Path | None = None
 ) -> "BlockingClient":
+    return hivewise.BlockingClient(client_for(hivewise.Client, config, api, token, trust))
+
+
+def client_for(
+    kind: type[AnyClient],
+    config: Path | None,
+    api: str | None,
+    token: str | None,
+    trust: Path | None,
+) -> AnyClient:
     if config is not None and api is not None:
         raise BadRequest("give --config or --api, not both (look for HIVEWISE_ variables too)")
     if api is None:
-        return hivewise.BlockingClient(hivewise.Client.from_config(config or find_config()))
+        return kind.from_config(config or find_config())
     if token is None:
         raise BadRequest("--api needs --token, or HIVEWISE_TOKEN")
-    return hivewise.BlockingClient(hivewise.Client(api, token.strip(), trust=trust))
+    return kind(api, token.strip(), trust=trust)
 
 
 @contextmanager

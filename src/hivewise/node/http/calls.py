@@ -22,6 +22,7 @@ from hivewise.api.device import (
 )
 from hivewise.api.encoding import check_not_rounded
 from hivewise.api.errors import BadObservations, BadRequest, Conflict
+from hivewise.api.many import Questions
 from hivewise.api.notices import Notice
 from hivewise.api.questions import Question, Route
 from hivewise.api.replies import Reply, Trip
@@ -38,6 +39,7 @@ from hivewise.node.http import bodies
 from hivewise.node.ids import AppIds
 from hivewise.node.rides import Recording, store_ride
 from hivewise.node.runtime.exporting import speeds_of
+from hivewise.node.runtime.many import answer_all
 from hivewise.node.runtime.planning import plan
 
 MAX_OBSERVATIONS: Final = 100_000
@@ -88,6 +90,13 @@ class Call(NamedTuple):
 async def ask(device: Device, question: Question, arrived: float, by_rider: bool = False) -> Reply:
     """Ask about one segment. A refusal is a reply too, with status 200."""
     return await device.desk.answer(question, arrived, by_rider)
+
+
+async def ask_many(
+    device: Device, questions: Questions, arrived: float, by_rider: bool = False
+) -> list[Reply]:
+    """Ask about many segments within one deadline. The replies are in the questions' order."""
+    return await answer_all(device.desk, questions, arrived, by_rider)
 
 
 async def trip(device: Device, route: Route, arrived: float, by_rider: bool = False) -> msgspec.Raw:
@@ -238,6 +247,15 @@ async def reload(device: Device, _: None) -> Status:
 _Areas = Annotated[list[Area], msgspec.Meta(max_length=MAX_AREAS)]
 CALLS: Final = (
     Call("GET", "/v1/ask", ask, Question, Reply, public=True),
+    Call(
+        "POST",
+        "/v1/ask-many",
+        ask_many,
+        Questions,
+        list[Reply],
+        public=True,
+        max_body_bytes=256 << 10,
+    ),
     Call("POST", "/v1/trip", trip, Route, Trip, public=True, max_body_bytes=128 << 10),
     Call(
         "POST",
