@@ -290,6 +290,9 @@ class Client(AskingClient[Line]):
         """
         return await self._call("POST", "init", Status)
 
+    async def _exchange(self, request: Request) -> tuple[int, bytes]:
+        return await self._line().exchange(request)
+
     async def _call(
         self,
         method: str,
@@ -308,14 +311,14 @@ class Client(AskingClient[Line]):
         returns: type[Result],
         data: bytes | AsyncIterator[bytes] | None,
         timeout_s: float,
-        on_head: Callable[[Mapping[str, str]], None] = lambda _: None,
+        on_head: Callable[[Mapping[str, str]], None] | None = None,
         more_headers: dict[str, str] | None = None,
         see_through: bool = False,
     ) -> Result:
-        request = Request(method, f"/v1/{path}", data, more_headers or {}, on_head, see_through)
+        request = Request(method, f"/v1/{path}", data, more_headers, on_head, see_through)
         try:
             async with asyncio.timeout(timeout_s):
-                status, content = await self._line().exchange(request)
+                status, content = await self._exchange(request)
             if status == 200:  # not strict, since a long id comes as a string
                 return msgspec.json.decode(content, type=returns, strict=False)
             failure = msgspec.json.decode(content, type=Failure)

@@ -159,8 +159,8 @@ class Asker:
         now = time.monotonic()
         query_id = self._random.getrandbits(_ID_BITS)
         due = now if due is None else due
-        if self._connection is not None and now > self._silent_at + CONNECT_S:
-            self._connection.transport.abort()  # the far machine may be gone for good
+        if now > self._silent_at + CONNECT_S and (transport := self._transport()) is not None:
+            transport.abort()  # the far machine may be gone for good
             self._give_up()
         ends = self._endings.when(now, due, deadline_ms, self._margin_s)
         reason = self._reason_to_refuse(now, ends)
@@ -207,6 +207,19 @@ class Asker:
             await asyncio.sleep(0)
         return await gathering.whole
 
+    def join(self, node: Frames) -> None:
+        """Uses a node on this loop. `node` is its end of the stream."""
+        connection = self._connection = _Connection(self._replied, self._give_up)
+        connection.shares_clock = connection.is_near = True
+        connection.hand_over, node.hand_over = node.received, self._replied_here
+
+    def _replied_here(self, items: list[Any]) -> None:
+        """The app's callbacks must not run inside the node's turn, nor get the node's own lists."""
+        for item in items:
+            if isinstance(item, Reply):
+                item.path = list(item.path)
+        self._loop.call_soon(self._replied, items)
+
     async def connect(self) -> None:
         if self._connection is None:
             await asyncio.wait([self._start_connecting()])
@@ -222,9 +235,13 @@ class Asker:
         if self._connecting is not None:
             self._connecting.cancel()
             self._connecting = None
-        if self._connection is not None:
-            self._connection.transport.close()
+        if (transport := self._transport()) is not None:
+            transport.close()
         self._give_up()
+
+    def _transport(self) -> asyncio.Transport | None:
+        connection = self._connection
+        return None if connection is None or connection.hand_over else connection.transport
 
     def _reason_to_refuse(self, now: float, ends: float) -> Reason | None:
         if ends <= now:

@@ -19,6 +19,8 @@ class Frames(asyncio.Protocol):
     def __init__(self, decode: Callable[[bytes], list[Any]]) -> None:
         self._decode = decode
         self._partial: bytearray | None = None
+        self.hand_over: Callable[[list[Any]], None] | None = None
+        """Set if the other end is on this event loop. There is then no transport and no frame."""
 
     def received(self, items: list[Any]) -> None:
         """Everything that one read completed, however many frames it came in."""
@@ -29,6 +31,9 @@ class Frames(asyncio.Protocol):
             self.transport.write(data)
 
     def send(self, items: list[Any]) -> None:
+        if (hand_over := self.hand_over) is not None:
+            hand_over(items)
+            return
         for start in range(0, max(len(items), 1), ITEMS_PER_FRAME):
             whole = len(items) <= ITEMS_PER_FRAME
             frame = _encode(items if whole else items[start : start + ITEMS_PER_FRAME])

@@ -4,7 +4,8 @@ import asyncio
 import socket
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Coroutine, Mapping
-from typing import Any, Final, NamedTuple, TypeVar
+from dataclasses import dataclass
+from typing import Any, Final, TypeVar
 
 import aiohttp
 
@@ -22,14 +23,15 @@ OVERDUE_S: Final = 5.0
 Result = TypeVar("Result")
 
 
-class Request(NamedTuple):
+@dataclass(frozen=True, slots=True)
+class Request:
     method: str
     path: str
     body: bytes | AsyncIterator[bytes] | None
-    headers: dict[str, str]
-    on_head: Callable[[Mapping[str, str]], None]
+    headers: dict[str, str] | None = None
+    on_head: Callable[[Mapping[str, str]], None] | None = None
     """Is given the response's headers as soon as they come."""
-    see_through: bool
+    see_through: bool = False
 
 
 class Line(StreamLine):
@@ -60,11 +62,12 @@ class Line(StreamLine):
             if session.closed:
                 raise Unavailable("this client was closed")
             url, headers = self._target.locate()
-            headers |= request.headers
+            headers |= request.headers or {}
             async with session.request(
                 request.method, url + request.path, data=request.body, headers=headers, ssl=tls
             ) as response:
-                request.on_head(response.headers)
+                if request.on_head is not None:
+                    request.on_head(response.headers)
                 return response.status, await response.read()
 
         async with self.places[request.method, request.path]:

@@ -46,6 +46,15 @@ async def pieces(request: web.Request, limit: int) -> AsyncIterator[bytes]:
         yield piece
 
 
+async def pieces_of(body: bytes, limit: int) -> AsyncIterator[bytes]:
+    """The same for a body that is already in memory."""
+    _check_size(len(body), limit)
+    for start in range(0, len(body), PIECE_BYTES):
+        if start:
+            await asyncio.sleep(0)
+        yield body[start : start + PIECE_BYTES]
+
+
 def _check_size(size: int, limit: int) -> None:
     if size > limit:
         raise TooLarge(f"the body of this call may have at most {limit:,} bytes")

@@ -1,0 +1,1 @@
+"""What each interface costs, in this release and in others."""

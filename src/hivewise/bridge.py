@@ -1,0 +1,73 @@
+"""One function, with text in and text out, by which Kotlin and Swift use an embedded node."""
+
+import threading
+from typing import Final
+
+import msgspec
+
+from hivewise.api.errors import BadRequest, Unavailable
+from hivewise.api.line import Request
+from hivewise.blocking import BlockingClient
+from hivewise.embedded import embed
+from hivewise.node.http.calls import CALLS
+from hivewise.node.http.dispatch import STATUSES, failure_of
+
+_CALLS: Final = {call.handle.__name__: call for call in CALLS}
+
+
+class _Start(msgspec.Struct, forbid_unknown_fields=True):
+    config: str
+
+
+_starting_or_stopping: Final = threading.Lock()
+_client: BlockingClient | None = None
+
+
+def call(name: str, json: str = "") -> str:
+    """`name` is `start`, `stop`, or an operation of `/openapi.json`, such as `ask` or `trip`.
+
+    `start` takes `{"config": PATH}`. An operation takes and returns the JSON that it does over
+    HTTP. A failure is returned as `{"error": ..., "status": ...}`, with HTTP's status.
+    It blocks, and may be called from many threads at once.
+    """
+    try:
+        status, body = _run(name, json)
+    except Exception as error:
+        known = isinstance(error, tuple(STATUSES))
+        status = failure_of(error, "call", name)[0] if known else 500
+        body = msgspec.json.encode({"error": str(error)})
+    if status != 200:
+        body = msgspec.json.encode(msgspec.json.decode(body) | {"status": status})
+    return body.decode()
+
+
+def _run(name: str, json: str) -> tuple[int, bytes]:
+    if name in ("start", "stop"):
+        with _starting_or_stopping:
+            if name == "stop":
+                _stop()
+                return 200, b"{}"
+            _start(json)
+        name = "status"
+    if (found := _CALLS.get(name)) is None:
+        raise BadRequest(f"the calls are start, stop, {', '.join(_CALLS)}; not {name!r:.40}")
+    if (client := _client) is None:
+        raise Unavailable('no node is running; call "start" first')
+    return client._exchange(Request(found.method, found.path, json.encode()))
+
+
+def _start(json: str) -> None:
+    global _client
+    if _client is not None:
+        raise BadRequest('a node is running already; call "stop" first')
+    try:
+        _client = BlockingClient(embed(msgspec.json.decode(json, type=_Start).config))
+    except ValueError as error:
+        raise BadRequest(str(error)) from None
+
+
+def _stop() -> None:
+    global _client
+    client, _client = _client, None
+    if client is not None:
+        client.close()
