@@ -2,7 +2,6 @@
 
 import asyncio
 from collections import Counter
-from typing import Final
 
 from hivewise.api.errors import BadRequest, Unavailable
 from hivewise.api.fleet import Box, Fleet, ShortZone
@@ -10,7 +9,6 @@ from hivewise.model.citymap import CityMap
 from hivewise.node.config import join_address
 from hivewise.node.device import Device
 from hivewise.node.fleet.messages import MAX_WAIT_MS, Report
-from hivewise.node.http.calls import Call
 from hivewise.node.threads import in_thread
 from hivewise.pki.identity import date_text
 from hivewise.routing.greetings import Member
@@ -59,6 +57,3 @@ def _describe(
         if 2 * len(down) > len(keepers):
             short.append(ShortZone(zone, len(keepers), down))
     return Fleet(own, boxes, short, dict(phones.most_common()))
-
-
-FLEET: Final = Call("GET", "/v1/fleet", fleet, None, Fleet)

@@ -22,6 +22,7 @@ from hivewise.api.device import (
 )
 from hivewise.api.encoding import check_not_rounded
 from hivewise.api.errors import BadObservations, BadRequest, Conflict
+from hivewise.api.fleet import Fleet
 from hivewise.api.many import Questions
 from hivewise.api.notices import Notice
 from hivewise.api.questions import Question, Route
@@ -35,6 +36,7 @@ from hivewise.model.areas import Area
 from hivewise.model.observation import Observation
 from hivewise.model.plausibility import check_possible
 from hivewise.node.device import Device
+from hivewise.node.fleet.survey import fleet
 from hivewise.node.http import bodies
 from hivewise.node.ids import AppIds
 from hivewise.node.rides import Recording, store_ride
@@ -268,6 +270,7 @@ CALLS: Final = (
     ),
     Call("POST", "/v1/rides", ride, Recording, Ride, documented_as=Trace, max_body_bytes=16 << 20),
     Call("GET", "/v1/status", status, None, Status),
+    Call("GET", "/v1/fleet", fleet, None, Fleet),
     Call("GET", "/v1/shared", shared, None, list[Shared]),
     Call("POST", "/v1/speeds", speeds, SpeedsWanted, Speeds),
     Call("GET", "/v1/withheld", withheld, None, list[Withheld]),

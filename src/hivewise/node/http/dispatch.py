@@ -17,6 +17,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.node.config import ConfigError
 from hivewise.node.device import Device
 from hivewise.node.http import bodies
+from hivewise.node.http.access import BadToken, TooOften
 from hivewise.node.http.calls import Call, Upload, read_upload
 from hivewise.node.http.traces import read_recording
 from hivewise.node.rides import Recording
@@ -30,10 +31,6 @@ class _WithSegments(msgspec.Struct):
     segments: Annotated[list[int | float | str], msgspec.Meta(max_length=100_000)] | None = None
 
 
-class BadToken(NotAllowed):
-    pass
-
-
 STATUSES: Final[dict[type[Exception], int]] = {
     Conflict: 409,
     TooLarge: 413,
@@ -41,6 +38,7 @@ STATUSES: Final[dict[type[Exception], int]] = {
     CertificateError: 400,
     ConfigError: 400,
     BadToken: 401,
+    TooOften: 429,
     NotAllowed: 403,
     Unavailable: 503,
     StoreUnwritable: 507,

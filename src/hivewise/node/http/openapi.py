@@ -11,7 +11,6 @@ from hivewise.api import stream
 from hivewise.api.encoding import Failure
 from hivewise.api.meanings import REASONS, REPLY_FIELDS
 from hivewise.api.replies import WORTH_A_RETRY
-from hivewise.node.fleet.survey import FLEET
 from hivewise.node.http.calls import CALLS, Call
 
 _PLAIN: Final = {
@@ -31,8 +30,7 @@ _SEGMENT_ID: Final = {
 @cache
 def document() -> bytes:
     types = [Failure]
-    calls = (*CALLS, FLEET)
-    for call in calls:
+    for call in CALLS:
         types += [call.documented_as or call.takes, call.returns]
     (failure, *schemas), components = msgspec.json.schema_components(
         types, ref_template="#/components/schemas/{name}"
@@ -46,7 +44,7 @@ def document() -> bytes:
     for name, meaning in REPLY_FIELDS.items():
         components["Reply"]["properties"][name]["description"] = meaning
     paths: dict[str, dict[str, Any]] = {}
-    for call, takes, returns in zip(calls, schemas[::2], schemas[1::2], strict=True):
+    for call, takes, returns in zip(CALLS, schemas[::2], schemas[1::2], strict=True):
         operation = paths.setdefault(call.path, {})[call.method.lower()] = {
             "operationId": call.handle.__name__,
             "summary": call.handle.__doc__,

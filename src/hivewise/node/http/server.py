@@ -1,10 +1,7 @@
 """The HTTP API: who may call, how a request is decoded, and what each error becomes."""
 
 import asyncio
-import codecs
 import hmac
-import json
-import logging
 import ssl
 import time
 from collections.abc import Collection, Iterator
@@ -13,35 +10,27 @@ from functools import partial
 from importlib import import_module
 from math import ceil
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, Final
+from typing import TYPE_CHECKING, Final
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from hivewise.api import stream
-from hivewise.api.encoding import FOLDER_HEADER, ITEMIZE_HEADER, Failure, check_not_rounded, encode
-from hivewise.api.errors import BadRequest, Conflict, NotAllowed, TooLarge, Unavailable
-from hivewise.api.questions import segment_id
-from hivewise.files.numbers import integer
-from hivewise.files.observations import parse_mode, parse_weather
-from hivewise.model.citymap import CityMap
+from hivewise.api.encoding import FOLDER_HEADER, ITEMIZE_HEADER, Failure
+from hivewise.api.errors import BadRequest, NotAllowed, Unavailable
 from hivewise.node.config import ConfigError, PublicApi, join_address, split_address
 from hivewise.node.device import Device
-from hivewise.node.fleet.survey import FLEET
 from hivewise.node.folder import Folder
 from hivewise.node.http import bodies, openapi
 from hivewise.node.http.access import BadToken, TooOften, allow_origins, checked_origins
-from hivewise.node.http.calls import CALLS, SHORT_BODY_BYTES, Call, Upload, read_upload
+from hivewise.node.http.calls import CALLS, SHORT_BODY_BYTES, Call
 from hivewise.node.http.connections import Connection, Listener
 from hivewise.node.http.deadline import arrival
+from hivewise.node.http.dispatch import STATUSES, failure_of, from_body, from_query, written
 from hivewise.node.http.proxies import is_proxied
-from hivewise.node.http.traces import read_recording
-from hivewise.node.rides import Recording
 from hivewise.node.runtime.ask_stream import AskStream
-from hivewise.node.store.database import StoreError, StoreUnwritable
 from hivewise.node.threads import in_thread
-from hivewise.pki.certs import CertificateError
 
 if TYPE_CHECKING:
     from hivewise.node.http.ask_tokens import AskTokens
@@ -49,27 +38,6 @@ if TYPE_CHECKING:
 MAX_UPLOADS: Final = 4
 """Long bodies that are read and held at once. Others wait their turn, unread."""
 _WRITE_BYTES: Final = 256 << 10
-
-_log = logging.getLogger(__name__)
-
-
-class _WithSegments(msgspec.Struct):
-    segments: Annotated[list[int | float | str], msgspec.Meta(max_length=100_000)] | None = None
-
-
-_STATUSES: Final[dict[type[Exception], int]] = {
-    Conflict: 409,
-    TooLarge: 413,
-    BadRequest: 400,
-    CertificateError: 400,
-    ConfigError: 400,
-    BadToken: 401,
-    TooOften: 429,
-    NotAllowed: 403,
-    Unavailable: 503,
-    StoreUnwritable: 507,
-    StoreError: 500,
-}
 
 
 class Server:
@@ -104,7 +72,7 @@ class Server:
         app = web.Application(middlewares=[_known_to_its_connection, _errors_as_json])
         if self._origins:
             allow_origins(app, self._origins, {call.path for call in CALLS if call.public})
-        for call in (*CALLS, FLEET):
+        for call in CALLS:
             app.router.add_route(call.method, call.path, self._handler(call))
         app.router.add_get(stream.PATH, self._stream)
         app.router.add_get("/healthz", self._health)
@@ -293,50 +261,10 @@ async def _argument(call: Call, request: web.Request, device: Device) -> object:
             f"{call.method} {call.path} takes nothing in the query string, but got"
             f" {request.query_string[:60]!r}; put it in the JSON body"
         )
-    if call.takes is None:
-        return None
-    if call.takes is Upload:
-        pieces = bodies.pieces(request, call.max_body_bytes)
-        return await read_upload(pieces, device, itemize=ITEMIZE_HEADER in request.headers)
-    if call.takes is Recording:
-        return await read_recording(bodies.pieces(request, call.max_body_bytes), device.zone)
-    try:
-        if call.method == "GET":
-            return _from_query(request, call.takes)
-        body = b"".join([piece async for piece in bodies.pieces(request, call.max_body_bytes)])
-        body = body.removeprefix(codecs.BOM_UTF8)
-        if not call.public:
-            json.loads(body, object_pairs_hook=bodies.without_repeats)
-        if "segments" in getattr(call.takes, "__struct_fields__", ()):
-            body = _with_numbered_segments(body, device.ids.map)
-        return msgspec.json.decode(body, type=call.takes)
-    except BadRequest:
-        raise
-    except (ValueError, RecursionError) as error:
-        raise BadRequest(str(error)) from None
-
-
-def _from_query(request: web.Request, kind: Any) -> object:
-    query: dict[str, Any] = dict(request.query)
-    if len(query) < len(request.query):
-        raise ValueError("a parameter is given twice")
-    for name, parse in (("weather", parse_weather), ("mode", parse_mode), ("segment", _segment)):
-        if name in query:
-            query[name] = parse(query[name])
-    return msgspec.convert(query, kind, strict=False)
-
-
-def _segment(sent: float | str) -> int:
-    return segment_id(integer(sent, "segment") if isinstance(sent, str) else sent)
-
-
-def _with_numbered_segments(body: bytes, city: CityMap) -> bytes:
-    """An id may come as a string, which is the only exact form that JavaScript has."""
-    if (sent := msgspec.json.decode(body, type=_WithSegments).segments) is None:
-        return body
-    fields: dict[str, Any] = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
-    check_not_rounded([value for value in sent if type(value) is int], city)
-    return msgspec.json.encode(fields | {"segments": list(map(_segment, sent))})
+    if call.method == "GET":
+        return from_query(call, request.query.items())
+    pieces = bodies.pieces(request, call.max_body_bytes)
+    return await from_body(call, pieces, device, itemize=ITEMIZE_HEADER in request.headers)
 
 
 async def _send_in_pieces(request: web.Request, body: memoryview) -> web.StreamResponse:
@@ -368,12 +296,9 @@ async def _errors_as_json(request: web.Request, handler: Handler) -> web.StreamR
         return await handler(request)
     except web.HTTPClientError as error:
         return _json(Failure(error.text or error.reason), error.status)
-    except tuple(_STATUSES) as error:
-        status = next(_STATUSES[kind] for kind in type(error).__mro__ if kind in _STATUSES)
-        if status >= 500:
-            _log.warning("%s %s: %s", request.method, request.path, error)
-        conflicts = error.positions if isinstance(error, Conflict) else []
-        response = _json(Failure(str(error), conflicts), status)
+    except tuple(STATUSES) as error:
+        status, failure = failure_of(error, request.method, request.path)
+        response = _json(failure, status)
         if status == 401:
             response.headers["WWW-Authenticate"] = "Bearer"
         elif isinstance(error, TooOften):
@@ -382,5 +307,4 @@ async def _errors_as_json(request: web.Request, handler: Handler) -> web.StreamR
 
 
 def _json(value: object, status: int = 200) -> web.Response:
-    body = (bytes(value) if isinstance(value, msgspec.Raw) else encode(value)) + b"\n"
-    return web.Response(body=body, status=status, content_type="application/json")
+    return web.Response(body=written(value) + b"\n", status=status, content_type="application/json")
