@@ -156,7 +156,7 @@ def test_a_blocking_app_can_embed_a_node(town):
 
 def test_both_clients_have_the_same_calls_and_every_public_name_exists():
     def calls(kind):
-        return {name for name in vars(kind) if not name.startswith("_")}
+        return {name for name in dir(kind) if not name.startswith("_")}
 
     assert calls(hivewise.Client) ^ calls(hivewise.BlockingClient) == {"submit", "connect"}
     assert all(getattr(hivewise, name) for name in hivewise.__all__)
