@@ -43,6 +43,7 @@ class AskingClient(Generic[AnyLine]):
         """
         self._target = Target(url, token, trust)
         self._margin_s = margin_s
+        self._new_line = self._kind_of_line()
         self._lines: dict[tuple[int, asyncio.AbstractEventLoop], AnyLine] = {}
         """By process and loop. A child keeps its parent's untouched: they share their sockets."""
 
@@ -73,11 +74,12 @@ class AskingClient(Generic[AnyLine]):
             for pid, loop in list(self._lines):
                 if pid == key[0] and loop.is_closed():
                     self._lines.pop((pid, loop), None)
-            line = self._lines[key] = self._new_line()
+            line = self._lines[key] = self._new_line(self._target, self._margin_s)
         return line
 
-    def _new_line(self) -> AnyLine:
-        return cast(AnyLine, StreamLine(self._target, self._margin_s))
+    def _kind_of_line(self) -> Callable[[Target, float], AnyLine]:
+        """Called at once, so that no question waits for an import."""
+        return cast(type[AnyLine], StreamLine)
 
     async def __aenter__(self) -> Self:
         return self

@@ -5,8 +5,8 @@ from typing import Final
 
 import msgspec
 
+from hivewise.api.call_line import Request
 from hivewise.api.errors import BadRequest, Unavailable
-from hivewise.api.line import Request
 from hivewise.blocking import BlockingClient
 from hivewise.embedded import embed
 from hivewise.node.http.calls import CALLS
@@ -17,6 +17,7 @@ _CALLS: Final = {call.handle.__name__: call for call in CALLS}
 
 class _Start(msgspec.Struct, forbid_unknown_fields=True):
     config: str
+    http: bool = False
 
 
 _starting_or_stopping: Final = threading.Lock()
@@ -26,8 +27,9 @@ _client: BlockingClient | None = None
 def call(name: str, json: str = "") -> str:
     """`name` is `start`, `stop`, or an operation of `/openapi.json`, such as `ask` or `trip`.
 
-    `start` takes `{"config": PATH}`. An operation takes and returns the JSON that it does over
-    HTTP. A failure is returned as `{"error": ..., "status": ...}`, with HTTP's status.
+    `start` takes `embed`'s arguments, as in `{"config": PATH}`, but `http` is off unless given.
+    An operation takes and returns the JSON that it does over HTTP. A failure is returned as
+    `{"error": ..., "status": ...}`, with HTTP's status.
     It blocks, and may be called from many threads at once.
     """
     try:
@@ -61,7 +63,8 @@ def _start(json: str) -> None:
     if _client is not None:
         raise BadRequest('a node is running already; call "stop" first')
     try:
-        _client = BlockingClient(embed(msgspec.json.decode(json, type=_Start).config))
+        start = msgspec.json.decode(json, type=_Start)
+        _client = BlockingClient(embed(start.config, http=start.http))
     except ValueError as error:
         raise BadRequest(str(error)) from None
 

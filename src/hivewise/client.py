@@ -10,9 +10,9 @@ from pathlib import Path
 from time import monotonic
 from typing import Any, TypeVar, cast
 
-import aiohttp
 import msgspec
 
+from hivewise.api.call_line import CallLine, Request
 from hivewise.api.device import (
     AreaChanges,
     Controls,
@@ -32,7 +32,6 @@ from hivewise.api.encoding import (
     encode_rows,
 )
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
-from hivewise.api.line import Line, Request
 from hivewise.api.notices import Notice
 from hivewise.api.questions import (
     HOP_LIMIT,
@@ -46,12 +45,14 @@ from hivewise.api.replies import Trip
 from hivewise.api.rides import Fix, Ride
 from hivewise.api.speeds import Speeds, SpeedsWanted
 from hivewise.api.stream import HELD_HEADER
+from hivewise.api.target import Target
 from hivewise.asking import AskingClient
 from hivewise.files.times import period_edge
 from hivewise.files.traces import MAX_FIXES, TOO_MANY
 from hivewise.model.areas import Area
 from hivewise.model.context import Mode, Weather
 from hivewise.model.observation import Observation
+from hivewise.node.extras import extra
 from hivewise.routing.interface import Event
 
 Result = TypeVar("Result")
@@ -67,14 +68,16 @@ _ERRORS: dict[int, type[HivewiseError]] = {
 }
 
 
-class Client(AskingClient[Line]):
+class Client(AskingClient[CallLine]):
     """Talks to one node. It connects on first use, and again whenever the node has been away.
 
     Each event loop that uses it, in any thread or forked process, gets connections of its own.
     """
 
-    def _new_line(self) -> Line:
-        return Line(self._target, self._margin_s)
+    def _kind_of_line(self) -> Callable[[Target, float], CallLine]:
+        with extra("http", "a client of another process's node"):
+            from hivewise.api.line import Line
+        return Line
 
     async def trip(
         self,
@@ -324,7 +327,7 @@ class Client(AskingClient[Line]):
             failure = msgspec.json.decode(content, type=Failure)
         except TimeoutError:
             raise Unavailable(f"the node at {self.url} did not reply in time") from None
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+        except (OSError, msgspec.DecodeError) as error:
             await asyncio.sleep(0)  # it may have failed at once, and the app may retry in a loop
             raise Unavailable(f"cannot reach a node at {self.url}: {error}") from None
         if status == 409:

@@ -2,13 +2,13 @@
 
 import asyncio
 import os
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
-from typing import Final
+from typing import Final, NoReturn
 
+from hivewise.api.call_line import CallLine, Request
 from hivewise.api.encoding import ITEMIZE_HEADER
-from hivewise.api.line import Line, Request
 from hivewise.api.target import Target
 from hivewise.client import Client
 from hivewise.node.config import load_config
@@ -21,13 +21,12 @@ from hivewise.node.runtime.assembly import Node, serve
 _CALLS: Final = {(call.method, call.path): call for call in CALLS}
 
 
-class _InnerLine(Line):
+class _InnerLine(CallLine):
     """Hands questions and calls to the node as they are, with no socket."""
 
-    def __init__(self, target: Target, margin_s: float, device: Device) -> None:
+    def __init__(self, target: Target, margin_s: float, device: Device | None = None) -> None:
         super().__init__(target, margin_s)
-        self.device: Device | None = device
-        """None once the node is stopping. The line then finds out as any other would."""
+        self.device = device
         self._join()
 
     def _join(self) -> None:
@@ -35,12 +34,11 @@ class _InnerLine(Line):
             self.asker.join(AskStream(self.device.desk, by_rider=True))
 
     async def exchange(self, request: Request) -> tuple[int, bytes]:
-        if self.device is None or isinstance(request.body, AsyncIterator):
-            return await super().exchange(request)
-        call, itemize = (
-            _CALLS[request.method, request.path],
-            ITEMIZE_HEADER in (request.headers or ()),
-        )
+        assert not isinstance(request.body, AsyncIterator), "only a far node is sent one"
+        if self.device is None:
+            _out_of_reach()
+        call = _CALLS[request.method, request.path]
+        itemize = ITEMIZE_HEADER in (request.headers or ())
         return await call_directly(self.device, call, request.body or b"", itemize=itemize)
 
     async def close(self) -> None:
@@ -48,30 +46,42 @@ class _InnerLine(Line):
         self._join()
 
 
+def _out_of_reach() -> NoReturn:
+    raise OSError("it has stopped or is on another event loop, and was embedded with http=False")
+
+
 class _InnerClient(Client):
-    """From any other loop or process it reaches the node by its socket, as every client does."""
+    """From another loop or process, or once the node has stopped, it dials as any client does."""
 
     def __init__(self, node: Node) -> None:
-        super().__init__(node.api, node.token)
-        self._target.look_up = dict  # which says that the node is on this machine
+        self._listens = bool(node.api)
+        super().__init__(node.api or "http://embedded.invalid", node.token)
+        self._target.look_up = dict if node.api else _out_of_reach  # it is on this machine
         self._inner = _InnerLine(self._target, self._margin_s, node.device)
-        self._lines[os.getpid(), asyncio.get_running_loop()] = self._inner
+        self._home = os.getpid(), asyncio.get_running_loop()
+        self._lines[self._home] = self._inner
 
-    async def __aexit__(self, *_: object) -> None:
+    def _kind_of_line(self) -> Callable[[Target, float], CallLine]:
+        return super()._kind_of_line() if self._listens else _InnerLine
+
+    async def _let_go(self) -> None:
         self._inner.device = None
         await self.close()
+        del self._lines[self._home]
 
 
 @asynccontextmanager
-async def embed(config: str | Path) -> AsyncIterator[Client]:
+async def embed(config: str | Path, *, http: bool = True) -> AsyncIterator[Client]:
     """Runs the node of this config file on the current event loop, and yields its client.
 
-    The node may still be joining: `wait_until_ready` tells when it has.
+    The node may still be joining: `wait_until_ready` tells when it has. Without `http` it has no
+    listener and needs no web library, and only this client reaches it, from this loop.
     """
     closing = AsyncExitStack()
     try:
-        node = await closing.enter_async_context(serve(load_config(config)))
-        client = await closing.enter_async_context(_InnerClient(node))
+        node = await closing.enter_async_context(serve(load_config(config), http=http))
+        client = _InnerClient(node)
+        closing.push_async_callback(client._let_go)
         yield client
     finally:
         await _to_the_end(asyncio.create_task(closing.aclose()))

@@ -94,3 +94,15 @@ async def test_an_app_in_another_language_needs_one_function(town):
         assert failure["status"] == status and cause in failure["error"]
     assert await call("stop") == {}
     assert (await call("start", start))["observations"] == 6
+
+
+async def test_without_http_nothing_listens_and_a_caller_out_of_reach_is_told_why(town):
+    async with embed(town.configure("box"), http=False) as client:
+        async with client:  # which must not part it from its node
+            await client.observe(trips(1))
+        await answered(client)
+        assert not (town.folder / "box/data/api-url").exists()
+        with pytest.raises(Unavailable, match="http=False"):
+            await asyncio.to_thread(asyncio.run, client.status())
+    reply = await client.ask(**QUESTION, deadline_ms=5000)
+    assert reply.reason == "unavailable" and "http=False" in reply.detail

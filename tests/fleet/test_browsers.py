@@ -12,8 +12,9 @@ from playwright.async_api import async_playwright
 from hivewise.api import stream
 from hivewise.node.config import ConfigError, PublicApi
 from hivewise.node.folder import Folder
-from hivewise.node.http.access import BadToken, TooOften, checked_origins
+from hivewise.node.http.access import BadToken, TooOften
 from hivewise.node.http.ask_tokens import AskTokens, Claims
+from hivewise.node.http.origins import checked_origins
 from tests.client.test_http_api import self_signed
 from tests.client.town import ASK, answered, eventually, http, trips
 from tests.console.test_console import CHROMIUM, OFFLINE
@@ -25,6 +26,7 @@ FETCH = """([url, token]) => fetch(url, {headers: {Authorization: `Bearer ${toke
 
 def signed(key=KEY, algorithm="EdDSA", **changes):
     claims = {"aud": "hivewise-ask", "sub": "rider", "exp": time.time() + 3600} | changes
+    key = key and jwt.Key.load(key, algorithm)
     return jwt.encode({k: v for k, v in claims.items() if v is not None}, key, algorithm)
 
 

@@ -12,8 +12,10 @@ import subprocess
 import tomllib
 from pathlib import Path
 
+import msgspec
 import pytest
 
+from hivewise.node.http import openapi
 from tests.client.town import answered, trips
 
 ROOT = Path(__file__).parents[2]
@@ -36,6 +38,20 @@ with hivewise.BlockingClient(hivewise.embed(sys.argv[1])) as node:
         direct.open(node.url + "/metrics")
     except urllib.error.HTTPError as refusal:
         print(b"[metrics]" in refusal.read())
+"""
+
+BRIDGED_APP = """
+import json, sys, time
+from hivewise.bridge import call
+
+assert "node" in json.loads(said := call("start", json.dumps({"config": sys.argv[1]}))), said
+assert "node" in json.loads(call("notify", '{"event": "woke"}'))
+question = json.dumps({"segment": 1, "time": "08:10", "weather": "rain", "deadline_ms": 5000})
+for _ in range(300):
+    if node := json.loads(call("ask", question)).get("node"):
+        break
+    time.sleep(0.1)
+print(node, json.loads(call("observe", sys.argv[2]))["stored"], call("stop"))
 """
 
 pytestmark = pytest.mark.timeout(1200)
@@ -64,14 +80,17 @@ def clone(tmp_path_factory):
 
 @pytest.fixture(scope="module", params=[OLDEST, NEWEST])
 def interpreter(request, tmp_path_factory):
-    name = f"python{request.param}"
+    return python_of(request.param, tmp_path_factory.mktemp("conda"))
+
+
+def python_of(version, folder):
+    name = f"python{version}"
     # A version manager's stand-in is on the PATH even for a version that it cannot run.
     if shutil.which(name) and not subprocess.run([name, "-V"], capture_output=True).returncode:
         return Path(shutil.which(name))
     assert shutil.which("micromamba"), f"put {name} or micromamba on the PATH"
-    prefix = tmp_path_factory.mktemp("conda") / name
-    run("micromamba", "create", "-y", "-p", prefix, "-c", "conda-forge", f"python={request.param}")
-    return prefix / "bin" / name
+    run("micromamba", "create", "-y", "-p", folder / name, "-c", "conda-forge", f"python={version}")
+    return folder / name / "bin" / name
 
 
 @pytest.fixture
@@ -106,12 +125,43 @@ async def test_a_wheel_or_a_git_url_gives_every_command(
     assert "typically" in run(command, "demo", "--devices", "8", "--seconds", "1")
 
 
-async def test_the_node_alone_is_small_and_joins_a_network(clone, python, pip, town, box, tmp_path):
-    pip("install", f"git+{clone.as_uri()}#subdirectory=embed")
-    files = [file.lstat() for file in (tmp_path / "venv").rglob("*")]
+async def check_small_and_joining(venv, town, box):
+    files = [file.lstat() for file in venv.rglob("*")]
     size = sum(file.st_size for file in files)
     print(f"{size / 1e6:.1f} MB, and {sum(f.st_blocks for f in files) * 512 / 1e6:.1f} in blocks")
     assert size <= MOST_BYTES
     await answered(box[1])
+    config, rows = town.configure("app", seeds=(box[0].peer,)), msgspec.json.encode(trips(2))
+    said = await asyncio.to_thread(run, venv / "bin/python", "-c", BRIDGED_APP, config, rows)
+    assert said == "box 6 {}\n"
+
+
+async def test_the_node_alone_is_small_and_joins_a_network(clone, python, pip, town, box, tmp_path):
+    source = f"git+{clone.as_uri()}#subdirectory=embed"
+    pip("install", source)
+    await check_small_and_joining(tmp_path / "venv", town, box)
     config = town.configure("phone", seeds=(box[0].peer,))
+    bare = f"import hivewise as h; h.BlockingClient(h.embed({str(config)!r}))"
+    with pytest.raises(AssertionError, match=r"install hivewise-embed\[http\]"):
+        run(python, "-c", bare)
+    await asyncio.to_thread(pip, "install", f"hivewise-embed[http] @ {source}")
     assert await asyncio.to_thread(run, python, "-c", APP, config) == "box\nTrue\n"
+
+
+async def test_the_node_runs_on_the_versions_that_are_built_for_phones(clone, town, box, tmp_path):
+    interpreter, venv = python_of("3.14", tmp_path), tmp_path / "venv"
+    run(interpreter, "-m", "venv", "--without-pip", venv)
+    run(interpreter, "-m", "venv", tmp_path / "pip")
+    pip = tmp_path / "pip/bin/pip", "--python", venv / "bin/python"
+    run(*pip, "install", clone / "embed", "-c", ROOT / "embed/phones.txt")
+    pinned = set(re.findall(r"^\S+==\S+", (ROOT / "embed/phones.txt").read_text(), re.M))
+    assert set(re.findall(r"^\S+==\S+", run(*pip, "freeze"), re.M)) == pinned
+    await check_small_and_joining(venv, town, box)
+
+
+def test_the_typescript_example_fits_the_openapi_file(tmp_path):
+    shutil.copytree(ROOT / "examples/web", tmp_path, dirs_exist_ok=True)
+    (tmp_path / "openapi.json").write_bytes(openapi.document())
+    run("npm", "install", cwd=tmp_path)
+    run("npm", "run", "build", cwd=tmp_path)
+    assert "export async function ask" in (tmp_path / "ask.js").read_text()

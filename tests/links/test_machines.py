@@ -53,7 +53,7 @@ def test_a_call_leaves_from_the_address_that_the_system_chooses():
             "127.0.0.1",
             "127.0.0.2",
         ]
-        batches.forget_sources()
+        batches.network_changed()
         assert source_of(b"reply") == "127.0.0.1"
 
 

@@ -3,15 +3,14 @@
 import asyncio
 import socket
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Coroutine, Mapping
-from dataclasses import dataclass
+from collections.abc import Coroutine
 from typing import Any, Final, TypeVar
 
 import aiohttp
 
+from hivewise.api.call_line import CallLine, Request
 from hivewise.api.errors import Unavailable
 from hivewise.api.forks import keep_from_children
-from hivewise.api.stream_line import StreamLine
 from hivewise.api.target import Target
 
 CALLS_OF_A_KIND: Final = 100
@@ -23,18 +22,7 @@ OVERDUE_S: Final = 5.0
 Result = TypeVar("Result")
 
 
-@dataclass(frozen=True, slots=True)
-class Request:
-    method: str
-    path: str
-    body: bytes | AsyncIterator[bytes] | None
-    headers: dict[str, str] | None = None
-    on_head: Callable[[Mapping[str, str]], None] | None = None
-    """Is given the response's headers as soon as they come."""
-    see_through: bool = False
-
-
-class Line(StreamLine):
+class Line(CallLine):
     def __init__(self, target: Target, margin_s: float) -> None:
         super().__init__(target, margin_s)
         self._target = target
@@ -55,7 +43,6 @@ class Line(StreamLine):
         return self._session
 
     async def exchange(self, request: Request) -> tuple[int, bytes]:
-        """The response's status and body."""
         session, tls = self.session, self._target.tls or True
 
         async def send() -> tuple[int, bytes]:
@@ -70,8 +57,11 @@ class Line(StreamLine):
                     request.on_head(response.headers)
                 return response.status, await response.read()
 
-        async with self.places[request.method, request.path]:
-            return await (self._see_through(send()) if request.see_through else send())
+        try:
+            async with self.places[request.method, request.path]:
+                return await (self._see_through(send()) if request.see_through else send())
+        except aiohttp.ClientError as error:
+            raise OSError(str(error)) from None
 
     async def _see_through(self, call: Coroutine[Any, Any, Result]) -> Result:
         """Lets a call that changes nothing finish, even if its caller gives up.

@@ -4,6 +4,7 @@ import gc
 import os
 import signal
 import sys
+from importlib import import_module
 
 
 def main() -> None:
@@ -38,9 +39,14 @@ def _ask() -> None:
 
 def _start_node(path: str) -> None:
     """A node runs for months, perhaps on a phone, so it loads no more than it needs."""
-    # Importing aiohttp parses every public root certificate, for a client that a node never uses.
-    os.environ["SSL_CERT_FILE"] = os.devnull
     gc.disable()  # what is imported lives as long as the node, so no collection need visit it
+    # Importing aiohttp parses every public root certificate, for a client that a node never uses.
+    roots = os.environ.get("SSL_CERT_FILE")
+    os.environ["SSL_CERT_FILE"] = os.devnull
+    import_module("hivewise.node.http.server")
+    del os.environ["SSL_CERT_FILE"]  # enrolment does use them
+    if roots is not None:
+        os.environ["SSL_CERT_FILE"] = roots
     from hivewise.cli.node import run_node
 
     gc.freeze()

@@ -10,7 +10,9 @@ from typing import Final, Protocol, TypeAlias
 from hivewise.pki.roles import Role
 
 Address: TypeAlias = tuple[str, int]
-"""A numeric IP address and a port."""
+"""A numeric host and a port."""
+PAIR: Final = "+"
+"""The host of a hub that has both IPv4 and IPv6 is the one, then this, then the other."""
 
 MAX_PACKET: Final = 1200
 MAX_PAYLOAD: Final = 1160
@@ -20,6 +22,11 @@ DIAL_TIMEOUT_S: Final = 3.0
 BRIEF_DIAL_S: Final = 0.6
 LATE_REPLY_S: Final = DIAL_TIMEOUT_S - 0.5
 """A dial ignores a reply that has waited longer, as in a freeze: its sender forgets the call."""
+
+
+def halves(address: Address) -> list[Address]:
+    """Both of a pair, or else the address itself."""
+    return [(host, address[1]) for host in address[0].split(PAIR)]
 
 
 class Early(Enum):

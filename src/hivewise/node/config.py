@@ -13,6 +13,7 @@ import msgspec
 
 from hivewise.api.errors import HivewiseError
 from hivewise.files.numbers import DecimalMark
+from hivewise.links.wire import PAIR
 from hivewise.model.calendar import Calendar
 from hivewise.model.context import Mode
 from hivewise.routing.interface import LONGEST_LEASE_S, Kind
@@ -54,9 +55,12 @@ class Config(
     """Whether the map's rows may leave out, or add, empty cells at their ends."""
     kind: Kind = "phone"
     bind: str = "0.0.0.0:0"
-    """The UDP socket for peers. Port 0 is any free one, which suits a node that only dials out."""
+    """The UDP socket for peers. Port 0 is any free one, which suits a node that only dials out.
+    The host [::] takes both IPv4 and IPv6."""
     advertise: str | None = None
     """Where others can dial this node. It is never guessed. Port 0 stands for the bound one."""
+    advertise_ipv6: str | None = None
+    """A hub's IPv6 host, beside the IPv4 one of `advertise`, and with the same port."""
     api: str = "127.0.0.1:0"
     capacity: Annotated[int, msgspec.Meta(ge=1, le=1_000_000)] | None = None
     """Queries a second handled for others. More takes more links, memory and processor."""
@@ -103,6 +107,11 @@ class Config(
             raise ConfigError("advertise: set it to the HOST:PORT where others can dial this hub")
         if advertised is not None and is_wildcard(split_address(advertised, "advertise")[0]):
             raise ConfigError(f"advertise: nobody can dial the wildcard address {advertised!r}")
+        if (host := self.advertise_ipv6) is not None:
+            if not _is_ipv6_host(host):
+                raise ConfigError(f"advertise_ipv6: {host!r} is not a host such as 2001:db8::1")
+            if advertised is None or advertised[0] == "[" or split_address(self.bind)[0] != "::":
+                raise ConfigError('advertise_ipv6: needs bind = "[::]:PORT" and advertise for IPv4')
 
     @property
     def calendar(self) -> Calendar:
@@ -154,7 +163,16 @@ def split_address(text: str, setting: str = "address") -> tuple[str, int]:
 
 
 def join_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+    """A hub on both IPv4 and IPv6 gets both addresses, with a space between."""
+    return " ".join(f"[{h}]:{port}" if ":" in h else f"{h}:{port}" for h in host.split(PAIR))
+
+
+def _is_ipv6_host(text: str) -> bool:
+    try:
+        host = ipaddress.IPv6Address(text)
+    except ValueError:
+        return False
+    return not (host.is_unspecified or host.is_link_local or host.scope_id or host.ipv4_mapped)
 
 
 def is_wildcard(host: str) -> bool:

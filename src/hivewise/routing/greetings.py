@@ -41,10 +41,11 @@ Salt: TypeAlias = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 Key: TypeAlias = Annotated[bytes, Meta(max_length=32)]
 Register: TypeAlias = Annotated[str, Meta(max_length=32)]
 _OCTET: Final = r"(25[0-5]|(2[0-4]|1[0-9]|[1-9])?[0-9])"
-_NUMERIC_HOST: Final = rf"^({_OCTET}(\.{_OCTET}){{3}}|[0-9a-fA-F]*:[0-9a-fA-F:.]+)\Z"
+_IPV4: Final = rf"{_OCTET}(\.{_OCTET}){{3}}"
+_NUMERIC_HOST: Final = rf"^({_IPV4}|({_IPV4}\+)?[0-9a-fA-F]*:[0-9a-fA-F:.]+)\Z"
 """A socket would take anything else for a name, and stall the node while it looked that up."""
 Dialable: TypeAlias = tuple[
-    Annotated[str, Meta(pattern=_NUMERIC_HOST, max_length=45)],
+    Annotated[str, Meta(pattern=_NUMERIC_HOST, max_length=61)],
     Annotated[int, Meta(ge=1, le=65535)],
 ]
 Range: TypeAlias = tuple[Zone, Zone]

@@ -4,20 +4,15 @@ import asyncio
 import codecs
 import json
 import re
-import zlib
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import suppress
 from typing import Any, Final
-
-from aiohttp import web
-from aiohttp.http import HttpProcessingError
 
 from hivewise.api.errors import BadRequest, TooLarge
 
 PIECE_BYTES: Final = 32 << 10
 """About a millisecond's work."""
 MAX_OBJECT_CHARS: Final = 64 << 10
-SILENCE_S: Final = 10.0
 
 _SPACE: Final = re.compile(r"[ \t\r\n]*")
 
@@ -35,64 +30,18 @@ def without_repeats(pairs: list[tuple[str, object]]) -> dict[str, object]:
 _DECODE: Final = json.JSONDecoder(object_pairs_hook=without_repeats).raw_decode
 
 
-async def pieces(request: web.Request, limit: int) -> AsyncIterator[bytes]:
-    """The body, decompressed. Everything else on the loop runs between two pieces."""
-    size = 0
-    async for piece in _decompressed(request, limit):
-        if size:
-            await asyncio.sleep(0)
-        size += len(piece)
-        _check_size(size, limit)
-        yield piece
-
-
 async def pieces_of(body: bytes, limit: int) -> AsyncIterator[bytes]:
-    """The same for a body that is already in memory."""
-    _check_size(len(body), limit)
+    """Everything else on the loop runs between two pieces."""
+    check_size(len(body), limit)
     for start in range(0, len(body), PIECE_BYTES):
         if start:
             await asyncio.sleep(0)
         yield body[start : start + PIECE_BYTES]
 
 
-def _check_size(size: int, limit: int) -> None:
+def check_size(size: int, limit: int) -> None:
     if size > limit:
         raise TooLarge(f"the body of this call may have at most {limit:,} bytes")
-
-
-async def _decompressed(request: web.Request, limit: int) -> AsyncIterator[bytes]:
-    encoding = request.headers.get("Content-Encoding", "identity").lower()
-    if encoding not in ("identity", "gzip", "deflate"):
-        raise BadRequest(f"Content-Encoding must be gzip or deflate, not {encoding[:40]!r}")
-    inflater = None if encoding == "identity" else zlib.decompressobj(wbits=32 + zlib.MAX_WBITS)
-    _check_size(request.content_length or 0, limit)
-    received = 0
-    try:
-        while data := await _receive(request):
-            received += len(data)
-            _check_size(received, limit)
-            if inflater is None:
-                yield data
-                continue
-            while piece := inflater.decompress(data, PIECE_BYTES):
-                yield piece
-                data = inflater.unconsumed_tail
-            if inflater.unused_data:
-                raise zlib.error("more follows its end")
-        if inflater is not None and not inflater.eof:
-            raise zlib.error("it ends early")
-    except zlib.error as error:
-        raise BadRequest(f"the body is not valid {encoding}: {error}") from None
-
-
-async def _receive(request: web.Request) -> bytes:
-    try:
-        async with asyncio.timeout(SILENCE_S):
-            return await request.content.read(PIECE_BYTES)
-    except TimeoutError:
-        raise web.HTTPRequestTimeout(text="the rest of the body did not come") from None
-    except (web.RequestPayloadError, HttpProcessingError, ConnectionError) as error:
-        raise BadRequest(f"the body is broken: {error}") from None
 
 
 async def objects(

@@ -1,6 +1,7 @@
 """A listening socket that no crowd of connections can fill, stall or keep for ever."""
 
 import asyncio
+import errno
 import logging
 import resource
 import socket
@@ -203,10 +204,8 @@ class Listener:
         make_parser: Callable[[], asyncio.Protocol],
         tls: ssl.SSLContext | None = None,
     ) -> None:
-        family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
-        self.socket = socket.create_server(address, family=family, backlog=1024)
-        self.socket.setblocking(False)
-        keep_from_children(self.socket)
+        self.socket = _listening_socket(address)
+        self._bound = self.socket.getsockname()[:2]
         self.tls = tls
         """For the connections to come. Replace it to change the certificate."""
         self.strangers: _Pool = OrderedDict()
@@ -232,6 +231,21 @@ class Listener:
             connection.abort()
         if self._sweep is not None:
             self._sweep.cancel()
+
+    def reopen(self) -> None:
+        """If the system has taken the socket back. One that still listens keeps its port taken."""
+        if self.socket.fileno() < 0:
+            return
+        try:
+            fresh = _listening_socket(self._bound)
+        except OSError as error:
+            if error.errno == errno.EADDRINUSE:
+                return
+            raise
+        self.loop.remove_reader(self.socket)
+        self.socket.close()
+        self.socket = fresh
+        self._listen()
 
     def move(self, connection: Connection, pool: _Pool | None) -> None:
         if connection.pool is not None:
@@ -306,6 +320,15 @@ class Listener:
             connection.abort()
         if self.strangers or self.idle:
             self._sweep_in(0 if overdue else STRANGER_S / 2)
+
+
+def _listening_socket(address: tuple[str, int]) -> socket.socket:
+    family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
+    both = address[0] == "::"
+    sock = socket.create_server(address, family=family, backlog=1024, dualstack_ipv6=both)
+    sock.setblocking(False)
+    keep_from_children(sock)
+    return sock
 
 
 def prepare_for_many_connections() -> None:

@@ -21,13 +21,15 @@ from hivewise.api.encoding import FOLDER_HEADER, ITEMIZE_HEADER, Failure
 from hivewise.api.errors import BadRequest, NotAllowed, Unavailable
 from hivewise.node.config import ConfigError, PublicApi, join_address, split_address
 from hivewise.node.device import Device
+from hivewise.node.extras import extra
 from hivewise.node.folder import Folder
-from hivewise.node.http import bodies, openapi
-from hivewise.node.http.access import BadToken, TooOften, allow_origins, checked_origins
+from hivewise.node.http import bodies, openapi, receiving
+from hivewise.node.http.access import BadToken, TooOften
 from hivewise.node.http.calls import CALLS, SHORT_BODY_BYTES, Call
 from hivewise.node.http.connections import Connection, Listener
 from hivewise.node.http.deadline import arrival
 from hivewise.node.http.dispatch import STATUSES, failure_of, from_body, from_query, written
+from hivewise.node.http.origins import allow_origins, checked_origins
 from hivewise.node.http.proxies import is_proxied
 from hivewise.node.runtime.ask_stream import AskStream
 from hivewise.node.threads import in_thread
@@ -59,10 +61,8 @@ class Server:
         """Before `listen`: the web pages that may call, and the keys that sign ask tokens."""
         self._origins = checked_origins(origins)
         if token_keys is not None:
-            try:  # here, since a phone has no use for the library
+            with extra("tokens", "public_api.token_keys"):
                 from hivewise.node.http.ask_tokens import AskTokens
-            except ModuleNotFoundError:
-                raise ConfigError("public_api.token_keys: install hivewise-embed[tokens]") from None
             self._signed = AskTokens(token_keys)
 
     async def listen(
@@ -87,6 +87,7 @@ class Server:
         listener = Listener(split_address(bind), runner.server, tls)
         closing.callback(listener.close)
         self._listener = listener
+        self._device.peering.reopen_listeners.append(listener.reopen)
         return f"{'https' if tls else 'http'}://{join_address(*listener.socket.getsockname()[:2])}"
 
     def reload_certificate(self, public: PublicApi) -> None:
@@ -218,10 +219,8 @@ class Server:
         elif (connection := _connection(request)) is not None:
             connection.begin_call()  # it is no stranger, so it may stay open between scrapes
             connection.end_call()
-        try:  # at the first scrape, since most nodes never have one
+        with extra("metrics", "/metrics"):  # at the first scrape, since most nodes never have one
             metrics = await in_thread(import_module, "hivewise.node.http.metrics")
-        except ModuleNotFoundError:
-            raise BadRequest("metrics need a library; install hivewise-embed[metrics]") from None
         return web.Response(body=metrics.render(self._device, for_owner), headers=headers)
 
     async def _openapi(self, _: web.Request) -> web.Response:
@@ -263,7 +262,7 @@ async def _argument(call: Call, request: web.Request, device: Device) -> object:
         )
     if call.method == "GET":
         return from_query(call, request.query.items())
-    pieces = bodies.pieces(request, call.max_body_bytes)
+    pieces = receiving.pieces(request, call.max_body_bytes)
     return await from_body(call, pieces, device, itemize=ITEMIZE_HEADER in request.headers)
 
 

@@ -5,7 +5,7 @@ import logging
 import socket
 from typing import Final
 
-from hivewise.links.wire import Address
+from hivewise.links.wire import PAIR, Address, halves
 from hivewise.node.config import Config, is_wildcard, split_address
 from hivewise.node.threads import in_thread
 
@@ -23,7 +23,11 @@ class Names:
         """Changed in place: the router holds this very list, and so follows a seed that moves."""
         self.own: Address | None = None
         self._seeds, self._advertised = config.seeds, config.advertised()
-        self._family, self._port = sock.family, sock.getsockname()[1]
+        self._ipv6 = config.advertise_ipv6
+        bound, self._port = sock.getsockname()[:2]
+        # An IPv6 socket reaches IPv4 hosts too, if only through a gateway.
+        self._family = socket.AF_INET if sock.family == socket.AF_INET else socket.AF_UNSPEC
+        self._hears_ipv4 = sock.family == socket.AF_INET or bound == "::"
         self._found: dict[str, list[Address]] = {}
         self._failures: dict[str, str] = {}
         self._lookups: dict[str, asyncio.Task[None]] = {}
@@ -37,6 +41,8 @@ class Names:
             host, port = split_address(text)
             if (numeric := self._numeric(host)) is not None:
                 self._note(text, [(numeric, port)])
+            elif ":" in host and self._family == socket.AF_INET:
+                self._failures[text] = f'cannot use {text} over IPv4; set bind = "[::]:PORT"'
             elif text not in self._lookups:
                 self._lookups[text] = asyncio.create_task(self._resolve(text, host, port))
         if self._lookups:
@@ -50,8 +56,9 @@ class Names:
         return list(self._failures.values())
 
     def _numeric(self, host: str) -> str | None:
+        family = self._family or (socket.AF_INET6 if ":" in host else socket.AF_INET)
         try:
-            return socket.inet_ntop(self._family, socket.inet_pton(self._family, host))
+            return socket.inet_ntop(family, socket.inet_pton(family, host))
         except OSError:
             return None
 
@@ -68,12 +75,22 @@ class Names:
 
     def _list_seeds(self) -> None:
         seeds = (each for seed in self._seeds for each in self._found.get(seed, ()))
-        self.seeds[:] = dict.fromkeys(seeds)
+        own = self.own
+        self.seeds[:] = dict.fromkeys(own if own and to in halves(own) else to for to in seeds)
 
     def _note(self, text: str, addresses: list[Address]) -> None:
         self._found[text] = addresses
-        self._list_seeds()
         if text == self._advertised:
-            own = [(host, port or self._port) for host, port in addresses if not is_wildcard(host)]
-            if own and self.own not in own:
-                self.own = own[0]
+            self._choose_own([(host, port or self._port) for host, port in addresses])
+        self._list_seeds()
+
+    def _choose_own(self, addresses: list[Address]) -> None:
+        """One host of each family. Those in use stay, in whatever order the resolver gives them."""
+        in_use = halves(self.own) if self.own else []
+        ranked = sorted(addresses, key=lambda address: address not in in_use)
+        hosts = [host for host, _ in ranked if not is_wildcard(host)]
+        if hosts and self._ipv6 and (given := self._numeric(self._ipv6)):
+            hosts.insert(0, given)
+        fours = [host for host in hosts if ":" not in host and self._hears_ipv4]
+        if chosen := fours[:1] + [host for host in hosts if ":" in host][:1]:
+            self.own = PAIR.join(chosen), addresses[0][1]

@@ -8,17 +8,16 @@ import sys
 from collections.abc import AsyncIterator, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from functools import partial
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 from urllib.parse import urlsplit
 
 from hivewise import _build
 from hivewise.node.config import Config, ConfigError, join_address, split_address
 from hivewise.node.device import Device
 from hivewise.node.editions.following import Following
+from hivewise.node.extras import extra
 from hivewise.node.folder import Folder, replace
 from hivewise.node.hooks import Hooks
-from hivewise.node.http.connections import prepare_for_many_connections
-from hivewise.node.http.server import Server, tls_context
 from hivewise.node.runtime.datagrams import open_socket
 from hivewise.node.runtime.logs import log_to_stderr
 from hivewise.node.runtime.loop import run as run_loop
@@ -28,6 +27,9 @@ from hivewise.pki.certs import Credentials
 from hivewise.routing.interface import RouterFactory
 from hivewise.routing.peer import Peer
 
+if TYPE_CHECKING:
+    from hivewise.node.http.server import Server
+
 _log = logging.getLogger(__name__)
 
 
@@ -36,15 +38,25 @@ class Node(NamedTuple):
     peer: str
     """The address that the UDP socket is bound to."""
     api: str
+    """Empty if it has no listener."""
     token: str
     public_api: str | None
 
 
 @asynccontextmanager
 async def serve(
-    config: Config, *, router: RouterFactory | None = None, hooks: Hooks | None = None
+    config: Config,
+    *,
+    router: RouterFactory | None = None,
+    hooks: Hooks | None = None,
+    http: bool = True,
 ) -> AsyncIterator[Node]:
     """Runs a node on the current event loop. Leaving the block says goodbye to its peers."""
+    if http:
+        with extra("http", "a node that is not embedded with http=False"):
+            from hivewise.node.http.server import Server, tls_context
+    elif config.public_api is not None:
+        raise ConfigError("public_api: a node that is embedded with http=False has no listener")
     folder, hooks = Folder(config.data), hooks or Hooks()
     async with AsyncExitStack() as closing:
         credentials = Credentials.load(config.credentials)
@@ -65,23 +77,26 @@ async def serve(
         closing.push_async_callback(device.stop)  # first, so that pending questions get replies
         await device.start()
 
-        public_api = None
+        api, public_api = "", None
         if (public := config.public_api) is not None:
             server, tls = Server(device, ask_token), tls_context(public)
             server.admit_riders(public.origins, public.token_keys)
             with _setting("public_api.bind", public.bind):
                 public_api = await server.listen(public.bind, listeners, tls)
             device.peering.on_reload = partial(server.reload_certificate, public)
-        api = await _listen_locally(Server(device, ask_token, token), config, folder, listeners)
+        if http:
+            api = await _listen_locally(Server(device, ask_token, token), config, folder, listeners)
         peer = join_address(*sock.getsockname()[:2])
         build = "compiled" if _build.compiled else "not compiled"
         build += ", portable packet path" if _build.compiled and not _build.native else ""
-        _log.info("%s is up: peers on %s, API on %s (%s)", credentials.name, peer, api, build)
+        _log.info(
+            "%s is up: peers on %s, API on %s (%s)", credentials.name, peer, api or "no port", build
+        )
         yield Node(device, peer, api, token, public_api)
 
 
 async def _listen_locally(
-    server: Server, config: Config, folder: Folder, closing: AsyncExitStack
+    server: "Server", config: Config, folder: Folder, closing: AsyncExitStack
 ) -> str:
     """Where any port will do, the last one is tried first, so that clients outlast a restart."""
     host, port = split_address(config.api)
@@ -99,6 +114,7 @@ async def _listen_locally(
 
 def run(config: Config, *, router: RouterFactory | None = None, hooks: Hooks | None = None) -> None:
     """Takes over the process until SIGTERM or SIGINT. SIGHUP reloads its files."""
+    from hivewise.node.http.connections import prepare_for_many_connections
 
     async def main() -> None:
         loop, stop = asyncio.get_running_loop(), asyncio.Event()

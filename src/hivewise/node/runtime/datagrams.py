@@ -1,6 +1,7 @@
 """A UDP socket, read and written in batches."""
 
 import errno
+import os
 import socket
 import struct
 import sys
@@ -15,6 +16,7 @@ from hivewise.api.forks import keep_from_children
 from hivewise.links.handshake import is_call
 from hivewise.links.session import AnyAddress
 from hivewise.links.wire import Address
+from hivewise.node.runtime.families import Families
 from hivewise.node.runtime.reserve import HEARD, SILENT, Reserve
 from hivewise.node.runtime.syscalls import clock, handle_of
 
@@ -45,24 +47,42 @@ def open_socket(address: Address, called: bool = True, shared: bool = False) -> 
     six = ":" in address[0]
     sock = socket.socket(socket.AF_INET6 if six else socket.AF_INET, socket.SOCK_DGRAM)
     keep_from_children(sock)
-    timestamp, pktinfo = _option_numbers()
     try:
-        sock.setblocking(False)
-        size = RECEIVE_BUFFER_BYTES
-        while size > _LEAST_BUFFER_BYTES and not _set(sock, socket.SO_RCVBUF, size):
-            size //= 2
-        _set(sock, timestamp, 1)
         if shared:
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
-        sock.bind(address)
-        if called and sock.getsockname()[0] == "0.0.0.0":
-            _set(sock, pktinfo, 1, socket.IPPROTO_IP)
-        elif called and sock.getsockname()[0] == "::":
-            _set(sock, socket.IPV6_RECVPKTINFO, 1, socket.IPPROTO_IPV6)
+        _bind(sock, address, called)
     except OSError:
         sock.close()
         raise
     return sock
+
+
+def reopen_socket(sock: socket.socket, address: Address, called: bool) -> None:
+    """Puts a new socket under the same descriptor. One that nobody calls can do with any port."""
+    with socket.socket(sock.family, socket.SOCK_DGRAM) as fresh:
+        os.dup2(fresh.fileno(), sock.fileno(), inheritable=False)
+    try:
+        _bind(sock, address, called)
+    except OSError:
+        if called:
+            raise
+        _bind(sock, (address[0], 0), called)
+
+
+def _bind(sock: socket.socket, address: Address, called: bool) -> None:
+    timestamp, pktinfo = _option_numbers()
+    sock.setblocking(False)
+    size = RECEIVE_BUFFER_BYTES
+    while size > _LEAST_BUFFER_BYTES and not _set(sock, socket.SO_RCVBUF, size):
+        size //= 2
+    _set(sock, timestamp, 1)
+    if sock.family == socket.AF_INET6:
+        _set(sock, socket.IPV6_V6ONLY, 0, socket.IPPROTO_IPV6)
+    sock.bind(address)
+    if called and sock.getsockname()[0] == "0.0.0.0":
+        _set(sock, pktinfo, 1, socket.IPPROTO_IP)
+    elif called and sock.getsockname()[0] == "::":
+        _set(sock, socket.IPV6_RECVPKTINFO, 1, socket.IPPROTO_IPV6)
 
 
 def _set(sock: socket.socket, option: int, value: int, level: int = socket.SOL_SOCKET) -> bool:
@@ -127,6 +147,7 @@ class Datagrams:
         self._outbox: list[Outgoing] = []
         self._open = True
         self._reserve = Reserve(sock)
+        self._families = Families(sock.family == socket.AF_INET6)
         # Two generations bound the table. Each packet from a peer puts it in the newer one.
         self._sources: dict[AnyAddress, bytes] | None = None
         self._older_sources: dict[AnyAddress, bytes] = {}
@@ -146,12 +167,15 @@ class Datagrams:
             now = clock()
             for datagram in datagrams:
                 self._reserve.heard(datagram[1], now)
+        families = self._families
+        if families.translates:
+            return [(one[0], families.for_router(one[1]), one[2], one[3]) for one in datagrams]
         return datagrams
 
     def queue(self, data: bytes, address: AnyAddress) -> None:
         """A call goes from whichever address the system chooses. The one that was last called
         may be on an interface that is down, from which Linux sends without an error."""
-        source = None
+        source, address = None, self._families.for_socket(address)
         if self._sources is not None and not is_call(data):
             source = self._sources.get(address) or self._older_sources.get(address)
         self._outbox.append((data, address, source))
@@ -162,15 +186,16 @@ class Datagrams:
             self._outbox.clear()
             if failed:
                 lost = self._send_from_any_address(self._send_from_reserve(failed))
-                self._counters["send_errors"] += lost
+                self._counters["send_errors"] += len(lost) - self._send_over_ipv6(lost)
 
-    def forget_sources(self) -> None:
-        """The machine's network has changed."""
+    def network_changed(self) -> None:
+        self._families.gateway.forget()
         self._sources, self._older_sources = None, {}
 
     def close(self) -> None:
         """The descriptor may soon be another file's."""
         self._open = False
+        self._families.gateway.forget()
 
     def _send_from_reserve(self, failed: list[Outgoing]) -> list[Outgoing]:
         """Returns those that have still not gone."""
@@ -187,15 +212,25 @@ class Datagrams:
                     left += _send(self._handle, datagrams)
         return left
 
-    def _send_from_any_address(self, failed: list[Outgoing]) -> int:
-        """The address that a peer called may have left this machine. Returns how many are lost."""
+    def _send_from_any_address(self, failed: list[Outgoing]) -> list[Outgoing]:
+        """The address that a peer called may have left this machine. Returns those still unsent."""
         again: list[Outgoing] = [(data, peer, None) for data, peer, source in failed if source]
         lost = _send(self._handle, again)
         if self._sources is not None:  # where that failed too, the address was not the cause
             for peer in {each[1] for each in again} - {each[1] for each in lost}:
                 self._sources.pop(peer, None)
                 self._older_sources.pop(peer, None)
-        return len(failed) - len(again) + len(lost)
+        return [each for each in failed if not each[2]] + lost
+
+    def _send_over_ipv6(self, failed: list[Outgoing]) -> int:
+        """This machine may have no route for IPv4. Returns how many went."""
+        if not self._families.translates or self._reserve.is_needed():
+            return 0
+        again: list[Outgoing] = []
+        for data, peer, _ in failed:
+            if (other := self._families.over_ipv6(peer)) is not None:
+                again.append((data, other, None))
+        return len(again) - len(_send(self._handle, again))
 
     def _note_source(self, peer: AnyAddress, called: bytes) -> None:
         if self._sources is None or len(self._sources) >= REMEMBERED_CALLERS:

@@ -18,7 +18,7 @@ from hivewise.links.agenda import Agenda
 from hivewise.links.session import AnyAddress
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime import reactor
-from hivewise.node.runtime.datagrams import Datagrams, Incoming, arrival_of
+from hivewise.node.runtime.datagrams import Datagrams, Incoming, arrival_of, reopen_socket
 from hivewise.node.runtime.reactor import TICK_S
 from hivewise.node.runtime.reactor import clock as clock
 from hivewise.node.runtime.shortbuffer import CALLER_BATCH, QUESTION_BATCH, ShortBuffer, open_beside
@@ -51,6 +51,7 @@ class Driver:
         self.lag = Lag()
         self.reactor = reactor.of_this_loop()
         self._socket = sock
+        self._bound: AnyAddress = sock.getsockname()
         self._datagrams = Datagrams(sock, self.counters)
         self._short: list[ShortBuffer] = []
         self._count_at = 0.0
@@ -97,7 +98,18 @@ class Driver:
         self._alarm.set(self.agenda.due(), clock())
 
     def network_changed(self) -> None:
-        self._datagrams.forget_sources()
+        self._datagrams.network_changed()
+
+    def reopen(self, called: bool) -> None:
+        """iOS takes back a suspended app's sockets, and leaves it descriptors that only fail."""
+        self._read()  # what is waiting would be lost
+        sock = self._socket
+        self.reactor.unwatch(sock.fileno())
+        try:
+            reopen_socket(sock, (self._bound[0], self._bound[1]), called)
+            self._bound = sock.getsockname()
+        finally:
+            self.reactor.watch(sock.fileno(), self._read)
 
     def close(self) -> None:
         self.detach()

@@ -14,7 +14,7 @@ from random import Random
 from typing import Final
 
 from hivewise.api.device import Controls
-from hivewise.api.errors import BadRequest
+from hivewise.api.errors import BadRequest, Unavailable
 from hivewise.links.agenda import Agenda
 from hivewise.links.endpoint import Endpoint
 from hivewise.links.handshake import MAX_ANSWERING
@@ -82,6 +82,7 @@ class Peering:
         self.wire: SecureWire | None = None
         self.census: Census | None = None
         self.on_reload: Callable[[], None] = lambda: None
+        self.reopen_listeners: list[Callable[[], None]] = []
         self._config, self._editions, self._archive = config, editions, archive
         self._desk, self._driver = desk, desk.driver
         self._make_router, self._hooks = make_router, hooks
@@ -426,6 +427,8 @@ class Peering:
 
     async def notify(self, event: routing.Event) -> None:
         """A suspended app may be killed with no warning, so it first saves what a start needs."""
+        if event == "woke" and self._config.kind == "phone":
+            self._reopen_sockets()
         if (router := self._driver.router) is None:
             return
         if event == "network_changed":
@@ -435,6 +438,14 @@ class Peering:
             self._remember(router.memory())
         if event == "will_sleep":
             await self._flush()
+
+    def _reopen_sockets(self) -> None:
+        try:
+            self._driver.reopen(called=self._config.advertised() is not None)
+            for reopen in self.reopen_listeners:
+                reopen()
+        except OSError as error:
+            raise Unavailable(f"cannot reopen a socket: {error}; say `woke` again") from None
 
     def _stay_linked(self) -> None:
         """A phone at rest hears nothing, so its app may know of a new road before it does."""
