@@ -137,14 +137,13 @@ async def check_small_and_joining(venv, town, box):
 
 
 async def test_the_node_alone_is_small_and_joins_a_network(clone, python, pip, town, box, tmp_path):
-    source = f"git+{clone.as_uri()}#subdirectory=embed"
-    pip("install", source)
+    pip("install", f"git+{clone.as_uri()}#subdirectory=embed")
     await check_small_and_joining(tmp_path / "venv", town, box)
     config = town.configure("phone", seeds=(box[0].peer,))
     bare = f"import hivewise as h; h.BlockingClient(h.embed({str(config)!r}))"
     with pytest.raises(AssertionError, match=r"install hivewise-embed\[http\]"):
         run(python, "-c", bare)
-    await asyncio.to_thread(pip, "install", f"hivewise-embed[http] @ {source}")
+    await asyncio.to_thread(pip, "install", f"{clone}/embed[http]")
     assert await asyncio.to_thread(run, python, "-c", APP, config) == "box\nTrue\n"
 
 
