@@ -25,7 +25,7 @@ MAX_FRAME_BYTES: Final = 1 << 22
 ITEMS_PER_FRAME: Final = 256
 
 
-class Ask(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
+class Ask(msgspec.Struct, array_like=True, gc=False):
     id: int
     segment: int
     hour: int
@@ -37,3 +37,9 @@ class Ask(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
     sent: float | None
     """On the monotonic clock, if both ends share one. `left_s` counts from then."""
     mode: Mode = "car"
+
+
+def shortened(asks: list[Ask]) -> list[object]:
+    """Leaves the default mode off, since a node of 0.6.0 ends a stream that has one."""
+    astuple = msgspec.structs.astuple
+    return [astuple(ask)[:-1] if ask.mode == "car" else ask for ask in asks]
