@@ -84,6 +84,8 @@ class Device:
     environment: dict[str, str] = field(default_factory=dict)
     asleep: signal.Signals | None = None
     """What put it to sleep."""
+    python: str = sys.executable
+    """Any other has an earlier release, which knows no receipts."""
 
     def __post_init__(self) -> None:
         self.name, self.pid = self.row["device"], int(self.row["pid"])
@@ -225,7 +227,7 @@ class Device:
         if self.process is not None:
             await asyncio.to_thread(self.process.wait)
         with (self.config.parent / "restarts.log").open("a") as log:
-            command = [*HIVEWISE, "node", "--config", self.config]
+            command = [self.python, "-m", "hivewise", "node", "--config", self.config]
             self.process = subprocess.Popen(
                 command, stderr=log, start_new_session=True, env=os.environ | self.environment
             )

@@ -6,6 +6,7 @@ import gc
 import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
+from itertools import product
 from multiprocessing import get_context
 from pathlib import Path
 from random import Random
@@ -14,18 +15,20 @@ from signal import SIGTERM
 import msgspec
 import uvloop
 
-from bench.audit import load, ordeals, takebacks
+from bench.audit import load, moving, ordeals, power, takebacks
 from bench.audit.__main__ import attempt, say
 from bench.audit.fleet import by_phase
 from bench.audit.judge import judge
-from bench.audit.network import CONTEXTS, Network
-from bench.audit.record import Question, Record
+from bench.audit.network import CONTEXTS, HOURS, ROADS, Network
+from bench.audit.record import Context, Question, Record
 
-ALL = ordeals.ALL | takebacks.ALL
+ALL = ordeals.ALL | takebacks.ALL | {"upgrade": moving.upgrade, "power_cut": power.power_cut}
 USUAL = "60 withdrawals 20 old_disks 140 cut 20 changed_road edition blackout 150 lost_disks 30"
 """The longest calms let the labels end, so that the next ordeal can find them missing."""
 SLICE_S = 20
 WAKE_EVERY_S = 2.0
+ROUTE_ROADS, ROUTE_HOURS = 20, 4
+"""A route of so many legs is asked each second, beside the single questions."""
 
 
 async def keep_asking(network: Network, rate: int, over: asyncio.Event) -> None:
@@ -36,6 +39,14 @@ async def keep_asking(network: Network, rate: int, over: asyncio.Event) -> None:
             Question(n / rate, random.choice(askers).name, random.choices(CONTEXTS, demand)[0])
             for n in range(rate * SLICE_S)
         ]
+        new = [asker for asker in askers if asker.python == sys.executable]
+        for second in range(SLICE_S if new else 0):
+            asker, roads = random.choice(new).name, random.sample(list(ROADS), ROUTE_ROADS)
+            questions += [
+                Question(second + 0.501, asker, Context(road, hour, "rain"), leg=True)
+                for road, hour in product(roads, random.sample(HOURS, ROUTE_HOURS))
+            ]
+        questions.sort(key=lambda question: question.due_s)
         nodes, encoded = [asker.row for asker in askers], msgspec.msgpack.encode(questions)
         played, lag_s = await loop.run_in_executor(pool, load.play, nodes, encoded, zero_s)
         record.questions += msgspec.msgpack.decode(played, type=list[Question])
@@ -107,12 +118,16 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=5000, help="the first of 3 for each device")
     parser.add_argument("--links", choices=["city", "mobile", "none"], default="city")
     parser.add_argument("--faketime", help="libfaketime's path: nodes get clocks hours apart")
+    old = "an earlier one's source, installed in its .venv: all begins on it, for `upgrade`"
+    parser.add_argument("--release", type=Path, help=old)
     told = f"in this order, or seconds of calm: {' '.join(ALL)}"
     parser.add_argument("--ordeals", nargs="+", default=USUAL.split(), help=told)
     parser.add_argument("--judge", action="store_true", help="only judge the folder's record")
     options = parser.parse_args()
     if unknown := [name for name in options.ordeals if not (name.isdigit() or name in ALL)]:
         parser.error(f"no such ordeal: {' '.join(unknown)}")
+    if options.ordeals.count("upgrade") != bool(options.release):
+        parser.error("--release goes with one ordeal `upgrade`")
     gc.disable()  # a collection would delay the questions that woken phones ask from here
     if not options.judge:
         uvloop.run(run(options))

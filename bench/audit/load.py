@@ -6,6 +6,7 @@ import time
 from bisect import bisect_left
 from contextlib import closing, suppress
 from functools import partial
+from itertools import groupby
 from urllib.parse import urlencode, urlsplit
 
 import msgspec
@@ -13,7 +14,7 @@ import uvloop
 
 from bench.audit.city import waited_s
 from bench.audit.record import Question
-from hivewise import Client, Reply
+from hivewise import Client, Reply, Unavailable
 
 TICK_S = 0.002
 STALL_S = 0.002
@@ -46,14 +47,19 @@ async def _play(
 ) -> list[tuple[float, float]]:
     clients = {name: Client(node["api"], node["token"]) for name, node in nodes.items()}
     await asyncio.gather(*(client.connect() for client in clients.values()), return_exceptions=True)
+    for question in questions:
+        question.due_s += zero_s
     await asyncio.sleep(zero_s - time.monotonic())
     stalls: list[tuple[float, float]] = []
     watch = asyncio.create_task(_watch(stalls, zero_s))
     async with asyncio.TaskGroup() as requests:
-        for question in questions:
-            question.due_s += zero_s
+        for _, together in groupby(questions, lambda q: (q.due_s, q.device) if q.leg else id(q)):
+            question, *_ = legs = list(together)
             while (wait_s := question.due_s - time.monotonic()) > 0:
                 await asyncio.sleep(max(wait_s, 0.001))
+            if question.leg:
+                requests.create_task(_route(clients[question.device], legs))
+                continue
             if question.http:
                 requests.create_task(_get(nodes[question.device], question))
                 continue
@@ -74,6 +80,27 @@ async def _play(
 
 def _note(question: Question, reply: Reply) -> None:
     question.replies.append((time.monotonic(), reply))
+
+
+async def _route(client: Client, legs: list[Question]) -> None:
+    """The same roads at each of several hours. `Unavailable` is a refusal of every leg."""
+    roads, hours, (weather,) = (
+        list(dict.fromkeys(column)) for column in zip(*(leg.context for leg in legs), strict=True)
+    )
+    first, *others = (f"{hour:02}:05" for hour in hours)
+    asked, sent_s = {leg.context[:2]: leg for leg in legs}, time.monotonic()
+    for leg in legs:
+        leg.due_s = sent_s  # a trip cannot be told that it was due earlier
+    try:
+        trip = await client.trip(
+            roads, first, weather, also_at=others, deadline_ms=legs[0].deadline_ms
+        )
+    except Unavailable:
+        for leg in legs:
+            _note(leg, Reply(0, "refusal", [], "unavailable"))
+    else:
+        for one in (one for departure in (trip, *trip.also) for one in departure.legs):
+            _note(asked[one.segment, one.enters.hour], one.reply)
 
 
 async def _get(node: dict[str, str], question: Question) -> None:

@@ -19,16 +19,18 @@ from pathlib import Path
 from random import Random
 from signal import SIGKILL, SIGSTOP
 
-from bench.audit.city import HIVEWISE, Device, hivewise
+from bench.audit import images, switch
+from bench.audit.city import Device, hivewise
 from bench.audit.enrolment import role_of
 from bench.audit.record import Context, Cut, Question, Record, Spell
-from bench.audit.switch import HOST, Station, carry
+from bench.audit.switch import HOST, Station
 from hivewise import Reply
 
 LATE_BOXES, ASKERS, SEEDS, AT_ONCE = 2, 3, 3, 5
 ROADS = {n + 1: (250 + 1000 * (n % 6), 250 + 1000 * (n // 6)) for n in range(24)}
 """Each has a zone to itself, and joins no other."""
-CONTEXTS = [Context(road, hour, "rain") for road in ROADS for hour in (4, 8, 12, 16, 20)]
+HOURS = 4, 8, 12, 16, 20
+CONTEXTS = [Context(road, hour, "rain") for road in ROADS for hour in HOURS]
 ANCHORS = [Context(road, 0, "fog") for road in ROADS]
 """A phone lists its alias only where it offers something, so each asker offers these."""
 SPREAD = 0.5
@@ -42,6 +44,9 @@ class Network:
     def __init__(self, options: argparse.Namespace) -> None:
         self.folder, self.port = options.folder.resolve(), options.port
         self.random, self.faketime = Random(options.seed), options.faketime
+        old = options.release and options.release.absolute() / ".venv/bin/python"
+        self._first_python = str(old or sys.executable)
+        self._on_images = "power_cut" in options.ordeals
         self.record, self.authority = Record(), self.folder / "ca"
         self.names = [f"fog-{n}" for n in range(options.boxes + LATE_BOXES)]
         self.late = self.names[options.boxes :]
@@ -60,16 +65,13 @@ class Network:
         self.operator = asyncio.Lock()
         self._locks: dict[Device, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._switched, mobile = options.links != "none", options.links == "mobile"
-        spawn = get_context("spawn")
-        self._cuts = spawn.RawArray("b", len(self.names) ** 2)
+        self._cuts = get_context("spawn").RawArray("b", len(self.names) ** 2)
         stations = [Station(*self._ports(name)[:2], role_of(name) != "fog") for name in self.names]
         for n, station in enumerate(stations):
             if mobile and station.phone:
                 stations[n] = station._replace(nat_s=60 if n % 5 else 20)
-        self._switch = spawn.Process(
-            target=carry, args=(stations, self._cuts, mobile, self.random.getrandbits(32))
-        )
-        self._switch.start()
+        seed = self.random.getrandbits(32)
+        self._switches = switch.start(stations, self._cuts, mobile, seed) if self._switched else []
 
     async def found(self) -> None:
         async def join(device: Device) -> None:
@@ -92,12 +94,14 @@ class Network:
         first, turns = [n for n in self.names if n not in self.late], asyncio.Semaphore(AT_ONCE)
         early = os.environ | self.set_clock(self.folder, "-8h")  # in date by every node's clock
         for command in (
-            [*HIVEWISE, "ca", "create", self.authority],
-            [sys.executable, "-m", "bench.audit.enrolment", self.folder, *first],
+            [self._first_python, "-m", "hivewise", "ca", "create", self.authority],
+            [self._first_python, "-m", "bench.audit.enrolment", self.folder, *first],
         ):
             await asyncio.to_thread(subprocess.run, command, check=True, env=early)
         for name in first:
-            self.install(name)
+            if self._on_images:
+                await asyncio.to_thread(images.move_onto_image, self.folder / name)
+            self.install(name).python = self._first_python
         await join_all(self.boxes)
         await asyncio.sleep(8)
         await self.boxes[0].client.init()
@@ -166,6 +170,8 @@ class Network:
         await self.expect_receipt(device)
 
     async def expect_receipt(self, device: Device) -> None:
+        if device.python != sys.executable:
+            return
         troubled, got = self.troubled, await device.receipt()
         if got or not (troubled or self.troubled):
             detail = device.name, time.monotonic()
@@ -193,12 +199,18 @@ class Network:
         return reply
 
     @asynccontextmanager
-    async def holding(self, devices: Iterable[Device]) -> AsyncIterator[None]:
-        """One story at a time happens to a device, so that its record is exact. It wakes for it."""
+    async def locking(self, devices: list[Device]) -> AsyncIterator[None]:
+        """One story at a time happens to a device, so that its record is exact."""
         async with AsyncExitStack() as stack:
-            devices = sorted(devices, key=lambda device: device.name)
-            for device in devices:
+            for device in sorted(devices, key=lambda device: device.name):
                 await stack.enter_async_context(self._locks[device])
+            yield
+
+    @asynccontextmanager
+    async def holding(self, devices: list[Device]) -> AsyncIterator[None]:
+        """Those that sleep wake for the story."""
+        async with self.locking(devices), AsyncExitStack() as stack:
+            for device in devices:
                 if device.asleep:
                     stack.callback(self._sleep, device)
             await asyncio.gather(*(device.wake() for device in devices))
@@ -232,7 +244,11 @@ class Network:
 
     async def close(self) -> None:
         await asyncio.gather(*(device.close() for device in self.devices))
-        self._switch.kill()
+        for process in self._switches:
+            process.kill()
+        for name in self.names:
+            if (self.folder / name).is_mount():
+                images.unmount(self.folder / name)
 
     def _ports(self, name: str) -> tuple[int, int, int]:
         """Its own, the one by which others know it, and its API's."""

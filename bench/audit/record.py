@@ -36,6 +36,8 @@ class Question(msgspec.Struct, array_like=True, gc=False):
     replies: list[tuple[float, Reply]] = []
     starved_s: float = 0.0
     """How long our own loop stalled while the reply was owed, plus over HTTP the node's wait."""
+    leg: bool = False
+    """Legs that one device asks about at one time go in one request, as a route."""
 
 
 class Survey(msgspec.Struct):

@@ -1,9 +1,12 @@
 """A drill's wires. Each node is known by a port here, where packets are delayed, lost or cut."""
 
 import asyncio
+import os
 import socket
 from collections.abc import Sequence
 from math import inf
+from multiprocessing import get_context, parent_process
+from multiprocessing.process import BaseProcess
 from random import Random
 from typing import NamedTuple
 
@@ -11,6 +14,7 @@ import uvloop
 
 HOST = "127.0.0.1"
 IDLE_S, PAGING_S, WAKING_S = 10.0, 1.28, 0.1
+BOXES_A_PROCESS = 25
 
 
 class Station(NamedTuple):
@@ -21,13 +25,41 @@ class Station(NamedTuple):
     """It hears only from those that it has sent to this recently."""
 
 
-def carry(stations: list[Station], cuts: Sequence[int], mobile: bool, seed: int) -> None:
-    """Runs for good. `cuts` counts those that stand on each way, in a row for each sender."""
-    uvloop.run(_carry(stations, cuts, mobile, Random(seed)))
+def start(
+    stations: list[Station], cuts: Sequence[int], mobile: bool, seed: int
+) -> list[BaseProcess]:
+    """`cuts` counts those that stand on each way, in a row for each sender.
+
+    Mobile links get one process, since radios and NATs remember packets of both directions.
+    """
+    fronts = [socket.socket(type=socket.SOCK_DGRAM) for _ in stations]
+    for front, station in zip(fronts, stations, strict=True):
+        front.bind((HOST, station.port_here))
+    count = 1 if mobile else 1 + sum(not one.phone for one in stations) // BOXES_A_PROCESS
+    shares = [(range(n, len(stations), count), Random(seed + n)) for n in range(count)]
+    processes = [
+        get_context("spawn").Process(target=_run, args=(stations, fronts, cuts, mobile, *share))
+        for share in shares
+    ]
+    for process in processes:
+        process.start()
+    for front in fronts:
+        front.close()
+    return processes
+
+
+def _run(*arguments: object) -> None:
+    os.setsid()  # Linux shares processors out by session, and each node has its own
+    uvloop.run(_carry(*arguments))
 
 
 async def _carry(
-    stations: list[Station], cuts: Sequence[int], mobile: bool, random: Random
+    stations: list[Station],
+    fronts: list[socket.socket],
+    cuts: Sequence[int],
+    mobile: bool,
+    targets: range,
+    random: Random,
 ) -> None:
     def radio_s(number: int, paged: bool) -> float:
         """How long a packet waits for a phone's radio."""
@@ -64,8 +96,6 @@ async def _carry(
 
     loop, numbers = asyncio.get_running_loop(), {s.own_port: n for n, s in enumerate(stations)}
     sent_s, used_s, awake_s = {}, [-inf] * len(stations), [inf] * len(stations)
-    fronts = [socket.socket(type=socket.SOCK_DGRAM) for _ in stations]
-    for n, front in enumerate(fronts):
-        front.bind((HOST, stations[n].port_here))
-        loop.add_reader(front, read, n)
-    await asyncio.Event().wait()
+    for target in targets:
+        loop.add_reader(fronts[target], read, target)
+    await asyncio.to_thread(parent_process().join)

@@ -23,12 +23,12 @@ CONTROLS = "erase", "private", "suspend", "unshare"
 DELETED_WITHIN_S = 60.0
 
 
-def _take(network: Network, count: int) -> list[Device]:
+def take(network: Network, count: int) -> list[Device]:
     """Phones that no other story will wake."""
     return [network.phones.pop(network.random.randrange(len(network.phones))) for _ in range(count)]
 
 
-async def _lead(network: Network, phone: Device) -> int:
+async def lead(network: Network, phone: Device) -> int:
     """Makes it the best on some road, so that its answer would show if it came back."""
     context = network.random.choice([one for one in CONTEXTS if one not in phone.contexts])
     phone.spread = 0.05
@@ -37,7 +37,7 @@ async def _lead(network: Network, phone: Device) -> int:
     return context.segment
 
 
-async def _withdraw(network: Network, phone: Device, how: str, road: int) -> None:
+async def withdraw(network: Network, phone: Device, how: str, road: int) -> None:
     from_s = time.monotonic()
     network.record.count(how)
     if how == "erase":
@@ -61,7 +61,7 @@ async def withdrawals(network: Network) -> None:
         home = phone.config.parent
         shutil.copytree(home / "credentials", home / "old-credentials")
         backup = await phone.back_up_frozen()
-        await _withdraw(network, phone, how, roads[phone])
+        await withdraw(network, phone, how, roads[phone])
         record.expect("receipts: a withdrawal gets one", await phone.receipt(), (phone.name, how))
         record.bans.append(Ban(phone.name, roads[phone], time.monotonic() + NEWS_S))
         await asyncio.sleep(NEWS_S + 2 + 10 * network.random.random())
@@ -84,9 +84,9 @@ async def withdrawals(network: Network) -> None:
         record.expect("receipts: a restored or wiped phone gets one", got, phone.name)
 
     record, cases = network.record, list(product(CONTROLS, ["data", "both", "empty"]))
-    wiped, *phones = everyone = _take(network, len(cases) + 1)
+    wiped, *phones = everyone = take(network, len(cases) + 1)
     async with network.holding(everyone):
-        led = await asyncio.gather(*(_lead(network, phone) for phone in everyone))
+        led = await asyncio.gather(*(lead(network, phone) for phone in everyone))
         roads = dict(zip(everyone, led, strict=True))
         await back_up(network)
         stories = (control(phone, *case) for phone, case in zip(phones, cases, strict=True))
@@ -96,9 +96,9 @@ async def withdrawals(network: Network) -> None:
 
 async def revocations(network: Network) -> None:
     """One phone is revoked in its sleep and wakes later. One is wiped and enrolled again."""
-    record, (lost, renewed) = network.record, _take(network, 2)
+    record, (lost, renewed) = network.record, take(network, 2)
     async with network.holding([lost, renewed]):
-        await asyncio.gather(_lead(network, lost), _lead(network, renewed))
+        await asyncio.gather(lead(network, lost), lead(network, renewed))
     for phone in lost, renewed:
         await network.ca("revoke", phone.name)
     record.events_s.append(from_s := time.monotonic())
@@ -128,7 +128,7 @@ async def offline_withdrawals(network: Network) -> None:
     """The rider is told until when it may be served. The phone is killed, and later has signal."""
 
     async def control(phone: Device, how: str, road: int) -> None:
-        await _withdraw(network, phone, how, road)
+        await withdraw(network, phone, how, road)
         told = (await phone.client.status()).shared_until
         record.expect("receipts: with none, the rider is told until when", bool(told), how)
         phone.sleep(SIGKILL)
@@ -136,9 +136,9 @@ async def offline_withdrawals(network: Network) -> None:
         await phone.wake()
         record.expect("receipts: a withdrawal gets one", await phone.receipt(), (phone.name, how))
 
-    record, phones = network.record, _take(network, len(CONTROLS))
+    record, phones = network.record, take(network, len(CONTROLS))
     async with network.holding(phones):
-        roads = await asyncio.gather(*(_lead(network, phone) for phone in phones))
+        roads = await asyncio.gather(*(lead(network, phone) for phone in phones))
         cut = asyncio.create_task(network.cut(phones, 6))
         await asyncio.sleep(0.5)
         await asyncio.gather(*map(control, phones, CONTROLS, roads))
@@ -146,17 +146,17 @@ async def offline_withdrawals(network: Network) -> None:
 
 async def withdrawals_in_a_cut(network: Network) -> None:
     """A quarter of the boxes miss them for over 3 minutes, and half of those restart meanwhile."""
-    phones = _take(network, len(CONTROLS))
+    phones = take(network, len(CONTROLS))
     boxes = [
         network.boxes[0],
         *network.random.sample(network.boxes[3:], len(network.boxes) // 4 - 1),
     ]
     async with network.holding(phones):
-        roads = await asyncio.gather(*(_lead(network, phone) for phone in phones))
+        roads = await asyncio.gather(*(lead(network, phone) for phone in phones))
         cut = asyncio.create_task(network.cut([*boxes, network.askers[0]], 220))
         await asyncio.sleep(0.5)
         for phone, how, road in zip(phones, CONTROLS, roads, strict=True):
-            await _withdraw(network, phone, how, road)
+            await withdraw(network, phone, how, road)
         await asyncio.gather(*(phone.receipt(15) for phone in phones))
     await asyncio.sleep(30)
     await asyncio.gather(*(come_back(network, box, "own", 1) for box in boxes[1::2]), cut)
@@ -188,9 +188,9 @@ async def changed_road(network: Network) -> None:
 
 async def deposits_off(network: Network) -> None:
     """First by a rider, and then by the operator, in the guide's way. It must come last."""
-    record, (phone,) = network.record, _take(network, 1)
+    record, (phone,) = network.record, take(network, 1)
     async with network.holding([phone]):
-        await _lead(network, phone)
+        await lead(network, phone)
         await phone.client.control(live=True)
         record.expect("receipts: a withdrawal gets one", await phone.receipt(), "live")
         await asyncio.sleep(NEWS_S)
