@@ -75,6 +75,7 @@ FIELDS = {
     "spares_bridges founding",
     "Epoch": "number age_ms hubs oldest_list newest_list owed troubled other_maps passed_over "
     "first_list",
+    "Piece": "first hubs echoed",
     "Speaks": "protocol direct",
     "Passed": "id left_ms to question path seats known",
     "Carried": "id left_ms node ask onward",

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from hivewise.links.wire import MAX_PAYLOAD
+from hivewise.links import casts
 from hivewise.routing import greetings as m
 from hivewise.routing.hub.membership.presence import Presence, marks_of
 from hivewise.routing.params import EPOCH_S, PRESENT_S
@@ -15,14 +15,19 @@ from tests.sim.town import any_seed
 pytestmark = pytest.mark.source  # compiled code refuses stand-ins for its classes
 
 STEP_S = 0.125
+any_length = pytest.mark.parametrize("seats", [300, m.SEATS])
+
+
+def beats(presence, now, to):
+    return presence.pieces(now, to) or [presence.message(now)]
 
 
 class Hubs:
     """Each has a clock of its own, and sends on half of its links at each step."""
 
-    def __init__(self, seed, count=24):
+    def __init__(self, seed, count=24, seats=300):
         self.random, self.now, self.troubled = Random(seed), 0.0, set()
-        self.seats = self.random.sample(range(300), count)
+        self.seats = self.random.sample(range(seats), count)
         self.clocks = {seat: self.random.uniform(0, 1e6) for seat in self.seats}
         self.presence, self.links, self.heard = {}, {}, {}
         for seat in self.seats:
@@ -56,14 +61,12 @@ class Hubs:
                 self.presence[seat].advance(self.time(seat))
             for sender, to in self.random.sample(sorted(self.links), len(self.links) // 2):
                 link, clock = self.links[sender, to], self.clocks[to]
-                self.heard[sender, to], told = (
-                    self.now,
-                    self.presence[sender].message(self.time(sender)),
-                )
+                self.heard[sender, to] = self.now
                 heard_at = self.heard.get((to, sender), -1e9)
-                self.presence[to].merge(
-                    link, told, self.now + clock, link.at + clock, heard_at + clock
-                )
+                for told in beats(self.presence[sender], self.time(sender), to):
+                    self.presence[to].merge(
+                        link, told, self.now + clock, link.at + clock, heard_at + clock
+                    )
 
     def present(self, seat):
         return set(seats_in(self.presence[seat].heard_since(self.time(seat) - PRESENT_S)))
@@ -77,8 +80,8 @@ class Hubs:
         return sides
 
 
-def formed(seed):
-    hubs = Hubs(seed)
+def formed(seed, seats=300):
+    hubs = Hubs(seed, seats=seats)
     hubs.join(hubs.seats)
     hubs.run(2 * EPOCH_S)
     return hubs
@@ -86,8 +89,9 @@ def formed(seed):
 
 @pytest.mark.parametrize("graph", range(4))
 @any_seed
-def test_each_hub_sees_its_own_side_of_a_cut_and_then_all_again(seed, graph):
-    hubs = formed(10 * seed + graph)
+@any_length
+def test_each_hub_sees_its_own_side_of_a_cut_and_then_all_again(seed, graph, seats):
+    hubs = formed(10 * seed + graph, seats)
     for _ in range(3):
         for _ in range(16):
             hubs.run(STEP_S)
@@ -101,8 +105,9 @@ def test_each_hub_sees_its_own_side_of_a_cut_and_then_all_again(seed, graph):
 
 
 @any_seed
-def test_a_side_that_is_heard_but_does_not_hear_is_absent(seed):
-    hubs = formed(seed)
+@any_length
+def test_a_side_that_is_heard_but_does_not_hear_is_absent(seed, seats):
+    hubs = formed(seed, seats)
     deaf, rest = hubs.split()
     for seat in rest:
         hubs.link(hubs.random.choice(deaf), seat)
@@ -122,8 +127,9 @@ def test_a_hub_that_restarts_at_epoch_0_is_soon_present_and_hides_nobody(seed):
 
 
 @any_seed
-def test_nobody_hears_of_a_hub_without_hearing_of_its_trouble(seed):
-    hubs = formed(seed)
+@any_length
+def test_nobody_hears_of_a_hub_without_hearing_of_its_trouble(seed, seats):
+    hubs = formed(seed, seats)
     hubs.troubled.add(troubled := hubs.seats[-1])
     first, seen = hubs.presence[troubled].epochs[0].number + 1, set()
     for _ in range(32):
@@ -136,8 +142,9 @@ def test_nobody_hears_of_a_hub_without_hearing_of_its_trouble(seed):
 
 
 @any_seed
-def test_sources_lead_to_a_hub_with_no_loop(seed):
-    hubs = formed(seed)
+@any_length
+def test_sources_lead_to_a_hub_with_no_loop(seed, seats):
+    hubs = formed(seed, seats)
     hubs.run(3)
     for goal in hubs.seats:
         for seat in hubs.seats:
@@ -147,7 +154,7 @@ def test_sources_lead_to_a_hub_with_no_loop(seed):
                 assert path[-1] not in path[:-1]
 
 
-@pytest.mark.parametrize("seats", [1, 1000, 2000, 2700, 4032, 4160, m.SEATS])
+@pytest.mark.parametrize("seats", [1, 1000, 2000, 2700, 4032, 4128, 4160, 8256, m.SEATS])
 def test_a_heartbeat_fits_a_packet_however_many_hubs_are_missing(seats):
     def enter(epoch):
         epoch.hubs, epoch.owed = 1 << seats - 1, (1 << 160) - 1
@@ -158,9 +165,10 @@ def test_a_heartbeat_fits_a_packet_however_many_hubs_are_missing(seats):
     presence.list_number = 1 << 40
     for second in range(1000):
         presence.advance(second * EPOCH_S)
-    beat = m.Heartbeat(9999, 255, True, 1 << 31, presence.message(1000.0), 1 << 39, True)
-    beat.founding, beat.phones = True, 1 << 20
-    assert beat.epochs and len(m.encode(beat)) + 2 <= MAX_PAYLOAD
+    for told in beats(presence, 1000.0, 0):
+        beat = m.Heartbeat(9999, 255, True, 1 << 31, told, 1 << 39, True)
+        beat.founding, beat.phones = True, 1 << 20
+        assert beat.epochs and len(m.encode(beat)) <= casts._CAST_BYTES
     assert len(presence.epochs) <= 3 * m.MAX_EPOCHS
 
 

@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
-MAX_SEATS: Final = 8192
+MAX_SEATS: Final = 32_768
 _DAY_S: Final = 86_400
 IN_USE_S: Final = 31 * _DAY_S
 """How long a node may go on with a list that has been replaced."""

@@ -93,12 +93,21 @@ class Member(Part, frozen=True):
     """Its strongest phones that are willing to be hubs, each after its capacity."""
 
 
+class Piece(Part, frozen=True):
+    """Some of the seats of a list that is too long for one heartbeat."""
+
+    first: Seat
+    hubs: Seats
+    echoed: bool
+    """Whether the receiver is in this epoch or the one before, which a piece may not show."""
+
+
 class Epoch(Part, frozen=True):
     """What the sender has heard, by any chain of hubs, since one moment."""
 
     number: Count
     age_ms: Milliseconds
-    hubs: Seats
+    hubs: Seats | Piece
     oldest_list: Count
     newest_list: Count
     owed: Marks = b""

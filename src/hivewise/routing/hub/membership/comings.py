@@ -12,18 +12,26 @@ FLAPPING_S: Final = 300.0
 
 class Comings:
     def __init__(self) -> None:
-        self._back_at: dict[int, float] = {}
-        self._left_at: dict[int, tuple[float, float]] = {}
-        """The last two times, the earlier first."""
+        # By seat. On a long list, dictionaries would take megabytes.
+        self._back_at: list[float] = []
+        self._left_at: list[float] = []
+        self._left_before_at: list[float] = []
 
     def see(self, were: int, present: int, now: float) -> None:
+        never = [-inf] * ((were | present).bit_length() - len(self._back_at))
+        for times in self._back_at, self._left_at, self._left_before_at:
+            times.extend(never)
         for seat in seats_in(present & ~were):
             self._back_at[seat] = now
         for seat in seats_in(were & ~present):
-            self._left_at[seat] = self._left_at.get(seat, (-inf, -inf))[1], now
+            self._left_before_at[seat], self._left_at[seat] = self._left_at[seat], now
 
     def came_back(self, seat: int, after: float, now: float) -> bool:
-        return self._back_at.get(seat, -inf) > max(after, now - TRUST_S)
+        return _of(self._back_at, seat) > max(after, now - TRUST_S)
 
     def is_flapping(self, seat: int, after: float, now: float) -> bool:
-        return self._left_at.get(seat, (-inf, -inf))[0] > max(after, now - FLAPPING_S)
+        return _of(self._left_before_at, seat) > max(after, now - FLAPPING_S)
+
+
+def _of(times: list[float], seat: int) -> float:
+    return times[seat] if 0 <= seat < len(times) else -inf

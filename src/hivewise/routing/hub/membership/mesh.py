@@ -282,9 +282,9 @@ class Mesh:
     def _beat(self, link: Neighbour, epochs: list[m.Epoch] | None = None) -> None:
         now = link.beat_at = self._agenda.now
         heard_ms, steady = int((now - link.heard_at) * 1000), self.hearing.is_steady(now)
-        epochs = epochs or self.presence.message(now)
-        beat = m.Heartbeat(heard_ms, self.load, steady, self.directory.digest, epochs)
-        beat.phones = self.phones
-        beat.linked, beat.spares_bridges = self._linked, self._spares
-        self.age.tell(beat)
-        link.cast(beat)
+        for told in self.presence.pieces(now, link.seat) or [epochs or self.presence.message(now)]:
+            beat = m.Heartbeat(heard_ms, self.load, steady, self.directory.digest, told)
+            beat.phones = self.phones
+            beat.linked, beat.spares_bridges = self._linked, self._spares
+            self.age.tell(beat)
+            link.cast(beat)

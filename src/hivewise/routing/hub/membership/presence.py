@@ -13,10 +13,14 @@ from typing import Final
 from hivewise.routing import greetings as m
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S
-from hivewise.routing.ring import seats_in
+from hivewise.routing.ring import FIRST_LISTED, seats_in
 
 _BYTES: Final = 1118
-"""Of epochs in one heartbeat, which then fits a packet. That is two of a city's."""
+"""Of epochs in one heartbeat, which then fits a packet."""
+_WHOLE_SEATS: Final = FIRST_LISTED + 4096
+"""With more seats two epochs do not fit, and the newest is sent in pieces."""
+_PIECE_SEATS: Final = 8000
+_ALL: Final = (1 << m.SEATS) - 1
 _LEAP: Final = 1 << 40
 """No honest count of epochs is further ahead. One at the end of its range could not go on."""
 
@@ -47,6 +51,13 @@ class Epoch:
         """Each neighbour that told of new hubs, with all that were known after that. Followed from
         hub to hub, these lead to each."""
 
+    def told(self, now: float, hubs: bytes | m.Piece) -> m.Epoch:
+        return m.Epoch(
+            self.number, m.in_ms(now - self.began_at), hubs, self.oldest_list, self.newest_list,
+            m.pack_seats(self.owed), m.pack_seats(self.troubled), self.other_maps,
+            m.pack_seats(self.passed_over), self.first_list,
+        )  # fmt: skip
+
 
 class Presence:
     def __init__(self, seat: int, enter: Callable[[Epoch], None]) -> None:
@@ -70,8 +81,13 @@ class Presence:
         """
         echoed = False
         for theirs in reversed(told):
-            hubs, echoed_before = m.unpack_seats(theirs.hubs), echoed
-            echoed, began_at = bool(hubs & self._bit), sent_at - theirs.age_ms / 1000
+            seats, echoed_before = theirs.hubs, echoed
+            if isinstance(seats, bytes):
+                hubs = m.unpack_seats(seats)
+                echoed = bool(hubs & self._bit)
+            else:
+                hubs, echoed = m.unpack_seats(seats.hubs) << seats.first & _ALL, seats.echoed
+            began_at = sent_at - theirs.age_ms / 1000
             direct = since - EPOCH_S <= began_at <= heard_at + 1.5 * EPOCH_S
             if direct or echoed or echoed_before:
                 self._add(link, theirs, hubs, began_at)
@@ -136,13 +152,21 @@ class Presence:
         for e in self.epochs[: m.MAX_EPOCHS]:
             if told and room < e.hubs.bit_length() // 8:
                 break
-            epoch = m.Epoch(
-                e.number, m.in_ms(now - e.began_at), m.pack_seats(e.hubs), e.oldest_list,
-                e.newest_list, m.pack_seats(e.owed), m.pack_seats(e.troubled), e.other_maps,
-                m.pack_seats(e.passed_over), e.first_list,
-            )  # fmt: skip
+            epoch = e.told(now, m.pack_seats(e.hubs))
             room -= len(m.encode(epoch))
             if room < 0 and told:
                 break
             told.append(epoch)
         return told
+
+    def pieces(self, now: float, to: int) -> list[list[m.Epoch]]:
+        """What each of a few heartbeats tells that seat. There are none if `message` will do."""
+        newest, size = self.epochs[0], _PIECE_SEATS // 8
+        lately = newest.hubs | self.epochs[:2][-1].hubs
+        if lately.bit_length() <= _WHOLE_SEATS:
+            return []
+        hubs, echoed = m.pack_seats(newest.hubs), to >= 0 and bool(lately >> to & 1)
+        return [
+            [newest.told(now, m.Piece(8 * at, hubs[at : at + size], echoed))]
+            for at in range(0, len(hubs), size)
+        ]
