@@ -151,10 +151,11 @@ class Hearing:
         self.spell = Spell(now, -inf)
 
     def _meet(self, present: int, now: float) -> None:
+        alike: dict[object, tuple[tuple[float, float], ...]] = {}  # thousands may come together
         for seat in seats_in(present ^ self.present):
             stays = [stay for stay in self._stays.get(seat, ()) if stay[1] > now - TRUST_S]
             stays.append((now, inf) if present >> seat & 1 else (stays.pop()[0], now))
-            self._stays[seat] = tuple(stays)
+            self._stays[seat] = alike.setdefault(tuple(stays), tuple(stays))
         self.present = present
 
     def is_steady(self, now: float) -> bool:
