@@ -71,6 +71,20 @@ async def test_an_ipv6_only_phone_goes_on_with_hubs_that_are_not_its_seeds(town)
     assert (await answered(six, 2)).node == "a"
 
 
+async def test_a_hub_knows_a_seed_by_either_of_its_hosts(town):
+    """Or it would call the one and the other in turn for ever, each link replacing the last."""
+    _, owner = await town.start("a", **BOTH)
+    await owner.init()
+    seeds = tuple((await owner.status()).advertised.split())
+    second, _ = await town.start("b", seeds=seeds, **BOTH)
+
+    async def has_met_both():
+        mesh = second.device.peering.census.mesh()
+        return mesh and not mesh.linking._pinging._unmet_seeds(mesh.present, False)
+
+    assert len(seeds) == 2 and await eventually(has_met_both)
+
+
 async def test_an_ipv6_only_phone_reaches_an_ipv4_only_box_through_nat64(
     town, box, dns, monkeypatch
 ):

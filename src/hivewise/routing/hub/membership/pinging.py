@@ -9,7 +9,7 @@ from collections import deque
 from math import inf
 from typing import Final
 
-from hivewise.links.wire import Address
+from hivewise.links.wire import PAIR, Address, halves
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
@@ -108,6 +108,9 @@ class Pinging:
         if (directory.digest, seeds) != self._looked_up:
             self._looked_up, members = (directory.digest, seeds), directory.members
             self._seat_at = {h.address: s for s, h in members.items() if h.address in seeds}
+            for seat, hub in members.items():
+                if PAIR in hub.address[0]:
+                    self._seat_at.update({to: seat for to in halves(hub.address) if to in seeds})
         seats = self._seat_at
         seeds = {to for to in seeds if not with_most or self._may_be_hub(to)}
         return sorted([to for to in seeds if to not in seats or not present >> seats[to] & 1])
