@@ -1,5 +1,6 @@
 """Which hubs are young, and which keep coming and going. This only steers: the rule labels."""
 
+from array import array
 from math import inf
 from typing import Final
 
@@ -13,9 +14,9 @@ FLAPPING_S: Final = 300.0
 class Comings:
     def __init__(self) -> None:
         # By seat. On a long list, dictionaries would take megabytes.
-        self._back_at: list[float] = []
-        self._left_at: list[float] = []
-        self._left_before_at: list[float] = []
+        self._back_at = array("d")
+        self._left_at = array("d")
+        self._left_before_at = array("d")
 
     def see(self, were: int, present: int, now: float) -> None:
         never = [-inf] * ((were | present).bit_length() - len(self._back_at))
@@ -33,5 +34,5 @@ class Comings:
         return _of(self._left_before_at, seat) > max(after, now - FLAPPING_S)
 
 
-def _of(times: list[float], seat: int) -> float:
+def _of(times: "array[float]", seat: int) -> float:
     return times[seat] if 0 <= seat < len(times) else -inf
