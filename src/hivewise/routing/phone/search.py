@@ -98,8 +98,6 @@ class Search:
             addresses = list(dict.fromkeys([*addresses, *homes]))
             parts, self._turn = len(addresses) // _BURST + 1, self._turn + 1
             wait_s = _PINGS_AFTER_S if first else PING_S / parts
-            if not (first or self.roster) and now < self.alone_at + 2 * PING_S:
-                wait_s /= 2  # it has only its few seeds, and must catch one that is free
             self._ping(addresses[self._turn % parts :: parts], wait_s)
             self._dials_left = _DIALS
             self._call_standbys()

@@ -58,7 +58,6 @@ class Directory:
         self.on_change: Callable[[m.Member | None, m.Member], None] = lambda old, new: None
         self._digests = [0] * (m.SEATS // GRID)
         self._sync_at = -inf
-        self._awaited: Neighbour | None = None
         self._keep(own)
         self.learn(others)
 
@@ -105,9 +104,8 @@ class Directory:
     def compare(self, link: Neighbour, digest: int, list_number: int) -> None:
         now, seating = self._agenda.now, self.seating
         differs = digest != self.digest or list_number > seating.number
-        gone = self._awaited is not None and not self._awaited.open  # as a seed's callers soon are
-        if differs and (gone or now >= self._sync_at) and link.drained:
-            self._sync_at, self._awaited = now + SEARCH_S, link  # or sooner, once it is answered
+        if differs and now >= self._sync_at and link.drained:
+            self._sync_at = now + SEARCH_S  # or sooner, once it is answered
             rows = self._digests[: self.known.bit_length() // GRID + 1]
             link.send(m.Sync(seating.number, m.pack_seats(self.known), rows))
 
@@ -135,7 +133,6 @@ class Directory:
             self._hubs.accept(message.signed_list)
         if link.member is not None:
             self._sync_at = min(self._sync_at, self._agenda.now + EPOCH_S / 2)
-            self._awaited = None
             self._hubs.hear(message.served[:SERVED_DAYS])
             self.learn(message.members)
 
