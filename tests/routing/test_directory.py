@@ -117,3 +117,12 @@ def test_hubs_tell_each_other_which_earlier_lists_were_lately_in_use():
     other._hubs.served, other._hubs.served_digest = ((20_000, 1),), 7
     fetch(one, other)
     assert heard == [((20_000, 1),)]
+
+
+@pytest.mark.parametrize(("known", "requests"), [(5, 4), (20, 1)])
+def test_a_hub_that_knows_too_few_for_a_roster_soon_repeats_an_unanswered_request(known, requests):
+    asker, sent = directory(40, others=map(record, range(1, known))), []
+    for second in range(4):
+        asker._agenda.now = 1.1 * second
+        asker.compare(SimpleNamespace(drained=True, send=sent.append), 0, asker.seating.number)
+    assert len(sent) == requests

@@ -69,6 +69,11 @@ class Directory:
     def edition(self) -> int:
         return edition_of(self.seating.number, (self.known & self.seating.listed).bit_count())
 
+    @property
+    def quorate(self) -> bool:
+        listed = self.seating.listed
+        return 4 * (self.known & listed).bit_count() > listed.bit_count()
+
     def adopt_list(self) -> None:
         self.seating = seating = seating_of(self._hubs.current)
         own = self.own
@@ -105,7 +110,8 @@ class Directory:
         now, seating = self._agenda.now, self.seating
         differs = digest != self.digest or list_number > seating.number
         if differs and now >= self._sync_at and link.drained:
-            self._sync_at = now + SEARCH_S  # or sooner, once it is answered
+            # A busy hub puts it off, and new phones cannot join here while it knows too few.
+            self._sync_at = now + (SEARCH_S if self.quorate else EPOCH_S)  # or once it is answered
             rows = self._digests[: self.known.bit_length() // GRID + 1]
             link.send(m.Sync(seating.number, m.pack_seats(self.known), rows))
 

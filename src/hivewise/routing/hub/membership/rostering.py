@@ -27,7 +27,6 @@ class Rostering:
             known = [seat for seat in seats[start:] + seats[:start] if seat in members]
             drawn = draw(known, directory.seating.lists)
             drawn += seats_in(directory.known & VOLUNTEERS)  # absent ones may be serving a cut
-            listed = directory.seating.listed
             standbys = sorted({one for seat in drawn for one in members[seat].standbys})
             self._rosters[part] = encode(
                 Roster(
@@ -35,7 +34,7 @@ class Rostering:
                     [address for _, address in standbys[-STANDBYS:]],
                     has_two_thirds(directory.known, directory.seating.lists),
                     directory.edition,
-                    4 * (directory.known & listed).bit_count() > listed.bit_count(),
+                    directory.quorate,
                 )
             )
         return self._rosters[part]
