@@ -13,7 +13,7 @@ the busiest phone process's share: near 100%, it is the limit and not the hub.
 phones that each ask once would. It prints the right answers in each second.
 
 `--flat-out` sends a sealed question for each reply. It then does the same to the C roofline, Valkey
-and NATS on that core. It leaves the hub mostly idle, so take the hub's limit from `--rates`.
+and NATS on that core.
 
 `--beside CHECKOUT...` then runs earlier releases, each built in its own .venv, at the same rates.
 Questions are uneven: the nth most popular context has 1/n of the first's share.
@@ -71,7 +71,7 @@ HOP_LIMIT = 6
 GOAL = 0.99
 WARM_UP, WARM_UP_ROUNDS = (5_000, 10.0), 2
 RATES = (10_000, 15_000, 20_000, 25_000, 30_000, 35_000, 40_000)
-MOST_A_SECOND = 300_000
+MOST_A_SECOND = 150_000
 _EARLIER_RELEASE = """
 import sys
 from bench import hub
@@ -145,7 +145,8 @@ class Crowd(Hooks):
             self.plan[query] = number / rate, context
             question = Question(query, 400, LEVEL, register, *split(context), HOP_LIMIT, 0)
             self.rng.choice(self.askers).router.parts.links.all["hub"].cast(question)
-        self.ready, self.sealed = self.sealed, None
+        # The phones stay silent, since one later packet would make all these look like replays.
+        self.ready, self.sealed = self.sealed, []
 
     async def surge(self, began):
         """Returns the right answers, by the second in which each was due."""
@@ -160,7 +161,7 @@ class Crowd(Hooks):
             if (early_s := began + due_s - clock()) > 0.0002:
                 time.sleep(early_s)
             send(*packet)
-        self.came_at, late_s = clock(), clock() - began - due_s
+        self.sealed, self.came_at, late_s = None, clock(), clock() - began - due_s
         for driver in self.askers:
             driver.router.parts.links.endpoint.handlers[Reply] = on_reply
         counted = -1
@@ -170,22 +171,25 @@ class Crowd(Hooks):
         return right, late_s
 
     async def flat_out(self, window, began, seconds):
-        """Returns how many were asked, and how many were answered rightly."""
-        packets, right = [data for _, data, _ in self.ready], set()
-        sent, replies = yardsticks.exchange(packets, window, self.hub, began, seconds)
-
-        def on_reply(_, reply):
-            if not reply.reason and self.is_right(self.plan[reply.id][1], reply.answer):
-                right.add(reply.id)
-
-        wires = {}
+        """Returns the questions, counted by verdict."""
+        packets, replies, wires = [data for _, data, _ in self.ready], [], {}
         for driver in self.askers:
             links = driver.router.parts.links
-            links.endpoint.handlers[Reply] = on_reply
+            links.endpoint.handlers[Reply] = lambda _, reply: replies.append(reply)
             wires[links.all["hub"].session.id] = self.wires[driver]
-        for data in replies:
+
+        def take(data):  # a hub packs a turn's replies to one phone together
+            before = len(replies)
             wires[int.from_bytes(data[:4])].receive(data, self.hub)
-        return sent, len(right)
+            return len(replies) - before
+
+        sent = yardsticks.exchange(packets, window, self.hub, began, seconds, take)
+        self.sealed = None
+        verdicts = {r.id: self.verdict(self.plan[r.id][1], r) for r in replies}
+        return Counter(verdicts.values(), lost=sent - len(verdicts))
+
+    def verdict(self, context, reply):
+        return reply.reason or ("right" if self.is_right(context, reply.answer) else "wrong")
 
     async def offer(self, rate, seconds):
         """Poisson arrivals. Returns the number due, the right ones' waits, packets and CPU."""
@@ -328,13 +332,19 @@ def surge(crowds, hub, rate, seconds):
     )
 
 
-def flat_out(crowds, pid, seconds):
+def flat_out(crowds, hub, pid, seconds):
     call_crowds(crowds, Crowd.seal, MOST_A_SECOND / len(crowds), seconds)
-    began = time.monotonic() + 0.5
+    before, began = hub(), time.monotonic() + 0.5
     for crowd in crowds:
         crowd.send((Crowd.flat_out, yardsticks.UNDER_WAY // len(crowds), began, seconds))
     used_s = yardsticks.used_during(pid, began, seconds)
-    yardsticks.report("Hivewise", [crowd.recv() for crowd in crowds], seconds, used_s)
+    verdicts = sum((crowd.recv() for crowd in crowds), Counter())
+    yardsticks.report("Hivewise", [(verdicts.total(), verdicts.pop("right", 0))], seconds, used_s)
+    used = hub() - before
+    print(
+        f"          not right: {dict(verdicts)}; the kernel shed {used['questions_shed']:,};"
+        f" {used['ready_replies'] / max(used['served'], 1):.0%} of replies were ready"
+    )
 
 
 def run_earlier(checkout, options):
@@ -399,7 +409,7 @@ def run_hub(options, core):
         for rate in options.surge:
             surge(crowds, hub, rate, options.seconds)
         if options.flat_out:
-            flat_out(crowds, pid, options.seconds)
+            flat_out(crowds, hub, pid, options.seconds)
         if options.surge or options.flat_out:
             return
         result = f"no rate had {GOAL:.0%} right"

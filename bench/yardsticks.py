@@ -26,7 +26,7 @@ from hivewise.node.runtime.datagrams import Datagrams, open_socket
 HOST = "127.0.0.1"
 KEYS = range(50_000)
 UNDER_WAY = 224
-"""Questions at once, from all the senders. So many fit a hub's short buffer."""
+"""Questions at once, from all the senders. They fit a hub's short buffer, unless it has shrunk."""
 _LOST_S = 0.4
 
 
@@ -43,22 +43,25 @@ def processor_s(pid):
     return sum(int(stat.read_text().split()[0]) for stat in stats) / 1e9
 
 
-def exchange(packets, window, address, began, seconds):
-    """Keeps a window of packets under way. Returns how many were sent, and what came back."""
-    sent, replies = 0, []
+def exchange(packets, window, address, began, seconds, take):
+    """Keeps a window of questions under way, and returns how many were sent.
+
+    `take` is given each packet that comes back, and says how many replies were in it.
+    """
+    sent = replied = 0
     with open_socket((HOST, 0)) as sock:
         datagrams = Datagrams(sock, Counter())
         time.sleep(max(began - time.monotonic(), 0))
         while True:
-            until = len(replies) + window if time.monotonic() < began + seconds else 0
+            until = replied + window if time.monotonic() < began + seconds else 0
             for packet in packets[sent:until]:
                 datagrams.queue(packet, address)
                 sent += 1
             datagrams.flush()
             time.sleep(0.0001)  # so the server seldom pays for waking this process
             if not select.select([sock], [], [], _LOST_S)[0]:
-                return sent, replies
-            replies += [datagram[0] for datagram in datagrams.receive(window)]
+                return sent
+            replied += sum(take(datagram[0]) for datagram in datagrams.receive(window))
 
 
 def report(name, parts, seconds, used_s):
@@ -76,7 +79,13 @@ def _ask_roof(address, asked, senders, began, seconds, number):
     packets = [
         ciphers[n % 250].seal(n % 250, n, n.to_bytes(8) + key * 18) for n, key in enumerate(keys)
     ]
-    sent, replies = exchange(packets, UNDER_WAY // senders, address, began, seconds)
+    replies = []
+
+    def take(reply):
+        replies.append(reply)
+        return 1
+
+    sent = exchange(packets, UNDER_WAY // senders, address, began, seconds, take)
     texts = {ciphers[reply[3]].open(reply) for reply in replies}
     return sent, sum(text[8:] == keys[int.from_bytes(text[:8])] * 60 for text in texts)
 
