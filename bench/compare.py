@@ -39,7 +39,7 @@ from bench.rivals.results import (
 )
 from bench.rivals.scoring import score
 from bench.rivals.sweep import RATES, sweep
-from bench.rivals.worlds import make_world
+from bench.rivals.worlds import SHAPES, base_of, make_world
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.cluster.replay import replay
 from hivewise.lab.run.cluster.samples import write_sample
@@ -159,7 +159,7 @@ def run_apart(
 
 def climb(design: str, scenario: str, args: argparse.Namespace) -> None:
     ladder = scenario == "rush-hour"
-    seconds = args.seconds or (RUNG_S if ladder else round(SCENARIOS[scenario].seconds))
+    seconds = args.seconds or (RUNG_S if ladder else round(SCENARIOS[base_of(scenario)].seconds))
     held = True
     for rate in args.rates or (LADDER if ladder else [PEAK]):
         if held or args.rates or rate == PEAK:
@@ -214,7 +214,7 @@ def main() -> None:
     designs = ["hivewise", "textbook", "kademlia", "nats"]
     scenarios = ["rush-hour", "weak-hubs", "storm", "stadium"]
     parser.add_argument("--designs", nargs="+", choices=DESIGNS, default=designs)
-    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=scenarios)
+    parser.add_argument("--scenarios", nargs="+", choices=[*SCENARIOS, *SHAPES], default=scenarios)
     parser.add_argument("--rates", nargs="+", type=int, help="run these, or sweep among them")
     parser.add_argument(
         "--sweep",

@@ -26,7 +26,8 @@ from urllib.request import ProxyHandler, build_opener
 
 from bench.compare import SEED
 from bench.rivals.designs import DESIGNS, Machines, missing
-from bench.rivals.worlds import RAMP_S, SHAPES, make_world
+from bench.rivals.scoring import after_ramp
+from bench.rivals.worlds import RAMP_S, RAMPS, SHAPES, make_world
 from bench.targets_text import details, summary
 from hivewise.lab.check import check_run
 from hivewise.lab.run.cluster.part import Part
@@ -152,9 +153,8 @@ def judge(number: int, args: argparse.Namespace) -> None:
     gather(world, read_plan(folder / "plan", world), [folder / "parts"], run)
     report = check_run(run)
     title = ":".join(map(str, case))
-    if case.scenario in SHAPES:
-        good, answerable = (report["per_second"][n][RAMP_S:] for n in ("good", "answerable"))
-        title += f" from second {RAMP_S}: {sum(good) / sum(answerable):.3%};"
+    if case.scenario in RAMPS:
+        title += f" from second {RAMP_S}: {after_ramp(report):.3%};"
     print(f"{title} {summary(report)}\n    {details(report, run)}", flush=True)
 
 

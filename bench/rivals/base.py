@@ -1,11 +1,11 @@
 """What every rival's router has, whatever carries its queries."""
 
 from contextlib import AbstractContextManager, nullcontext
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context
-from hivewise.routing.interface import Answer, Host, Observer
+from hivewise.routing.interface import Answer, Event, Host, Observer, ask_each
 
 BURST_S: Final = 0.1
 """A node may serve this much of a second's capacity ahead of time."""
@@ -45,6 +45,13 @@ class Rival:
             return False
         self._booked_until = max(self._booked_until, now) + 1 / self.host.settings.capacity
         return True
+
+    def ask_many(self, *route: Any) -> None:
+        """They are asked in one turn, so they share packets."""
+        ask_each(self, *route)
+
+    def notify(self, event: Event) -> None:
+        pass
 
     def set_city(self, city: CityMap) -> None:
         self.host.city = city

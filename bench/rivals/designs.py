@@ -10,7 +10,6 @@ from importlib.util import find_spec
 from typing import Any, Final, NamedTuple, TypeAlias
 
 from bench.rivals.base import Machines as Machines
-from bench.rivals.base import Rival
 from bench.rivals.textbook.router import Textbook, Tuning
 from hivewise.lab.run.cluster.processes import processors
 from hivewise.routing.interface import Host
@@ -33,12 +32,12 @@ def _plain(**options: Any) -> Start:
 
 
 def _rival(router: Callable[[Host], Any]) -> dict[str, Any]:
-    """It takes no deposits, so it owes no receipts."""
+    """It gives no receipts, so the checker is to expect none."""
     return {"router": router, "deposit_s": 0}
 
 
 def _kademlia(machines: Machines, replicas: int = 20) -> AbstractContextManager[Setup]:
-    from bench.rivals.dht.router import with_gateways
+    from bench.rivals.dht.gateway import with_gateways
 
     return _plain(**_rival(partial(with_gateways, replicas)))(machines)
 
@@ -54,19 +53,6 @@ def _nats(machines: Machines, bare: bool = True, clustered: bool = True) -> Iter
         yield Setup(_rival(router), tuple(pids))
 
 
-def _serving_all(make: Callable[[Host], Rival], host: Host) -> Rival:
-    rival = make(host)
-    rival.bounded = False
-    return rival
-
-
-@contextmanager
-def _unbounded(start: Start, machines: Machines) -> Iterator[Setup]:
-    """Its devices ignore the capacity that they declare, so only processors limit it."""
-    with start(machines) as (options, pids):
-        yield Setup(_rival(partial(_serving_all, options["router"])), pids)
-
-
 SIMULABLE: Final[dict[str, Start]] = {
     "hivewise": _plain(),
     "hivewise-no-lease": _plain(lease_ms=0),
@@ -76,11 +62,9 @@ SIMULABLE: Final[dict[str, Start]] = {
 DESIGNS: Final[dict[str, Start]] = SIMULABLE | {
     "kademlia": _kademlia,
     "kademlia-k3": partial(_kademlia, replicas=3),
-    "kademlia-unbounded": partial(_unbounded, _kademlia),
+    "kademlia-k6": partial(_kademlia, replicas=6),
     "nats": _nats,
-    "nats-unbounded": partial(_unbounded, _nats),
     "nats-one": partial(_nats, clustered=False),
-    "nats-one-unbounded": partial(_unbounded, partial(_nats, clustered=False)),
     "nats-py": partial(_nats, bare=False),
 }
 

@@ -66,6 +66,13 @@ class Goodbye(Message, tag=4):
     pass
 
 
+def dial_a_seed(host: Host, endpoint: Endpoint[Link]) -> None:
+    settings = host.settings
+    linked = {link.session.address for link in endpoint.links.values()}
+    if seeds := [s for s in settings.seeds if s != settings.address and s not in linked]:
+        endpoint.dial(host.random.choice(seeds))
+
+
 def _resend_s(link: Link) -> float:
     return max(1.5 * link.rtt_s, 0.03)
 
@@ -270,10 +277,7 @@ class Relay(Rival, ABC):
         self.endpoint.close(link)
 
     def dial_a_seed(self) -> None:
-        settings = self.host.settings
-        linked = {link.session.address for link in self.endpoint.links.values()}
-        if seeds := [s for s in settings.seeds if s != settings.address and s not in linked]:
-            self.endpoint.dial(self.host.random.choice(seeds))
+        dial_a_seed(self.host, self.endpoint)
 
     def drained(self) -> bool:
         return all(link.drained for link in self.endpoint.links.values())

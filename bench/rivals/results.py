@@ -27,6 +27,7 @@ class Result(msgspec.Struct, omit_defaults=True):
     seed: int
     cpus: int
     good: float
+    """Of the questions that the fleet can answer, sleeping phones included."""
     worst_5s: float
     p50_ms: int
     p99_ms: int
@@ -42,6 +43,9 @@ class Result(msgspec.Struct, omit_defaults=True):
     """What every fog box declared, unless it was the scenario's own figure."""
     other_cores: float = 0.0
     """Used meanwhile by everything else on the machine."""
+    settled_s: float = 0.0
+    misses: dict[str, int] = {}
+    """The commonest kinds."""
     broken: list[str] = []
     step_s: int = 0
     shares: list[int] = []

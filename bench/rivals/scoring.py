@@ -11,6 +11,7 @@ import numpy as np
 import polars as pl
 
 from bench.rivals.results import BANDS, FORMAT, PROBE_EVERY_S, Result
+from bench.rivals.worlds import RAMP_S, RAMPS
 from hivewise.lab.check import check_run
 from hivewise.lab.check.offers import Asked, Offers
 from hivewise.lab.check.run import Run
@@ -37,18 +38,21 @@ def score(
         FORMAT,
         **labels,
         cpus=os.cpu_count() or 0,
-        good=round(report["good_share"], 4),
-        worst_5s=round(report["good_share_worst_5s"], 4),
+        good=round(after_ramp(report) if labels["scenario"] in RAMPS else report["fleet_share"], 5),
+        worst_5s=round(report["fleet_share_worst_5s"], 4),
         p50_ms=round(report["p50_ms"]),
         p99_ms=round(report["p99_ms"]),
         load_ratio=round(report["max_load_ratio"], 2),
         busiest=load["busiest"]["served"] if load["busiest"] else 0,
-        top1=round(load["top1_share"], 2),
+        top1=round(load["top1_share"] or 0.0, 2),
         cores=round(sum(used for who, used in cores.items() if who != "busiest"), 1),
+        settled_s=report["run"]["extra"].get("settled_in_s", 0.0),
+        misses=dict(list(report["misses"].items())[:3]),
         broken=[
-            promise
+            f"{promise}.{name}"
             for promise, findings in report["promises"].items()
-            if any(f["count"] for name, f in findings.items() if name not in excused)
+            for name, finding in findings.items()
+            if finding["count"] and name not in excused
         ],
     )
     if series:
@@ -57,6 +61,11 @@ def score(
         result.degrees = _load_by_degree(folder, result.seconds)
         result.wrong, result.frozen = _wrong_entries(Run(folder, world))
     return result
+
+
+def after_ramp(report: Mapping[str, Any]) -> float:
+    good, answerable = (sum(report["per_second"][n][RAMP_S:]) for n in ("good", "answerable"))
+    return float(good / answerable)
 
 
 def _shares(per_second: Mapping[str, list[int]], step_s: int) -> list[int]:

@@ -20,23 +20,35 @@ def _ramp(world: World, rng: Generator) -> World:
     return replace(world, questions=questions[rng.random(len(questions)) * RAMP_S < questions.at_s])
 
 
-def _boxes_lost(world: World, rng: Generator) -> World:
-    """At the end of the ramp most boxes die, and stay dead."""
+def _lose_boxes(world: World, rng: Generator) -> World:
+    """At `RAMP_S` most boxes die, and stay dead."""
     boxes = [device.name for device in world.devices if device.kind == "fog"]
     dead = rng.choice(boxes, round(LOST_SHARE * len(boxes)), replace=False).tolist()
-    return replace(_ramp(world, rng), events=[Event(RAMP_S, "kill", tuple(dead))])
+    events = [*world.events, Event(RAMP_S, "kill", tuple(dead))]
+    return replace(world, events=sorted(events, key=lambda event: event.at_s))
 
 
-SHAPES: Final[dict[str, Callable[[World, Generator], World]]] = {
-    "ramp": _ramp,
-    "boxes-lost": _boxes_lost,
-    "centre-lost": _boxes_lost,  # `bench.spread` kills a design's centre with them
+def _ramp_and_lose(world: World, rng: Generator) -> World:
+    return _ramp(_lose_boxes(world, rng), rng)
+
+
+SHAPES: Final[dict[str, tuple[str, Callable[[World, Generator], World]]]] = {
+    "ramp": ("rush-hour", _ramp),
+    "boxes-lost": ("rush-hour", _ramp_and_lose),
+    "centre-lost": ("rush-hour", _ramp_and_lose),  # `bench.spread` kills a design's centre too
+    "asleep-lost": ("asleep", _lose_boxes),
 }
+"""Each alters one of the lab's scenarios."""
+RAMPS: Final = "ramp", "boxes-lost", "centre-lost"
+"""These are scored from `RAMP_S` on."""
+
+
+def base_of(scenario: str) -> str:
+    return SHAPES[scenario][0] if scenario in SHAPES else scenario
 
 
 def make_world(scenario: str, rate: int, seconds: int, args: Namespace) -> World:
-    shape = SHAPES.get(scenario)
-    base = "rush-hour" if shape else scenario
+    base, shape = SHAPES.get(scenario, (scenario, None))
     world = generate(base, args.devices, rate, seconds, args.seed, fog=args.fog)
     if shape:
         world = shape(world, default_rng(args.seed))

@@ -5,13 +5,10 @@ from statistics import mean
 
 import pytest
 
-from bench.rivals.central import messages as m
-from bench.rivals.central.directory import PATIENCE_S, Directory
+from bench.rivals.deposits import Deposit, DepositTable
 from bench.rivals.designs import Machines, missing
-from bench.rivals.offers import Confidences
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.sim.story import GivenModel
-from hivewise.links.agenda import Agenda
 from hivewise.model.context import SLOT_BITS
 from hivewise.routing.interface import Answer
 
@@ -19,48 +16,25 @@ ROAD = 7 << SLOT_BITS
 needs_nats = pytest.mark.skipif(bool(missing("nats")), reason=f"needs {missing('nats')}")
 
 
-def answer_of(name):
+def deposit(name, confidence):
     model = GivenModel()
-    model.publish({ROAD: 0.8})
-    return Answer(name, 1, model.estimates[ROAD])
+    model.publish({ROAD: confidence})
+    return Deposit(7, 0, name, Answer(name, 1, model.estimates[ROAD]))
 
 
-def question(query_id, name):
-    return m.Question(query_id, name, "phone", 7, 0, 8, None)
-
-
-@pytest.fixture
-def city():
-    agenda, sent = Agenda(1.0), []
-    directory = Directory(agenda, lambda name, message: sent.append((name, message)), 1.0)
-    for name, value in ("second", 700), ("best", 800):
-        directory.receive(m.Offers(0, name, "phone", Confidences.of([(ROAD, value)])))
-    directory.receive(question(1, "a"))
-    return directory, agenda, sent
-
-
-def test_one_request_serves_all_who_ask_within_the_lease_and_nobody_after(city):
-    directory, agenda, sent = city
-    directory.receive(question(2, "b"))
-    directory.receive(m.Opinion(1, "best", "phone", answer_of("best"), False))
-    agenda.run(1.9)
-    directory.receive(question(3, "c"))
-    agenda.run(2.0)
-    directory.receive(question(4, "d"))
-    assert [name for name, _ in sent] == ["best", "a", "b", "c", "best"]
-    assert {reply.answer.node for _, reply in sent[1:4]} == {"best"}
-
-
-@pytest.mark.parametrize("trouble", ["busy", "gone", "slow"])
-def test_the_runner_up_stands_in(city, trouble):
-    directory, agenda, sent = city
-    if trouble == "busy":
-        directory.receive(m.Opinion(1, "best", "phone", None, True))
-    elif trouble == "gone":
-        directory.nobody_there(1, "best")
-    else:
-        agenda.run(1 + PATIENCE_S)
-    assert [name for name, _ in sent] == ["best", "second"]
+@pytest.mark.parametrize(
+    ("change", "best"),
+    [
+        (deposit("third", 0.6), "best"),
+        (deposit("third", 0.9), "third"),
+        (deposit("best", 0.5), "second"),
+        (Deposit(7, 0, "best", None), "second"),
+    ],
+)
+def test_the_surest_answer_that_stands_is_given(change, best):
+    table = DepositTable()
+    table.update([deposit("best", 0.8), deposit("second", 0.7), change])
+    assert table.best[ROAD].node == best
 
 
 @needs_nats

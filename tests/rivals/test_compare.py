@@ -92,7 +92,7 @@ def test_designs_take_turns_over_two_machines(tmp_path):
         pytest.skip(f"needs {needed}")
     command = [sys.executable, "-m", "bench.spread", "--hosts", "127.0.0.1,127.0.0.1"]
     command += ["--devices", "12", "--fog", "5", "--seconds", "13", "--prepare-s", "3"]
-    command += ["--settle-s", "10", "nats-unbounded:ramp:50", "nats:centre-lost:50"]
+    command += ["--settle-s", "10", "nats:ramp:50", "nats:centre-lost:50"]
     with reserve_ports(20) as ports:
         machines = [
             subprocess.Popen(

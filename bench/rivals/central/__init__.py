@@ -1,4 +1,4 @@
-"""Request and reply through a NATS server, beside which a directory knows every offer.
+"""Request and reply through a NATS server, beside which a directory holds every device's answers.
 
-asker -> NATS -> the directory -> NATS -> the expert, and back
+asker -> NATS -> the directory, and back
 """

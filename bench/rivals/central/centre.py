@@ -25,10 +25,11 @@ from bench.rivals.base import Machines
 from bench.rivals.central import messages as m
 from bench.rivals.central.connection import Connect
 from bench.rivals.central.device import Device
-from bench.rivals.central.directory import Directory
+from bench.rivals.deposits import DepositTable
 from hivewise.lab.citylinks import LOST, delay_s
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
+from hivewise.model.context import context_of
 from hivewise.node.runtime import loop
 from hivewise.routing.interface import Kind, RouterFactory
 
@@ -52,29 +53,21 @@ def tcp_delay_s(kind: Kind) -> float:
 
 
 class _Shard:
-    def __init__(self, connect: Connect, address: Address, number: int, lease_s: float) -> None:
-        self._subject = m.shard_subject(number)
+    def __init__(self, connect: Connect, address: Address, number: int) -> None:
         self._agenda = Agenda(time.time())
-        self._directory = Directory(self._agenda, self._send, lease_s)
-        self._devices: dict[str, tuple[Kind, str]] = {}
-        self._connection = connect(address, [self._subject, f"{self._subject}.>"], self._receive)
+        self._table = DepositTable()
+        self._connection = connect(address, [m.shard_subject(number)], self._receive)
 
     def _receive(self, subject: str, reply_to: str, body: bytes) -> None:
-        if not body:  # nobody listens in the expert's inbox
-            *_, name, query_id = subject.split(".")
-            self._directory.nobody_there(int(query_id), bytes.fromhex(name).decode())
-            return
         message = m.decode_upward(body)
-        if message.name not in self._devices:
-            self._devices[message.name] = message.kind, m.inbox(message.name)
         due = time.time() + tcp_delay_s(message.kind)
-        self._agenda.at(due, partial(self._directory.receive, message))
-
-    def _send(self, name: str, message: m.Message) -> None:
-        kind, inbox = self._devices[name]
-        reply_to = f"{self._subject}.{inbox}.{message.id}" if isinstance(message, m.Consult) else ""
-        publish = partial(self._connection.publish, inbox, m.encode(message), reply_to)
-        self._agenda.at(self._agenda.now + tcp_delay_s(kind), publish)
+        if isinstance(message, m.Deposits):
+            self._agenda.at(due, partial(self._table.update, message.deposits))
+            return
+        best = self._table.best
+        replies = [(q.id, best.get(context_of(q.segment, q.slot))) for q in message.questions]
+        publish = partial(self._connection.publish, reply_to, m.encode(replies))
+        self._agenda.at(due + tcp_delay_s(message.kind), publish)
 
     async def serve(self, ready: Event) -> None:
         while not self._connection.open:
@@ -86,11 +79,9 @@ class _Shard:
             self._connection.flush()
 
 
-def _run_shard(
-    connect: Connect, address: Address, number: int, lease_s: float, ready: Event
-) -> None:
+def _run_shard(connect: Connect, address: Address, number: int, ready: Event) -> None:
     async def serve() -> None:
-        await _Shard(connect, address, number, lease_s).serve(ready)
+        await _Shard(connect, address, number).serve(ready)
 
     _die_with_parent()
     os.setsid()  # scheduled apart from the crowd of phones, as fog boxes are
@@ -125,7 +116,7 @@ def _start_server(addresses: list[Address], own: int) -> subprocess.Popen[bytes]
 
 @contextmanager
 def centre(
-    connect: Connect, machines: Machines, servers: int, shards: int, lease_s: float = 1.0
+    connect: Connect, machines: Machines, servers: int, shards: int
 ) -> Iterator[tuple[RouterFactory, list[int]]]:
     """Runs this machine's share. Yields the router for every device, and the process ids."""
     hosts, own, first_port = machines
@@ -140,9 +131,7 @@ def centre(
         _wait_for_server(address)
         readies = {number: spawn.Event() for number in range(own, shards, len(hosts))}
         for number, ready in readies.items():
-            shard = spawn.Process(
-                target=_run_shard, args=(connect, address, number, lease_s, ready)
-            )
+            shard = spawn.Process(target=_run_shard, args=(connect, address, number, ready))
             shard.start()
             stack.callback(shard.join)
             stack.callback(shard.kill)

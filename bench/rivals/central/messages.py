@@ -5,53 +5,28 @@ from zlib import crc32
 
 import msgspec
 
-from bench.rivals.offers import Confidences
-from hivewise.routing.interface import Answer, Kind, Reason
+from bench.rivals.depositor import Question
+from bench.rivals.deposits import Deposit
+from hivewise.routing.interface import Answer, Kind
 
 
-class Message(msgspec.Struct, array_like=True, gc=False):
-    id: int
-
-
-class Upward(Message):
+class Upward(msgspec.Struct, array_like=True, gc=False):
     """From a device. Its kind lets the directory add the delay of its link."""
 
-    name: str
     kind: Kind
 
 
-class Offers(Upward, tag=1):
-    offers: Confidences
+class Deposits(Upward, tag=1):
+    deposits: list[Deposit]
 
 
-class Question(Upward, tag=2):
-    segment: int
-    slot: int
-    hop_limit: int
-    own: Answer | None
-    """The asker's own answer, since a query may not come back to it."""
-
-
-class Opinion(Upward, tag=3):
-    answer: Answer | None
-    busy: bool
-
-
-class Consult(Message, tag=4):
-    segment: int
-    slot: int
-
-
-class Reply(Message, tag=5):
-    answer: Answer | None
-    reason: Reason | None
-    age_ms: int
-    reached: list[str]
+class Questions(Upward, tag=2):
+    questions: list[Question]
 
 
 encode: Final = msgspec.msgpack.Encoder().encode
-decode_upward: Final = msgspec.msgpack.Decoder(Offers | Question | Opinion).decode
-decode_downward: Final = msgspec.msgpack.Decoder(Consult | Reply).decode
+decode_upward: Final = msgspec.msgpack.Decoder(Deposits | Questions).decode
+decode_replies: Final = msgspec.msgpack.Decoder(list[tuple[int, Answer | None]]).decode
 
 
 def shard_of(segment: int, shards: int) -> int:
