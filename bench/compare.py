@@ -3,6 +3,7 @@
     python -m bench.compare                        the main designs, in every scenario
     python -m bench.compare --designs hivewise     replaces only that design's stored results
     python -m bench.compare --scenarios rush-hour --rates 30000 40000
+    python -m bench.compare --scenarios boxes-lost asleep-lost --rates 2000 --seconds 20
     python -m bench.compare --sweep nats           its highest rate, in under ten minutes
     python -m bench.compare --show                 the stored results, with no new run
 
@@ -56,6 +57,7 @@ LADDER: Final = (2500, 5000, 7500, 10_000, PEAK, 30_000, 40_000, 50_000, 60_000,
 RUNG_S: Final = 30
 SWEEP_RUNG_S: Final = 20
 SWEEP_S: Final = 570
+WORLDS: Final = [name for name in (*SCENARIOS, *SHAPES) if name != "centre-lost"]
 SEED: Final = 7001
 """The rivals' settings were chosen on seed 1."""
 
@@ -102,8 +104,8 @@ def measure(
             _simulate(world_dir, run, options, args.seed, args.simulate)
         else:
             replay(world_dir, run, options, meter.watch)
-    # A rival has no voucher to name, which must not read as a late or missing reply.
-    excused = () if design.startswith("hivewise") else ("unvouched",)
+    # A rival names no voucher and states no lease, which must not read as a bad reply.
+    excused = () if design.startswith("hivewise") else ("unvouched", "too_old", "hidden_ask")
     result = score(run, world, labels, rate == PEAK, excused)
     result.cores = round(result.cores + meter.beside, 1)
     result.other_cores = round(max(meter.machine - result.cores, 0.0), 1)
@@ -214,7 +216,7 @@ def main() -> None:
     designs = ["hivewise", "textbook", "kademlia", "nats"]
     scenarios = ["rush-hour", "weak-hubs", "storm", "stadium"]
     parser.add_argument("--designs", nargs="+", choices=DESIGNS, default=designs)
-    parser.add_argument("--scenarios", nargs="+", choices=[*SCENARIOS, *SHAPES], default=scenarios)
+    parser.add_argument("--scenarios", nargs="+", choices=WORLDS, default=scenarios)
     parser.add_argument("--rates", nargs="+", type=int, help="run these, or sweep among them")
     parser.add_argument(
         "--sweep",
