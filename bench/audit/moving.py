@@ -14,7 +14,7 @@ BETWEEN_S = 30
 
 
 async def upgrade(network: Network) -> None:
-    """The releases do not link, so the record has a cut between them. The first seed moves last."""
+    """The releases do not link, so the record has a cut between them. One seed moves last."""
 
     async def start(device: Device) -> None:
         from_s = time.monotonic()
@@ -31,11 +31,11 @@ async def upgrade(network: Network) -> None:
     await network.ca("publish")
     for box in network.boxes:
         shutil.copy(network.authority / "revoked.pem", box.config.parent / "credentials")
-    last = len(network.boxes) // 4
+    last = network.boxes[::4][: len(network.boxes) // 4]
     for awake, asleep in (
-        (network.boxes[last:], []),
+        ([box for box in network.boxes if box not in last], []),
         (network.askers[1:], network.phones),
-        (network.askers[:1] + network.boxes[:last], []),
+        (network.askers[:1] + last, []),
     ):
         async with network.locking(asleep):
             for phone in asleep:

@@ -348,6 +348,17 @@ def test_messages_may_tell_only_what_was_published(run):
     assert faults(run.check()) == expected
 
 
+@pytest.mark.parametrize("deposited", [False, True])
+def test_a_box_s_own_record_is_held_to_its_model_once_it_has_made_one_in_this_life(run, deposited):
+    run.offer("fog", 0.8)
+    node, post = run.node("fog", 1), passed_on(0, 400)
+    post.body.records[:] = [(replace(record, node="fog"), ms) for record, ms in post.body.records]
+    if deposited:
+        node.deposited(0, 1)
+    node.sent("b", post)
+    assert faults(run.check()).get("unpublished_confidence", 0) == deposited
+
+
 def test_only_a_later_wipe_excuses_a_lost_observation(run):
     run.observe("b", 1, at_s=1, kept=False)
     run.event(2, "wipe", "b")

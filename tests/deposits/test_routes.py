@@ -12,6 +12,7 @@ from hivewise.routing import messages as m
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.messages import Passed
 from tests.deposits.town import Town
+from tests.sim.town import any_seed
 
 ROUTE = [Town.context(road, hour) for road in range(16, 96) for hour in (8, 9)]
 
@@ -66,19 +67,22 @@ def test_each_leg_gets_the_reply_that_it_would_get_alone(asker, live):
     assert {one[0] for one in together} == {"ann", None, *town.all_boxes}
 
 
-def test_lost_packets_cost_few_legs():
-    town = town_with_route()
-    town.devices["cat"].conditions = Conditions(loss=0.05)
+@any_seed
+def test_lost_and_repeated_packets_cost_few_legs(seed):
+    town = town_with_route(seed=seed)
+    town.impair("cat", loss=0.05, duplication=0.3, reordering=0.3, straggle_s=0.05)
     legs = [leg for _ in range(5) for leg in ask(town)]
     assert said(legs)["ann", None] >= 0.99 * len(legs)
 
 
-def test_repeated_and_straggling_packets_give_each_leg_one_reply():
+@any_seed
+def test_repeated_and_straggling_packets_give_each_leg_one_reply(seed):
     """A packet may be held 200 ms each way, which no deadline of 400 ms can outwait."""
-    town = town_with_route()
+    town = town_with_route(seed=seed)
     town.devices["cat"].conditions = Conditions(loss=0.05, duplication=0.3, reordering=0.3)
     legs = [leg for _ in range(5) for leg in ask(town)]
     assert set(said(legs)) - {(None, "timeout")} == {("ann", None)}
+    assert said(legs)["ann", None] >= 0.9 * len(legs)
 
 
 def test_a_keeper_that_stalls_costs_only_its_own_legs_some_time():

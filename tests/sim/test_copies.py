@@ -307,3 +307,4 @@ def test_a_volunteer_whose_copies_are_often_lost_never_vouches_past_a_dispute(se
     # A lost packet may also hold a reply. A live asker then falls back on its own answer.
     own = [one for one in asked if one.node == one.path[0] and one.outcome.reason == "timeout"]
     assert {one.outcome.reason for one in asked if one not in own} == {"disputed"}
+    assert len(own) <= (0 if deposit_s else 0.05 * len(asked))
