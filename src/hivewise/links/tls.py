@@ -1,6 +1,6 @@
 """OpenSSL's TLS 1.3 handshake, one flight at a time, for the sake of its exported keys."""
 
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Final, NamedTuple, Self
 
 from cryptography import x509
@@ -9,6 +9,8 @@ from OpenSSL import SSL, crypto
 
 from hivewise.links.wire import MAX_PACKET
 from hivewise.pki.certs import Credentials, Identity
+from hivewise.pki.identity import CertificateError, common_name, parsing
+from hivewise.pki.warrants import Warrant, check_signature
 
 _LABEL: Final = b"EXPORTER-hivewise-link"
 _NO_CHECK_TIME: Final = 0x200000
@@ -61,7 +63,7 @@ def _trusting(roots: tuple[x509.Certificate, ...]) -> SSL.Context:
     context.set_options(SSL.OP_NO_TICKET)
     context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
     context.set_mode(SSL.MODE_RELEASE_BUFFERS | 0x8)  # SSL_MODE_NO_AUTO_CHAIN: peers have the root
-    context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+    context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT, partial(_verify, roots))
     context.set_verify_depth(0)
     store = context.get_cert_store()
     assert store is not None
@@ -69,6 +71,28 @@ def _trusting(roots: tuple[x509.Certificate, ...]) -> SSL.Context:
     for root in roots:
         store.add_cert(crypto.X509.from_cryptography(root))
     return context
+
+
+def _verify(
+    roots: tuple[x509.Certificate, ...], connection: SSL.Connection, certificate: crypto.X509,
+    error: int, depth: int, ok: int,
+) -> bool:  # fmt: skip
+    """OpenSSL knows only the authority, so it refuses what the enrolment service has signed."""
+    if ok or depth:
+        return bool(ok)
+    return _is_warranted(roots, crypto.dump_certificate(crypto.FILETYPE_ASN1, certificate))
+
+
+@lru_cache(maxsize=1)  # OpenSSL asks more than once
+def _is_warranted(roots: tuple[x509.Certificate, ...], der: bytes) -> bool:
+    try:
+        with parsing("the certificate"):
+            certificate = x509.load_der_x509_certificate(der)
+            by_name = {common_name(root.subject): root for root in roots}
+            check_signature(certificate, by_name[common_name(certificate.issuer)])
+            return Warrant.of(certificate) is not None
+    except CertificateError:
+        return False
 
 
 _shared: Final = lru_cache(maxsize=2)(_trusting)

@@ -14,6 +14,7 @@ from functools import lru_cache
 from pathlib import Path
 from typing import Final, Self
 
+import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
@@ -22,7 +23,8 @@ from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.pki.bulletin import Bulletin, Signer
-from hivewise.pki.disk import make_folder, sync_folder, write_new
+from hivewise.pki.delegation import DELEGATION_FILE, SERVICE_KEY_FILE, TOKEN_SECRET_FILE, Delegation
+from hivewise.pki.disk import make_folder, sync_folder, write_new, write_over
 from hivewise.pki.edition import EDITION_FILE
 from hivewise.pki.hublist import HubList
 from hivewise.pki.identity import (
@@ -54,6 +56,7 @@ from hivewise.pki.ledger import LEDGER_FILE, Ledger, create_ledger, open_ledger
 from hivewise.pki.roles import Role
 from hivewise.pki.seating import Seating
 from hivewise.pki.series import Series
+from hivewise.pki.warrants import Warrant, short_key
 
 AUTHORITY_DAYS: Final = 20 * 365
 DEVICE_DAYS: Final = 365
@@ -188,7 +191,7 @@ class Authority:
         A fog box joins the list of hubs, which `revocations()` then holds. Boxes that may fail
         together should have the same `sector`, so that each zone's keepers lie in different ones.
         """
-        asked, key = _read_request(request)
+        asked, key = read_request(request)
         name = check_name(asked if name is None else name)
         with self._open() as ledger:
             certificate = self._issue(ledger, name, key, days, role)
@@ -270,6 +273,45 @@ class Authority:
                     else:
                         _revoke_in_both(ledger, heir, names, found, keep_seat)
         return self.revocations()
+
+    def delegate(self, folder: Path, *, replace: bool = False) -> None:
+        """Make the folder that each copy of the enrolment service starts from. With `replace`, the
+        earlier service's key is revoked, and so is every certificate that it signed."""
+        refuse_existing(folder, SERVICE_KEY_FILE, TOKEN_SECRET_FILE, SIGNING_KEY_FILE)
+        with self._open() as ledger:
+            ledger.refuse_if_restored("delegate")
+            if ledger.service_key and not replace:
+                raise CertificateError(
+                    "this authority has a service already; copy its folder to run another copy. "
+                    "If its key has leaked, give --replace, which revokes all that it signed"
+                )
+            make_folder(folder)
+            write_new(folder / SERVICE_KEY_FILE, key := new_key(), secret=True)
+            write_new(folder / TOKEN_SECRET_FILE, secrets.token_hex(32).encode(), secret=True)
+            ledger.service_key = short_key(load_key(key).public_key())
+        self.write_delegation()
+        for file in (DELEGATION_FILE, EDITION_FILE):
+            with suppress(FileNotFoundError):
+                write_over(folder / file, (self.folder / file).read_bytes())
+
+    def write_delegation(self) -> bool:
+        """Bring the file for the enrolment service up to date. False if there is no service."""
+        with self._open() as ledger:
+            if not (key := ledger.service_key):
+                return False
+        with self._open() as ledger:  # by now `revoked.pem` is written, even after a crash
+            ledger.refuse_if_restored("write the enrolment service's file")
+            listed = HubList(ledger.hubs).seat_of
+            hubs: dict[str, Warrant | None] = dict.fromkeys(listed)
+            for name, hub in ledger.hub_keys().items():
+                renews = hub and (name in listed or hub.role == "relay")
+                hubs[name] = Warrant.grant(self._key, key, hub) if renews else None
+            delegation = Delegation(
+                ledger.next_delegation(), self.certificate, self.revocations(),
+                self.revocations("phone"), Warrant.grant(self._key, key, None), hubs,
+            )  # fmt: skip
+            write_over(self.folder / DELEGATION_FILE, msgspec.msgpack.encode(delegation))
+        return True
 
     def forget_earlier_lists(self) -> None:
         """For when every phone has been online since the list of hubs last changed."""
@@ -548,7 +590,7 @@ def _revoke_in_both(
     ledger.carry(heir)
 
 
-def _read_request(pem: bytes) -> tuple[str, ec.EllipticCurvePublicKey]:
+def read_request(pem: bytes) -> tuple[str, ec.EllipticCurvePublicKey]:
     with parsing("the signing request"):
         request = x509.load_pem_x509_csr(pem)
         key = check_public_key(request.public_key())
@@ -560,7 +602,7 @@ def _read_request(pem: bytes) -> tuple[str, ec.EllipticCurvePublicKey]:
 
 def _read_key(pem: bytes) -> tuple[str, ec.EllipticCurvePublicKey]:
     if b"CERTIFICATE REQUEST" in pem:
-        return _read_request(pem)
+        return read_request(pem)
     with parsing("the request or certificate"):
         certificate = x509.load_pem_x509_certificate(pem)
         return common_name(certificate.subject), check_public_key(certificate.public_key())

@@ -30,6 +30,7 @@ from hivewise.pki.identity import (
     subject_of,
 )
 from hivewise.pki.statements import is_signed_by, sign, unpack
+from hivewise.pki.warrants import Warrant
 
 LIST_ENTRIES: Final = 20
 """So that a revocation list fits one packet, and one more entry costs each node little."""
@@ -65,6 +66,8 @@ class RevocationList(NamedTuple):
     serials: tuple[int, ...]
     """Of certificates, or the marks of keys and names."""
     summary: Summary
+    warrant: Warrant | None = None
+    """If it has one, the enrolment service signed it, and it holds only for phones."""
 
     @classmethod
     def parse(cls, der: bytes) -> Self:
@@ -81,13 +84,16 @@ class RevocationList(NamedTuple):
                     summary = msgspec.msgpack.decode(each.value.public_bytes(), type=Summary)
             issuer, until = common_name(listed.issuer), listed.next_update_utc.timestamp()
             serials = tuple(entry.serial_number for entry in listed)
-            return cls(der, issuer, _OF_HUBS in parts, not parts, until, serials, summary)
+            if (warrant := Warrant.of(listed)) and parts != [_OF_PHONES]:
+                raise ValueError("the enrolment service may retire only phones")
+            return cls(der, issuer, _OF_HUBS in parts, not parts, until, serials, summary, warrant)
 
     def verify(self, authorities: Roots) -> None:
         root = authorities.get(self.issuer)
         with parsing("the revocation list"):
             listed = x509.load_der_x509_crl(self.der)
-            signed = root and listed.is_signature_valid(check_public_key(root.public_key()))
+            key = root and (self.warrant.check(root, None) if self.warrant else root.public_key())
+            signed = key and listed.is_signature_valid(check_public_key(key))
         if not signed:
             raise CertificateError(
                 f"the revocation list from {self.issuer} is not signed by a trusted authority"
@@ -151,10 +157,13 @@ def unpack_hubs(signed: bytes) -> Contents:
 
 
 class Signer:
-    """The authority's side."""
+    """The authority's side. With a `warrant` it is the enrolment service's, which can sign only a
+    `series` of phones."""
 
-    def __init__(self, key: ec.EllipticCurvePrivateKey, authority: Identity) -> None:
-        self._key, self.authority = key, authority
+    def __init__(
+        self, key: ec.EllipticCurvePrivateKey, authority: Identity, warrant: Warrant | None = None
+    ) -> None:
+        self._key, self.authority, self._warrant = key, authority, warrant
 
     def hubs(self, contents: Contents) -> bytes:
         return sign(self._key, _PURPOSE, contents)
@@ -215,6 +224,8 @@ class Signer:
                 for serial, at in entries
             ],
         )
+        if self._warrant:
+            builder = builder.add_extension(self._warrant.extension(), critical=False)
         signed = builder.add_extension(about, critical).sign(self._key, hashes.SHA256())
         return signed.public_bytes(serialization.Encoding.DER)
 

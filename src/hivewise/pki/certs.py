@@ -32,6 +32,7 @@ from hivewise.pki.identity import (
     parsing,
     read_identities,
 )
+from hivewise.pki.warrants import Warrant, check_signature
 
 __all__ = [
     "CERTIFICATE_FILE",
@@ -106,7 +107,7 @@ class Credentials:
         if len(own.public_bytes(serialization.Encoding.DER)) > MAX_CERTIFICATE_BYTES:
             raise CertificateError(f"the certificate is over {MAX_CERTIFICATE_BYTES} bytes")
         try:
-            own.verify_directly_issued_by(authorities[identity.issuer])
+            check_signature(own, authorities[identity.issuer])
         except (KeyError, ValueError, UnsupportedAlgorithm, InvalidSignature) as error:
             raise CertificateError(
                 f"the certificate of {identity.name} is not signed by a trusted authority: "
@@ -161,7 +162,10 @@ class Credentials:
                 return f"{subject} expired {date_text(expires_at)}; renew it"
             case Fault.REVOKED:
                 return f"{subject} is revoked; enrol the device again with a new key"
-        if expires_at - unix_s < RENEW_WITHIN_S:
+        warrant = Warrant.of(self.certificate)
+        if warrant and expires_at - unix_s < warrant.life_s / 3:
+            return f"{subject} expires {date_text(expires_at)}; the service has not renewed it"
+        if not warrant and expires_at - unix_s < RENEW_WITHIN_S:
             return f"{subject} expires {date_text(expires_at)}; renew it"
         return None
 

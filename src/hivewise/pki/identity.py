@@ -34,6 +34,8 @@ _NAME: Final = re.compile(r"[^\s\x00-\x1f\ud800-\udfff]+")
 _TIMES: Final = 10**10
 _NAMES: Final = 10**30
 """A dated mark is a 1, 30 digits for the name and 10 for the time. No other mark is as long."""
+SERVICE_SERIAL_BITS: Final = 64
+"""A service's serial number is its mark, of 48 bits, and so many more. The authority's have 159."""
 _UNREADABLE: Final = (
     *(ValueError, TypeError, KeyError, UnsupportedAlgorithm),
     *(x509.InvalidVersion, x509.DuplicateExtension, x509.UnsupportedGeneralNameType),
@@ -86,8 +88,18 @@ class Identity(NamedTuple):
         )
 
     @property
-    def marks(self) -> tuple[int, int, int, int]:
+    def service(self) -> int:
+        """The mark of the enrolment service that signed it, or 0 if the authority did."""
+        mark = self.serial >> SERVICE_SERIAL_BITS
+        return 0 if mark >> 48 else mark
+
+    @property
+    def marks(self) -> tuple[int, ...]:
         """What to look for in `Listed`, to see whether it is shut out."""
+        return (*self.own_marks, self.service) if self.service else self.own_marks
+
+    @property
+    def own_marks(self) -> tuple[int, int, int, int]:
         dated = dated_mark(self.name, self.valid_from)
         return self.serial, key_mark(self.alias_key), name_mark(self.name), dated
 
@@ -129,6 +141,11 @@ def dated_mark(name: str, valid_from: float = _TIMES - 1) -> int:
 
 def date_in(mark: int) -> int:
     return mark % _TIMES
+
+
+def name_in(mark: int) -> int:
+    """A short number that a name's mark shares with all its dated marks."""
+    return (mark // _TIMES if mark >= _NAMES * _TIMES else mark) % 10**18
 
 
 class Listed:

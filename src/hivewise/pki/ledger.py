@@ -34,6 +34,7 @@ from hivewise.pki.identity import (
 )
 from hivewise.pki.roles import ROLES, Role
 from hivewise.pki.stamps import birth_of, looks_original, new_stamp, remove_stamp, stamp_of
+from hivewise.pki.warrants import service_mark
 
 LEDGER_FILE: Final = "issued.db"
 
@@ -222,7 +223,7 @@ class Ledger:
     def may_have_been_revoked(self, name: str) -> bool:
         """Since the backup, and so long ago that the hubs have forgotten it."""
         forgotten = self._get("forgotten_until")
-        lasts = [_listed_until(each) for each in self._in_force(name)] if forgotten else []
+        lasts = [listed_until(each) for each in self._in_force(name)] if forgotten else []
         return bool(lasts) and max(lasts) <= forgotten
 
     def record(self, device: Identity, public_key: bytes, pem: bytes) -> None:
@@ -234,20 +235,21 @@ class Ledger:
     def revoke_name(self, name: str, *, ban: bool) -> None:
         if ban:
             self._add_mark(name_mark(name), True, self._signer.authority.expires_at, self.now)
-        elif not self.knows(name):
+        elif not self.knows(name) and not self.service_key:
             raise CertificateError(
                 f"no device was enrolled as {name!r}. If the ledger has lost it, give its "
                 "request or certificate with --key, or shut out the name itself with --ban"
             )
-        elif not self.whole:
+        elif not self.whole or self.service_key:
             self.revoke_unknown_keys(name)
         self._revoke(name, self.now)
 
     def revoke_unknown_keys(self, name: str) -> None:
-        """The name may have got a key since the backup, so all that it has had until now goes."""
+        """The name may have got a key since the backup, or from the enrolment service. So all that
+        it has had until now goes."""
         starts = max(self.now - BACKDATE_S, self.revoked_until(name) + 1)
         of_hubs = (
-            not self.has_key(name)
+            (not self.has_key(name) and not (self.whole and self.service_key))
             or self.role_of(name) != "phone"
             or name in HubList(self.hubs).seat_of
         )
@@ -322,10 +324,11 @@ class Ledger:
     def _list(self, certificates: list[Identity], at: float) -> None:
         """The key is listed too, since a restored ledger may sign it again, or once have."""
         for each in certificates:
-            self._add_mark(each.serial, each.role != "phone", _listed_until(each), at)
+            self._add_mark(each.serial, each.role != "phone", listed_until(each), at)
         if certificates:
-            until = max(map(_listed_until, certificates))
-            until = until if self.whole else self._signer.authority.expires_at
+            until = max(map(listed_until, certificates))
+            if self.service_key or not self.whole:  # it may have later certificates than these
+                until = self._signer.authority.expires_at
             of_hubs = any(each.role != "phone" for each in certificates)
             of_hubs = of_hubs or self._may_have_a_higher_role(certificates[0].name)
             self._add_mark(key_mark(certificates[0].alias_key), of_hubs, until, at)
@@ -430,6 +433,31 @@ class Ledger:
     def may_lack_an_edition(self, may: bool) -> None:
         self._set(may_lack_an_edition=may)
 
+    # The enrolment service
+
+    @property
+    def service_key(self) -> bytes:
+        """Its public key, if there is one."""
+        return self._get("service_key") or b""
+
+    @service_key.setter
+    def service_key(self, key: bytes) -> None:
+        """Any earlier one is revoked, and with it all that it signed."""
+        if old := self.service_key:
+            self._add_mark(service_mark(old), True, self._signer.authority.expires_at, self.now)
+            self.sign_anew()
+        self._set(service_key=key)
+
+    def hub_keys(self) -> dict[str, Identity | None]:
+        """The last certificate of each box and relay, or None if that is revoked."""
+        query = "SELECT name, certificate, revoked_at FROM issued WHERE role IN ('fog', 'relay')"
+        rows = self._db.execute(f"{query} ORDER BY rowid")
+        return {name: None if at else read_identities(pem)[0] for name, pem, at in rows}
+
+    def next_delegation(self) -> int:
+        self._set(delegation=(number := max((self._get("delegation") or 0) + 1, int(self.now))))
+        return number
+
     # Restores
 
     def refuse_if_restored(self, action: str) -> None:
@@ -502,7 +530,7 @@ class Ledger:
         self._db.executemany("INSERT OR REPLACE INTO state VALUES (?, ?)", values.items())
 
 
-def _listed_until(device: Identity) -> float:
+def listed_until(device: Identity) -> float:
     """A day past its expiry, for slow clocks, and rounded up so that there are few series."""
     days = int(device.expires_at - device.valid_from) // DAY_S
     step_s = DAY_S << max(days.bit_length() - 4, 0)  # 32 days for a certificate of a year

@@ -6,6 +6,9 @@ checksum for each series say what a node has (journal/revocation.md).
 
 No one clock can undo a revocation. A node forgets a series only when its own clock and the
 authority's both say that it is over, and admits nobody while its clock says that one is not.
+
+The enrolment service's lists *retire* phones' keys. They form series of their own, and never count
+against a box or a relay.
 """
 
 import zlib
@@ -29,10 +32,15 @@ from hivewise.pki.identity import (
     Identity,
     Listed,
     date_text,
+    key_mark,
 )
+from hivewise.pki.warrants import service_mark
 
 _TELLINGS: Final = 3
 """In each run, a phone that was enrolled again tells so many hubs that its old key is revoked."""
+_OUT_OF_ORDER: Final = 64
+"""The service's copies retire keys in no common order. Two hubs that differ swap only so many of
+the newest, since each also reads them all from the service."""
 _SERIES: Final = Struct("!III")
 """In a digest: a series' id, how many serial numbers it has, and their checksum."""
 
@@ -40,7 +48,9 @@ _SERIES: Final = Struct("!III")
 class _Series:
     def __init__(self, first: RevocationList) -> None:
         self.issuer, self.of_hubs, self.until = first.issuer, first.of_hubs, first.until
-        self.id = zlib.crc32(f"{self.issuer} {self.of_hubs} {self.until}".encode())
+        self.service = _service(first)
+        name = f"{self.issuer} {self.of_hubs} {self.until}"
+        self.id = zlib.crc32(name.encode(), self.service & 0xFFFF_FFFF)
         self.lists: dict[int, bytes] = {}
         """A signed list that holds each serial number, in the order in which they came."""
         self.listed = Listed(self.lists)
@@ -58,7 +68,9 @@ class _Series:
             return []
         newer = list(islice(reversed(self.lists), len(self.lists) - count))
         same_start = self.checksum ^ _checksum(newer) == checksum
-        serials = reversed(newer) if same_start else self.lists
+        serials: Iterable[int] = reversed(newer) if same_start else self.lists
+        if self.service and not same_start:
+            serials = islice(reversed(self.lists), len(newer) + _OUT_OF_ORDER)
         return list(dict.fromkeys(self.lists[serial] for serial in serials))
 
 
@@ -67,7 +79,7 @@ def _checksum(serials: Iterable[int]) -> int:
 
 
 class KnownRevocations:
-    """Implements `wire.Revocations`. `serial in it` says whether a certificate is revoked."""
+    """Implements `wire.Revocations`. `serial in it` says whether the authority revoked it."""
 
     def __init__(
         self, credentials: Credentials, clock: Callable[[], float], saved: bytes = b""
@@ -77,7 +89,7 @@ class KnownRevocations:
         """For the wire, which ends the sessions before `on_change` is called."""
         self.on_unsaved: Callable[[], None] = lambda: None
         self._clock, self._tellings = clock, _TELLINGS
-        self._series: dict[tuple[str, bool, float], _Series] = {}
+        self._series: dict[tuple[str, bool, float, int], _Series] = {}
         self._closing: dict[str, RevocationList] = {}
         """For each authority whose whole file this node has seen, the list that ended it."""
         self._credentials = credentials
@@ -89,7 +101,20 @@ class KnownRevocations:
         self.prune()
 
     def __contains__(self, serial: object) -> bool:
-        return any(serial in series.listed for series in self._series.values())
+        return any(serial in each.listed for each in self._series.values() if not each.service)
+
+    def against(self, identity: Identity) -> set[int]:
+        """The marks of this certificate that are revoked or retired."""
+        series = self._binding(identity)
+        marks = identity.marks if series else ()
+        return {mark for mark in marks if any(mark in each.listed for each in series)}
+
+    def _binding(self, identity: Identity) -> list[_Series]:
+        is_phone = identity.role == "phone"
+        return [each for each in self._series.values() if is_phone or not each.service]
+
+    def spares_boxes(self, mark: int) -> bool:
+        return mark not in self
 
     def __len__(self) -> int:
         return sum(len(series.lists) for series in self._series.values())
@@ -99,12 +124,15 @@ class KnownRevocations:
         closing = self._closing.get(identity.issuer)
         if closing is None and self._credentials.lists:
             return Fault.UNTRUSTED  # any of that authority's devices may be revoked
-        fault = self._credentials.fault(identity, self._clock(), self)
+        is_hubs_name = identity.name in self._credentials.hubs.seat_of
+        if identity.service and identity.role == "phone" and is_hubs_name:
+            return Fault.UNTRUSTED  # its link would replace the hub's
+        fault = self._credentials.fault(identity, self._clock(), self.against(identity))
         return fault or (Fault.NOT_YET_VALID if closing and self._is_early(closing) else None)
 
     def warnings(self) -> list[str]:
         """What the operator should know about this node's own credentials."""
-        own = self._credentials.warning(self._clock(), self)
+        own = self._credentials.warning(self._clock(), self.against(self._credentials.identity))
         found = [own] if own else []
         for issuer in self._credentials.authorities if self._credentials.lists else ():
             if (closing := self._closing.get(issuer)) is None:
@@ -125,7 +153,7 @@ class KnownRevocations:
         found = (
             series.lists[entry]
             for mark in identity.marks
-            for series in self._series.values()
+            for series in self._binding(identity)
             if (entry := series.listed.find(mark)) is not None
         )
         return min(found, key=len, default=b"")
@@ -152,10 +180,15 @@ class KnownRevocations:
         lists = self._credentials.lists
         if not all(each.summary.for_phones for each in lists if each.closing):
             return []
-        return [each.der for each in lists if not (each.of_hubs or each.closing)]
+        retired = [der for s in self._series.values() if s.service for der in s.lists.values()]
+        return [each.der for each in lists if not (each.of_hubs or each.closing)] + retired
 
     def marks(self) -> set[int]:
-        return {mark for series in self._series.values() for mark in series.lists}
+        marks = {mark for series in self._series.values() for mark in series.lists}
+        own = self._credentials.identity
+        if own.role != "phone" and self.spares_boxes(mark := key_mark(own.alias_key)):
+            marks.discard(mark)
+        return marks
 
     def accept(self, item: bytes) -> bool:
         signed = self._verified(item, closing_counts=False)
@@ -175,11 +208,12 @@ class KnownRevocations:
         self.on_unsaved()
 
     def prune(self) -> None:
-        """Forget series whose certificates have all expired, or whose authority is dropped."""
+        """Forget series whose certificates have all expired, or whose signer is dropped."""
         for key, series in list(self._series.items()):
             if (
                 self._is_over(series.issuer, series.until)
                 or series.issuer not in self._credentials.authorities
+                or (series.service and series.service in self)
             ):
                 del self._series[key]
                 self.on_unsaved()
@@ -219,6 +253,8 @@ class KnownRevocations:
         series = self._series.get(_key(signed))
         known = {} if series is None else series.lists
         news = any(each not in known for each in signed.serials)
+        if signed.warrant and _service(signed) in self:
+            return False
         return news and not self._is_over(signed.issuer, signed.until)
 
     def _verified(self, item: bytes, *, closing_counts: bool) -> RevocationList | None:
@@ -231,5 +267,9 @@ class KnownRevocations:
         return None
 
 
-def _key(signed: RevocationList) -> tuple[str, bool, float]:
-    return signed.issuer, signed.of_hubs, signed.until
+def _key(signed: RevocationList) -> tuple[str, bool, float, int]:
+    return signed.issuer, signed.of_hubs, signed.until, _service(signed)
+
+
+def _service(signed: RevocationList) -> int:
+    return service_mark(signed.warrant.key) if signed.warrant else 0

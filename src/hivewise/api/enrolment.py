@@ -1,0 +1,48 @@
+"""What a node and the enrolment service send each other, as JSON."""
+
+from typing import Final
+from zlib import crc32
+
+import msgspec
+
+PROOF: Final = b"hivewise visit\0"
+"""The purpose under which a device signs, to show that it has its key."""
+
+
+class Application(msgspec.Struct):
+    """`POST /v1/enrol`."""
+
+    token: str
+    request: bytes
+    """A signing request, in PEM."""
+
+
+class Visit(msgspec.Struct):
+    """`POST /v1/renew`: renews the certificate if that is due, and asks for news."""
+
+    certificate: bytes
+    proof: bytes
+    revoked: int = 0
+    """The `checksum` of the last `revoked.pem` that the service gave it."""
+    read_to: dict[str, int] = {}
+    """For each copy of the service, how far this hub has read its retired keys."""
+
+
+class News(msgspec.Struct, omit_defaults=True):
+    """The reply to both. A file is empty if the node has it already."""
+
+    seeds: tuple[str, ...]
+    edition: int
+    again_s: float
+    """When to come back."""
+    life_s: int
+    certificate: bytes = b""
+    authority: bytes = b""
+    revoked: bytes = b""
+    retired: list[bytes] = []
+    """Signed lists. A phone gets those of its own earlier keys, and tells the hubs."""
+    read_to: dict[str, int] = {}
+
+
+def checksum(revoked: bytes) -> int:
+    return crc32(revoked)

@@ -1,0 +1,104 @@
+"""One copy's record of the phones that the service has signed, and of their retired keys.
+
+A row's id is the time at which it was last written. So a reader asks for all after the last id that
+it saw, and that still works after the file is restored from a backup.
+"""
+
+import secrets
+import sqlite3
+import time
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from hivewise.pki.identity import name_in, name_mark
+
+REGISTER_FILE: Final = "enrolled.db"
+PAGE: Final = 200
+_SCHEMA: Final = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+CREATE TABLE IF NOT EXISTS phones (
+    id INTEGER PRIMARY KEY, name_id INTEGER, name TEXT, key BLOB UNIQUE, enrolled_at REAL,
+    certificate BLOB
+);
+CREATE INDEX IF NOT EXISTS by_name ON phones (name_id);
+CREATE TABLE IF NOT EXISTS retired (
+    id INTEGER PRIMARY KEY, key BLOB UNIQUE, until REAL, list BLOB
+);
+CREATE TABLE IF NOT EXISTS copies (id TEXT PRIMARY KEY, read_to INTEGER);
+CREATE TABLE IF NOT EXISTS own (one INTEGER PRIMARY KEY, id TEXT);
+"""
+_PHONES: Final = "SELECT name, key, enrolled_at, certificate, id FROM phones"
+
+
+class Phone(NamedTuple):
+    name: str
+    key: bytes
+    """Its `alias_key`."""
+    enrolled_at: float
+    certificate: bytes
+    """The latest."""
+    id: int = 0
+
+
+class Register:
+    """Nothing that is written lasts until `commit`. Several processes may share one."""
+
+    def __init__(self, folder: Path) -> None:
+        self._db = db = sqlite3.connect(folder / REGISTER_FILE, timeout=30)
+        db.executescript(_SCHEMA)
+        with db:
+            db.execute("INSERT OR IGNORE INTO own VALUES (1, ?)", (secrets.token_hex(8),))
+        self.id: str = db.execute("SELECT id FROM own").fetchone()[0]
+        self.commit, self.roll_back, self.close = db.commit, db.rollback, db.close
+
+    def begin(self) -> None:
+        if not self.has_begun:
+            self._db.execute("BEGIN IMMEDIATE")
+
+    @property
+    def has_begun(self) -> bool:
+        return self._db.in_transaction
+
+    def marked(self, mark: int) -> list[Phone]:
+        """Those whose name may be the one that this mark of a name stands for."""
+        return self._phones("WHERE name_id = ?", name_in(mark))
+
+    def named(self, name: str) -> list[Phone]:
+        return [each for each in self.marked(name_mark(name)) if each.name == name]
+
+    def with_key(self, key: bytes) -> Phone | None:
+        return next(iter(self._phones("WHERE key = ?", key)), None)
+
+    def after(self, id: int, count: int = PAGE) -> list[Phone]:
+        return self._phones("WHERE id > ? ORDER BY id LIMIT ?", id, count)
+
+    def keep(self, phone: Phone) -> None:
+        self._write("phones", name_in(name_mark(phone.name)), *phone[:4])
+
+    def retirement(self, key: bytes) -> tuple[float, bytes]:
+        """Until when a list retires it, and that list. Both are empty if none does."""
+        row = self._db.execute("SELECT until, list FROM retired WHERE key = ?", (key,)).fetchone()
+        return row or (0.0, b"")
+
+    def retire(self, key: bytes, until: float, signed: bytes) -> None:
+        self._write("retired", key, until, signed)
+
+    def retired_after(self, id: int, now: float) -> list[tuple[int, bytes]]:
+        query = "SELECT id, list FROM retired WHERE id > ? AND until > ? ORDER BY id LIMIT ?"
+        return self._db.execute(query, (id, now, PAGE)).fetchall()
+
+    def read_to(self) -> dict[str, int]:
+        """How far this copy has read each other copy's phones."""
+        return dict(self._db.execute("SELECT * FROM copies"))
+
+    def note_read(self, copy: str, id: int) -> None:
+        self._db.execute("INSERT OR REPLACE INTO copies VALUES (?, ?)", (copy, id))
+
+    def _phones(self, where: str, *values: object) -> list[Phone]:
+        return [Phone(*row) for row in self._db.execute(f"{_PHONES} {where}", values)]
+
+    def _write(self, table: str, *values: object) -> None:
+        id = f"max(?, (SELECT ifnull(max(id), 0) + 1 FROM {table}))"
+        query = f"INSERT OR REPLACE INTO {table} VALUES ({id}{', ?' * len(values)})"
+        self._db.execute(query, (time.time_ns() // 1000, *values))
