@@ -27,6 +27,7 @@ from hivewise.node.editions.following import held_edition
 from hivewise.node.runtime.kept import read_bulletin
 from hivewise.pki import authority as ca
 from hivewise.pki.certs import Credentials
+from hivewise.pki.delegation import DELEGATION_FILE, TOKEN_SECRET_FILE
 from hivewise.pki.disk import make_folder, write_new
 from hivewise.pki.edition import EDITION_FILE, NO_EDITION, Edition, edition_in, signed_in
 from hivewise.pki.identity import (
@@ -39,9 +40,10 @@ from hivewise.pki.identity import (
     date_text,
     read_identities,
 )
-from hivewise.pki.keys import make_request, new_key
+from hivewise.pki.keys import device_key_id, make_request, new_key
 from hivewise.pki.ledger import LEDGER_FILE
 from hivewise.pki.roles import Role
+from hivewise.pki.stamps import stamp_of
 
 REQUEST_FILE: Final = "device.csr"
 _MAX_GUESSES: Final = 50_000_000
@@ -77,9 +79,21 @@ def errors_reported() -> Iterator[None]:
 def _authority(folder: Path) -> Iterator[ca.Authority]:
     with errors_reported():
         authority = ca.Authority(folder)
+        before = stamp_of(folder / LEDGER_FILE)
         yield authority
+        if stamp_of(folder / LEDGER_FILE) != before:
+            _tell_service(authority)
         for warning in authority.warnings():
             typer.echo(f"warning: {warning}", err=True)
+
+
+def _tell_service(authority: ca.Authority) -> None:
+    try:
+        if authority.write_delegation():
+            path = authority.folder / DELEGATION_FILE
+            typer.echo(f"Copy {path} to each copy of the enrolment service.", err=True)
+    except CertificateError as error:  # the command itself has taken effect
+        typer.echo(f"warning: {error}", err=True)
 
 
 def _say_how_to_spread(authority: Path) -> None:
@@ -135,6 +149,62 @@ def enrol(
         signer.hand_over(certificate, out)
     typer.echo(f"Enrolled {_term(certificate)}.")
     typer.echo(f"Put {', '.join(ca.HANDED_OVER)} from {out} beside its {KEY_FILE}.")
+
+
+@app.command()
+def delegate(
+    authority: AuthorityFolder,
+    service: Annotated[Path, typer.Argument(help="A new folder for the service.")],
+    replace: Annotated[
+        bool, typer.Option("--replace", help="Revoke the earlier service, and all that it signed.")
+    ] = False,
+) -> None:
+    """Make a key for `ca serve`, which can enrol only phones, and renew listed boxes."""
+    with errors_reported():
+        ca.Authority(authority).delegate(service, replace=replace)
+    typer.echo(f"Copy {service} to each machine that will run `hivewise ca serve`.")
+    typer.echo(f"Give {service / TOKEN_SECRET_FILE} to the backend that signs tokens.")
+
+
+@app.command()
+def serve(
+    service: Annotated[Path, typer.Argument(help="The folder from `ca delegate`.")],
+    seed: Annotated[list[str], typer.Option(help="HOST:PORT of a box. Repeat for each seed.")],
+    bind: Annotated[str, typer.Option(help="Where to listen.")] = "127.0.0.1:7480",
+    life_s: Annotated[int, typer.Option(min=6, help="How long certificates last.")] = 90 * 86_400,
+    copy: Annotated[list[str] | None, typer.Option(help="Another copy's URL. Repeat.")] = None,
+    certificate: Annotated[Path | None, typer.Option(help="For TLS, with no proxy.")] = None,
+    key: Annotated[Path | None, typer.Option(help="That certificate's key.")] = None,
+    trust: Annotated[Path | None, typer.Option(help="The other copies' certificates.")] = None,
+) -> None:
+    """Enrol phones that bring a token, and renew devices. The authority stays offline."""
+    from hivewise.cli.enrolment import run_service  # other commands need not wait for aiohttp
+
+    with errors_reported():
+        run_service(service, bind, seed, life_s, copy or [], certificate, key, trust)
+
+
+@app.command("key")
+def show_key(
+    credentials: Annotated[Path, typer.Argument(help="The device's credentials folder.")],
+) -> None:
+    """On the device: print its key's id, for a token. It makes the key if there is none."""
+    with errors_reported():
+        typer.echo(device_key_id(credentials))
+
+
+@app.command()
+def token(
+    secret: Annotated[Path, typer.Argument(help=f"The service's {TOKEN_SECRET_FILE}.")],
+    name: Name,
+    key: Annotated[str, typer.Argument(help="What `hivewise ca key` printed on the device.")],
+    first: Annotated[bool, typer.Option("--first", help="No device ever had this name.")] = False,
+) -> None:
+    """Print a token that enrols one phone's key. It lasts ten minutes."""
+    from hivewise.enrolment.tokens import make_token
+
+    with errors_reported():
+        typer.echo(make_token(secret.read_bytes(), name, key, first=first))
 
 
 @app.command()

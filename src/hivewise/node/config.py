@@ -5,6 +5,7 @@ import ipaddress
 import json
 import os
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any, Final
 from urllib.parse import urlsplit
@@ -18,6 +19,9 @@ from hivewise.model.context import Mode
 from hivewise.routing.interface import LONGEST_LEASE_S, Kind
 
 MAX_DEPOSIT_S: Final = int(LONGEST_LEASE_S)
+FIRST_EDITION_FILE: Final = "first-edition"
+SEEDS_FILE: Final = "seeds"
+"""In the credentials' folder, from the enrolment service, for a config with no map or no seeds."""
 
 
 class ConfigError(HivewiseError, ValueError):
@@ -78,10 +82,15 @@ class Config(
     """How long keepers may answer for a phone that is asleep. With 0, it is asked live."""
     live: bool = False
     """Whether this phone is asked live all the same, and deposits nothing."""
+    enrolment: str | tuple[str, ...] = ()
+    """The URL of the enrolment service, or of each copy. It gives a map, time zone and seeds."""
+    enrolment_trust: Path | None = None
+    """The certificates by which to check those URLs, in place of the system's."""
 
     def __post_init__(self) -> None:
+        unset = "UTC" if self.enrolment_urls else ""
         try:
-            Calendar.of(self.weekend, zone=self.time_zone)
+            Calendar.of(self.weekend, zone=self.time_zone or unset)
         except ValueError as error:
             raise ConfigError(str(error)) from None
         if self.made_up_trips and self.today is None:
@@ -102,7 +111,12 @@ class Config(
 
     @property
     def calendar(self) -> Calendar:
-        return Calendar.of(self.weekend, self.holidays, self.time_zone)
+        return Calendar.of(self.weekend, self.holidays, self.time_zone or "UTC")
+
+    @property
+    def enrolment_urls(self) -> list[str]:
+        urls = [self.enrolment] if isinstance(self.enrolment, str) else self.enrolment
+        return [service_url(url, "enrolment") for url in urls]
 
     def today_by(self, calendar: Calendar) -> dt.date:
         return self.today or dt.datetime.now(calendar.clock).date()
@@ -136,6 +150,25 @@ def reread(config: Config) -> tuple[Config, list[str]]:
     if config.advertised() is None:  # it cannot relay before it has an address
         applied.pop("relay", None)
     return msgspec.structs.replace(config, **applied), [n for n in changed if n not in applied]
+
+
+def with_seeds(config: Config) -> Config:
+    """With the enrolment service's seeds in place of its own, once it has been given some."""
+    if config.enrolment:
+        with suppress(FileNotFoundError):
+            seeds = tuple((config.credentials / SEEDS_FILE).read_text("utf-8").split())
+            return msgspec.structs.replace(config, seeds=seeds)
+    return config
+
+
+def service_url(url: str, setting: str) -> str:
+    """A new device learns from this URL which authority to trust, so it must not be forged."""
+    with suppress(ValueError):
+        scheme, host = urlsplit(url).scheme, urlsplit(url).hostname
+        is_local = scheme == "http" and ipaddress.ip_address(host or "").is_loopback
+        if is_local or (host and scheme == "https"):
+            return url.rstrip("/")
+    raise ConfigError(f"{setting}: {url!r} is not an https URL; http is only for 127.0.0.1")
 
 
 def split_address(text: str, setting: str = "address") -> tuple[str, int]:
@@ -188,7 +221,12 @@ def load_config(path: str | Path) -> Config:
 
     try:
         settings = tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
-        config = msgspec.convert(settings, Config, dec_hook=beside)
+        if settings.get("enrolment"):
+            settings.setdefault("seeds", [])
+            if "map" not in settings:  # that edition has a calendar too
+                first = f"{settings.get('credentials')}/{FIRST_EDITION_FILE}"
+                settings = {"map": first, "time_zone": ""} | settings
+        config = with_seeds(msgspec.convert(settings, Config, dec_hook=beside))
         return FileConfig(**msgspec.structs.asdict(config), file=Path(path).absolute())
     except OSError as error:
         raise ConfigError(f"{path}: {error.strerror}") from None

@@ -193,7 +193,7 @@ class Enrolling:
         await in_thread(self._keep_edition, await self._call("edition"), path)
 
     def _keep_edition(self, content: bytes, path: Path) -> None:
-        """It is checked whole, since it may have been fetched while it was copied to the service."""
+        """It is checked whole, since the service's own file may have been half written."""
         draft, unpacked = path.with_suffix(".fetched"), path.with_suffix(".map")
         try:
             write_over(draft, content)

@@ -344,6 +344,8 @@ class Following:
 
     def overruled(self) -> dict[str, str]:
         """The config's settings that differ from the edition's, each with how."""
+        if not self._config.time_zone:  # it leaves the calendar to the edition
+            return {}
         held = self.held
         where = "in the edition" if held.signed.edition.calendar else "on the hubs"
         return differences(self._config.calendar, held.calendar, where, self._today())

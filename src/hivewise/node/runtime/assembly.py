@@ -15,6 +15,7 @@ from hivewise import _build
 from hivewise.node.config import Config, ConfigError, join_address, split_address
 from hivewise.node.device import Device
 from hivewise.node.editions.following import Following
+from hivewise.node.enrolling import Enrolling
 from hivewise.node.folder import Folder, replace
 from hivewise.node.hooks import Hooks
 from hivewise.node.http.connections import prepare_for_many_connections
@@ -47,6 +48,11 @@ async def serve(
     """Runs a node on the current event loop. Leaving the block says goodbye to its peers."""
     folder, hooks = Folder(config.data), hooks or Hooks()
     async with AsyncExitStack() as closing:
+        if enrolling := Enrolling(config) if config.enrolment else None:
+            with _setting("data", config.data):
+                config.data.mkdir(mode=0o700, parents=True, exist_ok=True)
+            with _setting("credentials", config.credentials):
+                config = await enrolling.prepare()
         credentials = Credentials.load(config.credentials)
         with _setting("data", config.data):
             closing.enter_context(folder.lock())
@@ -64,6 +70,8 @@ async def serve(
         listeners = await closing.enter_async_context(AsyncExitStack())
         closing.push_async_callback(device.stop)  # first, so that pending questions get replies
         await device.start()
+        if enrolling:
+            await closing.enter_async_context(enrolling.keeping(device))
 
         public_api = None
         if (public := config.public_api) is not None:

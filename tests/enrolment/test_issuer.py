@@ -1,0 +1,138 @@
+"""Whom the enrolment service signs, and what nodes make of its key."""
+
+import time
+
+import jwt
+import pytest
+
+from hivewise.api.enrolment import PROOF, Application, Visit
+from hivewise.api.errors import NotAllowed
+from hivewise.enrolment.issuer import Issuer
+from hivewise.enrolment.register import Register
+from hivewise.enrolment.tokens import AUDIENCE
+from hivewise.pki.authority import Authority
+from hivewise.pki.bulletin import verify_hubs
+from hivewise.pki.certs import Credentials
+from hivewise.pki.edition import Edition, sign_edition, verify_edition
+from hivewise.pki.hublist import Contents
+from hivewise.pki.identity import CertificateError, Fault, key_mark, load_key, public_bytes
+from hivewise.pki.keys import key_id, make_request, new_key
+from hivewise.pki.revocations import KnownRevocations
+from hivewise.pki.statements import sign
+from tests.secure.harness import Device, Network
+
+
+class Office:
+    def __init__(self, root):
+        self.authority, self.folder = Authority.create(root / "ca"), root / "service"
+        self.box = Device(self.authority, "b" * 64, role="fog")
+        self.authority.delegate(self.folder)
+        self.register, self.ahead_s = Register(self.folder), 0
+        self.update()
+
+    def update(self):
+        self.authority.write_delegation()
+        (self.folder / "delegation").write_bytes(
+            (self.authority.folder / "delegation").read_bytes()
+        )
+        self.issuer = Issuer(
+            self.folder, self.register, ("a:1",), 600, lambda: time.time() + self.ahead_s
+        )
+
+    def enrol(self, own, secret=None, **changes):
+        now, public = int(time.time()), public_bytes(load_key(own).public_key())
+        claims = {"aud": AUDIENCE, "sub": "van", "key": key_id(public), "iat": now}
+        secret = secret or (self.folder / "token.secret").read_bytes()
+        token = jwt.encode(claims | {"exp": now + 600} | changes, secret)
+        return self.issuer.enrol(Application(token, make_request(own, "new")))
+
+    def renew(self, key, certificate):
+        return self.issuer.renew(Visit(certificate, sign(load_key(key), PROOF, None)))
+
+    def credentials(self, key, certificate):
+        root = self.authority
+        return Credentials.from_pem(key, certificate, root.certificate, root.revocations())
+
+    def known_to_the_box(self):
+        own = self.box.key, self.box.certificate
+        known = KnownRevocations(self.credentials(*own), time.time)
+        assert all(map(known.accept, self.renew(*own).retired))
+        return known
+
+
+@pytest.fixture
+def office(tmp_path):
+    office = Office(tmp_path)
+    yield office
+    office.register.close()
+
+
+def test_a_phone_and_a_renewed_box_with_the_longest_names_link(office):
+    key, box, network = new_key(), office.box, Network()
+    phone = office.credentials(key, office.enrol(key, sub="p" * 64, first=True).certificate)
+    office.ahead_s = 366 * 86_400
+    hub = office.credentials(box.key, office.renew(box.key, box.certificate).certificate)
+    to_hub, to_phone = network.link(network.add(phone), network.add(hub))
+    assert (to_hub.role, to_phone.role, to_phone.name) == ("fog", "phone", "p" * 64)
+
+
+@pytest.mark.parametrize(
+    ("changes", "cause"),
+    [
+        ({"exp": 1}, "expired"),
+        ({"secret": b"x" * 64}, "not valid"),
+        ({"aud": "hivewise-ask"}, "not valid"),
+        ({"key": "0" * 64}, "another key"),
+        ({"role": "fog"}, "only phones"),
+        ({"role": "relay"}, "only phones"),
+        ({"exp": 2**40}, "at most"),
+        ({"sub": "b" * 64}, "name of a box"),
+    ],
+)
+def test_a_bad_token_is_refused(office, changes, cause):
+    with pytest.raises(NotAllowed, match=cause):
+        office.enrol(new_key(), **changes)
+    assert not office.register.after(0)
+
+
+def test_a_retry_gets_the_same_certificate(office):
+    key = new_key()
+    assert office.enrol(key).certificate == office.enrol(key).certificate
+
+
+@pytest.mark.parametrize("cause", ["revoked", "replaced"])
+def test_a_revoked_or_replaced_key_is_not_renewed_and_hubs_learn_its_mark(office, cause):
+    key = new_key()
+    certificate = office.enrol(key).certificate
+    if cause == "revoked":
+        office.authority.revoke("van")
+        office.update()
+        office.issuer.retire_the_revoked()
+    else:
+        office.enrol(new_key())
+    with pytest.raises(NotAllowed, match=cause):
+        office.renew(key, certificate)
+    phone, known = office.credentials(key, certificate).identity, office.known_to_the_box()
+    assert known.fault(phone) is Fault.REVOKED and key_mark(phone.alias_key) in known.marks()
+
+
+def test_a_revoked_box_is_not_renewed(office):
+    office.authority.revoke("b" * 64)
+    office.update()
+    with pytest.raises(NotAllowed, match="revoked"):
+        office.renew(office.box.key, office.box.certificate)
+
+
+def test_its_key_makes_no_hub_edition_or_list_and_shuts_out_no_box(office):
+    issuer, key, roots = office.issuer, new_key(), office.authority.roots
+    box = office.box.credentials().identity
+    for warrant in (issuer.given.phones, issuer.given.hubs[box.name]):
+        false_hub, _ = issuer._sign(box, load_key(key).public_key(), warrant)
+        with pytest.raises(CertificateError, match="not signed by a trusted"):
+            office.credentials(key, false_hub)
+    assert verify_edition(roots, sign_edition(issuer._key, Edition(1, None, None))) is None
+    assert verify_hubs(roots, issuer._signer.hubs(Contents(2**40))) is None
+    known, entries = office.known_to_the_box(), [(mark, time.time()) for mark in box.marks]
+    assert not known.accept(*issuer._signer.series(True, box.expires_at, entries))
+    assert known.accept(*issuer._signer.series(False, box.expires_at, entries))
+    assert known.fault(box) is None
