@@ -1,17 +1,55 @@
-# A key that can sign only phones
+# How the list of hubs is signed and handed out
 
-Enrolment needed the authority's own key online. The service's key must sign phones, renew a listed
-box's existing key, retire a phone's key, and do nothing else. Only the chosen design was built, and its speed is not yet measured.
+[list.md](list.md) says why there is a list. This is the authority's side of it.
 
-| Option | Verdict |
+## Where it travels
+
+The operator was to type nothing new. Options, of which only the last was built:
+
+| Option | Why not |
 | --- | --- |
-| An X.509 intermediate | Released authorities have a path length of 0. A handshake has 700 bytes for certificates. A chain cannot tie a box's name to one key. |
-| A second trusted authority | Every node would need a new `authority.pem`, and that key could sign editions and lists. |
-| A warrant inside each certificate | Chosen. One covers phones, and each hub's names its role and key. It costs a peer up to one more signature check. |
+| A file of its own in the credentials | A backend written for 0.4.0 returns three named files, so its boxes would get no list. Revoking a box would need two files copied, and one would be forgotten. |
+| In the box's certificate | A certificate must fit a packet, and a change would mean renewing one. |
+| **Inside `revoked.pem`** | The name no longer says all that the file holds. |
 
-- **Copies share no database.** Of a name's keys, the one with the latest token holds. So copies can swap their rows in any order.
-- **A renewal keeps the certificate's start.** The authority revokes a phone that it never saw by name and date. With a new start,
-  a phone that renewed before the revocation reached the service would escape it.
-- **Serial numbers begin with a mark of the service's key,** so one entry revokes all that it signed, and tickets keep their form.
-- **A retired key is listed by its mark.** Proving that it was a phone's would show hubs the key, and so all its aliases.
-  Instead the service's lists count only against phones' certificates.
+0.4.0 skips the new part, so the file can be copied to a box before it is upgraded.
+
+## Numbers
+
+A plain counter fails after a restore: the authority signs a number that the network has passed, or
+worse, the same number for other seats. The clock alone fails when it is set back. So a number is the
+greater of the last one plus 1, and Unix seconds.
+
+That makes a restored authority's list win, which would drop every box enrolled since the backup and
+give their seats away. Nodes cannot refuse such a list: a box that was switched off for good is struck
+without trace, so a loss looks the same, and the new box would hold the list anyway. So the authority
+must notice. Its ledger keeps the inode and change time of a file that each change makes anew, and no
+copy has those ([why not `revoked.pem`](bugs/55-restored-authority-unseen.md)). Until `ca recover` has read a hub's list, it changes no seat.
+
+A move to another disk looks the same, and costs one command. A rollback of a whole disk image is not
+seen. A dropped box then says so in its status, and `ca recover` merges the two lists.
+
+A list that would say nothing new is not signed. Renewals and phones leave the number alone.
+
+## Seats
+
+A name that comes back gets the seat that it had. With a new seat, a network of one box whose key was
+replaced would label for 31 days, waiting for the old seat. The price is that the lists signed while it
+was away are remembered with it on them. `revoke --keep-seat` signs no such list.
+
+Phones were first given the list's number at enrolment, so as to tell a hub that is behind. That was
+dropped: a box that is enrolled but not yet started would have labelled every new phone's answers.
+
+An authority whose clock is far ahead when it signs forgets earlier lists too soon. It has no second
+clock to ask. One that is behind ages none.
+
+## Measured
+
+4,000 boxes, each with a new key, in one Python loop on a busy machine:
+
+| | Time | The signed list |
+| --- | ---: | ---: |
+| `enrol` alone, a new list each time | 36 s | 13 kB |
+| `list_hubs` first | 17 s | 10 kB |
+
+The signed revocations are kept in the ledger, so a new list of hubs does not sign them again.

@@ -24,6 +24,7 @@ from hivewise.model.calendar import DAY_NAMES
 from hivewise.model.citymap import ZONES
 from hivewise.node.config import load_config
 from hivewise.node.editions.following import held_edition
+from hivewise.node.keys import device_key_id
 from hivewise.node.runtime.kept import read_bulletin
 from hivewise.pki import authority as ca
 from hivewise.pki.certs import Credentials
@@ -40,7 +41,7 @@ from hivewise.pki.identity import (
     date_text,
     read_identities,
 )
-from hivewise.pki.keys import device_key_id, make_request, new_key
+from hivewise.pki.keys import make_request, new_key
 from hivewise.pki.ledger import LEDGER_FILE
 from hivewise.pki.roles import Role
 from hivewise.pki.stamps import stamp_of

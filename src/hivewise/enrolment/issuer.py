@@ -24,13 +24,13 @@ from hivewise.api.errors import NotAllowed
 from hivewise.enrolment.register import PAGE, Phone, Register
 from hivewise.enrolment.tokens import read_token
 from hivewise.model.aliases import ALIAS_MARK
+from hivewise.node.keys import key_id
 from hivewise.pki import identity as ids
 from hivewise.pki.authority import read_request
 from hivewise.pki.bulletin import Bulletin, Signer
 from hivewise.pki.delegation import DELEGATION_FILE, SERVICE_KEY_FILE, TOKEN_SECRET_FILE, Delegation
 from hivewise.pki.edition import EDITION_FILE, edition_in
 from hivewise.pki.identity import CertificateError, Identity, Listed, parsing
-from hivewise.pki.keys import key_id
 from hivewise.pki.ledger import listed_until
 from hivewise.pki.statements import is_signed_by
 from hivewise.pki.warrants import Warrant, check_signature, service_mark, short_key

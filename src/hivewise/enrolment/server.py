@@ -34,9 +34,7 @@ _log = logging.getLogger(__name__)
 class Service:
     def __init__(self, folder: Path, seeds: tuple[str, ...], life_s: int) -> None:
         if not (folder / SERVICE_KEY_FILE).exists():
-            raise CertificateError(
-                f"{folder} has no {SERVICE_KEY_FILE}; see `hivewise ca delegate`"
-            )
+            raise CertificateError(f"{folder} has no {SERVICE_KEY_FILE}; see `ca delegate`")
         self._folder, self._register = folder, Register(folder)
         self._read_files = partial(Issuer, folder, self._register, seeds, life_s)
         self._stamps, self._issuer = self._stamp_files(), self._read_files()
@@ -52,7 +50,7 @@ class Service:
             timeout = aiohttp.ClientTimeout(10)
             async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
                 jobs = {f"follow {url}": partial(self._follow, session, url) for url in copies}
-                jobs["take the new files"] = self._take_files
+                jobs["take the new files"] = partial(self._take_files)
                 tasks = [asyncio.create_task(_repeat(*each)) for each in jobs.items()]
                 yield
                 for task in tasks:

@@ -2,7 +2,8 @@
 
 One warrant covers all phones. Each hub has its own, which names its role and its key, so the
 service can renew a hub but cannot make one. What the service signs carries its warrant as an
-extension. An X.509 chain could not say that, nor fit in a handshake (journal/enrolment.md).
+extension. An X.509 chain could not say that, nor fit in a handshake.
+journal/enrolment-service.md has the reasons.
 """
 
 import hashlib
