@@ -10,13 +10,14 @@ from hivewise.api.errors import NotAllowed
 from hivewise.enrolment.issuer import Issuer
 from hivewise.enrolment.register import Register
 from hivewise.enrolment.tokens import AUDIENCE
+from hivewise.node.keys import key_id
 from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import verify_hubs
 from hivewise.pki.certs import Credentials
 from hivewise.pki.edition import Edition, sign_edition, verify_edition
 from hivewise.pki.hublist import Contents
 from hivewise.pki.identity import CertificateError, Fault, key_mark, load_key, public_bytes
-from hivewise.pki.keys import key_id, make_request, new_key
+from hivewise.pki.keys import make_request, new_key
 from hivewise.pki.revocations import KnownRevocations
 from hivewise.pki.statements import sign
 from tests.secure.harness import Device, Network
