@@ -20,11 +20,12 @@ from hivewise.routing import messages as m
 from hivewise.routing.asking import label
 from hivewise.routing.copies.phone import PhoneCopies
 from hivewise.routing.greetings import Members, Sync, encode
+from hivewise.routing.legs import Legs
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.homes import Home, Homes
-from hivewise.routing.phone.questions import Questions
+from hivewise.routing.phone.routes import Routes
 from hivewise.routing.phone.search import TURN_S
 from hivewise.routing.phone.spares import Spares
 from hivewise.routing.rosters import better_roster, roster_of
@@ -34,7 +35,7 @@ from hivewise.routing.saved import Memory
 _TOUCH_S: Final = 2.0
 """Between check-ins while it must know its side. With more, a home's death would be a gap."""
 _STRAINED_TOUCH_S: Final = 4.5
-"""The same while its hub is nearly full, since check-ins are then much of the load."""
+"""The same while its hub lacks processor time, since check-ins are then much of the load."""
 _LIVE_TOUCH_S: Final = RADIO_IDLE_S - 1.0
 """The same for a phone that is asked live. Its radio stays awake, so no ask waits for paging."""
 _CHECK_IN_S: Final = 60.0
@@ -72,7 +73,9 @@ class Phone:
         """Of the hubs' common clock, once a steady hub has told it."""
         self._lease_s = parts.depositing.longest_s
         self._spares = Spares(parts, self.homes)
-        self._questions = Questions(parts, self.homes, self._spares, self._where)
+        self._questions = Routes(
+            parts, self.homes, self._spares, self._where, self.ask, self._judge
+        )
         self.copies = PhoneCopies(parts, self._where)
         self._timer: Timer | None = self._agenda.at(now, self._tick)
         parts.depositing.on_change = self._soon
@@ -107,11 +110,17 @@ class Phone:
         if not (was_asking and sent):
             self._tick()
 
+    def ask_many(self, legs: Legs) -> None:
+        self._questions.ask_many(legs, self._live, not self.copies.is_referred())
+
     def _replied(self, done: Callable[[m.Reply], None], reply: m.Reply) -> None:
+        self._judge(reply)
+        done(reply)
+
+    def _judge(self, reply: m.Reply) -> None:
         self._notice_pause()
         if self._where.is_lost(self._agenda.now):
             label(reply)
-        done(reply)
 
     # Deposits
 
@@ -130,7 +139,7 @@ class Phone:
         if not roster_of(self.homes.search.roster).complete:  # it could not find every side
             self._check_in_at = self._agenda.now + _TRYING_S
         for caller in self._parts.links.all.values() if view.roster else ():
-            if not caller.session.dialled:
+            if not (caller.session.dialled or caller in self.copies.volunteer.askers):
                 caller.send(m.Elsewhere(self.homes.search.roster))
         if self._was_away or view.loss > self._loss:
             self._was_away = False
@@ -234,9 +243,9 @@ class Phone:
             period_s = _LIVE_TOUCH_S if self._live and not watchful else _TOUCH_S
             if watchful and homes.look_around():
                 period_s /= 2  # so that it can tell a second side within the grace
-            elif homes.are_strained():
+            elif homes.are_slow():
                 period_s = max(period_s, _STRAINED_TOUCH_S)
-            self._where.touch_s = _STRAINED_TOUCH_S if homes.are_strained() else _TOUCH_S
+            self._where.touch_s = _STRAINED_TOUCH_S if homes.are_slow() else _TOUCH_S
             next_at = homes.tend(self._live, period_s, _LIVE_TOUCH_S, watchful or self._live)
             self._deposit()
             if self.joined and not self.knows_the_hubs:  # its hub was wiped, and is on an island
