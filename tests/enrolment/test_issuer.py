@@ -1,15 +1,20 @@
 """Whom the enrolment service signs, and what nodes make of its key."""
 
+import shutil
 import time
+from contextlib import closing
+from dataclasses import replace
 
 import jwt
 import pytest
+from cryptography import x509
 
 from hivewise.api.enrolment import PROOF, Application, Visit
 from hivewise.api.errors import NotAllowed
 from hivewise.enrolment.issuer import Issuer
 from hivewise.enrolment.register import Register
-from hivewise.enrolment.tokens import AUDIENCE
+from hivewise.enrolment.tokens import AUDIENCE, load_secret
+from hivewise.node.config import MAX_DEPOSIT_S
 from hivewise.node.keys import key_id
 from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import verify_hubs
@@ -44,7 +49,7 @@ class Office:
         now, public = int(time.time()), public_bytes(load_key(own).public_key())
         claims = {"aud": AUDIENCE, "sub": "van", "key": key_id(public), "iat": now}
         secret = secret or (self.folder / "token.secret").read_bytes()
-        token = jwt.encode(claims | {"exp": now + 600} | changes, secret)
+        token = jwt.encode(claims | {"exp": now + 600} | changes, load_secret(secret))
         return self.issuer.enrol(Application(token, make_request(own, "new")))
 
     def renew(self, key, certificate):
@@ -137,3 +142,89 @@ def test_its_key_makes_no_hub_edition_or_list_and_shuts_out_no_box(office):
     assert not known.accept(*issuer._signer.series(True, box.expires_at, entries))
     assert known.accept(*issuer._signer.series(False, box.expires_at, entries))
     assert known.fault(box) is None
+
+
+def test_a_false_hub_that_its_key_signed_gets_no_link(office):
+    box, key, network = office.box.credentials(), load_key(new_key()), Network()
+    warrant = office.issuer.given.hubs[box.name]
+    pem, identity = office.issuer._sign(box.identity, key.public_key(), warrant)
+    certificate = x509.load_pem_x509_certificate(pem)
+    false = network.add(replace(box, key=key, certificate=certificate, identity=identity))
+    true = network.add(box)
+    for dialler, answerer in ((false, true), (true, false)):
+        dialler.wire.dial(answerer.address)
+        network.run(5)
+    assert (true.sessions, true.wire.counters["untrusted"]) == ([], 2)
+
+
+def test_an_unsigned_token_is_refused(office):
+    token = jwt.encode({"aud": AUDIENCE, "sub": "van"}, None, "none")
+    with pytest.raises(NotAllowed, match=r"not valid: .*alg"):
+        office.issuer.enrol(Application(token, make_request(new_key(), "new")))
+
+
+def test_a_certificate_is_renewed_only_for_its_keys_holder_and_its_authority(office, tmp_path):
+    with pytest.raises(NotAllowed, match="not signed by the certificate's key"):
+        office.renew(new_key(), office.box.certificate)
+    stranger = Device(Authority.create(tmp_path / "other"), "van", role="phone")
+    with pytest.raises(CertificateError, match="the certificate"):
+        office.renew(stranger.key, stranger.certificate)
+
+
+def test_a_new_token_brings_no_revoked_key_back(office):
+    office.enrol(key := new_key())
+    office.authority.revoke("van")
+    office.update()
+    office.ahead_s = 30
+    with pytest.raises(NotAllowed, match="revoked"):
+        office.enrol(key, iat=time.time() + 30)
+    assert office.enrol(new_key(), iat=time.time() + 30).certificate
+
+
+def test_a_retired_box_is_not_renewed(office):
+    Device(office.authority, "other", role="fog")
+    office.authority.retire("b" * 64)
+    office.update()
+    office.ahead_s = 366 * 86_400
+    assert not office.renew(office.box.key, office.box.certificate).certificate
+
+
+def test_a_phone_that_the_authority_enrolled_is_taken_over(office):
+    van = Device(office.authority, "van", role="phone", days=1)
+    office.ahead_s = 86_300
+    renewed = office.renew(van.key, van.certificate).certificate
+    phone = office.credentials(van.key, renewed).identity
+    assert phone.service and office.known_to_the_box().fault(phone) is None
+    office.authority.revoke("van")
+    assert office.known_to_the_box().fault(phone) is Fault.REVOKED
+
+
+def test_a_replaced_key_is_retired_while_its_deposits_may_outlast_its_certificate(office):
+    old = office.credentials(key := new_key(), office.enrol(key).certificate).identity
+    office.ahead_s = MAX_DEPOSIT_S
+    office.enrol(new_key())
+    assert key_mark(old.alias_key) in office.known_to_the_box().marks()
+
+
+def test_a_copy_of_the_folder_is_read_as_a_register_of_its_own(office, tmp_path):
+    with closing(Register(shutil.copytree(office.folder, tmp_path / "copy"))) as copy:
+        assert copy.id != office.register.id
+
+
+@pytest.mark.parametrize("outage", [range(0), range(195, 570)])
+def test_a_link_outlasts_the_certificate_that_the_hub_showed(office, outage):
+    """The phone's certificate is the authority's, so no renewal of its own makes it rekey."""
+    box, network, start = office.box, Network(), 364 * 86_400 + 86_000
+    phone = Device(office.authority, "van", role="phone", days=999)
+    office.ahead_s, certificate = start, box.certificate
+    dialler, hub = network.add(phone.credentials()), network.add(box.credentials())
+    dialler.unix_s = hub.unix_s = time.time() + start
+    network.link(dialler, hub)
+    for second in range(1800):
+        office.ahead_s = start + second
+        dialler.unix_s = hub.unix_s = time.time() + office.ahead_s
+        if second not in outage and (news := office.renew(box.key, certificate)).certificate:
+            hub.wire.reload(office.credentials(box.key, certificate := news.certificate))
+        network.run(1)
+    assert (dialler.inboxes[0].losses, hub.inboxes[0].losses) == (0, 0)
+    assert dialler.wire.counters["rekeyed"] < 20

@@ -1,50 +1,190 @@
-"""A real service, with a box and a phone that look after themselves."""
+"""`hivewise ca serve`, with boxes and phones that look after themselves."""
 
 import asyncio
+import shutil
+from contextlib import closing
 
+import aiohttp
+import msgspec
 import pytest
-from aiohttp.test_utils import TestServer as Listener
 
-from hivewise.enrolment.server import Service
-from hivewise.node.config import load_config
-from hivewise.node.runtime.assembly import serve
-from tests.secure.harness import ca
+from hivewise import NotAllowed, Unavailable, embed
+from hivewise.api.enrolment import News
+from hivewise.enrolment.register import Register
+from hivewise.node.config import ConfigError
+from tests.client.town import answered, confirmed, eventually, http, trips
+from tests.editions.publishing import ask, hivewise
+from tests.enrolment.served import ServedTown
 
-
-async def until(condition):
-    async with asyncio.timeout(60):
-        while not condition():
-            await asyncio.sleep(0.05)
+pytestmark = pytest.mark.long
 
 
-@pytest.mark.long
-async def test_a_phone_joins_from_a_token_and_a_url_and_renews_itself(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    columns = "segment,from_node,to_node,x,y,length_m,free_flow_s"
-    (tmp_path / "map.csv").write_text(f"{columns}\n8812,1,2,250,0,500,36\n")
-    (tmp_path / "days.toml").write_text(
-        'time_zone = "Europe/Copenhagen"\nweekend = ["sat", "sun"]\nholidays = []\n'
-    )
-    ca("create ca")
-    ca("request box box")
-    ca("enrol ca box/device.csr box --role fog")
-    ca("publish ca --map map.csv --calendar days.toml")
-    ca("delegate ca service")
-    (tmp_path / "van/token").write_text(ca(f"token service/token.secret van {ca('key van')}"))
+@pytest.fixture
+async def town(tmp_path, request):
+    town = ServedTown(tmp_path, **getattr(request, "param", {}))
+    async with town.closing:
+        await town.set_up("box")
+        yield town
+    assert not [log for log in tmp_path.rglob("*log") if b"Traceback" in log.read_bytes()]
 
-    def config(name, rest):
-        path = tmp_path / f"{name}.toml"
-        path.write_text(f'credentials = "{name}"\ndata = "{name}-data"\n{rest}')
-        return load_config(path)
 
-    of_box = 'kind = "fog"\nbind = "127.0.0.1:0"\nseeds = []\nmap = "ca/edition"\ntime_zone = "UTC"'
-    async with (
-        serve(config("box", of_box)) as box,
-        Listener(Service(tmp_path / "service", (box.peer,), 30).app()) as service,
-        serve(config("van", f'enrolment = "{service.make_url("")}"')) as van,
-    ):
-        first = van.device.peering.credentials.expires_at
-        await until(lambda: van.device.status().ready)
-        assert van.device.status().time_zone == "Europe/Copenhagen"
-        await until(lambda: van.device.peering.credentials.expires_at > first)
-        assert not (tmp_path / "van/token").exists()
+def kill(process):
+    process.kill()
+    process.wait()
+
+
+async def warns(client, text):
+    async def check():
+        return any(text in warning for warning in (await client.status()).warnings)
+
+    await eventually(check, 90)
+
+
+async def leave_a_deposit(town, box):
+    process, van = await town.install("van")
+    await van.observe(trips(1))
+    await answered(box)
+    await confirmed(van)
+    kill(process)
+    assert (await answered(box)).deposited
+
+
+async def withdrawn(box):
+    async def check():
+        return (await ask(box, 1)).outcome == "refusal"
+
+    await eventually(check)
+
+
+async def test_a_node_that_cannot_enrol_says_why(town):
+    town.give_token("van", "van")
+    token = town.folder / "van/credentials/token"
+
+    async def fails(kind, why):
+        with pytest.raises(kind, match=why):
+            await town.closing.enter_async_context(embed(town.settings("van")))
+
+    await fails(Unavailable, f"cannot use {town.urls[0]}")
+    await town.serve()
+    token.write_text("junk")
+    await fails(NotAllowed, "the token is not valid")
+    token.unlink()
+    await fails(ConfigError, "not enrolled")
+
+
+async def test_bad_requests_get_errors(town):
+    await town.serve()
+    for path, body, status in [
+        ("enrol", b"", 400),
+        ("enrol", b'{"token": "\xff", "request": ""}', 400),
+        ("enrol", b'{"token": "a.b.c", "request": ""}', 403),
+        ("enrol", bytes(20_000), 413),
+        ("renew", b'{"certificate": "", "proof": ""}', 403),
+        ("signed", b"{}", 403),
+    ]:
+        assert (await http(f"{town.urls[0]}/v1/{path}", "POST", data=body))[0] == status
+
+
+async def test_killing_the_service_among_requests_loses_no_certificate_that_it_gave(town):
+    applications = {f"p{n}": town.application(f"p{n}") for n in range(1500)}
+    given, cut_short = {}, set()
+
+    async def enrol(session, name):
+        async with session.post(f"{town.urls[0]}/v1/enrol", data=applications[name]) as reply:
+            return msgspec.json.decode(await reply.read(), type=News).certificate
+
+    async def apply(session, names, service, kill_at):
+        for name in names:
+            try:
+                given[name] = await enrol(session, name)
+            except aiohttp.ClientError:
+                return cut_short.add(name)
+            if len(given) == kill_at:
+                service.kill()
+
+    for more in (1, 40, 77, 130, 200):
+        service, kill_at = await town.serve(), len(given) + more
+        names = iter(sorted(applications.keys() - given))
+        async with aiohttp.ClientSession() as session:
+            await asyncio.gather(*(apply(session, names, service, kill_at) for _ in range(32)))
+        service.wait()
+        with closing(Register(town.services[0])) as register:
+            kept = {phone.name: phone.certificate for phone in register}
+        assert given.items() <= kept.items()
+    assert cut_short
+
+    await town.serve()
+    async with aiohttp.ClientSession() as session:
+        again = {name: await enrol(session, name) for name in kept.keys() | cut_short}
+    assert kept.items() <= again.items()
+    assert (await hivewise("ca", "show", town.services[0])).count(" valid ") == len(again)
+
+
+@pytest.mark.parametrize("town", [{"copies": 2}], indirect=True)
+async def test_a_reinstall_at_another_copy_replaces_the_key_and_withdraws_its_deposits(town):
+    await town.serve(0)
+    _, box = await town.run("box")
+    await leave_a_deposit(town, box)
+    await town.serve(1)
+    town.give_token("again", "van")
+    _, again = await town.run("again", town.urls[1:])
+    await withdrawn(box)
+
+    _, old = await town.spawn(town.settings("van"))
+    await warns(old, "revoked")
+    await again.observe(trips(50))
+    await answered(box, 50)
+    assert (await ask(box, 1)).outcome == "refusal"
+    assert (await ask(old, 50)).reason == "not_admitted"
+
+
+async def test_a_revoked_phones_deposits_go_while_it_is_off(town):
+    await town.serve()
+    _, box = await town.run("box")
+    await leave_a_deposit(town, box)
+    await town.order("revoke", "van")
+    await withdrawn(box)
+    assert " revoked " in await hivewise("ca", "show", town.services[0])
+
+
+async def test_nodes_restart_and_answer_with_no_service(town):
+    service = await town.serve()
+    process, box = await town.run("box")
+    await leave_a_deposit(town, box)
+    kill(service)
+    kill(process)
+    _, box = await town.run("box")
+    await town.run("van")
+    await answered(box)
+    await warns(box, "the enrolment service: cannot use")
+
+
+@pytest.mark.parametrize("town", [{"life_s": 20}], indirect=True)
+async def test_nodes_whose_certificates_lapsed_in_an_outage_come_back_by_themselves(town):
+    service = await town.serve()
+    _, box = await town.run("box")
+    _, van = await town.install("van")
+    kill(service)
+    for client in (box, van):
+        await warns(client, " expired 2")
+    await town.serve()
+    await van.observe(trips(1))
+    await answered(box)
+
+
+async def test_after_a_leak_a_box_renews_itself_and_a_phone_needs_a_new_token(town):
+    service = await town.serve()
+    _, box = await town.run("box")
+    _, van = await town.install("van")
+    kill(service)
+    shutil.rmtree(town.services[0])
+    await town.delegate("--replace")
+    await town.serve()
+
+    async def is_shut_out():
+        return (await ask(van, 50)).reason == "not_admitted"
+
+    await eventually(is_shut_out, 90)
+    town.give_token("van", "van")
+    await van.observe(trips(1))
+    await answered(box)

@@ -44,5 +44,11 @@ class News(msgspec.Struct, omit_defaults=True):
     read_to: dict[str, int] = {}
 
 
+class Failure(msgspec.Struct):
+    """With status 403 it is a refusal, which another copy of the service would repeat."""
+
+    error: str
+
+
 def checksum(revoked: bytes) -> int:
     return crc32(revoked)

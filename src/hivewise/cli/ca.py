@@ -3,7 +3,7 @@
 import json
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from itertools import product
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -15,6 +15,7 @@ from hivewise.api.errors import BadRequest, HivewiseError, Unavailable
 from hivewise.cli.batches import Plan, plan_new_map, plan_restart
 from hivewise.cli.calendars import read_calendar
 from hivewise.cli.local import find_config
+from hivewise.enrolment.register import Register
 from hivewise.files.numbers import DecimalMark
 from hivewise.files.table import FileError
 from hivewise.maps import publishing
@@ -28,7 +29,7 @@ from hivewise.node.keys import device_key_id
 from hivewise.node.runtime.kept import read_bulletin
 from hivewise.pki import authority as ca
 from hivewise.pki.certs import Credentials
-from hivewise.pki.delegation import DELEGATION_FILE, TOKEN_SECRET_FILE
+from hivewise.pki.delegation import DELEGATION_FILE, SERVICE_KEY_FILE, TOKEN_SECRET_FILE
 from hivewise.pki.disk import make_folder, write_new
 from hivewise.pki.edition import EDITION_FILE, NO_EDITION, Edition, edition_in, signed_in
 from hivewise.pki.identity import (
@@ -98,7 +99,8 @@ def _tell_service(authority: ca.Authority) -> None:
 
 
 def _say_how_to_spread(authority: Path) -> None:
-    typer.echo(f"Load {authority / REVOKED_FILE} into any hub, and it spreads from there.")
+    if not (authority / DELEGATION_FILE).exists():
+        typer.echo(f"Load {authority / REVOKED_FILE} into any hub, and it spreads from there.")
 
 
 @app.command()
@@ -260,6 +262,8 @@ def revoke(
         keys = [file.read_bytes() for file in key]
         signer.revoke(*names, keys=keys, ban=ban, keep_seat=keep_seat, no_successor=no_successor)
     typer.echo(f"Revoked {' '.join(map(str, [*names, *key]))}.")
+    if names and (authority / DELEGATION_FILE).exists():
+        typer.echo("Only the service knows its phones' names. Check them with `ca show SERVICE`.")
     _say_how_to_spread(authority)
 
 
@@ -409,10 +413,10 @@ def publish(
             city = import_map(map, Path(folder, "map"), map_decimal, ragged) if map else None
             edition = publishing.publish(signer, city, days, new_register=new_register)
             typer.echo(_described(edition))
-            typer.echo(
-                f"Copy {authority / EDITION_FILE} into any hub's credentials folder and reload it."
-                " It spreads from there."
-            )
+            where = "into any hub's credentials folder and reload it"
+            if (authority / DELEGATION_FILE).exists():
+                where = "to each copy of the enrolment service"
+            typer.echo(f"Copy {authority / EDITION_FILE} {where}. It spreads from there.")
         if phones_know:
             signer.forget_earlier_lists()
         signer.revoke()
@@ -468,21 +472,24 @@ def _recover(signer: ca.Authority, sources: list[Path]) -> None:
 
 @app.command()
 def show(
-    folder: Annotated[Path, typer.Argument(help="An authority's folder, or a device's.")],
+    folder: Annotated[Path, typer.Argument(help="An authority's, a service's or a device's.")],
     as_json: AsJson = False,
 ) -> None:
-    """List what an authority has signed, or check a device's credentials (exit 1 if unusable)."""
+    """List what has been signed, or check a device's credentials (exit 1 if unusable)."""
     now = time.time()
-    fault = None
+    fault, is_service = None, (folder / SERVICE_KEY_FILE).exists()
     with errors_reported():
         if (folder / LEDGER_FILE).exists():
             devices = ca.Authority(folder).issued()
+        elif is_service:
+            with closing(Register(folder)) as register:
+                devices = [(p.identity, bool(register.retirement(p.key)[1])) for p in register]
         else:
             own = Credentials.load(folder)
             listed = Listed(own.revoked)
             devices = [(own.identity, listed.shuts_out(own.identity))]
             fault = own.fault(own.identity, now, listed)
-        roots = read_identities((folder / AUTHORITY_FILE).read_bytes())
+        roots = [] if is_service else read_identities((folder / AUTHORITY_FILE).read_bytes())
     rows = [_row("authority", root, False, now) for root in roots]
     rows += [_row("device", device, revoked, now) for device, revoked in devices]
     if as_json:
@@ -496,7 +503,7 @@ def show(
 
 @app.command()
 def resolve(
-    authority: AuthorityFolder,
+    authority: Annotated[Path, typer.Argument(help="The authority's folder, or the service's.")],
     aliases: Annotated[list[str], typer.Argument(help="From a reply, such as '~5be1c07a9d3f42'.")],
     segment: Annotated[
         int | None, typer.Option(help="What the reply was about. Otherwise every zone is tried.")
@@ -511,7 +518,7 @@ def resolve(
     wanted = [ALIAS_MARK + each.removeprefix(ALIAS_MARK).lower() for each in aliases]
     found: dict[str, str] = {}
     with errors_reported():
-        keys = dict(ca.Authority(authority).alias_keys())
+        keys = _alias_keys(authority)
         zones = _zones(authority / EDITION_FILE, map, map_decimal, ragged, segment)
         if len(keys) * len(zones) > _MAX_GUESSES and segment is None:
             raise BadRequest("this city is too large to try every zone; give --segment")
@@ -531,6 +538,13 @@ def resolve(
             typer.echo(f"error: no device of this authority is {name} in {where}", err=True)
     if not enrolled.issuperset(names):
         raise typer.Exit(1)
+
+
+def _alias_keys(folder: Path) -> dict[bytes, str]:
+    if not (folder / SERVICE_KEY_FILE).exists():
+        return dict(ca.Authority(folder).alias_keys())
+    with closing(Register(folder)) as register:
+        return {phone.key: phone.name for phone in register}
 
 
 def _zones(

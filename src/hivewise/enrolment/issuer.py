@@ -8,6 +8,7 @@ phone that it has never heard of, by its name and the date.
 """
 
 import hashlib
+import random
 import secrets
 import time
 from collections.abc import Callable
@@ -22,8 +23,9 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from hivewise.api.enrolment import PROOF, Application, News, Visit, checksum
 from hivewise.api.errors import NotAllowed
 from hivewise.enrolment.register import PAGE, Phone, Register
-from hivewise.enrolment.tokens import read_token
+from hivewise.enrolment.tokens import load_secret, read_token
 from hivewise.model.aliases import ALIAS_MARK
+from hivewise.node.config import MAX_DEPOSIT_S
 from hivewise.node.keys import key_id
 from hivewise.pki import identity as ids
 from hivewise.pki.authority import read_request
@@ -40,6 +42,8 @@ RENEW_WITH: Final = 2 / 3
 HUB_VISITS_A_SECOND: Final = 20
 """Of all hubs together. They pass news on, so it is enough that one of them has heard."""
 _SOONEST_VISIT_S: Final = 2.0
+_RELAY_VISIT_S: Final = 300.0
+"""A relay runs on a battery."""
 _ISSUER_FIELD: Final = x509.NameAttribute(ids.ROLE_FIELD, "service")
 """Keeps OpenSSL from trying the authority's own key on the signature."""
 
@@ -54,9 +58,7 @@ class Issuer:
     ) -> None:  # fmt: skip
         self._register, self._seeds, self._life_s, self._clock = register, seeds, life_s, clock
         self._key = ids.load_key((folder / SERVICE_KEY_FILE).read_bytes())
-        self._secret = (folder / TOKEN_SECRET_FILE).read_bytes().strip()
-        if len(self._secret) < 32:
-            raise CertificateError(f"{folder / TOKEN_SECRET_FILE} must hold at least 32 bytes")
+        self._secret = load_secret((folder / TOKEN_SECRET_FILE).read_bytes())
         with parsing(str(path := folder / DELEGATION_FILE)):
             self.given = given = msgspec.msgpack.decode(path.read_bytes(), type=Delegation)
             self._root = x509.load_pem_x509_certificate(given.authority)
@@ -123,7 +125,7 @@ class Issuer:
         if known := register.with_key(phone.alias_key):
             if known.name != name:
                 raise NotAllowed("this key is enrolled already, under another name")
-            enrolled_at, last = known.enrolled_at, _identity(known)
+            enrolled_at, last = known.enrolled_at, known.identity
             if not held or last.expires_at > phone.expires_at:
                 phone, held = last, known.certificate
         if self._is_revoked(phone):
@@ -147,7 +149,9 @@ class Issuer:
     def _for_hub(self, hub: Identity, key: ec.EllipticCurvePublicKey, read_to: int) -> News:
         if self._is_revoked(hub):
             raise NotAllowed(f"{hub.name} is revoked")
-        again_s = max(len(self.given.hubs) / HUB_VISITS_A_SECOND, _SOONEST_VISIT_S)
+        # At random, or boxes that started together would all come, and stay away, together.
+        turn_s = random.uniform(0, 2 * len(self.given.hubs) / HUB_VISITS_A_SECOND)
+        again_s = max(turn_s, _SOONEST_VISIT_S if hub.role == "fog" else _RELAY_VISIT_S)
         news = News(self._seeds, self._edition, min(again_s, self._life_s / 6), self._life_s)
         # A retired box has no warrant. It still gets the news, in case it is listed again.
         if (warrant := self.given.hubs.get(hub.name)) and self._due_in_s(hub) <= 0:
@@ -166,7 +170,7 @@ class Issuer:
         if (known := self._register.with_key(phone.key)) is None:
             self._register.keep(phone)
         elif known[:4] != phone[:4]:
-            latest = max(known, phone, key=lambda each: _identity(each).expires_at)
+            latest = max(known, phone, key=lambda each: each.identity.expires_at)
             latest = latest._replace(enrolled_at=max(known.enrolled_at, phone.enrolled_at))
             if latest != known:
                 self._register.keep(latest)
@@ -181,7 +185,8 @@ class Issuer:
     def _settle(self, name: str) -> None:
         phones = sorted(self._register.named(name), key=_rank)
         for each in phones:
-            until = listed_until(identity := _identity(each))
+            identity = each.identity  # its last deposits may outlast its certificate
+            until = listed_until(identity._replace(expires_at=identity.expires_at + MAX_DEPOSIT_S))
             is_over = each is not phones[-1] or self._is_revoked(identity)
             if is_over and self._register.retirement(each.key)[0] < until:
                 entry = ids.key_mark(each.key), self._clock()
@@ -213,9 +218,5 @@ class Issuer:
         return pem, device._replace(serial=serial, expires_at=expires_at)
 
 
-def _identity(phone: Phone) -> Identity:
-    return ids.read_identities(phone.certificate)[0]
-
-
 def _rank(phone: Phone) -> tuple[float, float, bytes]:
-    return _identity(phone).valid_from, phone.enrolled_at, phone.key
+    return phone.identity.valid_from, phone.enrolled_at, phone.key

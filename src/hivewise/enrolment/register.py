@@ -7,10 +7,12 @@ it saw, and that still works after the file is restored from a backup.
 import secrets
 import sqlite3
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from hivewise.pki.identity import name_in, name_mark
+from hivewise.pki.identity import CertificateError, Identity, name_in, name_mark, read_identities
+from hivewise.pki.stamps import birth_of
 
 REGISTER_FILE: Final = "enrolled.db"
 PAGE: Final = 200
@@ -26,7 +28,7 @@ CREATE TABLE IF NOT EXISTS retired (
     id INTEGER PRIMARY KEY, key BLOB UNIQUE, until REAL, list BLOB
 );
 CREATE TABLE IF NOT EXISTS copies (id TEXT PRIMARY KEY, read_to INTEGER);
-CREATE TABLE IF NOT EXISTS own (one INTEGER PRIMARY KEY, id TEXT);
+CREATE TABLE IF NOT EXISTS own (birth TEXT PRIMARY KEY, id TEXT);
 """
 _PHONES: Final = "SELECT name, key, enrolled_at, certificate, id FROM phones"
 
@@ -40,16 +42,25 @@ class Phone(NamedTuple):
     """The latest."""
     id: int = 0
 
+    @property
+    def identity(self) -> Identity:
+        return read_identities(self.certificate)[0]
+
 
 class Register:
     """Nothing that is written lasts until `commit`. Several processes may share one."""
 
     def __init__(self, folder: Path) -> None:
-        self._db = db = sqlite3.connect(folder / REGISTER_FILE, timeout=30)
-        db.executescript(_SCHEMA)
-        with db:
-            db.execute("INSERT OR IGNORE INTO own VALUES (1, ?)", (secrets.token_hex(8),))
-        self.id: str = db.execute("SELECT id FROM own").fetchone()[0]
+        try:
+            self._db = db = sqlite3.connect(path := folder / REGISTER_FILE, timeout=30)
+            db.executescript(_SCHEMA)
+            with db:
+                query = "INSERT OR IGNORE INTO own VALUES (?, ?)"
+                db.execute(query, (birth := birth_of(path), secrets.token_hex(8)))
+        except sqlite3.Error as error:
+            raise CertificateError(f"cannot use the register {path}: {error}") from error
+        self.id: str = db.execute("SELECT id FROM own WHERE birth = ?", (birth,)).fetchone()[0]
+        """A copy of the file gets another, or readers would take one's rows for the other's."""
         self.commit, self.roll_back, self.close = db.commit, db.rollback, db.close
 
     def begin(self) -> None:
@@ -70,8 +81,11 @@ class Register:
     def with_key(self, key: bytes) -> Phone | None:
         return next(iter(self._phones("WHERE key = ?", key)), None)
 
-    def after(self, id: int, count: int = PAGE) -> list[Phone]:
-        return self._phones("WHERE id > ? ORDER BY id LIMIT ?", id, count)
+    def after(self, id: int) -> list[Phone]:
+        return self._phones("WHERE id > ? ORDER BY id LIMIT ?", id, PAGE)
+
+    def __iter__(self) -> Iterator[Phone]:
+        return (Phone(*row) for row in self._db.execute(_PHONES))
 
     def keep(self, phone: Phone) -> None:
         self._write("phones", name_in(name_mark(phone.name)), *phone[:4])

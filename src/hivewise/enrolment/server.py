@@ -14,7 +14,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from hivewise.api.enrolment import Application, Visit
+from hivewise.api.enrolment import Application, Failure, Visit
 from hivewise.api.errors import NotAllowed
 from hivewise.enrolment.issuer import Issuer
 from hivewise.enrolment.register import PAGE, Phone, Register
@@ -43,14 +43,16 @@ class Service:
         self._waiting: list[tuple[Callable[[], Any], asyncio.Future[Any]]] = []
 
     def app(
-        self, copies: Sequence[str] = (), trust: ssl.SSLContext | None = None
+        self, copies: Sequence[str] = (), trust: ssl.SSLContext | bool = True
     ) -> web.Application:
         async def background(_: web.Application) -> AsyncIterator[None]:
-            connector = aiohttp.TCPConnector(ssl=trust or True)
+            connector = aiohttp.TCPConnector(ssl=trust)
             timeout = aiohttp.ClientTimeout(10)
             async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
-                jobs = {f"follow {url}": partial(self._follow, session, url) for url in copies}
-                jobs["take the new files"] = partial(self._take_files)
+                jobs: dict[str, Callable[[], Any]] = {
+                    f"follow {url}": partial(self._follow, session, url) for url in copies
+                }
+                jobs["take the new files"] = self._take_files
                 tasks = [asyncio.create_task(_repeat(*each)) for each in jobs.items()]
                 yield
                 for task in tasks:
@@ -72,12 +74,12 @@ class Service:
             asked = msgspec.json.decode(await request.read(), type=form)
             return _reply(await self._durably(lambda: decide(self._issuer, asked)))
         except (msgspec.DecodeError, UnicodeDecodeError, OverflowError) as error:
-            return _reply({"error": f"malformed request: {error}"}, 400)
+            return _reply(Failure(f"malformed request: {error}"), 400)
         except (NotAllowed, CertificateError) as error:
-            return _reply({"error": str(error)}, 403)
+            return _reply(Failure(str(error)), 403)
         except sqlite3.Error as error:
             _log.error("cannot write the register: %s", error)
-            return _reply({"error": f"the service cannot write its register: {error}"}, 503)
+            return _reply(Failure(f"the service cannot write its register: {error}"), 503)
 
     def _durably(self, work: Callable[[], _Result]) -> asyncio.Future[_Result]:
         """Its result comes once its changes are on the disk. All that wait share one commit."""
@@ -135,7 +137,7 @@ class Service:
     async def _signed(self, request: web.Request) -> web.Response:
         given = request.headers.get("Authorization", "").encode(errors="replace")
         if not hmac.compare_digest(given, f"Bearer {self._issuer.password}".encode()):
-            return _reply({"error": "only a copy of this service may read that"}, 403)
+            return _reply(Failure("only a copy of this service may read that"), 403)
         own, after = self._register.id, self._register.after
         return await self._call(
             dict[str, int], lambda _, read_to: (own, after(read_to.get(own, 0))), request

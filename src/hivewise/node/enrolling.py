@@ -17,7 +17,7 @@ from typing import Final
 import aiohttp
 import msgspec
 
-from hivewise.api.enrolment import PROOF, Application, News, Visit, checksum
+from hivewise.api.enrolment import PROOF, Application, Failure, News, Visit, checksum
 from hivewise.api.errors import HivewiseError, NotAllowed, Unavailable
 from hivewise.files.table import FileError
 from hivewise.maps.body import install
@@ -27,7 +27,7 @@ from hivewise.node.runtime.kept import KeptFile
 from hivewise.node.threads import in_thread
 from hivewise.pki.certs import Credentials
 from hivewise.pki.disk import write_over
-from hivewise.pki.edition import EDITION_FILE, edition_in, signed_in, verify_edition
+from hivewise.pki.edition import EDITION_FILE, signed_in, verify_edition
 from hivewise.pki.identity import (
     AUTHORITY_FILE,
     CERTIFICATE_FILE,
@@ -43,6 +43,9 @@ TOKEN_FILE: Final = "token"
 _TIMEOUT: Final = aiohttp.ClientTimeout(connect=5, sock_read=10)
 _CLOCK_CHECK_S: Final = 5.0
 """A timer does not notice that the device slept, so a long wait goes by the wall clock."""
+_RETRY_S: Final = 600.0
+_URGENT_RETRY_S: Final = 30.0
+"""The longest waits after a failure. The second is for a box, or a certificate that has lapsed."""
 _FAILURES: Final = (HivewiseError, CertificateError, FileError, OSError)
 
 _log = logging.getLogger(__name__)
@@ -60,6 +63,14 @@ class _Notes(msgspec.Struct):
     """The lists that the node has yet to take."""
 
 
+def trusting(certificates: Path | None, setting: str) -> ssl.SSLContext | bool:
+    """As aiohttp takes it: True stands for the system's certificates."""
+    try:
+        return certificates is None or ssl.create_default_context(cafile=certificates)
+    except OSError as error:
+        raise ConfigError(f"{setting}: cannot use {certificates}: {error}") from None
+
+
 class Enrolling:
     def __init__(self, config: Config) -> None:
         self._config, self._folder = config, config.credentials
@@ -67,12 +78,7 @@ class Enrolling:
         self._file = KeptFile(config.data / "enrolment", stale_is_useful=True)
         saved = self._file.load()
         self._notes = msgspec.msgpack.decode(saved, type=_Notes) if saved else _Notes()
-        self._tls: ssl.SSLContext | bool = True
-        if (trust := config.enrolment_trust) is not None:
-            try:
-                self._tls = ssl.create_default_context(cafile=trust)
-            except OSError as error:
-                raise ConfigError(f"enrolment_trust: cannot use {trust}: {error}") from None
+        self._tls = trusting(config.enrolment_trust, "enrolment_trust")
 
     async def prepare(self) -> Config:
         """Fetches what the node cannot start without. If it has all that, it calls nobody."""
@@ -100,7 +106,7 @@ class Enrolling:
             await asyncio.wait([task])
 
     async def _keep(self, device: Device) -> None:
-        retry_s = 0.0
+        retry_s, peering = 0.0, device.peering
         while True:
             notes, now = self._notes, time.time()
             try:
@@ -110,11 +116,15 @@ class Enrolling:
                     await asyncio.sleep(min(notes.due_at - now, _CLOCK_CHECK_S))
                     continue
                 await self._bring_up_to_date(device)
-                retry_s = 0.0
+                retry_s, peering.service_failure = 0.0, ""
             except _FAILURES as error:
-                _log.warning("not renewed: %s", error)
+                if peering.service_failure != (failure := f"the enrolment service: {error}"):
+                    _log.warning("%s", failure)
+                peering.service_failure = failure
+                is_urgent = self._config.kind == "fog" or peering.credentials.expires_at < now
+                longest_s = _URGENT_RETRY_S if is_urgent else _RETRY_S
                 # Often enough that the end of an outage is noticed within the certificate's life.
-                retry_s = min(2 * retry_s or 0.5, (notes.life_s or inf) / 30, 600.0)
+                retry_s = min(2 * retry_s or 0.5, (notes.life_s or inf) / 30, longest_s)
                 await asyncio.sleep(retry_s * random.uniform(0.5, 1))
 
     async def _bring_up_to_date(self, device: Device) -> None:
@@ -125,8 +135,7 @@ class Enrolling:
             await device.reload()
         # A phone gets its editions from the hubs, which send only what has changed.
         if device.peering.may_relay and news.edition > device.editions.held.number:
-            if news.edition > edition_in(self._folder / EDITION_FILE).number:
-                await self._fetch_edition(self._folder / EDITION_FILE)
+            await self._fetch_edition(self._folder / EDITION_FILE)
             await device.editions.take_given()
 
     async def _take_retired(self, device: Device) -> None:
@@ -218,10 +227,11 @@ class Enrolling:
                 try:
                     async with session.request(method, url, data=data, ssl=self._tls) as reply:
                         if reply.status == 403:
-                            raise NotAllowed(f"{url} refuses: {(await reply.json()).get('error')}")
+                            why = msgspec.json.decode(await reply.read(), type=Failure).error
+                            raise NotAllowed(f"{url} refuses: {why}")
                         reply.raise_for_status()
                         return await reply.read()
-                except (aiohttp.ClientError, TimeoutError) as error:
+                except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
                     failure = f"cannot use {url}: {str(error) or 'no reply'}"
                     self._urls.append(self._urls.pop(0))
         raise Unavailable(failure)

@@ -571,12 +571,12 @@ def _revoke_in_both(
     ledger: Ledger, heir: Ledger, names: Sequence[str], keys: list[tuple[str, bytes]], keep: bool
 ) -> None:
     """Nodes go by the old authority's list until they stop trusting it, and then by the heir's.
-    So each list must shut out whatever the heir has signed, or may have if it was restored."""
+    So each list must shut out whatever the heir has signed, or may have without its ledger."""
     keys = keys + [(n, key) for n in names for key in ledger.keys_of(n) + heir.keys_of(n)]
     of_heir = [(name, key) for name, key in keys if heir.knows_key(key) or not heir.whole]
     for _, key in of_heir:
         ledger.list_for_good(key, of_hubs=not heir.is_only_a_phone(key))
-    for name in () if heir.whole else names:
+    for name in () if heir.whole and not heir.service_key else names:
         ledger.revoke_unknown_keys(name)
         heir.revoke_unknown_keys(name)
     _revoke_keys(ledger, names, keys, keep)

@@ -131,6 +131,11 @@ class Credentials:
         return bool(self.certificate.subject.get_attributes_for_oid(FIRST_FIELD))
 
     @property
+    def life_s(self) -> int:
+        """How long the enrolment service's certificates last, or 0 if this is none of them."""
+        return warrant.life_s if (warrant := Warrant.of(self.certificate)) else 0
+
+    @property
     def expires_at(self) -> float:
         """When this device's certificate, or the authority behind it, lapses."""
         return self._within_authority(self.identity).expires_at
@@ -162,10 +167,9 @@ class Credentials:
                 return f"{subject} expired {date_text(expires_at)}; renew it"
             case Fault.REVOKED:
                 return f"{subject} is revoked; enrol the device again with a new key"
-        warrant = Warrant.of(self.certificate)
-        if warrant and expires_at - unix_s < warrant.life_s / 3:
+        if (life_s := self.life_s) and expires_at - unix_s < life_s / 3:
             return f"{subject} expires {date_text(expires_at)}; the service has not renewed it"
-        if not warrant and expires_at - unix_s < RENEW_WITHIN_S:
+        if not life_s and expires_at - unix_s < RENEW_WITHIN_S:
             return f"{subject} expires {date_text(expires_at)}; renew it"
         return None
 

@@ -85,7 +85,7 @@ class Peering:
         self._names = Names(config, sock)
         self._credentials_stamp = credentials.stamp
         self._reloading = asyncio.Lock()
-        self._reload_failure = ""
+        self._reload_failure = self.service_failure = ""
         self._newcomer, self._first_joined_at = False, inf
         self._check_paths_at = self._wake_again_at = 0.0
         desk.on_strange_road = self._stay_linked
@@ -193,7 +193,7 @@ class Peering:
     @property
     def admitted(self) -> bool:
         own = self.credentials
-        return own.fault(own.identity, time.time(), self._revocations) is None
+        return own.fault(own.identity, time.time(), self._revocations.against(own.identity)) is None
 
     @property
     def counters(self) -> dict[str, int]:
@@ -210,6 +210,8 @@ class Peering:
             found.append(self._why_not_relay())
         if self._reload_failure:
             found.append(f"the credentials are not all loaded: {self._reload_failure}")
+        if self.service_failure:
+            found.append(self.service_failure)
         found += self._lists_file.warnings() + self._hubs_file.warnings() + self._shelf.warnings()
         if self.wire is not None:
             with self._driver:
