@@ -131,7 +131,7 @@ async def test_a_reinstall_at_another_copy_replaces_the_key_and_withdraws_its_de
     await withdrawn(box)
 
     _, old = await town.spawn(town.settings("van"))
-    await warns(old, "revoked")
+    await warns(old, "the certificate of van is revoked")
     await again.observe(trips(50))
     await answered(box, 50)
     assert (await ask(box, 1)).outcome == "refusal"

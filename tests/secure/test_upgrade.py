@@ -12,6 +12,10 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
+from hivewise.api.enrolment import PROOF, Visit
+from hivewise.api.errors import NotAllowed
+from hivewise.enrolment.issuer import Issuer
+from hivewise.enrolment.register import Register
 from hivewise.links.wire import DIAL_TIMEOUT_S
 from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import Bulletin
@@ -20,6 +24,7 @@ from hivewise.pki.identity import BACKDATE_S
 from hivewise.pki.known_hubs import KnownHubs
 from hivewise.pki.ledger import create_ledger
 from hivewise.pki.stamps import looks_original, stamp_of
+from hivewise.pki.statements import sign
 from tests.secure.harness import Device
 
 
@@ -118,8 +123,25 @@ def test_credentials_of_0_4_0_link_as_they_are_unless_revoked(network, newer):
     assert [each.name for each in box.sessions] == ["phone"]
 
 
-def test_an_authority_and_credentials_of_0_5_0_open_whole(network, tmp_path):
-    folder = moved("0_5_0", tmp_path / "made")
+@pytest.mark.parametrize("release", ["0_3_0", "0_4_0", "0_5_0", "0_6_0"])
+def test_an_authority_of_each_release_can_hand_its_phones_to_a_service(tmp_path, release):
+    folder = moved(release, tmp_path / "made")
+    Authority(folder / "ca").delegate(service := tmp_path / "service")
+
+    def visit(name):
+        proof = sign(Credentials.load(folder / name).key, PROOF, None)
+        return issuer.renew(Visit((folder / name / "device.pem").read_bytes(), proof))
+
+    with closing(Register(service)) as register:
+        issuer = Issuer(service, register, ("a:1",), 40 * 365 * 86_400)
+        assert visit("phone").certificate
+        with pytest.raises(NotAllowed, match="revoked"):
+            visit("lost")
+
+
+@pytest.mark.parametrize("release", ["0_5_0", "0_6_0"])
+def test_an_authority_and_credentials_with_a_list_open_whole(network, tmp_path, release):
+    folder = moved(release, tmp_path / "made")
     authority = Authority(folder / "ca")
     rows = [(each.name, revoked) for each, revoked in authority.issued()]
     assert rows == [("box-a", False), ("box-b", False), ("phone", False), ("lost", True)]

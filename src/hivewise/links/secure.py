@@ -30,7 +30,7 @@ from hivewise.links.handshake import (
     version_of,
 )
 from hivewise.links.session import OVERHEAD_BYTES, Intake, SecureSession, Send
-from hivewise.links.tickets import Ticket, Tickets
+from hivewise.links.tickets import LIFETIME_S, Ticket, Tickets
 from hivewise.links.tls import Secrets, Tls, lone_handshake, make_context
 from hivewise.links.wire import (
     DIAL_TIMEOUT_S,
@@ -265,6 +265,8 @@ class SecureWire:
         return True
 
     def dial_decided(self, dial: Dial, session: SecureSession | None, key: bytes) -> None:
+        if session is not None:
+            self._watch_expiry(session)
         if dial.rekeys:
             if session is not None:
                 self.rekey(dial.rekeys, session, key)
@@ -399,9 +401,26 @@ class SecureWire:
         return [each for id_, each in self._sessions.items() if id_ in self._clones.control_keys]
 
     def _wants_ticket(self, session: SecureSession, unix_s: float) -> bool:
-        """So a link that lasts can always be resumed, and shows renewed certificates in time."""
+        """So a link that lasts can always be resumed, and shows renewed certificates in time.
+
+        Only the dialler can rekey. It looks for a renewal half-way to the peer's certificate's end.
+        """
         ticket = self.tickets.held_for(session.address)
-        return ticket is None or ticket.expires_at - unix_s < DAY_S
+        if ticket is None or ticket.expires_at - unix_s < DAY_S:
+            return True
+        shaken_at = ticket.expires_at - LIFETIME_S
+        return unix_s > (shaken_at + session.identity.expires_at) / 2
+
+    def _watch_expiry(self, session: SecureSession) -> None:
+        """For a peer's certificate that ends so soon that the reviews would be too late."""
+        session_id, half_s = session.id, (session.identity.expires_at - self._clock()) / 2
+
+        def look_again() -> None:
+            if session_id in self._clones.control_keys and session_id in self._sessions:
+                self._start_rekeying(self._sessions[session_id])
+
+        if half_s < 2 * REVIEW_S:
+            self.agenda.at(self.agenda.now + max(half_s, 1.0), look_again)
 
     def _start_rekeying(self, session: SecureSession) -> None:
         if all(dial.address != session.address for dial in self._dials.values()):
