@@ -24,7 +24,7 @@ from tests.enrolment.served import ServedTown
 
 BOXES, PHONES, LIFE_S = 4, 12, 120
 BUSY_GAP_S, RESTING_GAP_S = 0.02, 45.0
-TRUTH = {road: 35.0 + road for road in range(1, 97)}
+TRUTH = {road: 10.0 + road % 19 for road in range(1, 97)}
 
 
 async def keep_asking(name, client, gap_s, replies):

@@ -228,3 +228,10 @@ def test_a_link_outlasts_the_certificate_that_the_hub_showed(office, outage):
         network.run(1)
     assert (dialler.inboxes[0].losses, hub.inboxes[0].losses) == (0, 0)
     assert dialler.wire.counters["rekeyed"] < 20
+
+
+def test_an_authority_with_a_service_allows_for_phones_that_it_never_saw(office):
+    Device(office.authority, "other", role="fog")
+    seats = office.authority.retire("other").contents.seats
+    assert [seat.name for seat in seats if seat and seat.removed] == ["other"]
+    assert not Device(office.authority, "van", role="phone").credentials().first_of_name

@@ -47,7 +47,7 @@ def test_routine_work_touches_no_node(machines):
 def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(machines):
     del machines.unread["Install"]
     show = "hivewise ca show /var/lib/service"
-    for heading in ("Start the service", "Enrol the devices", "Configure", "Run under systemd"):
+    for heading in ("Enrol the devices", "Start the service", "Configure", "Run under systemd"):
         machines.follow(heading)
     assert not list((machines.root / "admin").rglob("device.key"))
     for name in NODES:  # the boxes were enrolled for 30 days
@@ -98,8 +98,10 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     machines.hear_from_the_van()
     eventually(lambda: machines.ask("fog-a").get("reason") == "catching_up")
 
+    shipped = machines.edition()
     machines.follow("Update the map")
-    first = eventually(machines.edition)
+    eventually(lambda: machines.edition() > shipped)
+    first = machines.edition()
     machines.run("van-1", "sed s/^8812/8814/ trips.csv > new.csv; hivewise observe new.csv")
     machines.hear_from_the_van(8814)
 

@@ -133,7 +133,7 @@ def test_an_authority_of_each_release_can_hand_its_phones_to_a_service(tmp_path,
         return issuer.renew(Visit((folder / name / "device.pem").read_bytes(), proof))
 
     with closing(Register(service)) as register:
-        issuer = Issuer(service, register, ("a:1",), 40 * 365 * 86_400)
+        issuer = Issuer(service, register, ("a:1",), 400 * 365 * 86_400)
         assert visit("phone").certificate
         with pytest.raises(NotAllowed, match="revoked"):
             visit("lost")

@@ -84,7 +84,7 @@ class Enrolling:
         """Fetches what the node cannot start without. If it has all that, it calls nobody."""
         config, folder = self._config, self._folder
         if not (folder / CERTIFICATE_FILE).exists():
-            if not ((folder / TOKEN_FILE).exists() and (folder / KEY_FILE).exists()):
+            if not (self._token() and (folder / KEY_FILE).exists()):
                 raise ConfigError(
                     f"this device is not enrolled: run `hivewise ca key {folder}`, and put a token"
                     f" for that key in {folder / TOKEN_FILE}"
@@ -112,7 +112,7 @@ class Enrolling:
             try:
                 await self._take_retired(device)
                 is_early = notes.visited_at <= now < notes.due_at
-                if is_early and not retry_s and not (self._folder / TOKEN_FILE).exists():
+                if is_early and not retry_s and not self._token():
                     await asyncio.sleep(min(notes.due_at - now, _CLOCK_CHECK_S))
                     continue
                 await self._bring_up_to_date(device)
@@ -148,15 +148,14 @@ class Enrolling:
             await in_thread(self._save)
 
     async def _visit(self) -> News:
-        key, token = (self._folder / KEY_FILE).read_bytes(), self._folder / TOKEN_FILE
+        key, token = (self._folder / KEY_FILE).read_bytes(), self._token()
         certificate, notes = self._folder / CERTIFICATE_FILE, self._notes
-        if has_token := token.exists():
-            text = token.read_text("utf-8-sig", "replace").strip()
+        if token:
             try:
-                reply = await self._call("enrol", Application(text, make_request(key, "new")))
+                reply = await self._call("enrol", Application(token, make_request(key, "new")))
             except NotAllowed:
                 if certificate.exists():  # or a bad token would stand in the way of each renewal
-                    token.unlink()
+                    self._use_up(token)
                 raise
         else:
             proof = sign(load_key(key), PROOF, None)
@@ -167,9 +166,18 @@ class Enrolling:
         except msgspec.DecodeError:
             raise Unavailable(f"{self._urls[0]} is not an enrolment service") from None
         await in_thread(self._write, key, news)
-        if has_token:
-            token.unlink()
+        self._use_up(token)
         return news
+
+    def _token(self) -> str:
+        with suppress(FileNotFoundError):
+            return (self._folder / TOKEN_FILE).read_text("utf-8-sig", "replace").strip()
+        return ""
+
+    def _use_up(self, token: str) -> None:
+        """The app may have written another meanwhile."""
+        if token and token == self._token():
+            (self._folder / TOKEN_FILE).unlink()
 
     def _write(self, key: bytes, news: News) -> None:
         """The certificate goes last, since a node that has one counts as enrolled."""

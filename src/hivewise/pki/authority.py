@@ -484,7 +484,7 @@ class Authority:
             name,
             key,
             role,
-            first=not known and ledger.whole,
+            first=not known and ledger.whole and (role == "fog" or not ledger.service_key),
             days=days,
             starts_after=ledger.revoked_until(name),
         )

@@ -150,7 +150,7 @@ class Ledger:
     def has_phones(self) -> bool:
         """Whether any device but a fog box may ever have been enrolled."""
         enrolled = self._one("SELECT 1 FROM issued WHERE role IN ('phone', 'relay')")
-        return bool(enrolled or self.is_heir or not self.whole)
+        return bool(enrolled or self.service_key or self.is_heir or not self.whole)
 
     @property
     def is_heir(self) -> bool:
