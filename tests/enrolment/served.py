@@ -65,7 +65,7 @@ class ServedTown(Town):
                 shutil.copy(self.authority.folder / file, folder)
 
     async def serve(self, copy=0, *options):
-        command = [sys.executable, "-um", "hivewise", "ca", "serve", self.services[copy], *options]
+        command = [sys.executable, "-m", "hivewise", "ca", "serve", self.services[copy], *options]
         command += ["--bind", self.urls[copy].split("//")[1], "--life-s", str(self.life_s)]
         command += [f"--seed={address}" for address in list(self.boxes.values())[:2]]
         command += [f"--copy={url}" for url in self.urls if url != self.urls[copy]]
@@ -76,7 +76,7 @@ class ServedTown(Town):
 
         async def up():
             assert process.poll() is None, path.read_text()
-            return "Running on" in path.read_text()
+            return " is up" in path.read_text()
 
         await eventually(up, 60)
         return process

@@ -1,5 +1,6 @@
 """`hivewise ca serve`."""
 
+import logging
 import ssl
 from pathlib import Path
 
@@ -30,4 +31,7 @@ def run_service(
     urls = [service_url(url, "--copy") for url in copies]
     app = Service(folder, tuple(seeds), life_s).app(urls, trusting(trust, "--trust"))
     log_to_stderr()
-    web.run_app(app, host=host, port=port, ssl_context=tls, access_log=None, backlog=1024)
+    web.run_app(
+        app, host=host, port=port, ssl_context=tls, access_log=None, backlog=1024,
+        print=lambda _: logging.getLogger(__name__).info("the enrolment service is up on %s", bind),
+    )  # fmt: skip

@@ -92,7 +92,7 @@ class Issuer:
         return news
 
     def renew(self, visit: Visit) -> News:
-        with parsing("the certificate"):
+        with parsing(f"the certificate as one from {self._authority.name}"):
             certificate = x509.load_pem_x509_certificate(visit.certificate)
             check_signature(certificate, self._root)
             device, key = Identity.of(certificate), ids.check_public_key(certificate.public_key())
