@@ -288,10 +288,12 @@ class BlockingClient:
         return self._runners[pid]
 
     ask = _blocking(Client.ask)
+    ask_many = _blocking(Client.ask_many)
     trip = _blocking(Client.trip)
     observe = _blocking(Client.observe)
     ride = _blocking(Client.ride)
     _observe_itemized = _blocking(Client._observe_itemized)
+    _exchange = _blocking(Client._exchange)
     status = _blocking(Client.status)
     wait_until_ready = _blocking(Client.wait_until_ready)
     shared = _blocking(Client.shared)
