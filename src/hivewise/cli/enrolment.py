@@ -8,7 +8,7 @@ from aiohttp import web
 
 from hivewise.enrolment.server import Service
 from hivewise.node.config import ConfigError, service_url, split_address
-from hivewise.node.enrolling import trusting
+from hivewise.node.fetching import trusting
 from hivewise.node.runtime.logs import log_to_stderr
 
 

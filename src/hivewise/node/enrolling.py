@@ -6,7 +6,6 @@ All that it is told goes into its credentials' folder, as if an operator had cop
 import asyncio
 import logging
 import random
-import ssl
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
@@ -14,15 +13,15 @@ from math import inf
 from pathlib import Path
 from typing import Final
 
-import aiohttp
 import msgspec
 
-from hivewise.api.enrolment import PROOF, Application, Failure, News, Visit, checksum
+from hivewise.api.enrolment import PROOF, Application, News, Visit, checksum
 from hivewise.api.errors import HivewiseError, NotAllowed, Unavailable
 from hivewise.files.table import FileError
 from hivewise.maps.body import install
 from hivewise.node.config import FIRST_EDITION_FILE, SEEDS_FILE, Config, ConfigError, with_seeds
 from hivewise.node.device import Device
+from hivewise.node.fetching import Copies
 from hivewise.node.runtime.kept import KeptFile
 from hivewise.node.threads import in_thread
 from hivewise.pki.certs import Credentials
@@ -40,7 +39,6 @@ from hivewise.pki.keys import make_request
 from hivewise.pki.statements import sign
 
 TOKEN_FILE: Final = "token"
-_TIMEOUT: Final = aiohttp.ClientTimeout(connect=5, sock_read=10)
 _CLOCK_CHECK_S: Final = 5.0
 """A timer does not notice that the device slept, so a long wait goes by the wall clock."""
 _RETRY_S: Final = 600.0
@@ -63,22 +61,13 @@ class _Notes(msgspec.Struct):
     """The lists that the node has yet to take."""
 
 
-def trusting(certificates: Path | None, setting: str) -> ssl.SSLContext | bool:
-    """As aiohttp takes it: True stands for the system's certificates."""
-    try:
-        return certificates is None or ssl.create_default_context(cafile=certificates)
-    except OSError as error:
-        raise ConfigError(f"{setting}: cannot use {certificates}: {error}") from None
-
-
 class Enrolling:
     def __init__(self, config: Config) -> None:
         self._config, self._folder = config, config.credentials
-        self._urls = random.sample(config.enrolment_urls, len(config.enrolment_urls))
+        self._copies = Copies(config.enrolment_urls, config.enrolment_trust)
         self._file = KeptFile(config.data / "enrolment", stale_is_useful=True)
         saved = self._file.load()
         self._notes = msgspec.msgpack.decode(saved, type=_Notes) if saved else _Notes()
-        self._tls = trusting(config.enrolment_trust, "enrolment_trust")
 
     async def prepare(self) -> Config:
         """Fetches what the node cannot start without. If it has all that, it calls nobody."""
@@ -152,7 +141,9 @@ class Enrolling:
         certificate, notes = self._folder / CERTIFICATE_FILE, self._notes
         if token:
             try:
-                reply = await self._call("enrol", Application(token, make_request(key, "new")))
+                reply = await in_thread(
+                    self._copies.call, "enrol", Application(token, make_request(key, "new"))
+                )
             except NotAllowed:
                 if certificate.exists():  # or a bad token would stand in the way of each renewal
                     self._use_up(token)
@@ -160,11 +151,11 @@ class Enrolling:
         else:
             proof = sign(load_key(key), PROOF, None)
             visit = Visit(certificate.read_bytes(), proof, notes.revoked, notes.read_to)
-            reply = await self._call("renew", visit)
+            reply = await in_thread(self._copies.call, "renew", visit)
         try:
             news = msgspec.json.decode(reply, type=News)
         except msgspec.DecodeError:
-            raise Unavailable(f"{self._urls[0]} is not an enrolment service") from None
+            raise Unavailable(f"{self._copies.urls[0]} is not an enrolment service") from None
         await in_thread(self._write, key, news)
         self._use_up(token)
         return news
@@ -207,7 +198,7 @@ class Enrolling:
         self._file.write(msgspec.msgpack.encode(self._notes))
 
     async def _fetch_edition(self, path: Path) -> None:
-        await in_thread(self._keep_edition, await self._call("edition"), path)
+        await in_thread(self._keep_edition, await in_thread(self._copies.call, "edition"), path)
 
     def _keep_edition(self, content: bytes, path: Path) -> None:
         """It is checked whole, since the service's own file may have been half written."""
@@ -225,21 +216,3 @@ class Enrolling:
         finally:
             draft.unlink(missing_ok=True)
             unpacked.unlink(missing_ok=True)
-
-    async def _call(self, path: str, body: msgspec.Struct | None = None) -> bytes:
-        """Tries each copy of the service, beginning with the one that answered last."""
-        method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
-        async with aiohttp.ClientSession(timeout=_TIMEOUT) as session:
-            for _ in self._urls:
-                url = f"{self._urls[0]}/v1/{path}"
-                try:
-                    async with session.request(method, url, data=data, ssl=self._tls) as reply:
-                        if reply.status == 403:
-                            why = msgspec.json.decode(await reply.read(), type=Failure).error
-                            raise NotAllowed(f"{url} refuses: {why}")
-                        reply.raise_for_status()
-                        return await reply.read()
-                except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
-                    failure = f"cannot use {url}: {str(error) or 'no reply'}"
-                    self._urls.append(self._urls.pop(0))
-        raise Unavailable(failure)

@@ -8,7 +8,7 @@ import sys
 from collections.abc import AsyncIterator, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from functools import partial
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 from urllib.parse import urlsplit
 
 from hivewise import _build
@@ -16,10 +16,9 @@ from hivewise.node.config import Config, ConfigError, join_address, split_addres
 from hivewise.node.device import Device
 from hivewise.node.editions.following import Following
 from hivewise.node.enrolling import Enrolling
+from hivewise.node.extras import extra
 from hivewise.node.folder import Folder, replace
 from hivewise.node.hooks import Hooks
-from hivewise.node.http.connections import prepare_for_many_connections
-from hivewise.node.http.server import Server, tls_context
 from hivewise.node.runtime.datagrams import open_socket
 from hivewise.node.runtime.logs import log_to_stderr
 from hivewise.node.runtime.loop import run as run_loop
@@ -29,6 +28,9 @@ from hivewise.pki.certs import Credentials
 from hivewise.routing.interface import RouterFactory
 from hivewise.routing.peer import Peer
 
+if TYPE_CHECKING:
+    from hivewise.node.http.server import Server
+
 _log = logging.getLogger(__name__)
 
 
@@ -37,15 +39,25 @@ class Node(NamedTuple):
     peer: str
     """The address that the UDP socket is bound to."""
     api: str
+    """Empty if it has no listener."""
     token: str
     public_api: str | None
 
 
 @asynccontextmanager
 async def serve(
-    config: Config, *, router: RouterFactory | None = None, hooks: Hooks | None = None
+    config: Config,
+    *,
+    router: RouterFactory | None = None,
+    hooks: Hooks | None = None,
+    http: bool = True,
 ) -> AsyncIterator[Node]:
     """Runs a node on the current event loop. Leaving the block says goodbye to its peers."""
+    if http:
+        with extra("http", "a node that is not embedded with http=False"):
+            from hivewise.node.http.server import Server, tls_context
+    elif config.public_api is not None:
+        raise ConfigError("public_api: a node that is embedded with http=False has no listener")
     folder, hooks = Folder(config.data), hooks or Hooks()
     async with AsyncExitStack() as closing:
         if enrolling := Enrolling(config) if config.enrolment else None:
@@ -73,23 +85,26 @@ async def serve(
         if enrolling:
             await closing.enter_async_context(enrolling.keeping(device))
 
-        public_api = None
+        api, public_api = "", None
         if (public := config.public_api) is not None:
             server, tls = Server(device, ask_token), tls_context(public)
             server.admit_riders(public.origins, public.token_keys)
             with _setting("public_api.bind", public.bind):
                 public_api = await server.listen(public.bind, listeners, tls)
             device.peering.on_reload = partial(server.reload_certificate, public)
-        api = await _listen_locally(Server(device, ask_token, token), config, folder, listeners)
+        if http:
+            api = await _listen_locally(Server(device, ask_token, token), config, folder, listeners)
         peer = join_address(*sock.getsockname()[:2])
         build = "compiled" if _build.compiled else "not compiled"
         build += ", portable packet path" if _build.compiled and not _build.native else ""
-        _log.info("%s is up: peers on %s, API on %s (%s)", credentials.name, peer, api, build)
+        _log.info(
+            "%s is up: peers on %s, API on %s (%s)", credentials.name, peer, api or "no port", build
+        )
         yield Node(device, peer, api, token, public_api)
 
 
 async def _listen_locally(
-    server: Server, config: Config, folder: Folder, closing: AsyncExitStack
+    server: "Server", config: Config, folder: Folder, closing: AsyncExitStack
 ) -> str:
     """Where any port will do, the last one is tried first, so that clients outlast a restart."""
     host, port = split_address(config.api)
@@ -107,6 +122,7 @@ async def _listen_locally(
 
 def run(config: Config, *, router: RouterFactory | None = None, hooks: Hooks | None = None) -> None:
     """Takes over the process until SIGTERM or SIGINT. SIGHUP reloads its files."""
+    from hivewise.node.http.connections import prepare_for_many_connections
 
     async def main() -> None:
         loop, stop = asyncio.get_running_loop(), asyncio.Event()
