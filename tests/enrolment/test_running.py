@@ -12,7 +12,8 @@ from hivewise import NotAllowed, Unavailable, embed
 from hivewise.api.enrolment import News
 from hivewise.enrolment.register import Register
 from hivewise.node.config import ConfigError
-from tests.client.town import answered, confirmed, eventually, http, trips
+from hivewise.node.folder import Folder
+from tests.client.town import ASK, answered, confirmed, eventually, http, trips
 from tests.editions.publishing import ask, hivewise
 from tests.enrolment.served import ServedTown
 
@@ -47,6 +48,13 @@ async def leave_a_deposit(town, box):
     await confirmed(van)
     kill(process)
     assert (await answered(box)).deposited
+
+
+async def is_shut_out(town):
+    """Over HTTP, since that refusal comes at the deadline, and the client's own may be first."""
+    van = Folder(town.folder / "van/data")
+    _, reply = await http(van.url() + ASK, token=van.read_token())
+    return reply.get("reason") == "not_admitted"
 
 
 async def withdrawn(box):
@@ -135,7 +143,7 @@ async def test_a_reinstall_at_another_copy_replaces_the_key_and_withdraws_its_de
     await again.observe(trips(50))
     await answered(box, 50)
     assert (await ask(box, 1)).outcome == "refusal"
-    assert (await ask(old, 50)).reason == "not_admitted"
+    assert await is_shut_out(town)
 
 
 async def test_a_revoked_phones_deposits_go_while_it_is_off(town):
@@ -180,11 +188,7 @@ async def test_after_a_leak_a_box_renews_itself_and_a_phone_needs_a_new_token(to
     shutil.rmtree(town.services[0])
     await town.delegate("--replace")
     await town.serve()
-
-    async def is_shut_out():
-        return (await ask(van, 50)).reason == "not_admitted"
-
-    await eventually(is_shut_out, 90)
+    await eventually(lambda: is_shut_out(town), 90)
     town.give_token("van", "van")
     await van.observe(trips(1))
     await answered(box)
