@@ -32,6 +32,7 @@ from hivewise.pki.identity import (
     parsing,
     read_identities,
 )
+from hivewise.pki.warrants import Warrant, check_signature
 
 __all__ = [
     "CERTIFICATE_FILE",
@@ -106,7 +107,7 @@ class Credentials:
         if len(own.public_bytes(serialization.Encoding.DER)) > MAX_CERTIFICATE_BYTES:
             raise CertificateError(f"the certificate is over {MAX_CERTIFICATE_BYTES} bytes")
         try:
-            own.verify_directly_issued_by(authorities[identity.issuer])
+            check_signature(own, authorities[identity.issuer])
         except (KeyError, ValueError, UnsupportedAlgorithm, InvalidSignature) as error:
             raise CertificateError(
                 f"the certificate of {identity.name} is not signed by a trusted authority: "
@@ -128,6 +129,11 @@ class Credentials:
     def first_of_name(self) -> bool:
         """Whether the authority had never enrolled this name before."""
         return bool(self.certificate.subject.get_attributes_for_oid(FIRST_FIELD))
+
+    @property
+    def life_s(self) -> int:
+        """How long the enrolment service's certificates last, or 0 if this is none of them."""
+        return warrant.life_s if (warrant := Warrant.of(self.certificate)) else 0
 
     @property
     def expires_at(self) -> float:
@@ -161,7 +167,9 @@ class Credentials:
                 return f"{subject} expired {date_text(expires_at)}; renew it"
             case Fault.REVOKED:
                 return f"{subject} is revoked; enrol the device again with a new key"
-        if expires_at - unix_s < RENEW_WITHIN_S:
+        if (life_s := self.life_s) and expires_at - unix_s < life_s / 3:
+            return f"{subject} expires {date_text(expires_at)}; the service has not renewed it"
+        if not life_s and expires_at - unix_s < RENEW_WITHIN_S:
             return f"{subject} expires {date_text(expires_at)}; renew it"
         return None
 
