@@ -21,6 +21,7 @@ from bench.audit.fleet import by_phase
 from bench.audit.judge import judge
 from bench.audit.network import CONTEXTS, HOURS, ROADS, Network
 from bench.audit.record import Context, Question, Record
+from bench.audit.service import Served
 
 ALL = ordeals.ALL | takebacks.ALL | {"upgrade": moving.upgrade, "power_cut": power.power_cut}
 USUAL = "60 withdrawals 20 old_disks 140 cut 20 changed_road edition blackout 150 lost_disks 30"
@@ -100,7 +101,7 @@ async def drill(network: Network, options: argparse.Namespace) -> None:
 
 
 async def run(options: argparse.Namespace) -> None:
-    network = Network(options)
+    network = (Served if options.service else Network)(options)
     asyncio.get_running_loop().add_signal_handler(SIGTERM, asyncio.current_task().cancel)
     try:
         await drill(network, options)
@@ -114,9 +115,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rate", type=int, default=200)
     parser.add_argument("--boxes", type=int, default=20)
+    parser.add_argument("--capacity", type=int, help="each box's; a low one makes zones hot")
     parser.add_argument("--phones", type=int, default=77, help="that sleep, beside 3 that ask")
     parser.add_argument("--port", type=int, default=5000, help="the first of 3 for each device")
     parser.add_argument("--links", choices=["city", "mobile", "none"], default="city")
+    parser.add_argument("--service", action="store_true", help="with the enrolment service")
     parser.add_argument("--faketime", help="libfaketime's path: nodes get clocks hours apart")
     old = "an earlier one's source, installed in its .venv: all begins on it, for `upgrade`"
     parser.add_argument("--release", type=Path, help=old)

@@ -41,11 +41,15 @@ CLOCKS = ["+0", "-3h", "-3h", "-3h", "-7h"]
 
 
 class Network:
+    replaces_keys = False
+    """Whether enrolling a phone again is enough to shut its old key out."""
+
     def __init__(self, options: argparse.Namespace) -> None:
         self.folder, self.port = options.folder.resolve(), options.port
         self.random, self.faketime = Random(options.seed), options.faketime
         old = options.release and options.release.absolute() / ".venv/bin/python"
         self._first_python = str(old or sys.executable)
+        self._capacity = {"capacity": options.capacity} if options.capacity else {}
         self._on_images = "power_cut" in options.ordeals
         self.record, self.authority = Record(), self.folder / "ca"
         self.names = [f"fog-{n}" for n in range(options.boxes + LATE_BOXES)]
@@ -92,12 +96,7 @@ class Network:
         header = "segment,from_node,to_node,x,y,length_m,free_flow_s\n"
         (self.folder / "segments.csv").write_text(header + "".join(roads))
         first, turns = [n for n in self.names if n not in self.late], asyncio.Semaphore(AT_ONCE)
-        early = os.environ | self.set_clock(self.folder, "-8h")  # in date by every node's clock
-        for command in (
-            [self._first_python, "-m", "hivewise", "ca", "create", self.authority],
-            [self._first_python, "-m", "bench.audit.enrolment", self.folder, *first],
-        ):
-            await asyncio.to_thread(subprocess.run, command, check=True, env=early)
+        await self.enrol_first(first)
         for name in first:
             if self._on_images:
                 await asyncio.to_thread(images.move_onto_image, self.folder / name)
@@ -108,6 +107,21 @@ class Network:
         await asyncio.to_thread(hivewise, "wait", "--config", self.boxes[0].config)
         await join_all(self.askers + self.phones)
         await asyncio.gather(*(self.settle(d, -inf) for d in self.boxes + self.askers))
+
+    async def enrol_first(self, first: list[str]) -> None:
+        early = os.environ | self.set_clock(self.folder, "-8h")  # in date by every node's clock
+        for command in (
+            [self._first_python, "-m", "hivewise", "ca", "create", self.authority],
+            [self._first_python, "-m", "bench.audit.enrolment", self.folder, *first],
+        ):
+            await asyncio.to_thread(subprocess.run, command, check=True, env=early)
+
+    @property
+    def seeds(self) -> list[str]:
+        return [f"{HOST}:{self._ports(seed)[1]}" for seed in self.names[:SEEDS]]
+
+    def city_settings(self) -> dict[str, object]:
+        return {"map": "../segments.csv", "time_zone": "UTC", "seeds": self.seeds}
 
     def set_clock(self, home: Path, offset: str) -> dict[str, str]:
         """Returns the environment of a process that is to follow it, within a second."""
@@ -122,12 +136,11 @@ class Network:
     def install(self, name: str) -> Device:
         home, kind = self.folder / name, role_of(name)
         own, front, api = self._ports(name)
-        seeds = [f"{HOST}:{self._ports(seed)[1]}" for seed in self.names[:SEEDS]]
-        settings = {"map": "../segments.csv", "time_zone": "UTC", "credentials": "credentials"}
-        settings |= {"data": "data", "seeds": seeds, "kind": kind, "today": "2027-01-04"}
+        settings = self.city_settings() | {"credentials": "credentials"}
+        settings |= {"data": "data", "kind": kind, "today": "2027-01-04"}
         settings |= {"bind": f"{HOST}:{own}", "api": f"{HOST}:{api}"}
         if kind == "fog":
-            settings |= {"advertise": f"{HOST}:{front}"}
+            settings |= {"advertise": f"{HOST}:{front}"} | self._capacity
         (home / "data").mkdir(0o700, parents=True)
         (home / "data/token").write_text(token := secrets.token_urlsafe(32))
         config = home / "hivewise.toml"
@@ -152,8 +165,9 @@ class Network:
         async with self.operator:
             await asyncio.to_thread(hivewise, "ca", command, self.authority, *arguments)
 
-    async def publish(self, box: Device) -> None:
-        shutil.copy(self.authority / "revoked.pem", box.config.parent / "credentials")
+    async def publish(self, box: Device, file: str = "revoked.pem") -> None:
+        """Returns once a hub knows."""
+        shutil.copy(self.authority / file, box.config.parent / "credentials")
         await box.client.reload()
 
     async def furnish(self, device: Device) -> None:

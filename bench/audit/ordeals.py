@@ -2,7 +2,6 @@
 
 import asyncio
 import re
-import shutil
 import time
 from contextlib import suppress
 from itertools import product
@@ -170,14 +169,14 @@ async def edition(network: Network) -> None:
     new.write_text(old.read_text() + "".join(added))
     calendar = network.folder / "calendar.toml"
     calendar.write_text('time_zone = "UTC"\nweekend = ["sat", "sun"]\nholidays = [2027-12-24]\n')
-    await asyncio.to_thread(hivewise, "map", "build", new, "--out", built, "--after", old)
+    last = published if (published := network.authority / "edition").exists() else old
+    await asyncio.to_thread(hivewise, "map", "build", new, "--out", built, "--after", last)
     await network.ca("publish", "--map", built, "--calendar", calendar)
-    box = network.random.choice(network.boxes)
-    shutil.copy(network.authority / "edition", box.config.parent / "credentials")
-    await box.client.reload()
+    before = (await network.boxes[0].client.status()).edition
+    await network.publish(network.random.choice(network.boxes), "edition")
     await asyncio.sleep(30)
     for device in network.boxes + network.askers:
-        spread = (await device.client.status()).edition > 0
+        spread = (await device.client.status()).edition > before
         network.record.expect("editions: one reaches each running node", spread, device.name)
 
 

@@ -99,12 +99,13 @@ async def revocations(network: Network) -> None:
     record, (lost, renewed) = network.record, take(network, 2)
     async with network.holding([lost, renewed]):
         await asyncio.gather(lead(network, lost), lead(network, renewed))
-    for phone in lost, renewed:
+    revoked = [lost] if network.replaces_keys else [lost, renewed]
+    for phone in revoked:
         await network.ca("revoke", phone.name)
     record.events_s.append(from_s := time.monotonic())
     await network.publish(network.random.choice(network.boxes))
     told_s = time.monotonic()
-    for phone in lost, renewed:
+    for phone in revoked:
         record.surveys[phone.name].append(Survey(from_s, told_s, {}, told_s))
     record.bans.append(Ban(lost.name, None, told_s + NEWS_S))
     renewed.process.kill()
