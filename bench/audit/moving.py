@@ -17,6 +17,7 @@ async def upgrade(network: Network) -> None:
     """The releases do not link, so the record has a cut between them. One seed moves last."""
 
     async def start(device: Device) -> None:
+        await asyncio.to_thread(device.process.wait)  # it answers until it has left
         from_s = time.monotonic()
         await device.start()
         await network.settle(device, from_s)
