@@ -136,6 +136,11 @@ class Fleet:
 
     def _is_safe(self, one: Version, at_s: float) -> bool:
         lost_s = max((s for s in self.record.losses_s if s <= at_s + WINDOW_S), default=-inf)
+        if one.from_s < lost_s:
+            # The status goes on showing the old receipt while the device deposits again.
+            spells = self.record.spells[one.device]
+            ran = ((max(spell.from_s, lost_s) + NEWS_S, spell.to_s) for spell in spells)
+            lost_s = min((due_s for due_s, to_s in ran if due_s <= to_s), default=inf)
         deposits = one.device in self.record.sleepers and at_s < self.record.live_from_s
         return any(
             lost_s < receipt_s <= at_s - NEWS_S

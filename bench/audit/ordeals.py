@@ -122,8 +122,9 @@ async def declare_lost(network: Network) -> None:
     replies = [await network.ask(network.askers[0], context) for context in CONTEXTS[::5]]
     left = [reply for reply in replies if reply.reason == "catching_up"]
     network.record.expect("operating: `ca lost` ends the labels", not left, (len(left), left[:1]))
-    async with network.holding(_some(network, 0, 5)):
+    async with network.holding(phones := _some(network, 0, 5)):
         await asyncio.sleep(25)  # long enough for their lost deposits to call for labels
+        await asyncio.gather(*(network.settle(phone, time.monotonic()) for phone in phones))
 
 
 async def outage(network: Network) -> None:

@@ -223,6 +223,13 @@ def test_a_sleeper_with_a_receipt_calls_for_a_label(receipt_s, losses_s, missing
     assert broken(record) == ["quality: an offer with a receipt calls for a label"] * missing
 
 
+@pytest.mark.parametrize(("lost_s", "missing"), [(18, True), (21, False)])
+def test_a_lost_deposit_counts_again_once_its_phone_has_run_for_10_s(lost_s, missing):
+    record = asleep(routed("novice", 0.4))
+    record.surveys["expert"][0].receipt_s, record.losses_s = 29, [lost_s]
+    assert broken(record) == ["quality: an offer with a receipt calls for a label"] * missing
+
+
 def test_an_answer_that_the_asker_had_in_this_run_calls_for_a_label():
     record = asleep(routed("novice", 0.4))
     record.starts_s = {}
