@@ -136,3 +136,4 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [repeated-rides](repeated-rides.md) | One ride, exported twice | |
 | [routes-as-one-request](routes-as-one-request.md) | A route as one request | |
 | [fleet](fleet.md) | One view of the fleet, and one token for every box | |
+| [late-starts](late-starts.md) | Wiped phones that were ready late | |

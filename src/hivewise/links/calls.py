@@ -25,8 +25,9 @@ class _Trouble:
 
 
 class Calls:
-    def __init__(self, agenda: Agenda) -> None:
-        self._agenda = agenda
+    def __init__(self, agenda: Agenda, eager: bool) -> None:
+        """A phone is `eager`: it needs one call, where a hub's many would swamp those they try."""
+        self._agenda, self._eager = agenda, eager
         self._troubled: dict[Address, _Trouble] = {}
         self._inside: set[bytes] = set()
         self._waiting: dict[bytes, Callable[[], None]] = {}
@@ -58,9 +59,14 @@ class Calls:
     def put_off(self, address: Address, wait_s: float) -> None:
         self._trouble(address).turn_at = self._agenda.now + wait_s
 
-    def pinged_in_vain(self, address: Address) -> None:
-        """It is busy. Every ping is given a turn, so those say little of when a call would do."""
-        self.put_off(address, max(self.wait_s(address), 0.0))
+    def pinged(self, address: Address, busy: bool) -> None:
+        """Every ping is given a turn, and most never come for it. So a ping's turn says little of
+        when a call would do, and a hub may be free long before a call's turn.
+        """
+        if busy:
+            self.put_off(address, max(self.wait_s(address), 0.0))
+        elif self._eager and self.wait_s(address) > 0:
+            self.put_off(address, 0.0)
 
     def wait_s(self, address: Address) -> float:
         trouble = self._troubled.get(address)

@@ -108,7 +108,7 @@ class SecureWire:
         self._dials: dict[bytes, Dial] = {}
         self._dialling: dict[Address, Dial] = {}
         """Those of the dials whose outcome the listener awaits."""
-        self.calls = Calls(agenda)
+        self.calls = Calls(agenda, eager=not self.answering)
         self._clones = Clones(self, credentials.name, self._sessions)
         # A phone seldom needs these, and they are most of a wire's memory.
         self._context: SSL.Context | None = None
@@ -310,8 +310,7 @@ class SecureWire:
         elif dial_id in self._dials and self.agenda.waited_s <= LATE_REPLY_S:
             self._dials[dial_id].take(kind, body)
         elif dial_id == self._knock_id and self.listener is not None:
-            if kind == Kind.BUSY:
-                self.calls.pinged_in_vain(address)
+            self.calls.pinged(address, kind == Kind.BUSY)
             self.listener.answered(address)
         elif kind in (Kind.BUSY, Kind.LATER) and self.calls.made(address, dial_id):
             self.calls.put_off(address, turn_s(body))  # a hub that is far behind replies late

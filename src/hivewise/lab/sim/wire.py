@@ -146,7 +146,7 @@ class SimWire:
         self._ids, self._disk = ids, disk or WireDisk()
         self.revocations = SimRevocations(self._disk, self.sessions)
         self._calls: dict[int, _Call] = {}
-        self._crowd = Calls(agenda)
+        self._crowd = Calls(agenda, eager=station.role == "phone")
         self._turns: Turns | None = None
         self._guard: Guard | None = None
         self._started_at = agenda.now
@@ -219,8 +219,7 @@ class SimWire:
             if session is not None and self.listener is not None:
                 self.listener.disowned(session)
         elif own_id == _KNOCK_ID:
-            if -number == Kind.BUSY:
-                self._crowd.pinged_in_vain(packet[6])
+            self._crowd.pinged(packet[6], -number == Kind.BUSY)
             if self.listener is not None:
                 self.listener.answered(packet[6])
         elif (flight := Kind(-number)) not in _REPLIES:
