@@ -137,3 +137,4 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [routes-as-one-request](routes-as-one-request.md) | A route as one request | |
 | [fleet](fleet.md) | One view of the fleet, and one token for every box | |
 | [late-starts](late-starts.md) | Wiped phones that were ready late | |
+| [enrolment-service](enrolment-service.md) | A key that can sign only phones | |
