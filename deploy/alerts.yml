@@ -80,3 +80,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Hubs vouch for only {{ $value | humanizePercentage }} of answers."
+      - alert: HivewiseManyAnswersLabelled
+        expr: sum(rate(hivewise_replies_total{quality="degraded"}[5m])) / sum(rate(hivewise_replies_total[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Apps get {{ $value | humanizePercentage }} of their replies labelled."
+      - alert: HivewisePhoneLabelsEverything
+        expr: hivewise_routing_labelling == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} labels all its answers."

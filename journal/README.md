@@ -137,3 +137,5 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [routes-as-one-request](routes-as-one-request.md) | A route as one request | |
 | [fleet](fleet.md) | One view of the fleet, and one token for every box | |
 | [enrolment-service](enrolment-service.md) | A key that can sign only phones | |
+| [address-families](address-families.md) | Phones on IPv6, and sockets that the system takes back | |
+| [embedding](embedding.md) | An embedded node with no socket and no web library | |

@@ -127,9 +127,10 @@ def test_a_roll_call_from_a_node_that_is_not_listed_is_ignored():
     assert not grid.queue
 
 
-async def test_a_box_has_every_metric_that_an_alert_reads(box):
-    await answered(box[1])
-    _, text = await http(f"{box[0].api}/metrics")
+async def test_a_box_or_a_phone_has_every_metric_that_an_alert_reads(town, box):
+    phone, client = await town.start("phone", seeds=(box[0].peer,))
+    await answered(client)
+    text = "".join([(await http(f"{node.api}/metrics"))[1] for node in (box[0], phone)])
     read = set(re.findall(r"hivewise_\w+", ALERTS.read_text()))
     assert read and read <= set(re.findall(r"^hivewise_\w+", text, re.M))
 
