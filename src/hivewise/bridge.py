@@ -1,7 +1,7 @@
 """One function, with text in and text out, by which Kotlin and Swift use an embedded node."""
 
 import threading
-from typing import Final
+from typing import Annotated, Final, TypeVar
 
 import msgspec
 
@@ -9,8 +9,10 @@ from hivewise.api.call_line import Request
 from hivewise.api.errors import BadRequest, Unavailable
 from hivewise.blocking import BlockingClient
 from hivewise.embedded import embed
+from hivewise.node.config import local_path
 from hivewise.node.http.calls import CALLS
 from hivewise.node.http.dispatch import STATUSES, failure_of
+from hivewise.node.keys import device_key_id
 
 _CALLS: Final = {call.handle.__name__: call for call in CALLS}
 
@@ -20,13 +22,19 @@ class _Start(msgspec.Struct, forbid_unknown_fields=True):
     http: bool = False
 
 
+class _Key(msgspec.Struct, forbid_unknown_fields=True):
+    credentials: Annotated[str, msgspec.Meta(min_length=1)]
+
+
+Argument = TypeVar("Argument")
 _starting_or_stopping: Final = threading.Lock()
 _client: BlockingClient | None = None
 
 
 def call(name: str, json: str = "") -> str:
-    """`name` is `start`, `stop`, or an operation of `/openapi.json`, such as `ask` or `trip`.
+    """`name` is `key_id`, `start`, `stop`, or an operation of `/openapi.json`, such as `ask`.
 
+    `key_id` takes `{"credentials": FOLDER}`, and returns the `key_id` for an enrolment token.
     `start` takes `embed`'s arguments, as in `{"config": PATH}`, but `http` is off unless given.
     An operation takes and returns the JSON that it does over HTTP. A failure is returned as
     `{"error": ..., "status": ...}`, with HTTP's status.
@@ -44,6 +52,10 @@ def call(name: str, json: str = "") -> str:
 
 
 def _run(name: str, json: str) -> tuple[int, bytes]:
+    if name == "key_id":
+        with _starting_or_stopping:  # or two threads might each make a key
+            found_id = device_key_id(local_path(_read(json, _Key).credentials))
+        return 200, msgspec.json.encode({"key_id": found_id})
     if name in ("start", "stop"):
         with _starting_or_stopping:
             if name == "stop":
@@ -52,7 +64,9 @@ def _run(name: str, json: str) -> tuple[int, bytes]:
             _start(json)
         name = "status"
     if (found := _CALLS.get(name)) is None:
-        raise BadRequest(f"the calls are start, stop, {', '.join(_CALLS)}; not {name!r:.40}")
+        raise BadRequest(
+            f"the calls are key_id, start, stop, {', '.join(_CALLS)}; not {name!r:.40}"
+        )
     if (client := _client) is None:
         raise Unavailable('no node is running; call "start" first')
     return client._exchange(Request(found.method, found.path, json.encode()))
@@ -62,9 +76,16 @@ def _start(json: str) -> None:
     global _client
     if _client is not None:
         raise BadRequest('a node is running already; call "stop" first')
+    start = _read(json, _Start)
     try:
-        start = msgspec.json.decode(json, type=_Start)
-        _client = BlockingClient(embed(start.config, http=start.http))
+        _client = BlockingClient(embed(local_path(start.config), http=start.http))
+    except ValueError as error:
+        raise BadRequest(str(error)) from None
+
+
+def _read(json: str, kind: type[Argument]) -> Argument:
+    try:
+        return msgspec.json.decode(json, type=kind)
     except ValueError as error:
         raise BadRequest(str(error)) from None
 

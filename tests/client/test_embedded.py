@@ -84,6 +84,7 @@ async def test_an_app_in_another_language_needs_one_function(town):
     assert [reply["seconds"] for reply in many] == [seconds] * 2
     for name, argument, status, cause in [
         ("start", start, 400, "running already"),
+        ("key_id", {"credentials": ""}, 400, "credentials"),
         ("aks", QUESTION, 400, "ask_many"),
         ("ask", QUESTION | {"weather": 3}, 400, "weather"),
         ("ask", "{", 400, "truncated"),

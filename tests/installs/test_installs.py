@@ -5,6 +5,7 @@ does not. A Python that is not on the PATH comes from conda-forge, through micro
 """
 
 import asyncio
+import json
 import os
 import re
 import shutil
@@ -15,8 +16,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from hivewise.enrolment.tokens import make_token
 from hivewise.node.http import openapi
 from tests.client.town import answered, trips
+from tests.enrolment.served import ServedTown
 
 ROOT = Path(__file__).parents[2]
 PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
@@ -125,20 +128,20 @@ async def test_a_wheel_or_a_git_url_gives_every_command(
     assert "typically" in run(command, "demo", "--devices", "8", "--seconds", "1")
 
 
-async def check_small_and_joining(venv, town, box):
+async def check_small_and_joining(venv, config):
     files = [file.lstat() for file in venv.rglob("*")]
     size = sum(file.st_size for file in files)
     print(f"{size / 1e6:.1f} MB, and {sum(f.st_blocks for f in files) * 512 / 1e6:.1f} in blocks")
     assert size <= MOST_BYTES
-    await answered(box[1])
-    config, rows = town.configure("app", seeds=(box[0].peer,)), msgspec.json.encode(trips(2))
+    rows = msgspec.json.encode(trips(2))
     said = await asyncio.to_thread(run, venv / "bin/python", "-c", BRIDGED_APP, config, rows)
     assert said == "box 6 {}\n"
 
 
 async def test_the_node_alone_is_small_and_joins_a_network(clone, python, pip, town, box, tmp_path):
     pip("install", f"git+{clone.as_uri()}#subdirectory=embed")
-    await check_small_and_joining(tmp_path / "venv", town, box)
+    await answered(box[1])
+    await check_small_and_joining(tmp_path / "venv", town.configure("app", seeds=(box[0].peer,)))
     config = town.configure("phone", seeds=(box[0].peer,))
     bare = f"import hivewise as h; h.BlockingClient(h.embed({str(config)!r}))"
     with pytest.raises(AssertionError, match=r"install hivewise-embed\[http\]"):
@@ -147,7 +150,7 @@ async def test_the_node_alone_is_small_and_joins_a_network(clone, python, pip, t
     assert await asyncio.to_thread(run, python, "-c", APP, config) == "box\nTrue\n"
 
 
-async def test_the_node_runs_on_the_versions_that_are_built_for_phones(clone, town, box, tmp_path):
+async def test_the_node_enrols_and_runs_on_the_versions_that_are_built_for_phones(clone, tmp_path):
     interpreter, venv = python_of("3.14", tmp_path), tmp_path / "venv"
     run(interpreter, "-m", "venv", "--without-pip", venv)
     run(interpreter, "-m", "venv", tmp_path / "pip")
@@ -155,7 +158,18 @@ async def test_the_node_runs_on_the_versions_that_are_built_for_phones(clone, to
     run(*pip, "install", clone / "embed", "-c", ROOT / "embed/phones.txt")
     pinned = set(re.findall(r"^\S+==\S+", (ROOT / "embed/phones.txt").read_text(), re.M))
     assert set(re.findall(r"^\S+==\S+", run(*pip, "freeze"), re.M)) == pinned
-    await check_small_and_joining(venv, town, box)
+    town = ServedTown(tmp_path, host="127.0.0.16")
+    async with town.closing:
+        await town.set_up("box")
+        await town.serve()
+        _, box = await town.run("box")
+        await box.observe(trips(1))
+        await answered(box)
+        folder = tmp_path / "app/credentials"
+        script = "import sys, hivewise.bridge as b; print(b.call('key_id', sys.argv[1]))"
+        said = run(venv / "bin/python", "-c", script, json.dumps({"credentials": str(folder)}))
+        (folder / "token").write_text(make_token(town.secret, "app", json.loads(said)["key_id"]))
+        await check_small_and_joining(venv, town.settings("app"))
 
 
 def test_the_typescript_example_fits_the_openapi_file(tmp_path):
