@@ -79,7 +79,7 @@ FIELDS = {
     "Speaks": "protocol direct",
     "Passed": "id left_ms to question path seats known",
     "Carried": "id left_ms node ask onward",
-    "Post": "to seats body",
+    "Post": "to seats body way",
     "Store": "records checked_by",
     "Stored": "held saved",
     "Pull": "stamp run cursor unsure clock succession handing_over only_clock",

@@ -5,7 +5,7 @@ One batch at a time is on its way to each keeper. So a slow keeper is sent less,
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from math import inf
 from typing import Final
@@ -21,7 +21,7 @@ from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Leased, Receipt, Record
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import EPOCH_S, PRESENT_S
+from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PRESENT_S
 from hivewise.routing.pressure import RoundTrip
 from hivewise.routing.records import HELD_S
 from hivewise.routing.ring import seats_in
@@ -69,11 +69,21 @@ class Outbox:
     def __init__(self) -> None:
         self.since: dict[tuple[int, str], float] = {}
         """For each record's zone and node, the oldest first."""
-        self.news: list[tuple[int, str]] = []
+        self.news: dict[tuple[int, str], None] = {}
         """Those that go first, since they must be there within the grace."""
         self.sent_at = self.due_at = -inf
         """When the batch that is under way was first sent, and when it is next."""
         self.tries = 0
+
+    def in_turn(self) -> Iterator[tuple[int, str]]:
+        yield from self.news
+        for key in self.since:
+            if key not in self.news:
+                yield key
+
+    def remove(self, key: tuple[int, str]) -> None:
+        self.since.pop(key, None)
+        self.news.pop(key, None)
 
 
 class Intake:
@@ -86,7 +96,7 @@ class Intake:
         self.pending: dict[tuple[int, str], Pending] = {}
         self.on_stuck: Callable[[list[Pending]], None] = lambda pending: None
         self.backlogs, self._poll_at = Backlogs(), -inf
-        self._slow_at = -inf
+        self._slow_at = self._flushed_at = -inf
         self._replied_at: dict[int, float] = {}
         self._sent_twice: dict[int, tuple[Stored, float]] = {}
         """A keeper's first reply to a batch that was sent again, and how long it took."""
@@ -112,8 +122,8 @@ class Intake:
                 for seat in (
                     self._keepers.of(record.zone) if news is None or record.zone in news else ()
                 ):
-                    if seat in self._outboxes:
-                        self._outboxes[seat].news.append(one.key)
+                    if seat in self._outboxes and one.key in self._outboxes[seat].since:
+                        self._outboxes[seat].news[one.key] = None
         self._send_all()
 
     def tick(self) -> None:
@@ -211,10 +221,27 @@ class Intake:
                     self._send(seat, outbox)
 
     def _send(self, seat: int, outbox: Outbox) -> None:
+        now, store = self._agenda.now, self._batch(outbox)
+        if not store.records:
+            return
+        if outbox.tries and self._may_be_blocked(seat, outbox.sent_at):
+            self._ways.post_round(seat, store)
+        else:
+            self._ways.post(seat, store)
+        outbox.sent_at = outbox.sent_at if outbox.tries else now
+        outbox.tries += 1
+        outbox.due_at = now + self._round_trip.wait_s(outbox.tries)
+
+    def _may_be_blocked(self, seat: int, since: float) -> bool:
+        """A detour would only add to the work of hubs that are slow."""
+        link = self._ways.link_to(seat)
+        unheard = link is None or link.answered_at < max(since, self._agenda.now - _SILENT_S)
+        return unheard and seat != self._mesh.seat and not self._mesh.is_strained
+
+    def _batch(self, outbox: Outbox) -> Store:
         now, room, gone, records = self._agenda.now, _BATCH_ITEMS, [], []
         seals = self._tables.seals
-        outbox.news = [key for key in outbox.news if key in outbox.since]
-        for key in dict.fromkeys([*outbox.news, *outbox.since]) if outbox.news else outbox.since:
+        for key in outbox.in_turn():
             one = self.pending.get(key)
             if one is None or one.sender.mark in seals.marks:
                 self.pending.pop(key, None)
@@ -225,12 +252,25 @@ class Intake:
                 room -= 1 + len(one.record.items) + len(one.record.offers) // 8
                 records.append((one.record, in_ms(one.until - now)))
         for key in gone:
-            del outbox.since[key]
-        if records:
-            outbox.sent_at = outbox.sent_at if outbox.tries else now
-            outbox.tries += 1
-            outbox.due_at = now + self._round_trip.wait_s(outbox.tries)
-            self._ways.post(seat, Store(records, seals.checksum))
+            outbox.remove(key)
+        return Store(records, seals.checksum)
+
+    def heard_again(self, link: Neighbour) -> None:
+        """One heartbeat on that link, and askers take this hub to be back on its side, however
+        short the contact. So what the keepers there lack goes ahead of it, by the same link.
+        """
+        now, mesh, owed = self._agenda.now, self._mesh, dict[int, Outbox]()
+        if self._hearing.has_most(now) or now < self._flushed_at + HEARTBEAT_S or mesh.is_strained:
+            return
+        for one in self.pending.values():
+            for seat in self._keepers.listed(one.record.zone):
+                if one.lacks(seat) and mesh.is_late(seat):
+                    owed.setdefault(seat, Outbox()).since[one.key] = now
+        for seat, outbox in owed.items():
+            self._ways.post_round(seat, self._batch(outbox), link)
+        if owed:
+            self._flushed_at = now
+            link.nudge()
 
     def on_stored(self, seat: int, stored: Stored) -> None:
         outbox = self._outboxes.get(seat) or Outbox()
@@ -244,7 +284,7 @@ class Intake:
                 one.have.add(seat)
                 one.saved.update([seat] * stored.saved)
                 one.whole |= whole
-            outbox.since.pop((zone, node), None)  # if it is still owed, it goes to the back
+            outbox.remove((zone, node))  # if it is still owed, it goes to the back
         first = self._sent_twice.pop(seat, None)
         if first is not None and first[0] == stored:  # nothing was lost, so the keeper is slow
             self._round_trip.measured(first[1])

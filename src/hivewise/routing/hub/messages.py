@@ -143,6 +143,9 @@ class Post(Message, tag=105):
     seats: Annotated[Seats, Meta(min_length=1)]
     """The hubs that it has left, its origin first."""
     body: Letter
+    way: Seats | None = None
+    """Set where the usual way has failed: the hubs to pass, the last first. With none left, it
+    follows word of its receiver."""
 
 
 # Inside a `Carry`, which a phone takes from one side to another.

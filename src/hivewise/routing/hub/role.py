@@ -238,6 +238,8 @@ class Hub:
     def doubted(self, link: Neighbour) -> None:
         self.mesh.changes += link.member is not None
         self._live.link_changed(link)
+        if link.usable and link.seat >= FIRST_LISTED:
+            self._intake.heard_again(link)
 
     def answered(self, address: Address) -> None:
         self.mesh.linking.answered(address)

@@ -14,12 +14,12 @@ from hivewise.links.wire import Address
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
-from hivewise.routing.hub.messages import MAX_POST_HOPS, Letter, Post
+from hivewise.routing.hub.messages import MAX_POST_HOPS, Letter, Post, Store
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.next_hop import FILLING, FULL, load_of
-from hivewise.routing.params import FULL_MESH, PRESENT_S
+from hivewise.routing.params import EPOCH_S, FULL_MESH, PRESENT_S
 from hivewise.routing.rule import Hearing
 
 _DIALS: Final = 2
@@ -51,6 +51,8 @@ class Ways:
         self.deliver: Callable[[int, Letter], None] = lambda origin, letter: None
         self._dialled_at: dict[Address, float] = {}
         self._unsure_until: dict[int, float] = {}
+        self._way_back: dict[int, tuple[list[int], float]] = {}
+        """To each hub whose letter has come by a detour, with when it did."""
 
     # Links
 
@@ -64,10 +66,14 @@ class Ways:
             return link
         steps = [link for link in self._paths.first_steps(seat) if link.seat not in visited]
         if len(visited) > 1 or not steps:  # it has had its corner, so it follows word of that hub
-            source = self._mesh.presence.source(seat, self._agenda.now - PRESENT_S)
-            if source is not None and source.seat >= 0 and source.seat not in visited:
+            source = self._source(seat, visited)
+            if source is not None:
                 return source
         return self._random.choice(steps) if steps else None
+
+    def _source(self, seat: int, visited: list[int]) -> Neighbour | None:
+        link = self._mesh.presence.source(seat, self._agenda.now - PRESENT_S)
+        return link if link is not None and link.seat >= 0 and link.seat not in visited else None
 
     def relay_to(self, seat: int, visited: list[int]) -> Neighbour | None:
         """A neighbour that has its own link to that hub, and has not been visited."""
@@ -112,19 +118,32 @@ class Ways:
         if to == own:
             self._agenda.at(self._agenda.now, partial(self.deliver, own, letter))
         else:
-            self._forward(Post(to, [own], letter))
+            way, came_at = self._way_back.get(to, ([], -inf))
+            lately = self._agenda.now < came_at + EPOCH_S
+            self._forward(Post(to, [own], letter, list(way) if lately else None))
+
+    def post_round(self, to: int, letter: Letter, first: Neighbour | None = None) -> None:
+        """By the way that word of that hub came. Among many hubs, a blocked link is doubted only
+        after seconds, but heartbeats get round it at once.
+        """
+        self._forward(Post(to, [self._mesh.seat], letter, [] if first is None else [first.seat]))
 
     def on_post(self, link: Neighbour, post: Post) -> None:
         if link.foreign:
             return
         if post.to == self._mesh.seat:
+            if post.way is not None and isinstance(post.body, Store):
+                self._way_back[post.seats[0]] = post.seats, self._agenda.now
             self.deliver(post.seats[0], post.body)
         elif len(post.seats) < MAX_POST_HOPS:
             post.seats.append(self._mesh.seat)
             self._forward(post)
 
     def _forward(self, post: Post) -> None:
-        link = self.step(post.to, post.seats) or self._mesh.linking.by_seat.get(post.to)
+        link = self.link_to(post.way.pop()) if post.way else None
+        if link is None and post.way is not None:
+            link = self._source(post.to, post.seats)
+        link = link or self.step(post.to, post.seats) or self._mesh.linking.by_seat.get(post.to)
         if link is not None:
             link.cast(post)
 

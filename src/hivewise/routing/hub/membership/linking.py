@@ -132,10 +132,11 @@ class Linking:
             return
         heard = {link.session.address for link in self._links.all.values() if link.usable}
         near = {members[s].address for s in seats_in(self.wanted & self._directory.known)}
+        bridges = len([link for link in self._bridges if link.usable])
         self._random.shuffle(ripe)
         for address in sorted(ripe, key=self._pinging.rank):
             del self._answered[address]
-            bridging = len(self._bridges) >= _BRIDGES or self._links.endpoint.dialling - near
+            bridging = bridges >= _BRIDGES or self._links.endpoint.dialling - near
             if address not in heard and self._has_room() and (address in near or not bridging):
                 self._dial(address, brief=False)
 

@@ -111,6 +111,10 @@ class Mesh:
         return max(self.hearing.spell.began_at + PRESENT_S, self.hearing.born_at + EPOCH_S)
 
     @property
+    def is_strained(self) -> bool:
+        return self._agenda.behind or self.load >= STRAINED
+
+    @property
     def missing(self) -> int:
         return self.directory.seating.listed & ~self.present
 

@@ -31,7 +31,7 @@ class Pinging:
         self._strangers = strangers
         """Where hubs were by a phone's roster: its own before it stepped up, or a seed's."""
         self._pings: deque[Address] = deque()
-        self._round_at = self._pinged_at = -inf
+        self._round_at = self._pinged_at = self._most_at = -inf
         self.answered_at = self._lonely_at = self._swept_at = host.agenda.now
         self._next_seat = 0
         self._no_hub_until: dict[Address, float] = {}
@@ -55,8 +55,12 @@ class Pinging:
         for _ in range(min(due, len(self._pings))):
             self._pinged_at = now
             self._links.ping(self._pings.popleft())
+        if with_most and has_two_thirds(present, [self._directory.seating.listed]):
+            self._most_at = now
         # Hubs that answer are being dialled, or are too busy to take calls. Pings help neither.
-        if with_most or self._agenda.behind or now < self.answered_at + SWEEP_S:
+        # But they may have been cut off with this one, so the first round after a cut goes on.
+        answered = self._most_at + HEARTBEAT_S + SWEEP_S < now < self.answered_at + SWEEP_S
+        if with_most or self._agenda.behind or answered:
             self._lonely_at = now
         if self._agenda.listened_s(self._lonely_at) > HEARTBEAT_S:
             self._sweep(absent & ~wanted & ~VOLUNTEERS)
