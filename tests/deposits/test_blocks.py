@@ -3,8 +3,9 @@
 import pytest
 
 from hivewise.routing.greetings import Heartbeat
+from hivewise.routing.hub.messages import Fetched, Store
 from tests.deposits.town import ROAD, Town
-from tests.sim.town import any_seed
+from tests.sim.town import any_seed, entry_of, lose
 
 
 def mesh_of(town, name):
@@ -32,6 +33,25 @@ def test_a_contact_that_carries_one_heartbeat_carries_the_changes_too(seed):
     assert {town.says(box) for box in town.keepers() if box != "f5"} == {("ann", "expert_lost")}
 
 
+@any_seed
+def test_a_moment_of_contact_does_not_end_a_phones_search_for_the_keeper_that_lacks_its_erase(seed):
+    town = Town(seed=seed)
+    town.run(40)
+    box = next(one for one in town.keepers() if one != entry_of(town, "ann"))
+    lose(town, (Store, Fetched), senders=town.all_boxes)
+    drops = town.network.drops
+    town.network.drops = lambda by, to, *more: drops(by, to, *more) and to.name == box
+    mend = town.sever([box], all_but(town, box))
+    town.run(7)
+    town.publish("ann", {ROAD: 0})
+    town.until_receipt("ann", within_s=1)
+    mend()
+    town.run_until(lambda: not town.status(entry_of(town, "ann")).gauges["hubs_missing"], 2)
+    town.sever([box], all_but(town, box))
+    town.run(8)
+    assert town.ask(box, ROAD).node == "bob"
+
+
 @pytest.mark.long
 def test_a_box_with_one_open_link_among_many_has_its_receipt_before_it_doubts_the_rest():
     town = Town(100)
@@ -45,20 +65,23 @@ def test_a_box_with_one_open_link_among_many_has_its_receipt_before_it_doubts_th
 
 def strangers(town, box):
     """Hubs that it would find only by pinging every one."""
-    mesh, linked = mesh_of(town, box), town.devices[box].router.parts.links.all
-    far = [one for one in town.all_boxes[10:] if mesh.is_far(mesh_of(town, one).seat)]
-    return [one for one in far if one not in linked]
+    mesh = mesh_of(town, box)
+    seats = {one: mesh.directory.seating.seat_of[one] for one in town.all_boxes[10:]}
+    return [one for one, seat in seats.items() if mesh.is_far(seat) and not mesh.link_to(seat)]
 
 
 @pytest.mark.long
 def test_a_box_that_is_cut_off_again_finds_its_one_way_out_though_it_has_just_built_bridges():
     town, box = Town(140), "f70"
-    mesh, heal = mesh_of(town, box), town.partition(box)
+    mesh, gate = mesh_of(town, box), strangers(town, box)[0]
+    heal, open_gate = town.partition(box), town.sever([box], [gate])
+    town.move(box)  # so that no other can find it
     town.run(20)
     heal()
-    town.run_until(lambda: sum(mesh.is_far(link.seat) for link in mesh.peers) >= 3, 5)
-    town.run(1)
-    town.sever([box], all_but(town, box, strangers(town, box)[0]))
+    town.run(2)
+    assert sum(link.session.dialled and mesh.is_far(link.seat) for link in mesh.peers) == 3
+    open_gate()
+    town.sever([box], all_but(town, box, gate))
     town.publish(box, {ROAD: 0.95})
     town.until_receipt(box)
 
@@ -71,6 +94,7 @@ def test_answers_from_boxes_that_are_cut_off_too_do_not_put_off_the_search_for_a
     gate = strangers(town, box)[-20]
     town.sever([box, *mates], all_but(town, box, gate, *mates))
     town.sever(mates, [gate])
+    town.move(box)
     town.publish(box, {ROAD: 0.95})
     for mate in mates:
         town.run(2)

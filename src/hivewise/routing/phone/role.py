@@ -66,7 +66,7 @@ class Phone:
         self._entries: list[Home] = []
         """The homes that deposits last went to."""
         self.joined, self._viewed_at, self._called_at = False, -inf, -inf
-        self._was_away = False
+        self._was_away, self._missed_at = False, -inf
         self._memory, self._started_at = memory, now
         self._loss, self._loss_at = memory.loss, now
         self._ahead_s: float | None = None
@@ -237,7 +237,9 @@ class Phone:
         watchful = now <= self._where.active_until or bool(depositing.unsettled) or not self.joined
         watchful |= not self.knows_the_hubs or homes.is_half_moved(self._live)
         if now < depositing.changed_at + GRACE_S:  # a hub that its home misses may be a second side
-            watchful |= any(home.view and home.view.absent for home in homes.usable())
+            if homes.absent():
+                self._missed_at = now
+            watchful |= self._missed_at >= depositing.changed_at  # it may be back only for a moment
         next_at = min(self._check_in_at, depositing.due_at)
         if watchful or homes.is_moving() or self._live or now >= next_at:
             period_s = _LIVE_TOUCH_S if self._live and not watchful else _TOUCH_S
