@@ -43,12 +43,14 @@ def test_a_moment_of_contact_does_not_end_a_phones_search_for_the_keeper_that_la
     town.network.drops = lambda by, to, *more: drops(by, to, *more) and to.name == box
     mend = town.sever([box], all_but(town, box))
     town.run(7)
+    unblock = town.sever(["ann"], [box])
     town.publish("ann", {ROAD: 0})
     town.until_receipt("ann", within_s=1)
     mend()
-    town.run_until(lambda: not town.status(entry_of(town, "ann")).gauges["hubs_missing"], 2)
+    town.run_until(lambda: not town.devices["ann"].router.role.homes.absent(), 3)
+    unblock()
     town.sever([box], all_but(town, box))
-    town.run(8)
+    town.run(7)
     assert town.ask(box, ROAD).node == "bob"
 
 
@@ -88,16 +90,16 @@ def test_a_box_that_is_cut_off_again_finds_its_one_way_out_though_it_has_just_bu
 
 @pytest.mark.long
 def test_answers_from_boxes_that_are_cut_off_too_do_not_put_off_the_search_for_a_way_out():
-    town, box, mates = Town(140), "f70", ["f71", "f72", "f73"]
+    town, box, mates = Town(200), "f70", ["f71", "f72", "f73"]
     town.kill(*mates)
     town.run(15)
-    gate = strangers(town, box)[-20]
-    town.sever([box, *mates], all_but(town, box, gate, *mates))
-    town.sever(mates, [gate])
-    town.move(box)
-    town.publish(box, {ROAD: 0.95})
+    far, tried = strangers(town, box), set()
+    town.partition(box, *mates)
+    town.run(2)
+    wire = town.devices[box].wire
+    wire.knock = lambda address, knock=wire.knock: (tried.add(address), knock(address))[1]
     for mate in mates:
-        town.run(2)
         town.wipe(mate)
         town.start(mate)
-    town.until_receipt(box, within_s=4)
+        town.run(1.6)
+    assert {town.devices[one].settings.address for one in far} <= tried

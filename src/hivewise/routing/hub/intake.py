@@ -224,13 +224,13 @@ class Intake:
         now, store = self._agenda.now, self._batch(outbox)
         if not store.records:
             return
-        if outbox.tries and self._may_be_blocked(seat, outbox.sent_at):
-            self._ways.post_round(seat, store)
-        else:
-            self._ways.post(seat, store)
         outbox.sent_at = outbox.sent_at if outbox.tries else now
         outbox.tries += 1
         outbox.due_at = now + self._round_trip.wait_s(outbox.tries)
+        if outbox.tries > 1 and self._may_be_blocked(seat, outbox.sent_at):
+            self._ways.post_round(seat, store)
+        else:
+            self._ways.post(seat, store)
 
     def _may_be_blocked(self, seat: int, since: float) -> bool:
         """A detour would only add to the work of hubs that are slow."""
