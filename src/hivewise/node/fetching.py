@@ -1,0 +1,64 @@
+"""Calls the enrolment service. It blocks, since an embedded node has only `http.client`."""
+
+import random
+import ssl
+from contextlib import closing
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from pathlib import Path
+from typing import Final
+from urllib.parse import urlsplit
+
+import msgspec
+
+from hivewise.api.enrolment import Failure
+from hivewise.api.errors import NotAllowed, Unavailable
+from hivewise.node.config import ConfigError
+
+_SILENCE_S: Final = 10.0
+
+
+def trusting(certificates: Path | None, setting: str) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=certificates)
+    except OSError as error:
+        raise ConfigError(f"{setting}: cannot use {certificates}: {error}") from None
+
+
+class Copies:
+    def __init__(self, urls: list[str], trust: Path | None) -> None:
+        self.urls = random.sample(urls, len(urls))
+        """The one that answered last is first."""
+        # The system's certificates are slow to load, and most starts call nobody.
+        self._tls = trusting(trust, "enrolment_trust") if trust else None
+
+    def call(self, path: str, body: msgspec.Struct | None = None) -> bytes:
+        for _ in self.urls:
+            url = f"{self.urls[0]}/v1/{path}"
+            try:
+                return self._fetch(url, body)
+            except (OSError, HTTPException, UnicodeError, msgspec.DecodeError) as error:
+                failure = f"cannot use {url}: {error}"
+                self.urls.append(self.urls.pop(0))
+        raise Unavailable(failure)
+
+    def _fetch(self, url: str, body: msgspec.Struct | None) -> bytes:
+        scheme, host, path, *_ = urlsplit(url)
+        with closing(self._connect(scheme, host)) as connection:
+            if body is None:
+                connection.request("GET", path)
+            else:
+                headers = {"Content-Type": "application/json"}
+                connection.request("POST", path, msgspec.json.encode(body), headers)
+            content = (reply := connection.getresponse()).read()
+        if reply.status == 403:
+            why = msgspec.json.decode(content, type=Failure).error
+            raise NotAllowed(f"{url} refuses: {why}")
+        if reply.status != 200:
+            raise HTTPException(f"{reply.status} {reply.reason}")
+        return content
+
+    def _connect(self, scheme: str, host: str) -> HTTPConnection:
+        if scheme == "http":
+            return HTTPConnection(host, timeout=_SILENCE_S)
+        self._tls = self._tls or ssl.create_default_context()
+        return HTTPSConnection(host, timeout=_SILENCE_S, context=self._tls)
