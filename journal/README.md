@@ -136,6 +136,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [repeated-rides](repeated-rides.md) | One ride, exported twice | |
 | [routes-as-one-request](routes-as-one-request.md) | A route as one request | |
 | [fleet](fleet.md) | One view of the fleet, and one token for every box | |
+| [late-starts](late-starts.md) | Wiped phones that were ready late | |
 | [enrolment-service](enrolment-service.md) | A key that can sign only phones | |
 | [address-families](address-families.md) | Phones on IPv6, and sockets that the system takes back | |
 | [embedding](embedding.md) | An embedded node with no socket and no web library | |
