@@ -94,12 +94,15 @@ def test_answers_from_boxes_that_are_cut_off_too_do_not_put_off_the_search_for_a
     town.kill(*mates)
     town.run(15)
     far, tried = strangers(town, box), set()
-    town.partition(box, *mates)
+
+    def crosses(by, to, *_):
+        tried.update([to.name] if by.name == box else [])
+        return (by.name in (box, *mates)) != (to.name in (box, *mates))
+
+    town.network.drops = crosses
     town.run(2)
-    wire = town.devices[box].wire
-    wire.knock = lambda address, knock=wire.knock: (tried.add(address), knock(address))[1]
     for mate in mates:
         town.wipe(mate)
         town.start(mate)
         town.run(1.6)
-    assert {town.devices[one].settings.address for one in far} <= tried
+    assert set(far) <= tried
