@@ -2,7 +2,8 @@
 
 A question is judged by the offers for its context and by the visits of its query. So a *slice* of
 the zones, with all that every machine recorded about them, is a run in itself. There are as many
-slices as machines. A query's id carries its slice, since a node records no more of a visit.
+slices as machines. A node records only the id of a visit, and a route's ids count up through
+all its zones, so each slice picks its own visits from everyone's.
 """
 
 import gc
@@ -15,6 +16,7 @@ from dataclasses import fields
 from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
+from random import getrandbits
 from typing import Any, Final
 
 import msgspec
@@ -37,10 +39,9 @@ from hivewise.lab.world.parts import Part, Recipe
 from hivewise.model.citymap import CityMap
 
 _NUMBER_BITS: Final = 32
-_SLICE_BITS: Final = 10
 _MACHINE_FILE: Final = "machine.json"
 _REPLY: Final = ["question", "replied_s"]
-_FOR_ALL: Final = ("events", "stalls", "keepers")
+_FOR_ALL: Final = ("events", "stalls", "keepers", "link_changes")
 _OF_DEVICES: Final = ("snapshots.jsonl", "load.csv", "cores.csv")
 """These are not about any zone. Each machine's go to the slice of its own number."""
 
@@ -53,16 +54,12 @@ class _Machine(msgspec.Struct):
 
 def question_numbers(part: Part, rows: Ints) -> Ints:
     """Unique over all parts. In an ordinary world, the rows themselves."""
-    return rows * (part.recipe.parts if part.recipe else 1) + part.index
+    return rows + part.index * ((1 << _NUMBER_BITS) // (part.recipe.parts if part.recipe else 1))
 
 
-def query_ids(part: Part, numbers: Ints, segments: Ints) -> Ints:
-    noise = np.random.default_rng().integers(
-        1 << 63 - _SLICE_BITS - _NUMBER_BITS, size=len(numbers)
-    )
-    slice_of = _slice_of(part.world.city, part.recipe.parts if part.recipe else 1)
-    slices = np.array([slice_of[segment] for segment in segments.tolist()], np.int64)
-    return (noise << _SLICE_BITS | slices) << _NUMBER_BITS | numbers
+def query_id(number: int) -> int:
+    """Of a question, or of a route's first leg."""
+    return getrandbits(63 - _NUMBER_BITS) << _NUMBER_BITS | number
 
 
 def _slice_of_zone(city: CityMap, slices: int) -> dict[int, int]:
@@ -98,39 +95,43 @@ def cut(world_dir: Path, recipe: Recipe, plan: Plan, machine: int, out: Path) ->
     city = read_map(world_dir / "segments.csv")
     by_zone = pl.col("zone").cast(pl.Int64).replace_strict(_slice_of_zone(city, plan.machines))
     by_segment = pl.col("segment").cast(pl.Int64).replace_strict(_slice_of(city, plan.machines))
-    by_id = pl.col("id").cast(pl.Int64) // (1 << _NUMBER_BITS) % (1 << _SLICE_BITS) % plan.machines
+    questions = pl.read_parquet(out / "questions.parquet").with_columns(slice=by_segment)
+    number = pl.col("question").cast(pl.Int64)
+    by_question = number.replace_strict(questions["question"], questions["slice"])
     folders = [out / f"slice-{index}" for index in range(plan.machines)]
     for folder in folders:
-        folder.mkdir(exist_ok=True)
+        shutil.rmtree(folder, ignore_errors=True)
+        folder.mkdir()
 
     def deal(name: str, rows: pl.DataFrame, by: pl.Expr) -> None:
         groups = rows.with_columns(slice=by).partition_by("slice", include_key=False, as_dict=True)
         for index, folder in enumerate(folders):
             groups.get((index,), rows.clear()).write_parquet(folder / f"{name}.parquet")
 
-    def read(name: str) -> pl.DataFrame:
+    def scan(name: str) -> pl.LazyFrame:
         files = [merged / str(process) / f"{name}.csv" for process in processes]
-        return pl.scan_csv(files, infer_schema=False, glob=False).collect()
+        return pl.scan_csv(files, infer_schema=False, glob=False)
 
-    deal("questions", pl.read_parquet(out / "questions.parquet"), by_segment)
+    def read(name: str) -> pl.DataFrame:
+        return scan(name).collect()
+
+    deal("questions", questions, by_segment)
     deal("offers", read("offers"), by_segment)
     deal("receipts", read("receipts"), by_zone)
-    deal("replies", replies := read("replies"), by_id)
-    deal("nearby", read("nearby").join(replies.select(*_REPLY, "id", "path"), on=_REPLY), by_id)
-    del replies
-    deal("visits", visits := read("visits"), by_id)
-    visited = visits.select("device", slice=by_id).unique()
-    deal("link_changes", read("link_changes").join(visited, on="device"), pl.col("slice"))
-    askers = pl.read_parquet(out / "questions.parquet").select(number="device", slice=by_segment)
+    deal("replies", read("replies"), by_question)
+    paths = scan("replies").select(*_REPLY, "id", "path")
+    deal("nearby", scan("nearby").join(paths, on=_REPLY).collect(), by_question)
+    askers = questions.select("slice", number="device")
     devices = pl.read_parquet(out / "devices.parquet")
     askers = askers.unique().join(devices.select("number", device="name"), on="number")
     deal("apps", read("apps").join(askers.drop("number"), on="device"), pl.col("slice"))
     keys = pl.Series(list(map(ChainMap(*keys_of).__getitem__, devices["name"])))
     for_all = {name: read(name) for name in _FOR_ALL} | {"devices": devices.with_columns(keys=keys)}
+    for_all["visits"] = scan("visits").cast({"id": pl.Int64}).collect()
     for name, rows in for_all.items():
         rows.write_parquet(merged / f"{name}.parquet")
         for folder in folders:
-            shutil.copy(merged / f"{name}.parquet", folder)
+            (folder / f"{name}.parquet").hardlink_to(merged / f"{name}.parquet")
     for name in ("load", "cores"):
         read(name).write_csv(folders[machine] / f"{name}.csv")
     snapshots = (merged / str(process) / "snapshots.jsonl" for process in processes)
@@ -182,10 +183,17 @@ def _join(
     if len({info.extra["zero_unix_s"] for info in infos}) > 1:
         raise ClusterError("these parts are not all of one run")
 
+    def scan(name: str) -> pl.LazyFrame:
+        files = (folder / f"{name}.parquet" for folder in folders.values())
+        return pl.concat([pl.scan_parquet(file, glob=False) for file in files])
+
     def table(name: str) -> pl.DataFrame:
-        return pl.concat(
-            [pl.read_parquet(folder / f"{name}.parquet") for folder in folders.values()]
-        )
+        return scan(name).collect()
+
+    def among(name: str, key: pl.Expr, keys: pl.Series) -> pl.DataFrame:
+        wanted = keys.unique().to_frame("key").lazy()
+        rows = scan(name).with_columns(key=key).join(wanted, "key", maintain_order="left")
+        return rows.drop("key").collect(engine="streaming")
 
     devices, questions = table("devices").sort("number"), table("questions").sort("question")
     world = _world_of(read_map(world_dir / "segments.csv"), devices, questions)
@@ -197,13 +205,15 @@ def _join(
         log.nodes(NodeRow(device.name, device.kind, deposit_s=s) for device, s in leases)
     for name in _OF_DEVICES:
         shutil.copy(folders[index] / name, run)
-    for name in ("apps", "stalls", "link_changes", "events", "receipts", "keepers"):
+    for name in ("apps", "stalls", "events", "receipts", "keepers"):
         table(name).write_csv(run / f"{name}.csv")
-    offers, visits = table("offers"), table("visits")
+    number = pl.col("id") % (1 << _NUMBER_BITS)
+    offers, visits = table("offers"), among("visits", number, questions["question"])
+    among("link_changes", pl.col("device"), visits["device"]).write_csv(run / "link_changes.csv")
     offers.write_csv(run / "offers.csv")
     visits.write_csv(run / "visits.csv")
     resolver = Resolver(world, Names(dict(devices.select("name", "keys").iter_rows())))
-    visited = visits.select("device", question=pl.col("id").cast(pl.Int64) % (1 << _NUMBER_BITS))
+    visited = visits.select("device", question=number)
     for seen in (visited.join(questions.select("question", "segment"), on="question"), offers):
         resolver.expect(seen.select("device", pl.col("segment").cast(pl.Int64)))
     del offers, visits

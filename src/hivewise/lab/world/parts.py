@@ -28,13 +28,17 @@ from hivewise.lab.world.generate.city import TODAY, City
 from hivewise.lab.world.generate.demand import Census, Demand, Topics
 from hivewise.lab.world.generate.draft import Draft
 from hivewise.lab.world.generate.habits import Habits
+from hivewise.lab.world.generate.metropolis import restarting
 from hivewise.lab.world.generate.roads import Roads
 from hivewise.lab.world.generate.scenarios import SCENARIOS
 from hivewise.routing.interface import DEFAULT_CAPACITY
 
 RECIPE_FILE: Final = "recipe.json"
 CENSUS_FILE: Final = "census.npz"
-EVERYWHERE: Final = ("rush-hour", "churn", "dense", "storm", "storm-after-calm", "tenth-lost")
+_METROPOLIS: Final = "metropolis"
+EVERYWHERE: Final = (
+    "rush-hour", "churn", "dense", "storm", "storm-after-calm", "tenth-lost", _METROPOLIS,
+)  # fmt: skip
 """The scenarios in which the same happens to every part."""
 BLOCK: Final = 50
 """Devices whose history is drawn together. Its rows then fit the processor's cache."""
@@ -53,6 +57,8 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
     parts: int
     trips: list[int] = []
     """A sum over each part's habits. Another generator would not match the census."""
+    restarting: list[list[int]] = []
+    """Groups of boxes that will start again from their disks, by number."""
 
     def name_of(self, number: int) -> str:
         return f"{BOX_PREFIX}{number}" if number < self.fog else f"phone-{number - self.fog}"
@@ -79,6 +85,10 @@ class Part:
     """Yields each of some of `world`'s devices with its history."""
     recipe: Recipe | None = None
     index: int = 0
+
+    @property
+    def restarting(self) -> list[list[int]]:
+        return self.recipe.restarting if self.recipe else []
 
 
 def read_recipe(folder: Path) -> Recipe | None:
@@ -135,26 +145,30 @@ def write_parts(
     )
     if folder.exists() and any(folder.iterdir()):
         raise ValueError(f"{folder} is not empty: choose a new folder for the world")
-    census, trips, rows = Census.blank(roads), [], 0
+    census, trips, rows, groups = Census.blank(roads), [], 0, []
     with ProcessPoolExecutor(processes, multiprocessing.get_context("fork")) as pool:
-        for its, its_trips, its_rows in pool.map(partial(_count, recipe, roads), range(parts)):
+        counts = pool.map(partial(_count, recipe, roads), range(parts))
+        for its, its_trips, its_rows, boxes in counts:
+            groups.append(boxes)
             census = Census(census.knowers + its.knowers, np.maximum(census.most, its.most))
             trips.append(its_trips)
             rows += its_rows
     folder.mkdir(parents=True, exist_ok=True)
     write_map(roads.segments, folder)
     np.savez_compressed(folder / CENSUS_FILE, knowers=census.knowers, most=census.most)
-    done = msgspec.json.encode(msgspec.structs.replace(recipe, trips=trips))
+    joined = [np.concatenate(group).tolist() for group in zip(*groups, strict=True)]
+    done = msgspec.json.encode(msgspec.structs.replace(recipe, trips=trips, restarting=joined))
     (folder / RECIPE_FILE).write_bytes(msgspec.json.format(done))
     return rows
 
 
-def _count(recipe: Recipe, roads: Roads, part: int) -> tuple[Census, int, int]:
+def _count(recipe: Recipe, roads: Roads, part: int) -> tuple[Census, int, int, list[Ints]]:
     city, census, rows = _city(recipe, roads, part), Census.blank(roads), 0
     for _, history in _blocks(recipe, city, part, np.arange(len(city.devices))):
         census.add(roads, history)
         rows += len(history)
-    return census, _trips(city), rows
+    groups = restarting(city) if recipe.scenario == _METROPOLIS else []
+    return census, _trips(city), rows, [boxes * recipe.parts + part for boxes in groups]
 
 
 def _city(recipe: Recipe, roads: Roads, part: int) -> City:
@@ -206,10 +220,12 @@ def _make_part(recipe: Recipe, folder: Path, index: int) -> Part:
         census = Census(counted["knowers"], counted["most"])
     demand = Demand(roads, census, default_rng([recipe.seed, 6]))
     # A scenario looks at what the whole city asks. The part's riders then ask their share of that.
-    draft = Draft(city, recipe.rate, recipe.seconds, default_rng([recipe.seed, 7, index]), demand)
+    drawn = 1 if recipe.scenario == _METROPOLIS else recipe.parts  # it would fill a machine
+    rate = recipe.rate * (drawn / recipe.parts)
+    draft = Draft(city, rate, recipe.seconds, default_rng([recipe.seed, 7, index]), demand)
     if alter := SCENARIOS[recipe.scenario].alter:
         alter(draft)
-    own = draft.rng.permutation(len(draft.asked_s)) % recipe.parts == 0
+    own = draft.rng.permutation(len(draft.asked_s)) % drawn == 0
     draft.asked_s, draft.topics = draft.asked_s[own], Topics.from_keys(draft.topics.keys()[own])
     numbers = np.arange(len(city.devices)) * recipe.parts + index
 

@@ -17,11 +17,11 @@ from hivewise.lab.disk import fresh_legs
 from hivewise.lab.records import ReplyLog, StallLog
 from hivewise.lab.run.packed.devices import Devices, Packed
 from hivewise.lab.run.packed.switch import Switch, clock
-from hivewise.lab.run.slices import query_ids, question_numbers
+from hivewise.lab.run.slices import query_id, question_numbers
 from hivewise.lab.world import Ints
 from hivewise.lab.world.parts import Part
 from hivewise.model.context import Context, context_of
-from hivewise.routing.interface import Outcome, Router
+from hivewise.routing.interface import Leg, Outcome, Router
 
 _GIVE_UP_S: Final = inside(DEADLINE_MS)
 _CHUNK: Final = 500
@@ -57,10 +57,8 @@ class Apps:
         askers = (part.world.devices[row].name for row in np.unique(questions.device[rows]))
         self.replies, self.stalls = ReplyLog(out, process), StallLog(out, process, askers)
         self._tended_s = inf
-        numbers = question_numbers(part, rows)
-        ids = query_ids(part, numbers, questions.segment[rows])
         slots = part.world.question_slots()[rows].astype(np.int64)
-        self._to_ask = self._questions(rows, numbers, ids, slots)
+        self._to_ask = self._routes(rows, question_numbers(part, rows), slots)
         self._next = next(self._to_ask, None)
         self._waiting: deque[_Question] = deque()
         live = np.flatnonzero(~observations.is_history & np.isin(observations.device, here))
@@ -78,19 +76,26 @@ class Apps:
         while waiting and (waiting[0].ended or zero + waiting[0].due_s + _GIVE_UP_S <= now):
             if not (question := waiting.popleft()).ended:
                 self._end(question, Outcome([question.asker.listed.name], reason="unavailable"))
-        while (due := self._next) is not None and zero + due.due_s <= now:
-            self._next = next(self._to_ask, None)
-            waiting.append(due)
-            if due.asker.router is None or due.asker.leaving:
-                self._end(due, Outcome([due.asker.listed.name], reason="unavailable"))
+        while (legs := self._next) is not None and zero + legs[0].due_s <= now:
+            self._next, asker = next(self._to_ask, None), legs[0].asker
+            waiting.extend(legs)
+            if asker.router is None or asker.leaving:
+                for leg in legs:
+                    self._end(leg, Outcome([asker.listed.name], reason="unavailable"))
             else:
-                self._switch.call(due.asker, partial(self._hand_over, due))
+                self._switch.call(asker, partial(self._hand_over, legs))
 
-    def _hand_over(self, question: _Question, router: Router) -> None:
-        left_s = self._devices.zero + question.due_s + _GIVE_UP_S - RETURN_S - clock()
-        if left_s > 0:
-            done = partial(self._done, question)
-            router.ask(question.id, question.context, left_s, HOP_LIMIT, done)
+    def _hand_over(self, legs: list[_Question], router: Router) -> None:
+        def done(place: int, outcome: Outcome) -> None:
+            self._done(legs[place], outcome)
+
+        first = legs[0]
+        left_s = self._devices.zero + first.due_s + _GIVE_UP_S - RETURN_S - clock()
+        if left_s > 0 and len(legs) > 1:
+            route: list[Leg] = [(leg.context, None, 0) for leg in legs]
+            router.ask_many(first.id, route, left_s, HOP_LIMIT, done)
+        elif left_s > 0:
+            router.ask(first.id, first.context, left_s, HOP_LIMIT, partial(self._done, first))
 
     def _done(self, question: _Question, outcome: Outcome) -> None:
         if question.node_replied or not question.ended:  # the checker must see a second reply
@@ -102,13 +107,22 @@ class Apps:
         self.tally[outcome.reason or "vouched"] += 1
         self.replies.outcome(question.number, clock() - self._devices.zero, question.id, outcome)
 
-    def _questions(self, rows: Ints, numbers: Ints, ids: Ints, slots: Ints) -> Iterator[_Question]:
+    def _routes(self, rows: Ints, numbers: Ints, slots: Ints) -> Iterator[list[_Question]]:
+        """Rows that follow each other, with the same device and time, are asked as one route."""
+        legs: list[_Question] = []
         for first in range(0, len(rows), _CHUNK):
             some = slice(first, first + _CHUNK)
             due = self._part.world.questions[rows[some]]
-            columns = numbers[some], ids[some], due.at_s, due.device, due.segment, slots[some]
-            for number, id_, at_s, row, *where in zip(*(c.tolist() for c in columns), strict=True):
-                yield _Question(number, id_, at_s, self._devices.by_row[row], context_of(*where))
+            columns = numbers[some], due.at_s, due.device, due.segment, slots[some]
+            for number, at_s, row, *where in zip(*(c.tolist() for c in columns), strict=True):
+                asker, last = self._devices.by_row[row], legs[-1] if legs else None
+                if last and (last.number + 1, last.due_s, last.asker) != (number, at_s, asker):
+                    yield legs
+                    legs = []
+                id_ = legs[-1].id + 1 if legs else query_id(number)
+                legs.append(_Question(number, id_, at_s, asker, context_of(*where)))
+        if legs:
+            yield legs
 
     def _feed(self, first: int) -> None:
         """Schedules some observations. What is due together on one device goes in one call."""

@@ -1,6 +1,8 @@
 """One process's devices: each has its own credentials, sessions, model and router."""
 
+import gc
 import time
+import zlib
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from math import inf
@@ -10,6 +12,7 @@ from typing import Final
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec import msgpack
 
 from hivewise.lab.citylinks import Links
 from hivewise.lab.disk import Disk, commit
@@ -24,6 +27,7 @@ from hivewise.lab.world.parts import Part
 from hivewise.links.agenda import Agenda, Timer, cancel
 from hivewise.links.secure import SecureWire
 from hivewise.links.tickets import Tickets
+from hivewise.model.estimate import Estimate
 from hivewise.model.holdback import Leg
 from hivewise.model.observation import Sample
 from hivewise.node.runtime.peering import ANSWERING, GOODBYE_S
@@ -37,6 +41,7 @@ from hivewise.routing.interface import Host, Router, RouterFactory, Settings, Sh
 MANY_BOXES: Final = 100
 """With more, a phone's seeds are drawn from them all."""
 _READY_POLL_S: Final = 0.05
+_ESTIMATES: Final = msgpack.Decoder(dict[int, Estimate])
 
 
 class _Shelf(Shelf):
@@ -69,6 +74,18 @@ class Packed(Station):
         self.newcomer = self.leaving = False
         self.starts, self.wall_ahead_s = 0, float(listed.clock_s)
         self.release: Timer | None = None
+        self._folded = b""
+
+    def fold(self) -> None:
+        """Compresses its answers while nothing can read them."""
+        if not self._folded:
+            self._folded = zlib.compress(msgpack.encode(self.disk.model.estimates), 1)
+            self.disk.model.estimates.clear()
+
+    def unfold(self) -> None:
+        if self._folded:
+            self.disk.model.estimates.update(_ESTIMATES.decode(zlib.decompress(self._folded)))
+            self._folded = b""
 
     def remember(self, memory: bytes) -> None:
         self.memory, self.remembered_at = memory, clock()
@@ -102,6 +119,7 @@ class Devices:
         switch.before_sending = journal.flush
         self._random = Random()
         self._cuts = Cuts(part.world.index_of)
+        self._restarting = {box for boxes in part.restarting for box in boxes}
 
     def prepare(self, rows: Ints, now_and_then: Callable[[], None]) -> None:
         """Enrols these of the part's devices, and trains their models."""
@@ -118,6 +136,7 @@ class Devices:
             secret, later = self._random.randbytes(16), np.array(to_learn.get(row, ()), np.int64)
             defends = self._plan.hold_back and device.listed.kind != "fog"
             device.disk = Disk.trained(part.world, part.today, history, later, secret, defends)
+            device.fold()
             self.by_row[row] = self._switch.stations[device.number] = device
             now_and_then()
 
@@ -143,6 +162,7 @@ class Devices:
             hubs = self._authority.list_hubs([listed.name], {listed.name: listed.sector})
             self._hand_list(device, hubs.signed)
         device.starts += 1
+        device.unfold()
         settings = Settings(
             listed.name,
             listed.kind,
@@ -208,7 +228,10 @@ class Devices:
 
     def snapshot(self, device: Packed) -> None:
         if (status := self.status(device)) is not None and device.router is not None:
-            device.recorder.snapshot(status, len(device.router.entries()))
+            # Ranking all of a city's contexts would stall its boxes for seconds.
+            kept = status.gauges.get("contexts_kept") if self._part.recipe else None
+            entries = len(device.router.entries()) if kept is None else int(kept)
+            device.recorder.snapshot(status, entries)
 
     def observe(
         self, device: Packed, samples: Mapping[int, Sample], fresh: Mapping[int, Leg]
@@ -241,7 +264,10 @@ class Devices:
                 self._record(action, names)
             return
         index_of = self._part.world.index_of
-        for device in filter(None, (self.by_row.get(index_of[name]) for name in names)):
+        here = [self.by_row[index_of[name]] for name in names if index_of[name] in self.by_row]
+        if action == "start" and any(device.number in self._restarting for device in here):
+            gc.collect()  # or each life would leave its tables behind
+        for device in here:
             self._record(action, (device.listed.name,))
             match action:
                 case "kill":
@@ -249,9 +275,9 @@ class Devices:
                 case "leave":
                     self._leave(device)
                 case "pause":
-                    self._switch.pause(device)
+                    self.freeze(device)
                 case "resume":
-                    self._switch.resume(device)
+                    self._resume(device)
                 case "wipe":
                     self._wipe(device)
                 case "erase":
@@ -261,6 +287,14 @@ class Devices:
             if action in ("start", "wipe") and (device.router is None or device.leaving):
                 self.start(device)
                 self._watch_until_ready(device, device.starts)
+
+    def freeze(self, device: Packed) -> None:
+        self._switch.pause(device)
+        device.fold()
+
+    def _resume(self, device: Packed) -> None:
+        device.unfold()
+        self._switch.resume(device)
 
     def _record(self, action: str, names: tuple[str, ...]) -> None:
         self._journal.add(Happened(clock() - self.zero, action, names))
@@ -281,7 +315,7 @@ class Devices:
             if device.starts == life:
                 self._kill(device)
 
-        self._switch.resume(device)
+        self._resume(device)
         if not device.leaving:
             self._switch.call(device, leave)
             self._switch.at(clock() + GOODBYE_S, partial(stop, device.starts))
@@ -290,6 +324,7 @@ class Devices:
         """It brings the revocation of its old key to the hubs itself."""
         revocation = self._authority.disown(device.credentials.identity)
         self._kill(device)
+        device.unfold()
         device.disk, device.memory = device.disk.wiped(self._random.randbytes(16)), b""
         self._enrol(device, first=False)
         device.revocations.accept(revocation)

@@ -49,6 +49,9 @@ _HUB_LOOK_S: Final = 10.0
 """Each hub is asked for its status at least this often, for the progress line."""
 _PHONES_A_BOX: Final = 100
 """With more, `init` comes before the phones start, and not once they have settled."""
+_ASLEEP_S: Final = 0.001
+_JOINING_SHARE: Final = 0.03
+"""A sleeping city has joined over months. With more under way, starts are 4 times slower."""
 _NEVER: Final = 1 << 30
 
 
@@ -80,6 +83,8 @@ class Worker:
         self._journal = Journal(path, Opening(process, os.getpid(), names))
         self._devices = Devices(part, plan, job.authority, self._switch, self._journal, job.router)
         self._absent = {n for e in part.world.events if e.action == "absent" for n in e.devices}
+        pauses = (e for e in part.world.events if e.action == "pause" and e.at_s <= _ASLEEP_S)
+        self._sleepers = {name for e in pauses for name in e.devices} if part.recipe else set()
         self._apps: Apps | None = None
         self._order, self._stage = Order(), Stage.PREPARING
         self._to_begin: deque[Packed] = deque()
@@ -116,7 +121,7 @@ class Worker:
             self._init()
         phones = [device for device in present if device.number not in hubs]
         over_s = job.packing.phones_over_s
-        self._go_through(Stage.STARTING_PHONES, phones, devices.start, self._has_settled, over_s)
+        self._go_through(Stage.STARTING_PHONES, phones, devices.start, self._has_joined, over_s)
         self._go_through(Stage.SETTLING, present, is_done=self._has_settled)
         unsettled = len(self._to_finish)
         if not early:
@@ -165,6 +170,12 @@ class Worker:
         status = self._devices.status(device)
         return status is None or status.settled
 
+    def _has_joined(self, phone: Packed) -> bool:
+        """One that the world begins with asleep is frozen at once, so that few run together."""
+        if (settled := self._has_settled(phone)) and phone.listed.name in self._sleepers:
+            self._devices.freeze(phone)
+        return settled
+
     def _go_through(
         self,
         stage: Stage,
@@ -184,7 +195,8 @@ class Worker:
         while self._order.stage <= stage:
             now = clock()
             while to_begin and clock() < now + _STEP_S:
-                if now < first + over_s * (1 - len(to_begin) / len(wave)):
+                crowded = self._sleepers and len(to_finish) > _JOINING_SHARE * len(wave)
+                if now < first + over_s * (4 if crowded else 1) * (1 - len(to_begin) / len(wave)):
                     break
                 begin(device := to_begin.popleft())
                 if is_done:

@@ -16,7 +16,7 @@ from hivewise.lab.world.generate.streets import invent_map
 __all__ = ["SCENARIOS", "City", "Scenario", "Trip", "generate", "make_city"]
 
 MIN_PHONES: Final = 2
-MAX_DEVICES: Final = 2_500_000
+MAX_DEVICES: Final = 6_000_000
 SEGMENTS: Final = range(50, 1_000_001)
 
 

@@ -5,7 +5,8 @@ from typing import Final
 
 import numpy as np
 
-from hivewise.lab.world import Action
+from hivewise.lab.world import Action, Floats, Ints
+from hivewise.lab.world.generate.city import City
 from hivewise.lab.world.generate.draft import Draft
 from hivewise.lab.world.generate.sleep import asleep
 
@@ -19,18 +20,32 @@ REPAIRED_SHARE: Final = 0.3
 
 def bad_day(draft: Draft) -> None:
     asleep(draft)
-    city, rng, count = draft.city, draft.rng, len(draft.city.boxes)
-    sizes = [math.ceil(share * count) for share in (FLAPPING_SHARE, STALLING_SHARE)]
-    ends = np.cumsum([round(OUT_SHARE * count), *sizes])
-    out, flapping, stalling, well = np.split(rng.permutation(city.boxes), ends)
+    failing_boxes(draft, draft.rng.permutation(draft.city.boxes))
+
+
+def fates(boxes: Ints) -> list[Ints]:
+    """Those that are out, that flap, that stall, and the rest."""
+    sizes = [math.ceil(share * len(boxes)) for share in (FLAPPING_SHARE, STALLING_SHARE)]
+    return np.split(boxes, np.cumsum([round(OUT_SHARE * len(boxes)), *sizes]))
+
+
+def district_of(city: City, boxes: Ints, centre: Floats) -> list[Ints]:
+    """Those of some boxes that are in the district, and the rest."""
+    boxes = boxes[np.argsort(np.linalg.norm(city.xy[boxes] - centre, axis=1))]
+    return np.split(boxes, [round(DISTRICT_SHARE * len(city.boxes))])
+
+
+def failing_boxes(draft: Draft, boxes: Ints, centre: Floats | None = None) -> None:
+    """The district that fails lies round the `centre`, or else round any box."""
+    city, rng = draft.city, draft.rng
+    out, flapping, stalling, well = fates(boxes)
     for box in flapping.tolist():
         _come_and_go(draft, box, ("kill", "start"), up_s=(5, 40), down_s=(5, 20))
     for box in stalling.tolist():
         _come_and_go(draft, box, ("pause", "resume"), up_s=(20, 100), down_s=(0.5, 8))
 
-    centre = city.xy[rng.choice(city.boxes)]
-    well = well[np.argsort(np.linalg.norm(city.xy[well] - centre, axis=1))]
-    district, well = np.split(well, [round(DISTRICT_SHARE * count)])
+    centre = city.xy[rng.choice(city.boxes)] if centre is None else centre
+    district, well = district_of(city, well, centre)
     draft.happen(0.4 * draft.seconds, "kill", district)
     draft.happen(0.6 * draft.seconds, "start", district)
 

@@ -16,6 +16,7 @@ from hivewise.lab.world.generate.city import CLEAR, PAST_WEEKDAYS, RAIN
 from hivewise.lab.world.generate.demand import Topics
 from hivewise.lab.world.generate.draft import START_MINUTE, STARTING_S, Draft
 from hivewise.lab.world.generate.habits import Habits
+from hivewise.lab.world.generate.metropolis import metropolis
 from hivewise.lab.world.generate.roads import NO_ROAD
 from hivewise.model.posterior import STEP
 
@@ -366,6 +367,14 @@ SCENARIOS: Final = {
         900,
         failures.bad_day,
         fog=lambda devices: max(2, round(0.1 * devices)),
+    ),
+    "metropolis": Scenario(
+        "The bad day with 500 phones to a box, routes, and a ninefold surge",
+        20,
+        900,
+        metropolis,
+        fog=lambda devices: max(2, round(devices / 501)),
+        segments=lambda devices: max(200, devices // 10),
     ),
     "dense": Scenario(
         "Hundreds of phones know each busy context, and come and go",

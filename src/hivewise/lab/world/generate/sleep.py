@@ -1,5 +1,6 @@
 """Phones as their systems run them: frozen, but for a glance now and then."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from typing import Final, NamedTuple
 
@@ -25,7 +26,7 @@ CHANGED_ROADS: Final = 20
 WITNESSES: Final = 3
 SLOWER: Final = 2.0
 
-_WARM_S, _COLD_S = 0.05, 1.0
+WARM_S, COLD_S = 0.05, 1.0
 """From a waking to its first question."""
 
 
@@ -58,7 +59,7 @@ def asleep(draft: Draft) -> _Glances:
             is_awake[rows] |= (from_s < live.at_s[rows]) & (
                 live.at_s[rows] < to_s - BACKGROUND_S / 2
             )
-            first_s = from_s + (_COLD_S if is_cold else _WARM_S)
+            first_s = from_s + (COLD_S if is_cold else WARM_S)
             opened += [
                 (phone, max(s, first_s, 0), min(s + OPEN_S, draft.seconds)) for s in glances_s
             ]
@@ -68,7 +69,7 @@ def asleep(draft: Draft) -> _Glances:
     firsts = rng.permutation(np.flatnonzero(starts_s > 0))[:count]
     later = rng.choice(len(phones), count - len(firsts), p=lengths_s / lengths_s.sum())
     at_s = np.append(starts_s[firsts], rng.uniform(starts_s[later], ends_s[later]))
-    _ask(draft, at_s, glances.phone[np.append(firsts, later)], draft.topics.keys())
+    ask(draft, at_s, glances.phone[np.append(firsts, later)], draft.topics.keys())
     draft.live = [live[is_awake]]
     return glances
 
@@ -89,13 +90,13 @@ def _spells(draft: Draft, begins_open: bool) -> list[tuple[float, float, list[fl
     return spells
 
 
-def _ask(draft: Draft, at_s: Floats, askers: Ints, keys: Ints) -> None:
+def ask(draft: Draft, at_s: Floats, askers: Ints, keys: Ints) -> None:
     order = np.argsort(at_s, kind="stable")
     draft.asked_s, draft.askers = at_s[order].round(5), askers[order].astype(np.int32)
     draft.topics = Topics.from_keys(keys[order])
 
 
-def in_routes(draft: Draft) -> None:
+def in_routes(draft: Draft, riders: Callable[[Draft], object] = asleep) -> None:
     """Most questions are the legs of somebody's way to work, which are all asked at once."""
     city, rng, total = draft.city, draft.rng, len(draft.asked_s)
     routes = city.commutes.route[:, :ROUTE_LEGS]
@@ -104,7 +105,7 @@ def in_routes(draft: Draft) -> None:
     chosen = rng.choice(longest, int(IN_ROUTES_SHARE * total / legs[longest].mean()))
     calls = max(total - legs[chosen].sum(), 0) + len(chosen)
     draft.asked_s, draft.topics = np.zeros(calls), draft.demand.draw(calls, rng)
-    asleep(draft)
+    riders(draft)
     assert draft.askers is not None
     is_route, sizes = rng.permutation(calls) < len(chosen), np.ones(calls, np.int64)
     sizes[is_route] = legs[chosen]
@@ -113,7 +114,7 @@ def in_routes(draft: Draft) -> None:
     keys[is_route.repeat(sizes)] = Topics(
         road, 0 * road + START_MINUTE // 60, 0 * road + CLEAR
     ).keys()
-    _ask(draft, draft.asked_s.repeat(sizes), draft.askers.repeat(sizes).astype(np.int64), keys)
+    ask(draft, draft.asked_s.repeat(sizes), draft.askers.repeat(sizes).astype(np.int64), keys)
 
 
 def with_news(draft: Draft) -> None:

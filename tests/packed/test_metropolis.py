@@ -1,0 +1,69 @@
+"""A large city's morning in parts: what it asks of phones and boxes, and how it is played."""
+
+import sys
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+
+from hivewise.lab.check import check_run
+from hivewise.lab.run import runner
+from hivewise.lab.run.options import Options
+from hivewise.lab.run.packed.dealing import deal
+from hivewise.lab.run.plan import Packing, write_plan
+from hivewise.lab.run.ports import reserve_ports
+from hivewise.lab.world.parts import load_part, write_parts
+from tests.cluster.launch import background, broken_promises
+
+
+@pytest.fixture(scope="module")
+def part(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("world")
+    write_parts(folder, 2, 1, "metropolis", 2200, 100, fog=200, segments=1000)
+    return load_part(folder, 1)
+
+
+def test_one_phone_in_twenty_runs_until_the_surge_and_only_those_ask(part):
+    world = part.world
+    running, shares, events = np.ones(len(world.devices), bool), {}, iter(world.events)
+    event = next(events)
+    calls = zip(world.questions.at_s, world.questions.device, strict=True)
+    for at_s, asker in dict.fromkeys(calls):
+        while event and event.at_s <= at_s:
+            rows = [world.index_of[name] for name in event.devices]
+            running[rows] = event.action in ("start", "resume", "wipe")
+            event = next(events, None)
+        assert running[asker]
+        shares[int(at_s)] = running[~world.is_fog].mean(), running[world.is_fog].mean()
+    assert shares[200] == pytest.approx((0.05, 0.89), rel=0.04)
+    assert shares[450] == pytest.approx((0.05, 0.74), rel=0.04)
+    assert shares[689] == pytest.approx((0.30, 0.89), rel=0.04)
+    usual, surge = np.histogram(world.questions.at_s, [0, 630, 690])[0] / [630, 60]
+    assert (usual, surge) == pytest.approx((50, 450), rel=0.1)
+
+
+def test_a_box_that_reads_its_disk_again_holds_up_no_other_kind(part):
+    process = deal(part, 2, Packing(6, 4))[part.numbers][part.world.is_fog]
+    started = {name for e in part.world.events if e.action == "start" for name in e.devices}
+    restarts = np.array([box.name in started for box in part.world.devices[: len(process)]])
+    assert (set(process[restarts]), set(process[~restarts])) == ({6, 7}, {8, 9})
+
+
+@pytest.mark.long
+@pytest.mark.skipif(sys.platform != "linux", reason="packed runs need Linux")
+def test_sleepers_are_answered_for_and_routes_are_judged_across_slices(tmp_path):
+    world, plan, records = tmp_path / "world", tmp_path / "plan", tmp_path / "records"
+    write_parts(world, 2, 1, "metropolis", 206, 100, 5, fog=6, segments=1000)
+    with ExitStack() as stack:
+        ports = stack.enter_context(reserve_ports(5))
+        write_plan(world, plan, ["127.0.0.1"] * 2, ports, Options(), Packing(2, phones_over_s=4))
+        part = "lab", "part", world, "--plan", plan, "--machine"
+        machines = [background(*part, n, "--out", records / str(n), home=tmp_path) for n in (0, 1)]
+        assert [each.wait() for each in list(map(stack.enter_context, machines))] == [0, 0]
+    runner.merge(world, plan, [records], tmp_path / "run")
+    report = check_run(tmp_path / "run")
+    assert broken_promises(report) == {}
+    assert report["asked"] == sum(len(load_part(world, n).world.questions) for n in (0, 1))
+    # How many come in time depends on the machine, but no poor answer may lack a label.
+    assert report["vouched_share"] > 0 and report["from_stopped_share"] > 0.5
+    assert report["run"]["extra"]["messages"]["playing"]["Route"] > 0
