@@ -87,4 +87,4 @@ def _times(draft: Draft) -> Floats:
     edges = np.array([0, *SURGE, 1])
     sums = np.append(0, np.cumsum(np.diff(edges) * [1, surges.FACTOR, 1]))
     drawn = np.sort(draft.rng.uniform(0, sums[-1], len(draft.asked_s)))
-    return np.interp(drawn, sums, edges * draft.seconds)
+    return np.asarray(np.interp(drawn, sums, edges * draft.seconds))
