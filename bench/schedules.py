@@ -119,6 +119,7 @@ def main() -> int:
     parser.add_argument("--most-boxes", type=int, help="pass over the seeds that draw more")
     parser.add_argument("--deposit-s", type=int, help="the lease. With 0, all are asked live")
     parser.add_argument("--sleep", action="store_true", help="add what tests deposits")
+    parser.add_argument("--routes", action="store_true", help="riders ask in routes")
     parser.add_argument("--skip", type=int, nargs="+", default=[], help="faults to leave out")
     parser.add_argument("--shrink", action="store_true", help="find the faults that matter")
     parser.add_argument("--keep", type=Path, help="keep each world and run in this folder")
@@ -134,6 +135,9 @@ def main() -> int:
     options = f" --boxes {args.boxes}" * (args.boxes is not None)
     if args.sleep:
         schedules, options = list(map(with_sleep, schedules)), options + " --sleep"
+    if args.routes:
+        schedules = [replace(schedule, routes=True) for schedule in schedules]
+        options += " --routes"
     if args.deposit_s is not None:
         schedules = [replace(schedule, deposit_s=args.deposit_s) for schedule in schedules]
         options += f" --deposit-s {args.deposit_s}"
