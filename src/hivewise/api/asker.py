@@ -94,6 +94,24 @@ def _refusal(response: bytes) -> str:
         return ""
 
 
+class _Gathering:
+    """Puts the replies to many questions in the order in which they were asked."""
+
+    def __init__(self, count: int) -> None:
+        self.whole: asyncio.Future[list[Reply]] = asyncio.get_running_loop().create_future()
+        self._replies: list[Any] = [None] * count
+        self._missing = count
+
+    def place(self, index: int) -> Callable[[Reply], None]:
+        def take(reply: Reply) -> None:
+            self._replies[index] = reply
+            self._missing -= 1
+            if not self._missing and not self.whole.done():
+                self.whole.set_result(self._replies)
+
+        return take
+
+
 class Asker:
     """For the loop on which it is made."""
 
@@ -141,8 +159,8 @@ class Asker:
         now = time.monotonic()
         query_id = self._random.getrandbits(_ID_BITS)
         due = now if due is None else due
-        if self._connection is not None and now > self._silent_at + CONNECT_S:
-            self._connection.transport.abort()  # the far machine may be gone for good
+        if now > self._silent_at + CONNECT_S and (transport := self._transport()) is not None:
+            transport.abort()  # the far machine may be gone for good
             self._give_up()
         ends = self._endings.when(now, due, deadline_ms, self._margin_s)
         reason = self._reason_to_refuse(now, ends)
@@ -167,6 +185,41 @@ class Asker:
         self._pending[query_id] = ending
         self._endings.add(ends, ending)
 
+    async def submit_many(
+        self,
+        questions: list[tuple[int, int, Weather]],
+        mode: Mode,
+        date: dt.date | None,
+        deadline_ms: float,
+        hop_limit: int,
+        due: float,
+    ) -> list[Reply]:
+        """Each question is a segment, an hour and a weather."""
+        if not questions:
+            return []
+        gathering = _Gathering(len(questions))
+        for index, (segment, hour, weather) in enumerate(questions):
+            done = gathering.place(index)
+            self.submit(
+                segment, hour, weather, mode, date, deadline_ms, hop_limit, False, due, done
+            )
+        if gathering.whole.done():  # an app that asks in a loop must still let others run
+            await asyncio.sleep(0)
+        return await gathering.whole
+
+    def join(self, node: Frames) -> None:
+        """Uses a node on this loop. `node` is its end of the stream."""
+        connection = self._connection = _Connection(self._replied, self._give_up)
+        connection.shares_clock = connection.is_near = True
+        connection.hand_over, node.hand_over = node.received, self._replied_here
+
+    def _replied_here(self, items: list[Any]) -> None:
+        """The app's callbacks must not run inside the node's turn, nor get the node's own lists."""
+        for item in items:
+            if isinstance(item, Reply):
+                item.path = list(item.path)
+        self._loop.call_soon(self._replied, items)
+
     async def connect(self) -> None:
         if self._connection is None:
             await asyncio.wait([self._start_connecting()])
@@ -182,9 +235,13 @@ class Asker:
         if self._connecting is not None:
             self._connecting.cancel()
             self._connecting = None
-        if self._connection is not None:
-            self._connection.transport.close()
+        if (transport := self._transport()) is not None:
+            transport.close()
         self._give_up()
+
+    def _transport(self) -> asyncio.Transport | None:
+        connection = self._connection
+        return None if connection is None or connection.hand_over else connection.transport
 
     def _reason_to_refuse(self, now: float, ends: float) -> Reason | None:
         if ends <= now:

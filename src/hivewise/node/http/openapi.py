@@ -50,6 +50,7 @@ def document() -> bytes:
             "summary": call.handle.__doc__,
             "responses": {
                 "200": {"description": "Done.", **_json(returns)},
+                "429": {"description": "Too often: wait for Retry-After.", **_json(failure)},
                 "4XX": {"description": "Wrong or not allowed: do not retry.", **_json(failure)},
                 "5XX": {"description": "Not possible now: worth a retry.", **_json(failure)},
             },
