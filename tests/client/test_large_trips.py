@@ -29,8 +29,8 @@ def leg_takes(monkeypatch, seconds):
 async def test_the_loop_turns_while_a_large_trip_is_worked_out(box, monkeypatch):
     _, client = box
     await answered(client)
-    total, turns, seen = trips_module._total, [0], set()
-    monkeypatch.setattr(trips_module, "_total", lambda *a: seen.add(turns[0]) or total(*a))
+    total, turns, seen = trips_module.trip_of, [0], set()
+    monkeypatch.setattr(trips_module, "trip_of", lambda *a: seen.add(turns[0]) or total(*a))
 
     async def count():
         while True:

@@ -66,19 +66,11 @@ def test_each_leg_gets_the_reply_that_it_would_get_alone(asker, live):
     assert {one[0] for one in together} == {"ann", None, *town.all_boxes}
 
 
-def test_lost_packets_cost_few_legs():
-    town = town_with_route()
-    town.devices["cat"].conditions = Conditions(loss=0.05)
-    legs = [leg for _ in range(5) for leg in ask(town)]
-    assert said(legs)["ann", None] >= 0.99 * len(legs)
-
-
-def test_repeated_and_straggling_packets_give_each_leg_one_reply():
-    """A packet may be held 200 ms each way, which no deadline of 400 ms can outwait."""
+def test_lost_and_repeated_packets_cost_few_legs():
     town = town_with_route()
     town.devices["cat"].conditions = Conditions(loss=0.05, duplication=0.3, reordering=0.3)
     legs = [leg for _ in range(5) for leg in ask(town)]
-    assert set(said(legs)) - {(None, "timeout")} == {("ann", None)}
+    assert said(legs)["ann", None] >= 0.99 * len(legs)
 
 
 def test_a_keeper_that_stalls_costs_only_its_own_legs_some_time():

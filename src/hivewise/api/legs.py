@@ -4,15 +4,21 @@ import math
 from functools import cache
 from typing import Final, Literal, TypeAlias
 
-import msgspec
-from msgspec.structs import astuple, replace
+from msgspec.structs import astuple
 
 from hivewise.api import replies
-from hivewise.api.allowances import NO_ALLOWANCE, Allowance, allowance_for, blended
+from hivewise.api.allowances import NO_ALLOWANCE, Allowance, allowance_for, blended, towards
 from hivewise.api.replies import Reply
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NORMAL_90
-from hivewise.model.context import Weather, describe_slot, mode_of, slot_of, usual_pace
+from hivewise.model.context import (
+    SLOTS_A_MODE,
+    Weather,
+    describe_slot,
+    mode_of,
+    slot_of,
+    usual_pace,
+)
 from hivewise.model.estimate import Stops
 from hivewise.model.sifting import ORDINARY_WAIT_S
 from hivewise.model.stops import expected_on, times_with
@@ -33,22 +39,47 @@ Three: TypeAlias = tuple[float, float, float]
 """A median, and the ends of its 80% interval."""
 Wait: TypeAlias = tuple[float, Stops, bool]
 """One hour's weight in a leg, its stops, and whether they are a jam."""
+Source: TypeAlias = Literal["answer", "nearby", "free_flow"]
 
 
-class Times(msgspec.Struct, gc=False):
-    source: Literal["answer", "nearby", "free_flow"]
-    whole: Three
-    """Of all trips."""
-    moving: Three
-    """Of those that meet no stop."""
-    waits: tuple[Wait, ...] = ()
-    delay_s: float = 0.0
-    """What the waits add to a trip on average."""
-    vouched: float = 0.0
-    """The share of it that rests on answers with no label."""
-    degraded: bool = True
-    """Whether any of it is filled in, is of another turn, or rests on an answer with a label."""
-    allowance: Allowance = NO_ALLOWANCE
+class Times:
+    """Legs and departures share these, so only the function that makes one may change it."""
+
+    def __init__(
+        self, source: Source, whole: Three, moving: Three, waits: tuple[Wait, ...] = (),
+        delay_s: float = 0.0,
+    ) -> None:  # fmt: skip
+        self.source: Source = source
+        self.whole = whole
+        """Of all trips."""
+        self.moving = moving
+        """Of those that meet no stop."""
+        self.waits = waits
+        self.delay_s = delay_s
+        """What the waits add to a trip on average."""
+        self.vouched = 0.0
+        """The share of it that rests on answers with no label."""
+        self.degraded = True
+        """Whether any of it is filled in, is of another turn, or rests on a labelled answer."""
+        self.allowance = NO_ALLOWANCE
+
+    def is_same(self, other: "Times") -> bool:
+        return (
+            self.whole == other.whole
+            and self.moving == other.moving
+            and self.source == other.source
+            and self.waits == other.waits
+            and self.vouched == other.vouched
+            and self.degraded == other.degraded
+            and self.allowance.figures() == other.allowance.figures()
+        )
+
+    def scaled(self, factor: float, waits: list[Wait], allowance: Allowance) -> "Times":
+        (a, b, c), (x, y, z) = self.whole, self.moving
+        whole, moving = (factor * a, factor * b, factor * c), (factor * x, factor * y, factor * z)
+        times = Times(self.source, whole, moving, tuple(waits), factor * self.delay_s)
+        times.vouched, times.degraded, times.allowance = self.vouched, self.degraded, allowance
+        return times
 
     @property
     def with_delay_s(self) -> float:
@@ -56,13 +87,14 @@ class Times(msgspec.Struct, gc=False):
         return self.moving[0] + self.delay_s
 
 
-class KnownLegs(msgspec.Struct, frozen=True, gc=False):
+class KnownLegs:
     """What a trip's known legs suggest about those that are filled from the map."""
 
-    slower: float = 1.0
-    """How much slower than usual they are."""
-    with_stops: float = 0.0
-    """From 0 to 1, how far they show frequent stops, or have too few trips to rule them out."""
+    def __init__(self, slower: float = 1.0, with_stops: float = 0.0) -> None:
+        self.slower = slower
+        """How much slower than usual they are."""
+        self.with_stops = with_stops
+        """From 0 to 1, how far they show frequent stops, or have too few trips to rule them out."""
 
 
 def times_of(road: Segment, slot: int, reply: Reply, known: KnownLegs, marks_stops: bool) -> Times:
@@ -94,9 +126,9 @@ def times_of(road: Segment, slot: int, reply: Reply, known: KnownLegs, marks_sto
 
 def unhindered_s(road: Segment, slot: int) -> float:
     """The free-flow time of the slot's mode."""
-    mode = mode_of(slot)
-    if mode == "car" or road.ferry:
+    if slot < SLOTS_A_MODE or road.ferry:  # cars have the first slots
         return road.free_flow_s
+    mode = mode_of(slot)
     if mode == "bus":
         return BUS_PACE * road.free_flow_s
     return max(3.6 * road.length_m / OWN_KMH[mode], road.free_flow_s)
@@ -112,7 +144,7 @@ def pace_of(slot: int) -> float:
 def deviation_of(times_s: Three) -> float:
     """Capped at 1: a wider interval comes from experts who disagree, not from long delays."""
     _, low_s, high_s = times_s
-    return min(math.log(high_s / low_s) / (2 * NORMAL_90), 1) if 0 < low_s < high_s else 0.0
+    return min(math.log(high_s / low_s) / (2 * NORMAL_90), 1.0) if 0 < low_s < high_s else 0.0
 
 
 def between(own: Times, other: Times, weight: float) -> Times:
@@ -124,38 +156,32 @@ def between(own: Times, other: Times, weight: float) -> Times:
     An answered hour is not blended with a filled one, which comes the whole way to meet it.
     """
     if (own.source == "answer") != (other.source == "answer"):
-        weight = 0 if own.source == "answer" else 2 * weight
-    if not weight or own == other:
+        weight = 0.0 if own.source == "answer" else 2 * weight
+    if not weight or own.is_same(other):
         return own
     whole = _by_ratios(own.whole, other.whole, weight)
-    times = Times(own.source, whole, whole, degraded=own.degraded or other.degraded)
+    times = Times(own.source, whole, whole)
+    times.degraded = own.degraded or other.degraded
     times.allowance = blended(own.allowance, other.allowance, weight)
     if own.source == "answer":
-        times.vouched = own.vouched + weight * (other.vouched - own.vouched)
+        times.vouched = towards(own.vouched, other.vouched, weight)
     if own.waits or other.waits:
         # Waits add up in seconds. With this part of the other hour, the mean still moves by ratio.
         one_s, two_s = own.with_delay_s, other.with_delay_s
         if not math.isclose(one_s, two_s):
             weight = (_by_ratio(one_s, two_s, weight) - one_s) / (two_s - one_s)
         (a, b, c), (x, y, z) = own.moving, other.moving
-        times.moving = a + weight * (x - a), b + weight * (y - b), c + weight * (z - c)
-        times.delay_s = own.delay_s + weight * (other.delay_s - own.delay_s)
+        times.moving = towards(a, x, weight), towards(b, y, weight), towards(c, z, weight)
+        times.delay_s = towards(own.delay_s, other.delay_s, weight)
         parts = (1 - weight, own), (weight, other)
-        times.waits = tuple([(part, *hour.waits[0][1:]) for part, hour in parts if hour.waits])
+        times.waits = tuple([(part, w[1], w[2]) for part, hour in parts for w in hour.waits])
     return times
 
 
 def part_of(times: Times, share: float) -> Times:
     """For a leg that covers only so much of its road. It meets that share of the waits."""
-    (a, b, c), (x, y, z) = times.whole, times.moving
-    return replace(
-        times,
-        whole=(share * a, share * b, share * c),
-        moving=(share * x, share * y, share * z),
-        waits=tuple([(share * part, stops, jam) for part, stops, jam in times.waits]),
-        delay_s=share * times.delay_s,
-        allowance=blended(NO_ALLOWANCE, times.allowance, share),
-    )
+    waits = [(share * part, stops, jam) for part, stops, jam in times.waits]
+    return times.scaled(share, waits, blended(NO_ALLOWANCE, times.allowance, share))
 
 
 def _by_ratios(one: Three, two: Three, weight: float) -> Three:
@@ -165,7 +191,7 @@ def _by_ratios(one: Three, two: Three, weight: float) -> Three:
 
 def _by_ratio(one_s: float, two_s: float, weight: float) -> float:
     if one_s <= 0 or two_s <= 0:  # a map may give a road no time
-        return one_s + weight * (two_s - one_s)
+        return towards(one_s, two_s, weight)
     return one_s * math.pow(two_s / one_s, weight)
 
 

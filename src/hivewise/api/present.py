@@ -2,8 +2,6 @@
 
 import datetime as dt
 
-from msgspec.structs import replace
-
 from hivewise.api.legs import Times, deviation_of
 from hivewise.api.replies import Now
 from hivewise.model.estimate import Stops
@@ -25,14 +23,8 @@ def now_factor(times: Times, now: Now | None, ahead_s: float) -> float:
 
 
 def slowed(times: Times, factor: float) -> Times:
-    (a, b, c), (x, y, z) = times.whole, times.moving
-    return replace(
-        times,
-        whole=(factor * a, factor * b, factor * c),
-        moving=(factor * x, factor * y, factor * z),
-        waits=tuple([(part, _longer(stops, factor), jam) for part, stops, jam in times.waits]),
-        delay_s=factor * times.delay_s,
-    )
+    waits = [(part, _longer(stops, factor), jam) for part, stops, jam in times.waits]
+    return times.scaled(factor, waits, times.allowance)
 
 
 def _longer(stops: Stops, factor: float) -> Stops:

@@ -103,10 +103,10 @@ def _moving(legs: list[Times]) -> Three:
 
 def _to_mean(leg: Times, deviation: float) -> float:
     """From its median, in log time. Where a leg has stops, its rare delays are among them."""
-    plain = 1 - sum([part for part, _, _ in leg.waits]) if leg.waits else 1
+    plain = 1 - sum([part for part, _, _ in leg.waits]) if leg.waits else 1.0
     lift = deviation * (TAIL * plain + deviation / 2)
     # A few trips that are far apart may be of green and red lights, which they cannot show.
-    most = max(MOST_TAIL, leg.allowance.blind * deviation**2)
+    most = max(MOST_TAIL, leg.allowance.blind * deviation * deviation)
     return min(lift, most) if leg.source == "answer" else lift
 
 

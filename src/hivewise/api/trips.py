@@ -5,23 +5,19 @@ import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from itertools import pairwise
-from typing import Final, NamedTuple, TypeAlias
+from typing import Final, TypeAlias
 
 from msgspec.structs import replace
 
-from hivewise.api.allowances import widened
-from hivewise.api.legs import KnownLegs, Times, between, pace_of, part_of, times_of, unhindered_s
-from hivewise.api.present import now_factor, slowed
-from hivewise.api.replies import Leg, Reply, Trip
-from hivewise.api.sums import total
+from hivewise.api.departures import Departure, Heard, trip_of
+from hivewise.api.hours import Hours, in_other_hour
+from hivewise.api.replies import Reply, Trip
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import Segment
-from hivewise.model.context import Context, Mode, Weather, context_of, with_mode
+from hivewise.model.context import Context, Mode, Weather
 
 SLOW_PACE: Final = 2.5
 """Legs are also asked for the hour that this multiple of the free-flow time would reach."""
-_OFTEN_RED: Final = 1 / 3  # of all trips. Rarer stops say little about the lights of other legs
-_HALF_HOUR: Final = dt.timedelta(minutes=30)
 _ALL_WHOLE: Final[Mapping[int, float]] = {}
 _SPARE_S: Final = 10.0
 """A departure that leaves no more to spare is late enough."""
@@ -31,111 +27,6 @@ _QUICK_PACE: Final = 0.8
 
 AskAll: TypeAlias = Callable[[Sequence[Context]], Awaitable[dict[Context, Reply]]]
 """Asks together, and ends within the trip's one deadline."""
-
-
-class _Entry(NamedTuple):
-    """When a leg begins, on the city's clock."""
-
-    clock: dt.datetime
-    slot: int
-    other_slot: int
-    """Of the nearer of the hours before and after."""
-    weight: float
-    """That hour's share, which grows from the middle of the leg's own hour to a half."""
-
-
-class _Walked(NamedTuple):
-    segment: Segment
-    free_s: float
-    entry: _Entry
-    times: Times
-    """Between those of its own hour and the other."""
-    own: Times
-    other: Times
-    now_factor: float
-
-
-class _Departure:
-    def __init__(
-        self,
-        departs: dt.datetime,
-        weather: Weather,
-        calendar: Calendar,
-        zone: dt.tzinfo,
-        mode: Mode,
-        present_s: float,
-    ) -> None:
-        # Time is added in UTC, because the city's clock may change during the trip.
-        self._start = departs.replace(tzinfo=zone).astimezone(dt.UTC)
-        self._ahead_s = self._start.timestamp() - present_s
-        self._weather: Weather = weather
-        self._first_slot = with_mode(0, mode)
-        self._calendar, self._zone = calendar, zone
-
-    def likely(
-        self, route: Sequence[Segment], paces: Sequence[float] = (1.0, SLOW_PACE)
-    ) -> list[Context]:
-        """Each leg's contexts, if the trip takes these multiples of its free-flow time."""
-        contexts: list[Context] = []
-        for pace in paces:
-            after_s = 0.0
-            for segment in route:
-                contexts += _contexts(segment, self._enter(after_s))
-                after_s += unhindered_s(segment, self._first_slot) * pace
-        return contexts
-
-    def legs(
-        self,
-        route: Sequence[Segment],
-        replies: Mapping[Context, Reply],
-        marks_stops: bool,
-        shares: Mapping[int, float],
-    ) -> tuple[list[_Walked], list[Context]]:
-        """The legs that have their replies, and the contexts that the others still need."""
-        legs, missing = self._walk(route, replies, [KnownLegs()] * len(route), marks_stops, shares)
-        sources = {times.source for leg in legs for times in (leg.own, leg.other)}
-        if not missing and "free_flow" in sources:
-            return self._walk(route, replies, _known(legs), marks_stops, shares)
-        return legs, missing
-
-    def _walk(
-        self,
-        route: Sequence[Segment],
-        replies: Mapping[Context, Reply],
-        known: list[KnownLegs],
-        marks_stops: bool,
-        shares: Mapping[int, float],
-    ) -> tuple[list[_Walked], list[Context]]:
-        legs, missing, after_s = [], [], 0.0
-        for place, (segment, rest) in enumerate(zip(route, known, strict=True)):
-            entry = self._enter(after_s)
-            free_s = unhindered_s(segment, entry.slot)
-            own, other = contexts = _contexts(segment, entry)
-            if own in replies and other in replies:
-                hours = (
-                    times_of(segment, entry.slot, replies[own], rest, marks_stops),
-                    times_of(segment, entry.other_slot, replies[other], rest, marks_stops),
-                )
-                times = between(*hours, entry.weight)
-                factor = now_factor(times, replies[own].now, self._ahead_s + after_s)
-                if factor != 1:
-                    times = slowed(times, factor)
-                if place in shares:
-                    times, free_s = part_of(times, shares[place]), shares[place] * free_s
-                legs.append(_Walked(segment, free_s, entry, times, *hours, factor))
-                after_s += times.with_delay_s
-            else:
-                missing += [context for context in contexts if context not in replies]
-                after_s += free_s
-        return legs, missing
-
-    def _enter(self, after_s: float) -> _Entry:
-        clock = (self._start + dt.timedelta(0, after_s)).astimezone(self._zone)
-        clock = clock.replace(tzinfo=None, microsecond=0)
-        late = (clock.minute + clock.second / 60) / 60 - 0.5
-        other = _in_other_hour(clock)
-        slot_at, first, sky = self._calendar.slot_at, self._first_slot, self._weather
-        return _Entry(clock, first + slot_at(clock, sky), first + slot_at(other, sky), abs(late))
 
 
 async def _go_on() -> None:
@@ -166,23 +57,22 @@ async def ask_trip(
     `shares` says, by their places in the route, how much is driven of roads that are not whole.
     `present_s` is the Unix time. Legs that begin within half an hour of it use their roads' `now`.
     """
-    how = weather, calendar, zone, mode, present_s
-    waiting = dict(enumerate(_Departure(time, *how) for time in (departs, *also_at)))
+    heard, waiting = Heard(route, mode, marks_stops, shares), dict[int, Departure]()
     wanted: list[Context] = []
-    for departure in waiting.values():
-        wanted += departure.likely(route)
+    for number, time in enumerate((departs, *also_at)):
+        hours = Hours(time, weather, mode, calendar, zone)
+        departure = waiting[number] = Departure(heard, hours, present_s)
+        wanted += departure.likely(1.0) + departure.likely(SLOW_PACE)
         await pause()
-    replies: dict[Context, Reply] = {}
     trips: dict[int, Trip] = {}
     while waiting:
-        replies |= await ask_all(list(dict.fromkeys(wanted)))
+        heard.replies.update(await ask_all(list(dict.fromkeys(wanted))))
         wanted = []
         for number, departure in list(waiting.items()):
-            legs, missing = departure.legs(route, replies, marks_stops, shares)
-            if not missing:
-                trips[number] = _total(legs, replies)
-                del waiting[number]
-            wanted += missing
+            if missing := departure.walk():
+                wanted += missing
+            else:
+                trips[number] = trip_of(waiting.pop(number))
             await pause()
     return replace(trips[0], also=[trips[number] for number in range(1, len(trips))])
 
@@ -211,22 +101,22 @@ async def ask_arrival(
     def leaving(lead_s: float) -> dt.datetime:
         return (end - dt.timedelta(0, lead_s)).astimezone(zone).replace(tzinfo=None)
 
-    def departure(lead_s: float) -> _Departure:
-        return _Departure(leaving(lead_s), weather, calendar, zone, mode, present_s)
+    def departure(lead_s: float) -> Departure:
+        return Departure(heard, Hours(leaving(lead_s), weather, mode, calendar, zone), present_s)
 
-    free_s = sum([unhindered_s(road, with_mode(0, mode)) for road in route])
-    replies: dict[Context, Reply] = {}
+    heard = Heard(route, mode, marks_stops, shares)
+    free_s, replies = sum([road.free_s for road in heard.roads]), heard.replies
 
     async def tried(lead_s: int) -> Trip:
         while True:
-            legs, wanted = departure(lead_s).legs(route, replies, marks_stops, shares)
+            wanted = (one := departure(lead_s)).walk()
             await pause()
             if not wanted:
-                return _total(legs, replies)
+                return trip_of(one)
             # A further round reaches well beyond this departure, so that it is likely the last.
             most_s = 2 * lead_s if replies else lead_s
             for early_s in [*range(int(_QUICK_PACE * free_s), most_s, 3600)[:24], most_s]:
-                wanted += departure(early_s).likely(route, [_QUICK_PACE])
+                wanted += departure(early_s).likely(_QUICK_PACE)
                 await pause()
             replies.update(await ask_all([c for c in dict.fromkeys(wanted) if c not in replies]))
 
@@ -269,65 +159,4 @@ def exits_of(route: Sequence[Segment]) -> dict[int, int]:
 def dates_of(trip: Trip) -> set[dt.date]:
     """Those of every hour that one of its legs blends in, at any of its departures."""
     clocks = {leg.enters for one in (trip, *trip.also) for leg in one.legs}
-    return {_in_other_hour(clock).date() for clock in clocks} | {clock.date() for clock in clocks}
-
-
-def _in_other_hour(clock: dt.datetime) -> dt.datetime:
-    return clock + _HALF_HOUR if clock.minute >= 30 else clock - _HALF_HOUR
-
-
-def _contexts(segment: Segment, entry: _Entry) -> tuple[Context, Context]:
-    return context_of(segment.segment, entry.slot), context_of(segment.segment, entry.other_slot)
-
-
-def _known(legs: list[_Walked]) -> list[KnownLegs]:
-    """For each leg, from the others. Their pace counts by their share of the route."""
-    shown = [_shown(leg) for leg in legs]
-    totals = [sum(column) for column in zip(*shown, strict=True)]
-    free_s = sum([leg.free_s for leg in legs]) or 1.0
-    each = []
-    for own in shown:
-        known, slower, stops = totals[0] - own[0], totals[1] - own[1], totals[2] - own[2]
-        stops += max(1 - known, 0.0) / len(legs)  # if none is known, one leg in all may have them
-        each.append(KnownLegs(math.exp(slower / free_s), stops / max(known, 1.0)))
-    return each
-
-
-def _shown(leg: _Walked) -> tuple[float, float, float]:
-    """How far a leg is known, its log pace times its free-flow time, and how far it may stop.
-
-    Each of its two hours counts by its weight, so that nothing leaps on the hour.
-    """
-    known = slower = stops = 0.0
-    entry, free_s = leg.entry, leg.free_s
-    hours = (leg.own, entry.slot, 1 - entry.weight), (leg.other, entry.other_slot, entry.weight)
-    for times, slot, weight in hours:
-        if times.source != "free_flow":
-            known += weight
-            if times.waits:
-                stops += weight * min(times.waits[0][1].share / _OFTEN_RED, 1) ** 2
-            elif times.allowance.blind:
-                stops += weight
-            if min(times.moving[0], free_s) > 0:
-                slower += weight * free_s * math.log(times.moving[0] / free_s / pace_of(slot))
-    return known, slower, stops
-
-
-def _total(walked: list[_Walked], replies: Mapping[Context, Reply]) -> Trip:
-    every, legs = [leg.times for leg in walked], []
-    for segment, free_s, entry, times, _, _, factor in walked:
-        reply = replies[context_of(segment.segment, entry.slot)]
-        times_s = widened(times.whole, [times.allowance], free_s)
-        legs.append(Leg(segment.segment, entry.clock, times.source, *times_s, reply, factor))
-    sources = [times.source for times in every]
-    whole_s = sum([times.with_delay_s for times in every])
-    vouched_s = sum([times.with_delay_s * times.vouched for times in every])
-    free_s = sum([leg.free_s for leg in walked])
-    return Trip(
-        *widened(total(every), [times.allowance for times in every], free_s),
-        from_nearby=sources.count("nearby"),
-        from_free_flow=sources.count("free_flow"),
-        degraded=any(times.degraded for times in every),
-        legs=legs,
-        vouched_share=round(vouched_s / whole_s, 3) if whole_s else 0.0,
-    )
+    return {in_other_hour(clock).date() for clock in clocks} | {clock.date() for clock in clocks}

@@ -1,0 +1,167 @@
+"""A route at one time of departure: the contexts that it needs, and its trip once they are in."""
+
+import math
+from collections.abc import Mapping, Sequence
+from typing import Final
+
+from hivewise.api.allowances import widened
+from hivewise.api.hours import Hours, Span
+from hivewise.api.legs import KnownLegs, Times, between, pace_of, part_of, times_of, unhindered_s
+from hivewise.api.present import now_factor, slowed
+from hivewise.api.replies import Leg, Reply, Trip
+from hivewise.api.sums import total
+from hivewise.model.citymap import Segment
+from hivewise.model.context import SLOT_BITS, Context, Mode, with_mode
+
+_MOST_LOST_S: Final = 7200.0
+"""Even a long trip seldom loses more. Two times so far apart also leave no hour between theirs."""
+_SLOWEST: Final = 10.0  # times the free-flow time, for a leg that has yet to be asked about
+_OFTEN_RED: Final = 1 / 3  # of all trips. Rarer stops say little about the lights of other legs
+_NONE_KNOWN: Final = KnownLegs()
+
+
+class _Road:
+    def __init__(self, segment: Segment, free_s: float, share: float) -> None:
+        self.segment, self.id, self.free_s, self.share = segment, segment.segment, free_s, share
+
+    def context(self, slot: int) -> Context:
+        return self.id << SLOT_BITS | slot
+
+
+class Heard:
+    """A route and the replies about it, which all its departures share."""
+
+    def __init__(
+        self, route: Sequence[Segment], mode: Mode, marks_stops: bool, shares: Mapping[int, float]
+    ) -> None:
+        slot = with_mode(0, mode)
+        self.roads = [
+            _Road(segment, unhindered_s(segment, slot), shares.get(place, 1.0))
+            for place, segment in enumerate(route)
+        ]
+        self.replies: dict[Context, Reply] = {}
+        self._marks_stops = marks_stops
+        self._times: dict[Context, Times] = {}
+
+    def times(self, road: _Road, slot: int, reply: Reply, rest: KnownLegs) -> Times:
+        times = self._times.get(road.context(slot))
+        if times is None:
+            times = times_of(road.segment, slot, reply, rest, self._marks_stops)
+            if times.source != "free_flow":  # which depends on the other legs
+                self._times[road.context(slot)] = times
+        return times
+
+
+class _Walked:
+    def __init__(
+        self, road: _Road, span: Span, second: int, reply: Reply, own: Times, other: Times,
+        ahead_s: float,
+    ) -> None:  # fmt: skip
+        self.road, self.span, self.second, self.reply = road, span, second, reply
+        self.own, self.other, self.free_s = own, other, road.share * road.free_s
+        times = between(own, other, span.weight(second))
+        self.now_factor = now_factor(times, reply.now, ahead_s)
+        if self.now_factor != 1:
+            times = slowed(times, self.now_factor)
+        self.times = times if road.share == 1 else part_of(times, road.share)
+
+
+class Departure:
+    def __init__(self, heard: Heard, hours: Hours, present_s: float) -> None:
+        self._heard, self._hours = heard, hours
+        self._ahead_s = hours.start.timestamp() - present_s
+        self.legs: list[_Walked] = []
+        """Those that had their replies at the last `walk`."""
+
+    def likely(self, pace: float) -> list[Context]:
+        """Each leg's contexts, if the trip takes this multiple of its free-flow time."""
+        contexts, hours, free_s = list[Context](), self._hours, 0.0
+        for road in self._heard.roads:
+            span = hours.span(hours.second(min(pace * free_s, free_s + _MOST_LOST_S)))
+            contexts.append(road.context(span.slot))
+            contexts.append(road.context(span.other_slot))
+            free_s += road.free_s
+        return contexts
+
+    def walk(self) -> list[Context]:
+        """Returns the contexts that its legs still need."""
+        missing = self._walk([_NONE_KNOWN] * len(self._heard.roads))
+        if not missing and any("free_flow" in (x.own.source, x.other.source) for x in self.legs):
+            return self._walk(_known(self.legs))
+        return missing
+
+    def _walk(self, known: list[KnownLegs]) -> list[Context]:
+        heard, hours, missing = self._heard, self._hours, list[Context]()
+        self.legs, after_s, free_s = [], 0.0, 0.0
+        for place, road in enumerate(heard.roads):
+            span = hours.span(second := hours.second(after_s))
+            reply = heard.replies.get(road.context(span.slot))
+            others = heard.replies.get(road.context(span.other_slot))
+            if reply is None or others is None:
+                contexts = road.context(span.slot), road.context(span.other_slot)
+                missing += [context for context in contexts if context not in heard.replies]
+                # At the pace so far, so that the next round is likely the last.
+                after_s += road.free_s * (min(after_s / free_s, _SLOWEST) if free_s else 1.0)
+            else:
+                own = heard.times(road, span.slot, reply, known[place])
+                other = heard.times(road, span.other_slot, others, known[place])
+                leg = _Walked(road, span, second, reply, own, other, self._ahead_s + after_s)
+                self.legs.append(leg)
+                after_s += leg.times.with_delay_s
+            free_s += road.free_s
+        return missing
+
+
+def _known(legs: list[_Walked]) -> list[KnownLegs]:
+    """For each leg, from the others. Their pace counts by their share of the route."""
+    shown = [_shown(leg) for leg in legs]
+    totals: list[float] = [sum(column) for column in zip(*shown, strict=True)]
+    free_s = sum([leg.free_s for leg in legs]) or 1.0
+    each = []
+    for own in shown:
+        known, slower, stops = totals[0] - own[0], totals[1] - own[1], totals[2] - own[2]
+        stops += max(1 - known, 0.0) / len(legs)  # if none is known, one leg in all may have them
+        each.append(KnownLegs(math.exp(slower / free_s), stops / max(known, 1.0)))
+    return each
+
+
+def _shown(leg: _Walked) -> tuple[float, float, float]:
+    """How far a leg is known, its log pace times its free-flow time, and how far it may stop.
+
+    Each of its two hours counts by its weight, so that nothing leaps on the hour.
+    """
+    known = slower = stops = 0.0
+    span, free_s, share = leg.span, leg.free_s, leg.span.weight(leg.second)
+    hours = (leg.own, span.slot, 1 - share), (leg.other, span.other_slot, share)
+    for times, slot, weight in hours:
+        if times.source != "free_flow":
+            known += weight
+            if times.waits:
+                stops += weight * min(times.waits[0][1].share / _OFTEN_RED, 1.0) ** 2
+            elif times.allowance.blind:
+                stops += weight
+            if min(times.moving[0], free_s) > 0:
+                slower += weight * free_s * math.log(times.moving[0] / free_s / pace_of(slot))
+    return known, slower, stops
+
+
+def trip_of(departure: Departure) -> Trip:
+    """Of one that needs no more contexts."""
+    every, legs = [leg.times for leg in departure.legs], []
+    whole_s = vouched_s = free_s = 0.0
+    for leg in departure.legs:
+        times, id, enters = leg.times, leg.road.id, leg.span.clock(leg.second)
+        seconds, low, high = widened(times.whole, [times.allowance], leg.free_s)
+        legs.append(Leg(id, enters, times.source, seconds, low, high, leg.reply, leg.now_factor))
+        whole_s += times.with_delay_s
+        vouched_s += times.with_delay_s * times.vouched
+        free_s += leg.free_s
+    sources = [times.source for times in every]
+    return Trip(
+        *widened(total(every), [times.allowance for times in every], free_s),
+        from_nearby=sources.count("nearby"),
+        from_free_flow=sources.count("free_flow"),
+        degraded=any(times.degraded for times in every),
+        legs=legs,
+        vouched_share=round(vouched_s / whole_s, 3) if whole_s else 0.0,
+    )
