@@ -15,7 +15,7 @@ from hivewise.node.folder import Folder
 from hivewise.node.http import connections
 from hivewise.node.runtime import ask_stream
 from hivewise.node.runtime.withheld import better_of
-from hivewise.routing.interface import Answer, Outcome
+from hivewise.routing.interface import Answer, Outcome, Router
 from tests.client.test_desk import GOOD, frame, open_stream, replies
 from tests.client.town import ASK, answered, eventually, http, trips
 
@@ -144,7 +144,7 @@ async def test_a_far_node_is_told_to_reply_a_round_trip_sooner(town, box, monkey
         town.closing.callback(writer.close)
         await asyncio.gather(pump(reader, far_writer), pump(far_reader, writer))
 
-    class Quick:
+    class Quick(Router):
         def ask(self, query_id, context, left_s, hop_limit, done, *_):
             given_s.append(time.monotonic() + left_s - began)
             done(Outcome(["box"], reason="unknown"))

@@ -277,9 +277,10 @@ async def test_today_turns_out_to_be_another_day_while_a_question_waits(
     _, join = await boxes(town, 1)
     _, rider = await town.start("rider", **join)
     await answered(rider, 2)
-    send = Desk.ask
+    way = "ask_many" if whole_trip else "ask"
+    send = getattr(Desk, way)
     monkeypatch.setattr(Config, "today_by", lambda _, c: SUNDAY if "+12" in c.zone else MONDAY)
-    monkeypatch.setattr(Desk, "ask", ask_and_learn)
+    monkeypatch.setattr(Desk, way, ask_and_learn)
     if whole_trip:
         reply = (await rider.trip([2], "08:30", "rain", deadline_ms=5000)).legs[0].reply
     else:

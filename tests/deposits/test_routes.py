@@ -66,8 +66,9 @@ def test_each_leg_gets_the_reply_that_it_would_get_alone(asker, live):
     assert {one[0] for one in together} == {"ann", None, *town.all_boxes}
 
 
-def test_lost_and_repeated_packets_cost_few_legs():
-    town = town_with_route()
+@pytest.mark.parametrize("seed", [1, 6, 13])
+def test_lost_and_repeated_packets_cost_few_legs(seed):
+    town = town_with_route(seed=seed)
     town.devices["cat"].conditions = Conditions(loss=0.05, duplication=0.3, reordering=0.3)
     legs = [leg for _ in range(5) for leg in ask(town)]
     assert said(legs)["ann", None] >= 0.99 * len(legs)

@@ -126,6 +126,30 @@ async def test_it_finds_the_latest_departure_that_is_in_time(hours, most_rounds,
     assert same.also[0].high_s > (arrives - later).total_seconds()
 
 
+@pytest.mark.parametrize(("seconds", "most_rounds"), [(40, 1), (50, 1), (54, 1), (70, 2), (120, 2)])
+async def test_a_route_of_many_hours_needs_few_rounds(seconds, most_rounds):
+    roads, rounds = [Segment(n, n, n + 1, 0.0, 0.0, 700.0, 40.0) for n in range(500)], []
+    ask_all = network(dict.fromkeys(range(24), seconds), rounds)
+    trip = await ask_trip(roads, dt.datetime(2027, 1, 4, 2, 10), "clear", ask_all)
+    assert [leg.seconds for leg in trip.legs] == [seconds] * 500
+    assert len(rounds) <= most_rounds and len(rounds[0]) <= 4 * 500
+
+
+@pytest.mark.parametrize(
+    ("zone", "day"),
+    [("Australia/Lord_Howe", (2027, 4, 3)), ("Pacific/Chatham", (2027, 4, 3)),
+     ("America/St_Johns", (2010, 3, 13))],
+)  # fmt: skip
+async def test_legs_follow_a_clock_that_changes_at_an_odd_minute(zone, day):
+    roads, clock = [Segment(n, n, n + 1, 0.0, 0.0, 700.0, 40.0) for n in range(500)], ZoneInfo(zone)
+    leaves = dt.datetime(*day, 23, 10)
+    trip = await ask_trip(roads, leaves, "clear", network({}, []), zone=clock)
+    start_s = leaves.replace(tzinfo=clock).timestamp()
+    shown = [dt.datetime.fromtimestamp(start_s + 40 * n, clock) for n in range(500)]
+    assert len({time.utcoffset() for time in shown}) == 2
+    assert [leg.enters for leg in trip.legs] == [time.replace(tzinfo=None) for time in shown]
+
+
 async def test_nine_riders_in_ten_who_leave_then_are_on_time():
     arrives, random = dt.datetime(2027, 1, 4, 13), Random(1)
     trip = await ask_arrival(ROADS, arrives, "clear", network({}, []))

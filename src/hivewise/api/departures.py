@@ -85,12 +85,14 @@ class Departure:
 
     def walk(self) -> list[Context]:
         """Returns the contexts that its legs still need."""
-        missing = self._walk([_NONE_KNOWN] * len(self._heard.roads))
+        known = [_NONE_KNOWN] * len(self._heard.roads)
+        missing = self._walk(known)
         if not missing and any("free_flow" in (x.own.source, x.other.source) for x in self.legs):
-            return self._walk(_known(self.legs))
-        return missing
+            missing = self._walk(known := _known(self.legs))
+        return missing and missing + self._walk(known, keeps_pace=True)
 
-    def _walk(self, known: list[KnownLegs]) -> list[Context]:
+    def _walk(self, known: list[KnownLegs], keeps_pace: bool = False) -> list[Context]:
+        """A leg with no reply takes its free-flow time, or else keeps the trip's pace so far."""
         heard, hours, missing = self._heard, self._hours, list[Context]()
         self.legs, after_s, free_s = [], 0.0, 0.0
         for place, road in enumerate(heard.roads):
@@ -100,8 +102,8 @@ class Departure:
             if reply is None or others is None:
                 contexts = road.context(span.slot), road.context(span.other_slot)
                 missing += [context for context in contexts if context not in heard.replies]
-                # At the pace so far, so that the next round is likely the last.
-                after_s += road.free_s * (min(after_s / free_s, _SLOWEST) if free_s else 1.0)
+                pace = min(after_s / free_s, _SLOWEST) if keeps_pace and free_s else 1.0
+                after_s += road.free_s * pace
             else:
                 own = heard.times(road, span.slot, reply, known[place])
                 other = heard.times(road, span.other_slot, others, known[place])
@@ -115,8 +117,8 @@ class Departure:
 def _known(legs: list[_Walked]) -> list[KnownLegs]:
     """For each leg, from the others. Their pace counts by their share of the route."""
     shown = [_shown(leg) for leg in legs]
-    totals: list[float] = [sum(column) for column in zip(*shown, strict=True)]
-    free_s = sum([leg.free_s for leg in legs]) or 1.0
+    totals: list[float] = [math.fsum(column) for column in zip(*shown, strict=True)]
+    free_s = math.fsum([leg.free_s for leg in legs]) or 1.0
     each = []
     for own in shown:
         known, slower, stops = totals[0] - own[0], totals[1] - own[1], totals[2] - own[2]

@@ -38,7 +38,7 @@ def total(legs: list[Times]) -> Three:
     if len(legs) == 1:
         return legs[0].whole
     seconds, _, _ = moving = _moving(legs)
-    if not (delay_s := sum([leg.delay_s for leg in legs])):
+    if not (delay_s := math.fsum([leg.delay_s for leg in legs])):
         return moving
     longer = 1 + likely_unseen_s([leg.allowance for leg in legs]) / delay_s
     deviation = deviation_of(moving)
@@ -62,7 +62,7 @@ def _waits(share: float, spread: int) -> list[float]:
     stopping = share * DRAWS
     waits = [math.exp(spread * _SPREAD_GRID * rank) for rank in _ranks(math.ceil(stopping))]
     waits[-1] *= 1 + stopping - len(waits)
-    scale = stopping / sum(waits)
+    scale = stopping / math.fsum(waits)
     return [scale * wait for wait in waits]
 
 
@@ -91,10 +91,10 @@ def _moving(legs: list[Times]) -> Three:
     for source, shared in SHARED_GUESS.items():
         filled_s = [s for leg, s in zip(legs, spreads_s, strict=True) if leg.source == source]
         cancelled -= shared * _products(filled_s)
-    cancelled = cancelled / sum(spreads_s) ** 2 if cancelled else 0.0
+    cancelled = cancelled / math.fsum(spreads_s) ** 2 if cancelled else 0.0
 
-    seconds = sum([leg.moving[0] * math.exp(cancelled * _to_mean(leg, d)) for leg, d in both])
-    plain_s, low_s, high_s = map(sum, zip(*[leg.moving for leg in legs], strict=True))
+    seconds = math.fsum([leg.moving[0] * math.exp(cancelled * _to_mean(leg, d)) for leg, d in both])
+    plain_s, low_s, high_s = map(math.fsum, zip(*[leg.moving for leg in legs], strict=True))
     if not plain_s:
         return 0.0, 0.0, 0.0
     left = math.sqrt(1 - TAIL_CANCELS * cancelled)
@@ -103,7 +103,7 @@ def _moving(legs: list[Times]) -> Three:
 
 def _to_mean(leg: Times, deviation: float) -> float:
     """From its median, in log time. Where a leg has stops, its rare delays are among them."""
-    plain = 1 - sum([part for part, _, _ in leg.waits]) if leg.waits else 1.0
+    plain = 1 - math.fsum([part for part, _, _ in leg.waits]) if leg.waits else 1.0
     lift = deviation * (TAIL * plain + deviation / 2)
     # A few trips that are far apart may be of green and red lights, which they cannot show.
     most = max(MOST_TAIL, leg.allowance.blind * deviation * deviation)
@@ -112,4 +112,5 @@ def _to_mean(leg: Times, deviation: float) -> float:
 
 def _products(values: list[float]) -> float:
     """The sum of each value times each other one."""
-    return sum(values) ** 2 - sum([value * value for value in values])
+    whole = math.fsum(values)
+    return whole * whole - math.fsum([value * value for value in values])

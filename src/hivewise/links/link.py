@@ -69,13 +69,18 @@ class Link(Casts):
         self._timer: Timer | None = None
 
     @property
+    def overdue_s(self) -> float:
+        """When a reply is late, by the usual round trip alone."""
+        return max(1.5 * self.rtt_s, 0.03)
+
+    @property
     def resend_s(self) -> float:
         """A peer that has just acknowledged late has a queue, which resends would lengthen."""
         endpoint = self._endpoint
         sample_s, at = (self._sample_s, self._sampled_at) if self._acked else endpoint.last_sample
         recent = endpoint.agenda.now < at + _SAMPLE_S
         slow_s = min(1.25 * sample_s, _LONGEST_RESEND_S) if recent else 0.0
-        return max(1.5 * self.rtt_s, slow_s, 0.03)
+        return max(self.overdue_s, slow_s)
 
     @property
     def silent_s(self) -> float:

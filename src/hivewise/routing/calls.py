@@ -45,6 +45,7 @@ class Call:
         self.began_at, self.tries, self.timed = calls.agenda.now, 0, True
         self._wired = calls.is_box and link.session.role == "fog"
         self._queued = link.calls >= _RESENT
+        self._is_route = isinstance(request, Route)
         self.timer: Timer | None = None
         self.heard: Callable[[Replies], None] | None = None
 
@@ -60,13 +61,16 @@ class Call:
         if not (crowded or (silent and self._queued)):
             spare_s = link.rtt_s + min(link.rtt_s, _JITTER_S)
             self.request.left_ms = in_ms(deadline - agenda.now - spare_s)
-            link.cast(self.request)
+            # A peer that is heard has lost the packet, which held up to a hundred questions.
+            link.cast(self.request, self._is_route and self.tries > 0 and not silent)
         self.sent()
 
     def sent(self) -> None:
         agenda, deadline = self._calls.agenda, self._deadline
         self.tries += 1
-        wait_s = min(self.link.resend_s, _LONGEST_WAIT_S) + _WAITS * self._calls.hub_wait_s
+        # A route has too many questions at stake to wait on the word of one late packet.
+        resend_s = self.link.overdue_s if self._is_route else self.link.resend_s
+        wait_s = min(resend_s, _LONGEST_WAIT_S) + _WAITS * self._calls.hub_wait_s
         if self._wired:
             wait_s = max(wait_s, _BOX_WAITS_S[self.tries - 1])
         again_at = agenda.now + wait_s + agenda.lag_s if self.tries < _MOST_TRIES else deadline

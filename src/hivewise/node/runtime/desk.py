@@ -19,6 +19,7 @@ from hivewise.model.context import (
     DAYS,
     MODES,
     SLOT_BITS,
+    SLOT_MASK,
     WEATHERS,
     Context,
     Mode,
@@ -90,7 +91,7 @@ class _Asked:
             reply = reply_to(self._query_id, outcome)
             if now is not None and self._is_about_now():
                 reply.now = now_of(now)
-            if not self._desk.admitted():
+            if not self._desk.is_admitted(reply):
                 _shut_out(reply)
             self._desk.ended(self.began, reply)
             done(reply)
@@ -142,6 +143,7 @@ class Desk:
         self.on_strange_road: Callable[[], None] = lambda: None
         self.admitted: Callable[[], bool] = lambda: True
         """Whether this device's own certificate is in order."""
+        self._admitted_at = -1.0
         self.waits = [0] * (len(WAIT_BUCKETS_S) + 1)
         self.waited_s = 0.0
         self.name = name
@@ -190,6 +192,13 @@ class Desk:
             self._minute, self._day = minute, today.toordinal()
             self._todays_slots = _SLOTS[self.calendar.days_of(today)]
         return road << SLOT_BITS | self._todays_slots[mode][weather][hour]
+
+    def is_admitted(self, reply: Reply) -> bool:
+        """The vouched answers of one turn share a look at the certificate."""
+        now = self.driver.agenda.now
+        if reply.reason is not None or now != self._admitted_at:
+            self._admitted_at = now if self.admitted() else -1.0
+        return now == self._admitted_at
 
     def doubt(self, days: frozenset[int]) -> None:
         self.doubted = days
@@ -350,17 +359,20 @@ class Batch:
         date_of: Callable[[Context], dt.date | None],
         exits: Mapping[int, int],
     ) -> None:
-        """As one request to the network."""
+        """As one request to the network. The contexts of one slot have one date."""
         desk, first_id = self._desk, self._desk.new_id() // 2
         # With no time left, a lease or this device's own model is as quick as a refusal.
         left_s = max(self._deadline.left_s(), _NO_TIME_S)
         self._ends = time.monotonic() + left_s
         legs: list[tuple[Context, dt.date | None, int | None]] = []
+        dates: dict[int, dt.date | None] = {}
         for context in contexts:
-            segment = context >> SLOT_BITS
+            segment, slot = context >> SLOT_BITS, context & SLOT_MASK
+            if slot not in dates:
+                dates[slot] = date_of(context)
             if desk.is_open(segment):
                 self._ids[context] = first_id + len(legs)
-                legs.append((context, date_of(context), exits.get(segment)))
+                legs.append((context, dates[slot], exits.get(segment)))
             else:
                 query_id = self._ids[context] = desk.new_id()
                 self._replies[context] = Reply(query_id, "refusal", [], "invalid")
