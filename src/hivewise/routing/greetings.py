@@ -41,10 +41,11 @@ Salt: TypeAlias = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 Key: TypeAlias = Annotated[bytes, Meta(max_length=32)]
 Register: TypeAlias = Annotated[str, Meta(max_length=32)]
 _OCTET: Final = r"(25[0-5]|(2[0-4]|1[0-9]|[1-9])?[0-9])"
-_NUMERIC_HOST: Final = rf"^({_OCTET}(\.{_OCTET}){{3}}|[0-9a-fA-F]*:[0-9a-fA-F:.]+)\Z"
+_IPV4: Final = rf"{_OCTET}(\.{_OCTET}){{3}}"
+_NUMERIC_HOST: Final = rf"^({_IPV4}|({_IPV4}\+)?[0-9a-fA-F]*:[0-9a-fA-F:.]+)\Z"
 """A socket would take anything else for a name, and stall the node while it looked that up."""
 Dialable: TypeAlias = tuple[
-    Annotated[str, Meta(pattern=_NUMERIC_HOST, max_length=45)],
+    Annotated[str, Meta(pattern=_NUMERIC_HOST, max_length=61)],
     Annotated[int, Meta(ge=1, le=65535)],
 ]
 Range: TypeAlias = tuple[Zone, Zone]
@@ -93,12 +94,21 @@ class Member(Part, frozen=True):
     """Its strongest phones that are willing to be hubs, each after its capacity."""
 
 
+class Piece(Part, frozen=True):
+    """Some of the seats of a list that is too long for one heartbeat."""
+
+    first: Seat
+    hubs: Seats
+    echoed: bool
+    """Whether the receiver is in this epoch or the one before, which a piece may not show."""
+
+
 class Epoch(Part, frozen=True):
     """What the sender has heard, by any chain of hubs, since one moment."""
 
     number: Count
     age_ms: Milliseconds
-    hubs: Seats
+    hubs: Seats | Piece
     oldest_list: Count
     newest_list: Count
     owed: Marks = b""
