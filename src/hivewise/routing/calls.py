@@ -27,6 +27,8 @@ _JITTER_S: Final = 0.015
 """The callee's time is shorter by a round trip and this, so that a slow reply is still in time."""
 _LONGEST_WAIT_S: Final = 0.35
 """On a link that is slower, a resend that waited for the round trip would come too late."""
+_MANY_LEGS: Final = 5
+"""A packet that holds so many questions is resent sooner, and twice, which costs more traffic."""
 _SLOW_S: Final = 0.2
 _LEARNING: Final = 0.1
 
@@ -45,7 +47,7 @@ class Call:
         self.began_at, self.tries, self.timed = calls.agenda.now, 0, True
         self._wired = calls.is_box and link.session.role == "fog"
         self._queued = link.calls >= _RESENT
-        self._is_route = isinstance(request, Route)
+        self._is_laden = isinstance(request, Route) and len(request.legs) >= _MANY_LEGS
         self.timer: Timer | None = None
         self.heard: Callable[[Replies], None] | None = None
 
@@ -61,15 +63,15 @@ class Call:
         if not (crowded or (silent and self._queued)):
             spare_s = link.rtt_s + min(link.rtt_s, _JITTER_S)
             self.request.left_ms = in_ms(deadline - agenda.now - spare_s)
-            # A peer that is heard has lost the packet, which held up to a hundred questions.
-            link.cast(self.request, self._is_route and self.tries > 0 and not silent)
+            # A peer that is heard is not stalled, so the link is losing packets.
+            link.cast(self.request, self._is_laden and self.tries > 0 and not silent)
         self.sent()
 
     def sent(self) -> None:
         agenda, deadline = self._calls.agenda, self._deadline
         self.tries += 1
-        # A route has too many questions at stake to wait on the word of one late packet.
-        resend_s = self.link.overdue_s if self._is_route else self.link.resend_s
+        # Many questions must not wait longer on the word of one late acknowledgement.
+        resend_s = self.link.overdue_s if self._is_laden else self.link.resend_s
         wait_s = min(resend_s, _LONGEST_WAIT_S) + _WAITS * self._calls.hub_wait_s
         if self._wired:
             wait_s = max(wait_s, _BOX_WAITS_S[self.tries - 1])
