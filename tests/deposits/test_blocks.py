@@ -1,0 +1,108 @@
+"""A box's changes reach their keepers by whatever way its heartbeats do."""
+
+import pytest
+
+from hivewise.routing.greetings import Heartbeat
+from hivewise.routing.hub.messages import Fetched, Store
+from tests.deposits.town import ROAD, Town
+from tests.sim.town import any_seed, entry_of, lose
+
+
+def mesh_of(town, name):
+    return town.devices[name].router.role.mesh
+
+
+def all_but(town, *names):
+    return [box for box in town.all_boxes if box not in names]
+
+
+@any_seed
+def test_a_contact_that_carries_one_heartbeat_carries_the_changes_too(seed):
+    town = Town(seed=seed)
+    town.run(10)
+    mend = town.sever(["f5"], all_but(town, "f5"))
+    town.publish("f5", {ROAD: 0.95})
+    town.run(5)
+    mend()
+    beats = []
+    town.on_sent = lambda by, _, one: by == "f5" and type(one) is Heartbeat and beats.append(one)
+    town.run_until(lambda: any(beat.heard_ms < 1000 for beat in beats), 2, step_s=0.001)
+    town.run(0.02)
+    town.sever(["f5"], all_but(town, "f5"))
+    town.run(5)
+    assert {town.says(box) for box in town.keepers() if box != "f5"} == {("ann", "expert_lost")}
+
+
+@any_seed
+def test_a_moment_of_contact_does_not_end_a_phones_search_for_the_keeper_that_lacks_its_erase(seed):
+    town = Town(seed=seed)
+    town.run(40)
+    box = next(one for one in town.keepers() if one != entry_of(town, "ann"))
+    lose(town, (Store, Fetched), senders=town.all_boxes)
+    drops = town.network.drops
+    town.network.drops = lambda by, to, *more: drops(by, to, *more) and to.name == box
+    mend = town.sever([box], all_but(town, box))
+    town.run(7)
+    unblock = town.sever(["ann"], [box])
+    town.publish("ann", {ROAD: 0})
+    town.until_receipt("ann", within_s=1)
+    mend()
+    town.run_until(lambda: not town.devices["ann"].router.role.homes.absent(), 3)
+    unblock()
+    town.sever([box], all_but(town, box))
+    town.run(7)
+    assert town.ask(box, ROAD).node == "bob"
+
+
+@pytest.mark.long
+def test_a_box_with_one_open_link_among_many_has_its_receipt_before_it_doubts_the_rest():
+    town = Town(100)
+    town.run(10)
+    box, gate = town.others()[:2]
+    town.sever([box], all_but(town, box, gate))
+    town.run(2)
+    town.publish(box, {ROAD: 0.95})
+    town.until_receipt(box, within_s=2)
+
+
+def strangers(town, box):
+    """Hubs that it would find only by pinging every one."""
+    mesh = mesh_of(town, box)
+    seats = {one: mesh.directory.seating.seat_of[one] for one in town.all_boxes[10:]}
+    return [one for one, seat in seats.items() if mesh.is_far(seat) and not mesh.link_to(seat)]
+
+
+@pytest.mark.long
+def test_a_box_that_is_cut_off_again_finds_its_one_way_out_though_it_has_just_built_bridges():
+    town, box = Town(140), "f70"
+    mesh, gate = mesh_of(town, box), strangers(town, box)[0]
+    heal, open_gate = town.partition(box), town.sever([box], [gate])
+    town.move(box)  # so that no other can find it
+    town.run(20)
+    heal()
+    town.run(2)
+    assert sum(link.session.dialled and mesh.is_far(link.seat) for link in mesh.peers) == 3
+    open_gate()
+    town.sever([box], all_but(town, box, gate))
+    town.publish(box, {ROAD: 0.95})
+    town.until_receipt(box)
+
+
+@pytest.mark.long
+def test_answers_from_boxes_that_are_cut_off_too_do_not_put_off_the_search_for_a_way_out():
+    town, box, mates = Town(200), "f70", ["f71", "f72", "f73"]
+    town.kill(*mates)
+    town.run(15)
+    far, tried = strangers(town, box), set()
+
+    def crosses(by, to, *_):
+        tried.update([to.name] if by.name == box else [])
+        return (by.name in (box, *mates)) != (to.name in (box, *mates))
+
+    town.network.drops = crosses
+    town.run(2)
+    for mate in mates:
+        town.wipe(mate)
+        town.start(mate)
+        town.run(1.6)
+    assert set(far) <= tried
