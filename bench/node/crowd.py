@@ -124,7 +124,8 @@ def main():
         credentials = Credentials.load(Path(scratch, "device"))
     sock, at = open_socket(("127.0.0.1", 0)), time.time() + 2
     hub = sock.getsockname()
-    growth_mib = spawn(answer, credentials, sock, given.slots, at)
+    # A fork does not inherit a node's socket, but it does a copy.
+    growth_mib = spawn(answer, credentials, sock.dup(), given.slots, at)
     crowds = [spawn(dial, credentials, hub, given.phones // WORKERS, at) for _ in range(WORKERS)]
     pings_s = uvloop.run(ping(credentials, hub, at))
     links_s = [wait_s for crowd in crowds for wait_s in crowd()]
