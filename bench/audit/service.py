@@ -44,7 +44,7 @@ class Served(Network):
     async def enrol(self, name: str) -> None:
         if enrolment.role_of(name) == "fog":
             await super().enrol(name)
-            self._delegate()
+            self._hand_over("delegation")
         else:
             shutil.rmtree(self.folder / name / "credentials")
             self._give_token(name, first=False)
@@ -55,7 +55,7 @@ class Served(Network):
             return [path.read_bytes() for name in names for path in box.data.glob(name)]
 
         before = held()
-        self._delegate()
+        self._hand_over(file if file == "edition" else "delegation")
         async with asyncio.timeout(60):
             while held() == before:
                 await asyncio.sleep(0.1)
@@ -66,8 +66,8 @@ class Served(Network):
             self._process.kill()
             self._process.wait()
 
-    def _delegate(self) -> None:
-        shutil.copy(self.authority / "delegation", self.folder / "service")
+    def _hand_over(self, file: str) -> None:
+        shutil.copy(self.authority / file, self.folder / "service")
 
     def _give_token(self, name: str, first: bool) -> None:
         home = self.folder / name / "credentials"
