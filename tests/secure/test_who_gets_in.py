@@ -284,6 +284,17 @@ def test_an_expired_device_that_keeps_dialling_writes_a_bounded_log(network, aut
     assert len(caplog.records) == 2
 
 
+@pytest.mark.parametrize("name", ["phone-of-ann", "fog-2"])
+def test_a_box_logs_no_name_of_a_phone_that_is_out_of_date(network, authority, caplog, name):
+    role = name.split("-")[0]
+    fog = network.add(Device(authority, "fog").credentials())
+    caller = network.add(Device(authority, name, days=100, role=role).credentials())
+    fog.unix_s += 101 * DAY_S
+    caller.wire.dial(fog.address)
+    network.run(1)
+    assert "has expired" in caplog.text and (name in caplog.text) == (role == "fog")
+
+
 def forge_hellos(network, phone, fog, count):
     """From an address that never hears the replies."""
     network.delays, delays = lambda _: [], network.delays

@@ -213,12 +213,17 @@ class SecureWire:
             self._context = make_context(self.credentials)
         return Tls(self._context, dialler=dialler)
 
+    def _count_fault(self, fault: Fault, address: Address, identity: Identity) -> None:
+        """A phone that is out of date may have deposits here, so its name stays off the disk."""
+        is_hidden = identity.role == "phone" and fault in (Fault.EXPIRED, Fault.NOT_YET_VALID)
+        self.count(fault.name.lower(), address, "a phone" if is_hidden else identity.name)
+
     def admit(
         self, identity: Identity, secrets: Secrets, address: Address, *, dialled: bool
     ) -> SecureSession | Fault:
         fault = self.revocations.fault(identity)
         if fault is not None:
-            self.count(fault.name.lower(), address, identity.name)
+            self._count_fault(fault, address, identity)
             return fault
         session = SecureSession(identity, secrets, address, dialled, self.send, self._sessions)
         if self._sessions.setdefault(session.id, session) is not session:
@@ -378,7 +383,7 @@ class SecureWire:
             fault = self.revocations.fault(session.identity)
             # A certificate that was valid once is "not yet" so only if our clock has fallen back.
             if fault is not None and fault is not Fault.NOT_YET_VALID:
-                self.count(fault.name.lower(), session.address, session.name)
+                self._count_fault(fault, session.address, session.identity)
                 session.end(tell_peer=True)
         due = []
         for session in self._given():
