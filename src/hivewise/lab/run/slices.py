@@ -35,10 +35,13 @@ from hivewise.lab.run.options import ClusterError
 from hivewise.lab.run.packed.journal import JOURNAL_SUFFIX
 from hivewise.lab.run.plan import Plan
 from hivewise.lab.world import Device, Ints, Observations, Questions, World, leases_s
-from hivewise.lab.world.parts import Part, Recipe
+from hivewise.lab.world.parts import BOX_PREFIX, Part, Recipe
 from hivewise.model.citymap import CityMap
 
 _NUMBER_BITS: Final = 32
+_MOST_LOOKS: Final = 100_000
+"""To time receipts, the checker looks at every box whenever one returns. With more looks that
+would take hours, and the report says that receipts were not checked."""
 _MACHINE_FILE: Final = "machine.json"
 _REPLY: Final = ["question", "replied_s"]
 _FOR_ALL: Final = ("events", "stalls", "keepers", "link_changes")
@@ -190,10 +193,9 @@ def _join(
     def table(name: str) -> pl.DataFrame:
         return scan(name).collect()
 
-    def among(name: str, key: pl.Expr, keys: pl.Series) -> pl.DataFrame:
-        wanted = keys.unique().to_frame("key").lazy()
-        rows = scan(name).with_columns(key=key).join(wanted, "key", maintain_order="left")
-        return rows.drop("key").collect(engine="streaming")
+    def among(rows: pl.LazyFrame, keys: pl.DataFrame) -> pl.DataFrame:
+        found = rows.join(keys.unique().lazy(), keys.columns, maintain_order="left")
+        return found.collect(engine="streaming")
 
     devices, questions = table("devices").sort("number"), table("questions").sort("question")
     world = _world_of(read_map(world_dir / "segments.csv"), devices, questions)
@@ -205,16 +207,22 @@ def _join(
         log.nodes(NodeRow(device.name, device.kind, deposit_s=s) for device, s in leases)
     for name in _OF_DEVICES:
         shutil.copy(folders[index] / name, run)
-    for name in ("apps", "stalls", "events", "receipts", "keepers"):
+    for name in ("apps", "stalls", "events", "receipts"):
         table(name).write_csv(run / f"{name}.csv")
+    returns = table("events").filter(
+        pl.col("action").is_in(["ready", "resume"]), pl.col("devices").str.starts_with(BOX_PREFIX)
+    )
+    if len(returns) * world.is_fog.sum() <= _MOST_LOOKS:
+        table("keepers").write_csv(run / "keepers.csv")
     number = pl.col("id") % (1 << _NUMBER_BITS)
-    offers, visits = table("offers"), among("visits", number, questions["question"])
-    among("link_changes", pl.col("device"), visits["device"]).write_csv(run / "link_changes.csv")
+    offers = table("offers")
+    visits = among(scan("visits").with_columns(question=number), questions.select("question"))
+    met = visits.join(visits.select("id", peer="device"), on="id").select("device", "peer")
+    among(scan("link_changes"), met).write_csv(run / "link_changes.csv")
     offers.write_csv(run / "offers.csv")
     visits.write_csv(run / "visits.csv")
     resolver = Resolver(world, Names(dict(devices.select("name", "keys").iter_rows())))
-    visited = visits.select("device", question=number)
-    for seen in (visited.join(questions.select("question", "segment"), on="question"), offers):
+    for seen in (visits.join(questions.select("question", "segment"), on="question"), offers):
         resolver.expect(seen.select("device", pl.col("segment").cast(pl.Int64)))
     del offers, visits
     for name in ("replies", "nearby"):

@@ -117,7 +117,7 @@ class Worker:
         # Hubs label while they keep a crowd waiting after `init`. But no phone can rest before it,
         # and a city's hubs cannot carry all of theirs awake.
         boxes = int(job.part.is_fog.sum())
-        if early := 0 < boxes * _PHONES_A_BOX < len(job.part.is_fog) - boxes:
+        if early := self._sleepers or 0 < boxes * _PHONES_A_BOX < len(job.part.is_fog) - boxes:
             self._init()
         phones = [device for device in present if device.number not in hubs]
         over_s = job.packing.phones_over_s

@@ -6,6 +6,7 @@ others, since the epoch began, and within a second a city's hubs all have the sa
 hub says of its troubles travels with its bit, so nobody hears of the one without the other.
 """
 
+from bisect import bisect_left
 from collections.abc import Callable
 from math import inf
 from typing import Final
@@ -137,13 +138,10 @@ class Presence:
 
     def source(self, seat: int, after: float) -> Neighbour | None:
         """The neighbour that first brought word of a hub, in an epoch that began after then."""
-        bit = 1 << seat
-        for epoch in self.since(after):
-            for link, hubs in epoch.sources if epoch.hubs & bit and bit != self._bit else ():
-                if hubs & bit:
-                    if link.usable:
-                        return link
-                    break
+        for epoch in self.since(after) if 1 << seat != self._bit else ():
+            first = bisect_left(epoch.sources, 1, key=lambda source: source[1] >> seat & 1)
+            if first < len(epoch.sources) and epoch.sources[first][0].usable:
+                return epoch.sources[first][0]
         return None
 
     def message(self, now: float) -> list[m.Epoch]:
