@@ -316,7 +316,7 @@ class Schedule:
         return Verdict(wrong, known)
 
     def _without_cause(self, breaches: Breaches, known: Counter[str]) -> Findings:
-        """Each issue has its number in the README, and accounts for no more than its line there."""
+        """Each issue has its number in docs/limits.md, and excuses no more than its line there."""
         unheard_of, ways = "86, a box that a phone has not heard of", [*self.unknown_ways()]
         ways_of = {
             way.devices[0]: [w for w in ways if w.devices[0] == way.devices[0]] for way in ways
