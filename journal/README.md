@@ -141,3 +141,4 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [address-families](address-families.md) | Phones on IPv6, and sockets that the system takes back | |
 | [embedding](embedding.md) | An embedded node with no socket and no web library | |
 | [second-city](second-city.md) | 32,768 seats, and 10,000 boxes with sleeping phones | |
+| [second-reading](second-reading.md) | Whether changed tests and checkers are as strict as before | |

@@ -50,9 +50,10 @@ async def keep_asking(network: Network, rate: int, over: asyncio.Event) -> None:
         questions.sort(key=lambda question: question.due_s)
         nodes, encoded = [asker.row for asker in askers], msgspec.msgpack.encode(questions)
         played, lag_s = await loop.run_in_executor(pool, load.play, nodes, encoded, zero_s)
-        record.questions += msgspec.msgpack.decode(played, type=list[Question])
-        record.worst_lag_s = max(record.worst_lag_s, lag_s)
-        save(network)
+        async with network.timing:
+            record.questions += msgspec.msgpack.decode(played, type=list[Question])
+            record.worst_lag_s = max(record.worst_lag_s, lag_s)
+            save(network)
 
     record, random, loop = (
         network.record,

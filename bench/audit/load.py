@@ -3,7 +3,6 @@
 import asyncio
 import gc
 import time
-from bisect import bisect_left
 from contextlib import closing, suppress
 from functools import partial
 from itertools import groupby
@@ -30,16 +29,17 @@ def play(nodes: list[dict[str, str]], questions: bytes, zero_s: float) -> tuple[
     asked = msgspec.msgpack.decode(questions, type=list[Question])
     gc.disable()
     stalls = uvloop.run(_play({node["device"]: node for node in nodes}, asked, zero_s))
-    ends_s = [to_s for _, to_s in stalls]
     for question in asked:
-        for replied_s, _ in question.replies[:1]:
-            if replied_s > question.due_s + question.deadline_ms / 1000:
-                owed_s = question.due_s + question.deadline_ms / 1000 - MARGIN_S
-                for from_s, to_s in stalls[bisect_left(ends_s, owed_s) :]:
-                    if from_s > replied_s:
-                        break
-                    question.starved_s += min(to_s, replied_s) - max(from_s, owed_s)
+        note_stalls(question, stalls)
     return msgspec.msgpack.encode(asked), max((to - since for since, to in stalls), default=0.0)
+
+
+def note_stalls(question: Question, stalls: list[tuple[float, float]]) -> None:
+    """Those that came while a late reply was owed."""
+    for replied_s, _ in question.replies[:1]:
+        if replied_s > (end_s := question.due_s + question.deadline_ms / 1000):
+            spans_s = (min(to, replied_s) - max(since, end_s - MARGIN_S) for since, to in stalls)
+            question.starved_s += sum(span_s for span_s in spans_s if span_s > 0)
 
 
 async def _play(
@@ -51,7 +51,7 @@ async def _play(
         question.due_s += zero_s
     await asyncio.sleep(zero_s - time.monotonic())
     stalls: list[tuple[float, float]] = []
-    watch = asyncio.create_task(_watch(stalls, zero_s))
+    watching = asyncio.create_task(watch(stalls, zero_s))
     async with asyncio.TaskGroup() as requests:
         for _, together in groupby(questions, lambda q: (q.due_s, q.device) if q.leg else id(q)):
             question, *_ = legs = list(together)
@@ -74,7 +74,7 @@ async def _play(
                 due=question.due_s,
             )
         await asyncio.sleep(LINGER_S)
-    watch.cancel()
+    watching.cancel()
     return stalls
 
 
@@ -123,7 +123,7 @@ async def _get(node: dict[str, str], question: Question) -> None:
     question.starved_s += max(0.0, waited_s(int(node["pid"])) - before_s)
 
 
-async def _watch(stalls: list[tuple[float, float]], last_s: float) -> None:
+async def watch(stalls: list[tuple[float, float]], last_s: float) -> None:
     while True:
         await asyncio.sleep(TICK_S)
         now_s = time.monotonic()

@@ -19,7 +19,7 @@ from pathlib import Path
 from random import Random
 from signal import SIGKILL, SIGSTOP
 
-from bench.audit import images, switch
+from bench.audit import images, load, switch
 from bench.audit.city import Device, hivewise
 from bench.audit.enrolment import role_of
 from bench.audit.record import Context, Cut, Question, Record, Spell
@@ -67,6 +67,8 @@ class Network:
         self.backups: dict[Device, tuple] = {}
         self._spreads = dict.fromkeys(CONTEXTS, SPREAD)
         self.operator = asyncio.Lock()
+        self.timing = asyncio.Lock()
+        """Held by a question that this process times, and by work that would hold its reply up."""
         self._locks: dict[Device, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._switched, mobile = options.links != "none", options.links == "mobile"
         self._cuts = get_context("spawn").RawArray("b", len(self.names) ** 2)
@@ -206,9 +208,14 @@ class Network:
             await self.expect_receipt(device)
 
     async def ask(self, device: Device, context: Context) -> Reply:
-        question = Question(time.monotonic(), device.name, context)
-        reply = await device.ask(context)
-        question.replies.append((time.monotonic(), reply))
+        async with self.timing:
+            question, stalls = Question(time.monotonic(), device.name, context), []
+            watching = asyncio.create_task(load.watch(stalls, question.due_s))
+            reply = await device.ask(context)
+            question.replies.append((time.monotonic(), reply))
+            await asyncio.sleep(load.TICK_S)
+            watching.cancel()
+        load.note_stalls(question, stalls)
         self.record.questions.append(question)
         return reply
 

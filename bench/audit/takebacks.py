@@ -214,6 +214,11 @@ async def deposits_off(network: Network) -> None:
 
 
 async def read_disks(network: Network) -> None:
+    async with network.timing:
+        _search_disks(network)
+
+
+def _search_disks(network: Network) -> None:
     """Searches every file of every box, its log too. A figure is known by its model version."""
     record, before_s = network.record, time.monotonic() - DELETED_WITHIN_S
     gone, standing = {}, set()

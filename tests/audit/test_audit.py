@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from bench.audit.fleet import by_phase
 from bench.audit.judge import Late, judge, late_replies
+from bench.audit.load import note_stalls
 from bench.audit.machines import note_old_disks
 from bench.audit.record import DEPOSIT_MS, Ban, Context, Cut, Question, Record, Spell, Survey
 from hivewise import Consensus, Reply
@@ -281,3 +282,9 @@ def test_the_audit_loads_nothing_of_the_lab(pytestconfig):
     loaded = subprocess.check_output([sys.executable, "-c", code], cwd=pytestconfig.rootpath)
     assert b"hivewise.client" in loaded
     assert b"hivewise.lab" not in loaded
+
+
+def test_only_a_stall_while_a_late_reply_was_owed_is_noted():
+    question = Question(10, "asker", ROAD, replies=[(10.5, routed())])
+    note_stalls(question, [(10.1, 10.2), (10.42, 10.6), (11, 12)])
+    assert question.starved_s == pytest.approx(0.08)
