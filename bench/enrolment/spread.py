@@ -16,7 +16,7 @@ from hivewise.pki.edition import edition_in
 from tests.client.town import eventually
 from tests.enrolment.served import ServedTown
 
-STARTS_AT_ONCE = 8
+STARTS_AT_ONCE = 24
 
 
 async def report(town, given, saved, has_it):

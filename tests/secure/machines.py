@@ -127,10 +127,11 @@ class Machines:
         return {"cwd": home, "env": variables}
 
     def stop(self, name):
-        if (service := self.services.pop(name, None)) is not None:
+        if (service := self.services.get(name)) is not None:
             eventually(lambda: self.log(name).count(" is up") == self.starts[name])
             service.terminate()
             assert service.wait(60) == 0
+            del self.services[name]
 
     def start(self, name):
         self.starts[name] += 1
