@@ -11,6 +11,7 @@ import math
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from hivewise.node.editions.following import held_edition
 from hivewise.node.runtime.kept import read_bulletin
 from hivewise.pki.edition import edition_in
 from tests.client.town import eventually
@@ -25,7 +26,7 @@ async def report(town, given, saved, has_it):
     async def all_have_it():
         for name in town.boxes.keys() - times.keys():
             data = town.folder / name / "data"
-            if (data / saved).stat().st_mtime > began and await has_it(name, data):
+            if (data / saved).stat().st_mtime > began and has_it(data):
                 times[name] = (data / saved).stat().st_mtime - began
         return len(times) == len(town.boxes)
 
@@ -50,13 +51,12 @@ async def measure(town, count, rounds):
         lists = read_bulletin(source, town.authority.roots).lists
         return {mark for each in lists for mark in each.serials}
 
-    async def has_revocation(_, data):
+    def has_revocation(data):
         return revoked(town.authority.folder / "revoked.pem") <= revoked(data)
 
-    async def has_edition(name, _):
-        return (await boxes[name].status()).edition == edition_in(
-            town.services[0] / "edition"
-        ).number
+    def has_edition(data):
+        held, _ = held_edition(data, town.authority.roots)
+        return held.number == edition_in(town.services[0] / "edition").number
 
     for n in range(1, rounds + 1):
         await asyncio.sleep(5)
