@@ -121,3 +121,17 @@ def test_a_keeper_dies_and_then_the_entry_that_was_waiting_for_it(seed):
     town.kill(entry)
     assert town.status("bob").shared_s is not None
     town.until_receipt("bob", within_s=5)
+
+
+@pytest.mark.long
+def test_the_first_deposits_of_a_crowd_cross_the_link_between_two_boxes_once_and_in_time(seed):
+    town, fetched = Town(2, seed=seed), []
+    town.run(10)
+    town.on_sent = lambda by, to, one: (
+        isinstance(body := getattr(one, "body", None), Fetched) and fetched.extend(body.records)
+    )
+    knows = {Town.context(road, hour): 0.4 for road in range(100) for hour in range(6, 12)}
+    crowd = [town.rider(f"p{n}", knows).name for n in range(200)]
+    town.run(10)
+    assert [name for name in crowd if town.status(name).shared_s is not None] == []
+    assert sum(len(record.items) for record, _ in fetched) < len(crowd) * len(knows) / 20

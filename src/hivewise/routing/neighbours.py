@@ -15,7 +15,7 @@ from hivewise.routing.ring import FIRST_LISTED
 _GATHER_S: Final = 0.5
 _REVOCATIONS: Final = 16
 """In one message, so that a long list does not keep questions waiting."""
-_FOG_WINDOW: Final = 3
+FOG_WINDOW: Final = 3
 """Boxes are so near each other that more chunks in flight would only queue ahead of questions."""
 _FOG_RTT_S: Final = 0.01
 _PHONE_RTT_S: Final = 0.045
@@ -122,7 +122,7 @@ class Links:
         if old is not None and old.name == link.name and old.usual_rtt_s < old.rtt_s:
             link.rtt_s, link.fault = old.rtt_s, old.fault  # a new link makes no slow peer fast
         link.twice = phones == 2  # a resend there would take a third of the deadline
-        link.window = link.window if phones else _FOG_WINDOW
+        link.window = link.window if phones else FOG_WINDOW
         link.send(self._hello())
         self.role.linked(link)
 

@@ -10,6 +10,7 @@ from functools import partial
 from math import inf
 from typing import Final
 
+from hivewise.links.stream import WINDOW
 from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.backlogs import Backlogs
@@ -21,6 +22,7 @@ from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Leased, Receipt, Record
 from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.neighbours import FOG_WINDOW
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PRESENT_S
 from hivewise.routing.pressure import RoundTrip
 from hivewise.routing.records import HELD_S
@@ -28,6 +30,8 @@ from hivewise.routing.ring import seats_in
 from hivewise.routing.rule import Hearing, are_half
 
 _BATCH_ITEMS: Final = 300
+_BULK_CHUNKS: Final = WINDOW - 1
+"""In flight to a keeper from all hubs together. Where they are few, each link has much to carry."""
 _OVERDUE_S: Final = 5.0
 """A keeper that is present, and has been owed a record for this long, is told to label."""
 _SILENT_S: Final = 0.75
@@ -74,6 +78,8 @@ class Outbox:
         self.sent_at = self.due_at = -inf
         """When the batch that is under way was first sent, and when it is next."""
         self.tries = 0
+        self.has_more = False
+        """Whether the last batch left some out."""
 
     def in_turn(self) -> Iterator[tuple[int, str]]:
         yield from self.news
@@ -160,6 +166,9 @@ class Intake:
             seats |= sum([1 << seat for seat in self._keepers.of(zone)])
         return seats
 
+    def has_backlog(self, seat: int) -> bool:
+        return seat in self._outboxes and self._outboxes[seat].has_more
+
     def is_silent(self, seat: int) -> bool:
         """Whether that keeper is absent, or has left a batch unanswered and none other lately."""
         outbox, listened_s = self._outboxes.get(seat), self._agenda.listened_s
@@ -222,6 +231,10 @@ class Intake:
 
     def _send(self, seat: int, outbox: Outbox) -> None:
         now, store = self._agenda.now, self._batch(outbox)
+        outbox.has_more, link = len(store.records) < len(outbox.since), self._ways.link_to(seat)
+        if link is not None and link.window <= _BULK_CHUNKS:
+            share = _BULK_CHUNKS // max(len(self._mesh.peers), 1)
+            link.window = max(share * outbox.has_more, FOG_WINDOW)
         if not store.records:
             return
         outbox.sent_at = outbox.sent_at if outbox.tries else now

@@ -293,7 +293,8 @@ class Hub:
         elif isinstance(letter, h.Changes):
             self._merging.on_changes(origin, letter)
         elif isinstance(letter, h.Fetch):
-            self._merging.on_fetch(origin, letter)
+            if not self._intake.has_backlog(origin):  # or the same records would cross twice
+                self._merging.on_fetch(origin, letter)
         elif isinstance(letter, h.Fetched):
             self._merging.on_fetched(origin, letter)
 
