@@ -142,3 +142,4 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [embedding](embedding.md) | An embedded node with no socket and no web library | |
 | [flapping-blocks.md](flapping-blocks.md) | Changes must get wherever heartbeats do |
 | [two-boxes-backlog.md](two-boxes-backlog.md) | A thousand phones' first deposits at two boxes |
+| [second-city](second-city.md) | 32,768 seats, and 10,000 boxes with sleeping phones | |

@@ -77,12 +77,12 @@ def test_lost_and_repeated_packets_cost_few_legs(seed):
 
 @any_seed
 def test_repeated_and_straggling_packets_give_each_leg_one_reply(seed):
-    """A packet may be held 200 ms each way, which no deadline of 400 ms can outwait."""
+    """A packet may be held 200 ms each way, so a resend must overtake it."""
     town = town_with_route(seed=seed)
     town.devices["cat"].conditions = Conditions(loss=0.05, duplication=0.3, reordering=0.3)
     legs = [leg for _ in range(5) for leg in ask(town)]
     assert set(said(legs)) - {(None, "timeout")} == {("ann", None)}
-    assert said(legs)["ann", None] >= 0.9 * len(legs)
+    assert said(legs)["ann", None] >= 0.99 * len(legs)
 
 
 def test_a_keeper_that_stalls_costs_only_its_own_legs_some_time():
