@@ -2,7 +2,6 @@
 
 import asyncio
 import re
-import shutil
 import time
 from contextlib import suppress
 from itertools import product
@@ -123,8 +122,9 @@ async def declare_lost(network: Network) -> None:
     replies = [await network.ask(network.askers[0], context) for context in CONTEXTS[::5]]
     left = [reply for reply in replies if reply.reason == "catching_up"]
     network.record.expect("operating: `ca lost` ends the labels", not left, (len(left), left[:1]))
-    async with network.holding(_some(network, 0, 5)):
+    async with network.holding(phones := _some(network, 0, 5)):
         await asyncio.sleep(25)  # long enough for their lost deposits to call for labels
+        await asyncio.gather(*(network.settle(phone, time.monotonic()) for phone in phones))
 
 
 async def outage(network: Network) -> None:
@@ -170,14 +170,14 @@ async def edition(network: Network) -> None:
     new.write_text(old.read_text() + "".join(added))
     calendar = network.folder / "calendar.toml"
     calendar.write_text('time_zone = "UTC"\nweekend = ["sat", "sun"]\nholidays = [2027-12-24]\n')
-    await asyncio.to_thread(hivewise, "map", "build", new, "--out", built, "--after", old)
+    last = published if (published := network.authority / "edition").exists() else old
+    await asyncio.to_thread(hivewise, "map", "build", new, "--out", built, "--after", last)
     await network.ca("publish", "--map", built, "--calendar", calendar)
-    box = network.random.choice(network.boxes)
-    shutil.copy(network.authority / "edition", box.config.parent / "credentials")
-    await box.client.reload()
+    before = (await network.boxes[0].client.status()).edition
+    await network.publish(network.random.choice(network.boxes), "edition")
     await asyncio.sleep(30)
     for device in network.boxes + network.askers:
-        spread = (await device.client.status()).edition > 0
+        spread = (await device.client.status()).edition > before
         network.record.expect("editions: one reaches each running node", spread, device.name)
 
 

@@ -108,7 +108,7 @@ class SecureWire:
         self._dials: dict[bytes, Dial] = {}
         self._dialling: dict[Address, Dial] = {}
         """Those of the dials whose outcome the listener awaits."""
-        self.calls = Calls(agenda)
+        self.calls = Calls(agenda, eager=not self.answering)
         self._clones = Clones(self, credentials.name, self._sessions)
         # A phone seldom needs these, and they are most of a wire's memory.
         self._context: SSL.Context | None = None
@@ -213,12 +213,17 @@ class SecureWire:
             self._context = make_context(self.credentials)
         return Tls(self._context, dialler=dialler)
 
+    def _count_fault(self, fault: Fault, address: Address, identity: Identity) -> None:
+        """A phone that is out of date may have deposits here, so its name stays off the disk."""
+        is_hidden = identity.role == "phone" and fault in (Fault.EXPIRED, Fault.NOT_YET_VALID)
+        self.count(fault.name.lower(), address, "a phone" if is_hidden else identity.name)
+
     def admit(
         self, identity: Identity, secrets: Secrets, address: Address, *, dialled: bool
     ) -> SecureSession | Fault:
         fault = self.revocations.fault(identity)
         if fault is not None:
-            self.count(fault.name.lower(), address, identity.name)
+            self._count_fault(fault, address, identity)
             return fault
         session = SecureSession(identity, secrets, address, dialled, self.send, self._sessions)
         if self._sessions.setdefault(session.id, session) is not session:
@@ -312,8 +317,7 @@ class SecureWire:
         elif dial_id in self._dials and self.agenda.waited_s <= LATE_REPLY_S:
             self._dials[dial_id].take(kind, body)
         elif dial_id == self._knock_id and self.listener is not None:
-            if kind == Kind.BUSY:
-                self.calls.pinged_in_vain(address)
+            self.calls.pinged(address, kind == Kind.BUSY)
             self.listener.answered(address)
         elif kind in (Kind.BUSY, Kind.LATER) and self.calls.made(address, dial_id):
             self.calls.put_off(address, turn_s(body))  # a hub that is far behind replies late
@@ -379,7 +383,7 @@ class SecureWire:
             fault = self.revocations.fault(session.identity)
             # A certificate that was valid once is "not yet" so only if our clock has fallen back.
             if fault is not None and fault is not Fault.NOT_YET_VALID:
-                self.count(fault.name.lower(), session.address, session.name)
+                self._count_fault(fault, session.address, session.identity)
                 session.end(tell_peer=True)
         due = []
         for session in self._given():

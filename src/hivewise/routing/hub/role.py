@@ -238,6 +238,8 @@ class Hub:
     def doubted(self, link: Neighbour) -> None:
         self.mesh.changes += link.member is not None
         self._live.link_changed(link)
+        if link.usable and link.seat >= FIRST_LISTED:
+            self._intake.heard_again(link)
 
     def answered(self, address: Address) -> None:
         self.mesh.linking.answered(address)
@@ -291,7 +293,8 @@ class Hub:
         elif isinstance(letter, h.Changes):
             self._merging.on_changes(origin, letter)
         elif isinstance(letter, h.Fetch):
-            self._merging.on_fetch(origin, letter)
+            if not self._intake.has_backlog(origin):  # or the same records would cross twice
+                self._merging.on_fetch(origin, letter)
         elif isinstance(letter, h.Fetched):
             self._merging.on_fetched(origin, letter)
 
