@@ -140,6 +140,6 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [enrolment-service](enrolment-service.md) | A key that can sign only phones | |
 | [address-families](address-families.md) | Phones on IPv6, and sockets that the system takes back | |
 | [embedding](embedding.md) | An embedded node with no socket and no web library | |
-| [flapping-blocks.md](flapping-blocks.md) | Changes must get wherever heartbeats do |
-| [two-boxes-backlog.md](two-boxes-backlog.md) | A thousand phones' first deposits at two boxes |
+| [flapping-blocks](flapping-blocks.md) | Changes must get wherever heartbeats do | |
+| [two-boxes-backlog](two-boxes-backlog.md) | A thousand phones' first deposits at two boxes | |
 | [second-city](second-city.md) | 32,768 seats, and 10,000 boxes with sleeping phones | |
