@@ -2,9 +2,10 @@
 
 import pytest
 
-from hivewise.routing.hub.messages import Fetched, Store
+from hivewise.routing.hub.messages import Fetched, Store, Stored
+from hivewise.routing.messages import Question
 from tests.deposits.town import ROAD, SPARE, Town
-from tests.sim.town import any_seed, entry_of, lose
+from tests.sim.town import any_seed, entry_of, listen, lose
 
 pytestmark = any_seed
 
@@ -121,6 +122,23 @@ def test_a_keeper_dies_and_then_the_entry_that_was_waiting_for_it(seed):
     town.kill(entry)
     assert town.status("bob").shared_s is not None
     town.until_receipt("bob", within_s=5)
+
+
+def test_one_counts_from_a_spare_that_the_phone_only_carried_its_records_to(seed):
+    town = Town(3, seed=seed)
+    town.said_for(10, "bob")
+    entry = entry_of(town, "bob")
+    said = listen(town)
+
+    def drops(by, to, *_):
+        kinds = {type(getattr(one, "body", one)) for _, _, one in said}
+        said.clear()
+        return to.name == entry and bool(kinds & {Stored, Question})
+
+    town.network.drops = drops
+    town.publish("bob", {ROAD: 0.95})
+    town.ask("bob", ROAD)  # its second try opens links to spares
+    town.until_receipt("bob", within_s=2)
 
 
 @pytest.mark.long

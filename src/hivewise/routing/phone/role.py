@@ -189,6 +189,8 @@ class Phone:
         home = self.homes.all.get(link)
         if home is not None and home.view is not None:
             self._parts.depositing.on_receipts(receipts.receipts, home.view.most_ms is not None)
+        elif link.member is not None:  # it was given the records with a note from another
+            self._parts.depositing.on_receipts([one for one in receipts.receipts if one.safe], True)
 
     # The tick
 
