@@ -224,14 +224,7 @@ class Device:
         started_s = time.monotonic()
         self.record.events_s += [] if self.asleep else [started_s]
         self.record.starts_s.setdefault(self.name, []).append(started_s)
-        if self.process is not None:
-            await asyncio.to_thread(self.process.wait)
-        with (self.config.parent / "restarts.log").open("a") as log:
-            command = [self.python, "-m", "hivewise", "node", "--config", self.config]
-            self.process = subprocess.Popen(
-                command, stderr=log, start_new_session=True, env=os.environ | self.environment
-            )
-        self.pid = self.process.pid
+        await asyncio.to_thread(self._launch)  # many at once would hold up replies
         while time.monotonic() < started_s + busy_s:
             for number, wait_s in (signal.SIGSTOP, 0.3), (signal.SIGCONT, 0.1):
                 os.kill(self.pid, number)
@@ -282,6 +275,16 @@ class Device:
         if self.process is not None:
             self.process.kill()
             self.process.wait()
+
+    def _launch(self) -> None:
+        if self.process is not None:
+            self.process.wait()
+        with (self.config.parent / "restarts.log").open("a") as log:
+            command = [self.python, "-m", "hivewise", "node", "--config", self.config]
+            self.process = subprocess.Popen(
+                command, stderr=log, start_new_session=True, env=os.environ | self.environment
+            )
+        self.pid = self.process.pid
 
     async def _wait_until_up(self) -> None:
         """A suspended node is never ready."""
