@@ -1,7 +1,7 @@
 # A key that can sign only phones
 
 Enrolment needed the authority's own key online. The service's key must sign phones, renew a listed
-box's existing key, retire a phone's key, and do nothing else. Only the chosen design was built, and its speed is not yet measured.
+box's existing key, retire a phone's key, and do nothing else. Only the chosen design was built.
 
 | Option | Verdict |
 | --- | --- |
@@ -15,3 +15,32 @@ box's existing key, retire a phone's key, and do nothing else. Only the chosen d
 - **Serial numbers begin with a mark of the service's key,** so one entry revokes all that it signed, and tickets keep their form.
 - **A retired key is listed by its mark.** Proving that it was a phone's would show hubs the key, and so all its aliases.
   Instead the service's lists count only against phones' certificates.
+- **Boxes poll, 20 a second in all, and pass the news on.** So the service needs no way in to a box, and its load does not grow with the list.
+
+## What running it showed
+
+The first tests called the issuer directly, and passed. Real processes and the guide then showed these:
+
+| Fault | Cause | Mend |
+| --- | --- | --- |
+| A retired box left the earlier lists at once | The ledger had no phone, so it took it that none knew them | A service counts as having phones |
+| A replaced phone did not say `not_admitted` | It checked only the authority's lists | It checks the service's too |
+| The guide failed under load | A node's first start came before the service listened | The guide waits for `/healthz` |
+
+Reading the code showed three more. A link ended with the certificate that its hub first showed, since only a dialler can rekey. It now does so
+half-way to that end. A copied register kept its id, so readers skipped rows. A key was retired for less time than its deposits last.
+
+## Measured
+
+`bench.enrolment.unattended`: 4 boxes and 12 phones, uncompiled, on a busy machine, with 2-minute certificates and three outages.
+
+| Run | Replies | Refused | Sessions ended or refused as expired |
+| --- | ---: | ---: | ---: |
+| Outages of 60 s, for 20 minutes, twice | 600,235 and 600,234 | 0 | 0 |
+| The same, without the half-way rekey | 600,235 | 0 | 20 |
+| Outages of 150 s, for 11 minutes | 330,429 | 49,216 | 2,137 |
+
+The guess that lost links would cause refusals was wrong at this size. The rekey stays, at a third more handshakes, since it keeps the links.
+
+Three copies enrol no faster than one, at 808 to 1,263 a second. Each takes in all the others' rows, and one process makes all the calls.
+Which of those is the limit was not measured.
