@@ -29,11 +29,15 @@ _GUESS_AFTER_S: Final = 2.0
 """By then a fellow that knows the common clock would have told it."""
 
 
+V = ""
+
+
 class Fellow:
     def __init__(self) -> None:
         self.run = self.cursor = 0
         self.pulled_at = -inf
         self.fetching: Changes | None = None
+        self.put_aside = False
         self.guest_until = -inf
         """Until when to pull from it, though it shares no zone with this hub."""
 
@@ -68,10 +72,14 @@ class Merging:
         gap_s = _UNSURE_PULL_S if hopeful or not tables.clock.known else _PULL_S
         if (succession := self._hearing.lists.told()) != self._succession:
             self._succession, gap_s = succession, 0.0  # other hubs' receipts may wait for that
+        elif "A" in V and self._agenda.lag_s > 0.08:
+            return
+        elif "S" in V and self._agenda.lag_s > 0.08:
+            gap_s = 2 * _PULL_S
         guests = [seat for seat, fellow in self._fellows.items() if now < fellow.guest_until]
         for seat in {*tables.fellows, *guests}:
             fellow = self._fellow(seat)
-            wait_s = gap_s if fellow.fetching is None else _PULL_S
+            wait_s = _PULL_S if fellow.fetching or ("B" in V and fellow.put_aside and now < self._fetch_at) else gap_s
             if now >= fellow.pulled_at + wait_s and self._mesh.is_present(seat):
                 self._pull(seat, fellow)
 
@@ -108,6 +116,8 @@ class Merging:
             return
         if pull.handing_over:
             self._fellow(seat).guest_until = now + 2 * _PULL_S
+        if "C" in V and self._agenda.lag_s > 0.08:
+            return
         page = tables.changes(pull.cursor if pull.run == self._run else 0, _PAGE)
         sizes = list(accumulate([len(h.record.items) + len(h.record.offers) for h in page]))
         page = page[: bisect_left(sizes, _PAGE_ITEMS) + 1]
@@ -134,6 +144,7 @@ class Merging:
             held = None if table is None else table.held.get(node)
             if table is not None and (held is None or held.record.number < number):
                 wanted.append((zone, node))
+        self._fellow(seat).put_aside = bool(wanted)
         if not wanted:
             self._merged(seat, changes)
         elif self._agenda.now >= self._fetch_at:  # or each fellow would send the same records

@@ -31,6 +31,8 @@ _DIALS: Final = 2
 """Of the hubs that answer a round of pings."""
 _HEARD_S: Final = 1.5 * PING_S
 """If a hub has answered so lately, a round has only a few pings."""
+_KEEN_S: Final = 5.0
+"""A new phone pings often for this long. It has only its seeds, which may seldom be free."""
 TURN_S: Final = 2.0
 """Between standbys stepping up. In less, the next would not have heard that one has."""
 
@@ -153,6 +155,8 @@ class Search:
                 return
         elif link is None:
             self.hub_heard_at = now
+            if not self.roster and 0 < now - self.alone_at < _KEEN_S:
+                self._ping_at = min(self._ping_at, now + _PINGS_AFTER_S)
         if self._dials_left and self.dial(address):
             # A second full handshake is mostly wasted, and a crowd's are dear.
             self._dials_left = self._dials_left - 1 if self._host.wire.has_ticket(address) else 0
