@@ -20,5 +20,18 @@ This schedule was played with other seeds for the network's delays. It has nine 
 | All three | 26 of 54 |
 | Boxes come before their turns too | 1 of 9 |
 
-The runs vary from none to all nine, so these gaps are weak evidence. Seeds with a twentieth of a core are free only for moments,
-and the crowd of [bug 79](bugs/README.md) is still a limit.
+The runs vary from none to all nine, so those gaps were weak evidence. After an unrelated change, the chosen design gave 15 of 54.
+
+**The seeds were busy with repair.** They were 100 to 850 ms behind for 4 s. By the simulator's prices, a quarter to a half of that time went on pages of `Changes`, which wiped keepers
+pulled every second. And phones pinged only every 2 s, so they missed 1.5 s in which two seeds were free. `554b254e` has the variants.
+
+| Design | Ready within 5 s | With a new phone pinging often too |
+| --- | --- | --- |
+| Before | 15 of 54 | 21 of 54 |
+| **A keeper that lags by 80 ms pulls every 8 s** | 31 of 54 | **46 of 54** |
+| No page is pulled again while another fetch is under way | | 9 of 36 |
+| That, and a lagging keeper does not pull | 23 of 36 | 26 of 36 |
+| That, and it answers no pull | | 25 of 36 |
+
+The schedule passes, but with four of five other seeds for the delays, one to three phones are still late. So the crowd of [bug 79](bugs/README.md) remains a limit,
+and any change of the router may fail 21469 again.

@@ -21,6 +21,8 @@ from hivewise.routing.rule import Hearing
 _PULL_S: Final = 4.0
 """No label waits for a whole keeper's pulls. They only spread changes that have no receipt."""
 _UNSURE_PULL_S: Final = 1.0
+_LAGGING_S: Final = 0.08
+"""A keeper so far behind turns new callers away, and would drop most pages that it asked for."""
 _PAGE: Final = 400
 _PAGE_ITEMS: Final = 10_000
 """Its records may all be fetched in one message, and a link refuses one of over 8 MB."""
@@ -29,15 +31,11 @@ _GUESS_AFTER_S: Final = 2.0
 """By then a fellow that knows the common clock would have told it."""
 
 
-V = ""
-
-
 class Fellow:
     def __init__(self) -> None:
         self.run = self.cursor = 0
         self.pulled_at = -inf
         self.fetching: Changes | None = None
-        self.put_aside = False
         self.guest_until = -inf
         """Until when to pull from it, though it shares no zone with this hub."""
 
@@ -72,14 +70,12 @@ class Merging:
         gap_s = _UNSURE_PULL_S if hopeful or not tables.clock.known else _PULL_S
         if (succession := self._hearing.lists.told()) != self._succession:
             self._succession, gap_s = succession, 0.0  # other hubs' receipts may wait for that
-        elif "A" in V and self._agenda.lag_s > 0.08:
-            return
-        elif "S" in V and self._agenda.lag_s > 0.08:
+        elif self._agenda.lag_s > _LAGGING_S:
             gap_s = 2 * _PULL_S
         guests = [seat for seat, fellow in self._fellows.items() if now < fellow.guest_until]
         for seat in {*tables.fellows, *guests}:
             fellow = self._fellow(seat)
-            wait_s = _PULL_S if fellow.fetching or ("B" in V and fellow.put_aside and now < self._fetch_at) else gap_s
+            wait_s = gap_s if fellow.fetching is None else _PULL_S
             if now >= fellow.pulled_at + wait_s and self._mesh.is_present(seat):
                 self._pull(seat, fellow)
 
@@ -116,8 +112,6 @@ class Merging:
             return
         if pull.handing_over:
             self._fellow(seat).guest_until = now + 2 * _PULL_S
-        if "C" in V and self._agenda.lag_s > 0.08:
-            return
         page = tables.changes(pull.cursor if pull.run == self._run else 0, _PAGE)
         sizes = list(accumulate([len(h.record.items) + len(h.record.offers) for h in page]))
         page = page[: bisect_left(sizes, _PAGE_ITEMS) + 1]
@@ -144,7 +138,6 @@ class Merging:
             held = None if table is None else table.held.get(node)
             if table is not None and (held is None or held.record.number < number):
                 wanted.append((zone, node))
-        self._fellow(seat).put_aside = bool(wanted)
         if not wanted:
             self._merged(seat, changes)
         elif self._agenda.now >= self._fetch_at:  # or each fellow would send the same records
