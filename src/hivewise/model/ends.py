@@ -14,8 +14,8 @@ restart and in any order of upload.
 
 import struct
 from array import array
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from copy import copy
 from datetime import UTC, datetime, timedelta, tzinfo
 from functools import lru_cache
@@ -61,16 +61,20 @@ class _End(NamedTuple):
 
 
 def driven(o: Observation, zone: tzinfo = UTC) -> Driven:
-    """Its time is without summer time, so that a trip goes on while the clocks change."""
-    time = o.wall_time.replace(tzinfo=zone)
-    if o.time.tzinfo is not None and o.time.utcoffset() != time.utcoffset():
-        time = time.replace(fold=1)
-    starts_s = (o.wall_time - datetime.min) / _SECOND - _summer_s(time)
-    return starts_s, o.segment, o.seconds, journey_of(o)
+    return winter_s(o.time, zone), o.segment, o.seconds, journey_of(o.source, o.journey)
 
 
-def _summer_s(time: datetime) -> float:
-    return (time.dst() or timedelta()) / _SECOND
+def winter_s(time: datetime, zone: tzinfo) -> float:
+    """From the year 1 and without summer time, so that a trip goes on while the clocks change."""
+    if time.tzinfo is not None:
+        offset, time = time.utcoffset(), time.replace(tzinfo=None)
+        if offset != zone.utcoffset(time):
+            time = time.replace(fold=1)
+    return (time - datetime.min).total_seconds() - _summer_s(time, zone)
+
+
+def _summer_s(time: datetime, zone: tzinfo) -> float:
+    return ahead.total_seconds() if (ahead := zone.dst(time)) else 0.0
 
 
 class Ends:
@@ -83,12 +87,15 @@ class Ends:
         """The segments to withhold."""
         self.roads: frozenset[int] = frozenset()
         """The segments that trips have used."""
+        self.digest = 0
+        """Equal for two that shift the same observations alike, and 0 for one that shifts none."""
         self._secret, self._city, self.zone = secret, city, zone
         self._legs: dict[int, bytes] = {}
-        self._ends: Mapping[int, set[_End]] = {}
+        self._ends: dict[int, set[_End]] = {}
+        self._hours_with = Counter[_End]()
 
     def plus(self, legs: Iterable[Driven]) -> Self:
-        """A leg that it has already changes nothing."""
+        """A leg that it has already changes nothing. A set that stays equal stays the same one."""
         arrived: defaultdict[int, bytearray] = defaultdict(bytearray)
         for leg in legs:
             arrived[_hour(leg)] += _LEG.pack(*leg)
@@ -99,17 +106,32 @@ class Ends:
         changed = after._near(arrived)
         pieces = after._pieces(after._near(changed))
         trips = [piece for piece in pieces if len(piece.legs) >= FEWEST_LEGS]
-        after.roads = self.roads | {leg[1] for trip in trips for leg in trip.legs}
+        if not (roads := {leg[1] for trip in trips for leg in trip.legs}) <= self.roads:
+            after.roads = self.roads | roads
         spans = ((_hour(trip.legs[0]), _hour(trip.legs[-1])) for trip in trips if trip.is_timed)
-        timed = {hour for first, last in spans for hour in range(first, last + 1)}
-        after.hours = (self.hours - changed) | (timed & changed)
-        ends = {hour: some for hour, some in self._ends.items() if hour not in changed}
+        timed = {hour for first, last in spans for hour in range(first, last + 1)} & changed
+        if timed != changed & self.hours:
+            after.hours = (self.hours - changed) | timed
+            listed = array("q", sorted(after.hours)).tobytes()
+            after.digest = crc32(self._secret + listed) if listed else 0
+        ends = {hour: set[_End]() for hour in changed}
         for hour, end in self._ends_of(pieces):
             if hour in changed:
-                ends.setdefault(hour, set()).add(end.on_any_day())
-        after._ends = ends
-        after.hidden = frozenset(leg[1] for leg in _withheld(set[_End]().union(*ends.values())))
+                ends[hour].add(end.on_any_day())
+        if ends := {h: some for h, some in ends.items() if some != self._ends.get(h, set())}:
+            after._replace_ends(ends)
         return after
+
+    def _replace_ends(self, ends: dict[int, set[_End]]) -> None:
+        counts, was = self._hours_with.copy(), self._hours_with
+        counts.update(new := [end for some in ends.values() for end in some])
+        counts.subtract(old := [end for hour in ends for end in self._ends.get(hour, ())])
+        for end in (gone := {end for end in old if not counts[end]}):
+            del counts[end]
+        self._ends, self._hours_with = self._ends | ends, counts
+        if gone or any(end not in was for end in new):
+            hidden = frozenset(leg[1] for leg in _withheld(counts))
+            self.hidden = self.hidden if hidden == self.hidden else hidden
 
     def withheld_legs(self) -> set[Driven]:
         """Those for whose sake the roads are hidden."""
@@ -120,11 +142,6 @@ class Ends:
         pieces = find_pieces(self._legs_in(self._legs), self._city.segments)
         return _withheld({end for _, end in self._ends_of(pieces)})
 
-    @property
-    def digest(self) -> int:
-        """Equal for two that shift the same observations alike, and 0 for one that shifts none."""
-        return crc32(self._secret + array("q", sorted(self.hours)).tobytes()) if self.hours else 0
-
     def shift_s(self, o: Observation) -> float:
         """If it is part of a trip. A whole day has one shift, so that a trip's legs agree."""
         return self._shift_s((o.wall_time - datetime.min) / _SECOND)
@@ -133,7 +150,7 @@ class Ends:
         """The segments of those of its legs to which another gives a different hour."""
         return {
             segment
-            for hour in self.hours ^ after.hours
+            for hour in (() if after.hours is self.hours else self.hours ^ after.hours)
             for starts_s, segment, *_ in _LEG.iter_unpack(self._legs.get(hour, b""))
             for wall_s in [self._wall_s(starts_s)]
             if (wall_s + self._shift_s(wall_s)) // HOUR_S != wall_s // HOUR_S
@@ -141,10 +158,12 @@ class Ends:
 
     def shifted(self, o: Observation) -> Observation:
         """As the model should learn it. One from an hour with no trip is as it was."""
-        if not self.hours or _hour(driven(o, self.zone)) not in self.hours:
+        if not self.hours or MOST_SHIFT_S <= 60 * o.time.minute < HOUR_S - MOST_SHIFT_S:
             return o
         time = o.time + self.shift_s(o) * _SECOND
-        return o if time.hour == o.time.hour else replace(o, time=time)
+        if time.hour == o.time.hour or _hour(driven(o, self.zone)) not in self.hours:
+            return o
+        return replace(o, time=time)
 
     def _near(self, hours: Iterable[int]) -> set[int]:
         return {hour + step for hour in hours for step in _NEAR_HOURS if hour + step in self._legs}
@@ -152,7 +171,7 @@ class Ends:
     def _wall_s(self, starts_s: float) -> float:
         """Within the hour after the clocks change, it may be out by that change."""
         time = datetime.min + min(max(starts_s, 0), _LAST_DAY * _DAY_S) * _SECOND
-        return starts_s + _summer_s(time.replace(tzinfo=self.zone))
+        return starts_s + _summer_s(time, self.zone)
 
     def _shift_s(self, wall_s: float) -> float:
         return _shift_s(self._secret, int((wall_s - _SHIFT_CHANGES_S) // _DAY_S))
@@ -165,13 +184,14 @@ class Ends:
 
     def _ends_of(self, pieces: Sequence[Piece]) -> Iterator[tuple[int, _End]]:
         """With the hour of each. Two legs that join are a trip too, if they have lost a third."""
+        if not (joined := [piece for piece in pieces if len(piece.legs) > 1]):
+            return
         short = (piece for piece in pieces if len(piece.legs) < FEWEST_LEGS)
         loose = LooseLegs([leg for piece in short for leg in piece.legs], self._city)
         # An hour's ends are kept and replaced together, so one of them is enough to hide a leg.
         given: defaultdict[int, Given] = defaultdict(set)
-        for piece in pieces:
-            if len(legs := piece.legs) < 2:
-                continue
+        for piece in joined:
+            legs = piece.legs
             earlier, later = loose.first_before(legs), loose.last_after(legs)
             if len(legs) >= FEWEST_LEGS or earlier or later:
                 first, last, either_way = _hour(legs[0]), _hour(legs[-1]), not piece.is_timed
@@ -208,7 +228,7 @@ def _hour(leg: Driven) -> int:
     return int(leg[0] // HOUR_S)
 
 
-def _withheld(ends: set[_End]) -> set[Driven]:
+def _withheld(ends: Collection[_End]) -> set[Driven]:
     homes = {end.junction for end in ends if end.may_be_home}
     return set[Driven]().union(
         *(end.hidden_at_home if end.junction in homes else end.hidden for end in ends)

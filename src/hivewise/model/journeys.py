@@ -30,9 +30,9 @@ _SEAMLESS_S: Final = 2.0
 """With no name, only a leg that begins as another ends is surely the same vehicle's."""
 
 
-def journey_of(o: Observation) -> int:
+def journey_of(source: str | None, journey: str | None) -> int:
     """A number for the journey that the app named, which is the same at every start."""
-    return UNNAMED if o.journey is None else 1 + crc32(repr((o.source, o.journey)).encode())
+    return UNNAMED if journey is None else 1 + crc32(repr((source, journey)).encode())
 
 
 def find_journeys(legs: Iterable[Driven], city: Streets) -> list[Piece]:

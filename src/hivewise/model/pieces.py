@@ -39,10 +39,11 @@ class Piece:
     def waits(self, junction: int, now_s: float) -> bool:
         """Until its clock has moved, nothing says which way it is going, so it waits at both."""
         starts_s, _, seconds, _ = self.legs[-1]
-        is_here = junction == self.destination or (
+        if (apart_s := now_s - starts_s) >= seconds + STOP_S or apart_s >= LONGEST_LEG_S:
+            return False
+        return junction == self.destination or (
             junction == self.origin and self.legs[0][0] == starts_s
         )
-        return is_here and now_s - starts_s < min(seconds + STOP_S, LONGEST_LEG_S)
 
 
 _Waiting: TypeAlias = defaultdict[int, list[Piece]]
@@ -52,17 +53,20 @@ _Waiting: TypeAlias = defaultdict[int, list[Piece]]
 def find_pieces(legs: Iterable[Driven], roads: Mapping[int, Segment]) -> list[Piece]:
     found: list[Piece] = []
     waiting_at: _Waiting = defaultdict(list)
-    for _, group in groupby(sorted({leg for leg in legs if leg[1] in roads}), itemgetter(0)):
+    # Not by a set, which would shuffle legs that mostly come in order.
+    distinct = dict.fromkeys(sorted([leg for leg in legs if leg[1] in roads]))
+    for _, group in groupby(distinct, itemgetter(0)):
         together = list(group)
         for leg in together if len(together) == 1 else _in_order(together, roads, waiting_at):
             road = roads[leg[1]]
-            if piece := _taker(waiting_at[road.from_node], leg, road.from_node, roads):
-                piece.destination = road.to_node
-            elif piece := _taker(waiting_at[road.to_node], leg, road.to_node, roads):
-                piece.destination = road.from_node
+            start, end = road.from_node, road.to_node
+            if (waiting := waiting_at[start]) and (piece := _taker(waiting, leg, start, roads)):
+                piece.destination = end
+            elif (waiting := waiting_at[end]) and (piece := _taker(waiting, leg, end, roads)):
+                piece.destination = start
             else:
-                found.append(piece := Piece(road.from_node, road.to_node))
-                waiting_at[piece.origin].append(piece)
+                found.append(piece := Piece(start, end))
+                waiting_at[start].append(piece)
             piece.legs.append(leg)
             waiting_at[piece.destination].append(piece)
     return found

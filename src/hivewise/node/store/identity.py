@@ -103,13 +103,13 @@ class Admission:
         found, first = [], dict[tuple[str | None, str], Trip]()
         for place, one in enumerate(batch):
             if (o := one.observation).id:
-                own, forms = one.trip, (*one.forms, *one.former_forms)
-                named = [t for t in self._named.get(name_of(o.source, o.id), ()) if _may_be(t, o)]
+                own, known = one.trip, self._named.get(name_of(o.source, o.id))
+                named = known and [t for t in known if _may_be(t, o)]
                 named = named or [first.setdefault((o.source, o.id), own)]
-                if named[0] is not own and not any(
-                    _has_form(t, forms) and _modes_agree(t, o) for t in named
-                ):
-                    found.append(place)
+                if named[0] is not own:
+                    forms = *one.forms, *one.former_forms
+                    if not any(_has_form(t, forms) and _modes_agree(t, o) for t in named):
+                        found.append(place)
         return found
 
     def _doubtful(self, batch: Sequence[Arrival]) -> list[int]:

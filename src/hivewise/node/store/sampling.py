@@ -3,6 +3,7 @@
 import logging
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from functools import cache
 from itertools import chain
 from operator import itemgetter
 from typing import Final, NamedTuple
@@ -62,12 +63,17 @@ def samples_of(
     shifted = ends.found.shifted
     pieces: defaultdict[tuple[object, ...], list[_Piece]] = defaultdict(list)
 
+    @cache
+    def exit_of(key: RoadKey, place: int | None, segment: int, is_carried: bool) -> int | None:
+        exits = row.exits if (row := roads.row(key)) else ()
+        taken = dict[int | None, RoadKey | None](enumerate(exits)).get(place)
+        ahead = roads.counts_for(taken) if taken else ()
+        return _next_of(segment, (*roads.counts_for(key), *ahead), city, is_carried)
+
     def take(trip: Trip, row: Road, segment: int, carried: Observation | None = None) -> None:
         is_carried, exit = carried is not None, None
         if trip.exit is not None or len(row.heirs) > 1:
-            taken = dict[int | None, RoadKey | None](enumerate(row.exits)).get(trip.exit)
-            ahead = roads.counts_for(taken) if taken else ()
-            exit = _next_of(segment, (*roads.counts_for(trip.road), *ahead), city, is_carried)
+            exit = exit_of(trip.road, trip.exit, segment, is_carried)
         o = as_sent.get(trip.number)
         if carried is not None:
             o = replace(carried, next_segment=exit)

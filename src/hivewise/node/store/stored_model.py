@@ -76,6 +76,7 @@ class StoredModel:
         self._database, self._secret = database, state.wishes.secret
         self._private, self._freshness = private, freshness
         self._saved: State | None = None
+        self._withholding: tuple[object, object, Callable[[int], bool]] = None, None, private
         self.roads = Roads(database, city)
         self.timing = Timing()
         self._load(calendar)
@@ -178,9 +179,10 @@ class StoredModel:
                     old = dict(self._freshness.hold(told, held, self.city, ends))
                     self._freshness.end_journeys((o for some in batches for o in some), held)
                     free, ended = held.release(uptime_s())
-                    legs = self.table.numbered([*old, *ended])
-                    self._follow_ends(ends.plus([legs]), new[0].number if new else inf)
-                    new = [trip for trip in new if trip.number in old] + self.table.numbered(free)
+                    legs = [trip for trip in new if trip.number in old]
+                    more = ends.plus([legs + self.table.numbered(ended)])
+                    self._follow_ends(more, new[0].number if new else inf)
+                    new = legs + self.table.numbered(free)
                 if not (arrivals or retold) and held.trips == self.state.held:
                     return receipts, self.model.learn((), self.model.version)
                 self._cache.owe(self.roads.filed_under(retold), withdraw=False)
@@ -344,8 +346,11 @@ class StoredModel:
         return self.ends.found.digest
 
     def _withheld(self) -> Callable[[int], bool]:
+        """The same function while nothing changes, which spares a review every road."""
         hidden, private = self.hidden_ends, self._private
-        return (lambda segment: segment in hidden or private(segment)) if hidden else private
+        if hidden is not self._withholding[0] or private is not self._withholding[1]:
+            self._withholding = hidden, private, lambda road: road in hidden or private(road)
+        return self._withholding[2] if hidden else private
 
     def relearn_due(self) -> None:
         self._cache.owe_dates()

@@ -17,7 +17,6 @@ from hivewise.model.context import MODES, WEATHERS, Mode
 from hivewise.model.observation import Observation
 
 _CONTENT: Final = struct.Struct("<qqBd")
-_MICROSECOND: Final = timedelta(microseconds=1)
 _WEATHER_CODES: Final = {weather: code for code, weather in enumerate(WEATHERS)}
 _DAY_S: Final = 86_400
 _OFFSET_STEP_S: Final = 900
@@ -67,8 +66,10 @@ class Trip(msgspec.Struct, gc=False):
 
     @classmethod
     def of(cls, o: Observation) -> "Trip":
-        content = o.segment, microseconds(o.wall_time), _WEATHER_CODES[o.weather], float(o.seconds)
-        trip = cls(0, *content, crc32(_CONTENT.pack(*content)))
+        segment, time = o.segment, microseconds(o.wall_time)
+        weather, seconds = _WEATHER_CODES[o.weather], float(o.seconds)
+        checksum = crc32(_CONTENT.pack(segment, time, weather, seconds))
+        trip = cls(0, segment, time, weather, seconds, checksum)
         trip.segment, trip.mode, trip.journey = o.segment, o.mode, o.journey
         trip.paused = o.paused or None
         if (offset := o.time.utcoffset()) is not None:
@@ -125,11 +126,12 @@ def name_of(source: str | None, id: str) -> str:
 
 
 def microseconds(time: datetime) -> int:
-    return (time - datetime.min) // _MICROSECOND
+    since = time - datetime.min  # dividing it would take twice as long
+    return (since.days * _DAY_S + since.seconds) * 1_000_000 + since.microseconds
 
 
 def time_of(stored: int, clock: int | None, zone: tzinfo | None) -> datetime:
-    time = datetime.min + stored * _MICROSECOND
+    time = datetime.min + timedelta(0, 0, stored)
     if clock is not None and (offset := _offset_of(clock)):
         return on_clock(time.replace(tzinfo=offset), zone or offset)
     return time

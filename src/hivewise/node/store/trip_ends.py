@@ -14,9 +14,11 @@ from typing import Self
 from msgspec.structs import replace
 
 from hivewise.model.citymap import Segment, distance_m
-from hivewise.model.ends import Ends, driven
+from hivewise.model.ends import Ends, winter_s
+from hivewise.model.journeys import journey_of
 from hivewise.model.pieces import Driven
 from hivewise.node.store.roads import RoadKey, Roads
+from hivewise.node.store.trip import time_of
 from hivewise.node.store.trip_table import Trip
 
 
@@ -48,8 +50,9 @@ class _AsDriven:
                     self.segments[id] = road = replace(row.road, segment=name)
                     self._in_degrees |= {road} if row.geographic else set()
         for id, trip in sound:
-            starts_s, _, seconds, journey = driven(trip.observation(), self._zone)
-            yield trip.number, (starts_s, id, seconds, journey)
+            starts_s = winter_s(time_of(trip.time, trip.clock, trip.zone), self._zone)
+            journey = journey_of(trip.source or None, trip.journey or None)
+            yield trip.number, (starts_s, id, trip.seconds, journey)
 
     def on_map(self, ids: Iterable[int]) -> frozenset[int]:
         return frozenset(s for id in ids for s in self._roads.counts_for(self._keys[id]))
@@ -74,15 +77,18 @@ class TripEnds:
         def legs() -> Iterator[Driven]:
             for trips in batches:
                 for number, leg in self._streets.legs(trips):
-                    kept.update([leg[1]] * (number in self._kept))
+                    if number in self._kept:
+                        kept.add(leg[1])
                     yield leg
 
         if (found := self.found.plus(legs())) is self.found:
             return self
         after = copy(self)
-        vars(after).pop("_used", None)
+        if found.roads is not self.found.roads:
+            vars(after).pop("_used", None)
         after.found, after._kept_roads = found, self._kept_roads | kept
-        after.hidden = self._streets.on_map(found.hidden | after._kept_roads)
+        if kept or found.hidden is not self.found.hidden:
+            after.hidden = self._streets.on_map(found.hidden | after._kept_roads)
         return after
 
     def passes_through(self, segment: int) -> bool:

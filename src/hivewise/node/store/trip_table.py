@@ -37,6 +37,8 @@ _UNKEYED: Final = (
     f"FROM trips WHERE number > (SELECT max(number) FROM trips) / {_KEYED_EVERY} * {_KEYED_EVERY}"
 )
 _RELEARNED_AN_EXIT: Final = 256
+_ROWS_A_PUT: Final = 1000
+"""So many stay in the processor's cache while they are turned into columns and back."""
 _ROWS_A_SCAN: Final = 10_000
 _SEGMENTS_A_SCAN: Final = 5000
 """More than this are not written into the statement, but picked out of all the rows."""
@@ -300,23 +302,30 @@ class TripTable:
 
     def _find(self, forms: Collection[Form], names: Sequence[str]) -> list[Trip]:
         """The rows with those forms or names, and perhaps others, in order of arrival."""
-        wanted, found = sorted({*map(_key, forms), *map(_name_key, names)}), dict[int, Row]()
-        seconds = list({form[-1] for form in forms})
-        for column, values in ("seconds", seconds), (NAME, names), ("alias", names):
-            rows = self._database.where_in(f"SELECT * {_UNKEYED} AND {column} IN", values)
-            found |= {row[0]: row for row in rows}
+        wanted = sorted({*map(_key, forms), *map(_name_key, names)})
+        found = {row[0]: row for row in self._unkeyed(forms, names)}
         for table in KEY_TABLES:
             if self._database.select(f"SELECT 1 FROM {table} LIMIT 1"):
                 sql = f"SELECT trips.* FROM {table} CROSS JOIN trips USING (number) WHERE key IN"
                 found |= {row[0]: row for row in self._database.where_in(sql, wanted)}
         return self._read(found[number] for number in sorted(found))
 
+    def _unkeyed(self, forms: Collection[Form], names: Sequence[str]) -> Iterator[Row]:
+        if len(forms) + len(names) > _KEYED_EVERY:  # to read them all is then the quicker
+            yield from self._database.select(f"SELECT * {_UNKEYED}")
+            return
+        seconds = list({form[-1] for form in forms})
+        for column, values in ("seconds", seconds), (NAME, names), ("alias", names):
+            yield from self._database.where_in(f"SELECT * {_UNKEYED} AND {column} IN", values)
 
-def put_trips(database: Database, trips: Collection[Trip]) -> None:
+
+def put_trips(database: Database, trips: Sequence[Trip]) -> None:
     """Columns that all of them leave empty are not sent, as that is much of the cost."""
-    columns = zip(_COLUMNS, zip(*map(astuple, trips), strict=True), strict=False)
-    used = {name: cells for name, cells in columns if cells.count(None) < len(cells)}
-    database.put(f"trips ({','.join(used)})", list(zip(*used.values(), strict=True)))
+    for start in range(0, len(trips), _ROWS_A_PUT):
+        rows = map(astuple, trips[start : start + _ROWS_A_PUT])
+        columns = zip(_COLUMNS, zip(*rows, strict=True), strict=False)
+        used = {name: cells for name, cells in columns if cells != (None,) * len(cells)}
+        database.put(f"trips ({','.join(used)})", list(zip(*used.values(), strict=True)))
 
 
 def count_trips(database: Database) -> int:
