@@ -12,8 +12,9 @@ the busiest phone process's share: near 100%, it is the limit and not the hub.
 `--surge RATE...` sends questions that were sealed beforehand, and heeds no pacing, as millions of
 phones that each ask once would. It prints the right answers in each second.
 
-`--flat-out` sends a sealed question for each reply. It then does the same to the C roofline, Valkey
-and NATS on that core. It leaves the hub mostly idle, so take the hub's limit from `--rates`.
+`--legs RATE...` asks so many legs a second, in routes of 80. A row then counts legs, not routes.
+
+`--flat-out` then times the C roofline, Valkey and NATS on the hub's core, as fast as they go.
 
 `--beside CHECKOUT...` then runs earlier releases, each built in its own .venv, at the same rates.
 Questions are uneven: the nth most popular context has 1/n of the first's share.
@@ -71,7 +72,7 @@ HOP_LIMIT = 6
 GOAL = 0.99
 WARM_UP, WARM_UP_ROUNDS = (5_000, 10.0), 2
 RATES = (10_000, 15_000, 20_000, 25_000, 30_000, 35_000, 40_000)
-MOST_A_SECOND = 300_000
+ROUTE_LEGS = 80
 _EARLIER_RELEASE = """
 import sys
 from bench import hub
@@ -102,7 +103,7 @@ class Crowd(Hooks):
 
     def __init__(self, folder, hub, names, knowledge, deposit_s):
         self.knowledge, self.deposit_s, self.rng = knowledge, deposit_s, Random()
-        self.sealed, self.came_at, self.hub, self.wires = None, None, hub, {}
+        self.sealed = self.came_at = None
         self.packets, self.waits_s, self.ended = 0, [], 0
         self.city = read_map(folder / "map.csv")
         self.keys = {name: Credentials.load(folder / name).identity.alias_key for name in KNOWERS}
@@ -122,7 +123,6 @@ class Crowd(Hooks):
         settings = replace(settings, deposit_s=self.deposit_s)
         host = Host(settings, self.city, Snapshot(1, estimates), agenda, wire, Random())
         driver.attach(Peer(host), agenda, wire.receive)
-        self.wires[driver] = wire
         return driver
 
     def wrap(self, send, receive, turn):
@@ -169,43 +169,33 @@ class Crowd(Hooks):
         self.came_at = None
         return right, late_s
 
-    async def flat_out(self, window, began, seconds):
-        """Returns how many were asked, and how many were answered rightly."""
-        packets, right = [data for _, data, _ in self.ready], set()
-        sent, replies = yardsticks.exchange(packets, window, self.hub, began, seconds)
-
-        def on_reply(_, reply):
-            if not reply.reason and self.is_right(self.plan[reply.id][1], reply.answer):
-                right.add(reply.id)
-
-        wires = {}
-        for driver in self.askers:
-            links = driver.router.parts.links
-            links.endpoint.handlers[Reply] = on_reply
-            wires[links.all["hub"].session.id] = self.wires[driver]
-        for data in replies:
-            wires[int.from_bytes(data[:4])].receive(data, self.hub)
-        return sent, len(right)
-
-    async def offer(self, rate, seconds):
+    async def offer(self, rate, seconds, legs):
         """Poisson arrivals. Returns the number due, the right ones' waits, packets and CPU."""
         self.packets, self.waits_s, self.ended = 0, [], 0
         rng, due, asked = self.rng, clock(), 0
         end, cpu_s = due + seconds, time.process_time()
-        while (due := due + rng.expovariate(rate)) < end:
+        while (due := due + rng.expovariate(rate / legs)) < end:
             while due > clock():
                 await asyncio.sleep(0.001)
             if not asked % 16:
                 await asyncio.sleep(0)  # even when late, let the replies in
-            driver, context = rng.choice(self.askers), rng.choice(ASKED)
-            with driver:
-                done = partial(self.judge, context, due)
-                driver.router.ask(rng.getrandbits(63), context, DEADLINE_S, HOP_LIMIT, done)
-            asked += 1
+            with (driver := rng.choice(self.askers)):
+                self.ask(driver.router, rng.choices(ASKED, k=legs), due)
+            asked += legs
         await asyncio.sleep(DEADLINE_S + 0.05)
         while self.ended < asked:
             await asyncio.sleep(0.05)
         return asked, self.waits_s, self.packets, time.process_time() - cpu_s
+
+    def ask(self, router, contexts, due):
+        def ended(place, outcome):
+            self.judge(contexts[place], due, outcome)
+
+        query = self.rng.getrandbits(62)
+        if len(contexts) == 1:
+            router.ask(query, contexts[0], DEADLINE_S, HOP_LIMIT, partial(ended, 0))
+        else:
+            router.ask_many(query, [(c, None, 0) for c in contexts], DEADLINE_S, HOP_LIMIT, ended)
 
     def judge(self, context, due, outcome):
         self.ended += 1
@@ -295,10 +285,10 @@ def read_hub(folder, pid):
     return Counter(status.counters | status.gauges, cpu_s=ran_ns / 1e9, queued_s=queued_ns / 1e9)
 
 
-def measure(crowds, hub, rate, seconds):
+def measure(crowds, hub, rate, seconds, legs=1):
     """Prints one rate's row. Returns the share that was right, and the hub's cost of a query."""
     before = hub()
-    parts = call_crowds(crowds, Crowd.offer, rate / len(crowds), seconds)
+    parts = call_crowds(crowds, Crowd.offer, rate / len(crowds), seconds, legs)
     asked, waits_s, packets, cpu_s = zip(*parts, strict=True)
     after, due = hub(), sum(asked)
     used, right_s = after - before, sorted(wait_s for part in waits_s for wait_s in part)
@@ -328,15 +318,6 @@ def surge(crowds, hub, rate, seconds):
     )
 
 
-def flat_out(crowds, pid, seconds):
-    call_crowds(crowds, Crowd.seal, MOST_A_SECOND / len(crowds), seconds)
-    began = time.monotonic() + 0.5
-    for crowd in crowds:
-        crowd.send((Crowd.flat_out, yardsticks.UNDER_WAY // len(crowds), began, seconds))
-    used_s = yardsticks.used_during(pid, began, seconds)
-    yardsticks.report("Hivewise", [crowd.recv() for crowd in crowds], seconds, used_s)
-
-
 def run_earlier(checkout, options):
     print(f"{checkout}:", flush=True)
     flags = [
@@ -345,7 +326,7 @@ def run_earlier(checkout, options):
         "--lease-ms",
         options.lease_ms,
         "--rates",
-        *options.rates,
+        *(options.rates or RATES),
     ]
     command = [checkout.resolve() / ".venv/bin/python", "-c", _EARLIER_RELEASE, *map(str, flags)]
     places = " ".join(map(str, yardsticks.uneven(range(len(CONTEXTS)))))
@@ -354,7 +335,8 @@ def run_earlier(checkout, options):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rates", type=int, nargs="+", default=RATES)
+    parser.add_argument("--rates", type=int, nargs="+", default=[])
+    parser.add_argument("--legs", type=int, nargs="+", default=[], metavar="RATE")
     parser.add_argument("--seconds", type=float, default=5.0, help="at each rate")
     parser.add_argument("--lease-ms", type=int, default=0, help="1000 is a node's default")
     parser.add_argument("--deposit-s", type=int, default=int(LONGEST_LEASE_S))
@@ -363,6 +345,8 @@ def main():
     parser.add_argument("--flat-out", action="store_true")
     parser.add_argument("--beside", type=Path, nargs="+", default=[], metavar="CHECKOUT")
     options = parser.parse_args()
+    if not (options.rates or options.legs or options.surge):
+        options.rates = RATES
     *others, core = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, others)
     run_hub(options, core)
@@ -396,22 +380,25 @@ def run_hub(options, core):
         print("    q/s    right  p50 ms  p99 ms p99.9 ms  packets  hub us  busy  queued  phones")
         for _ in range(WARM_UP_ROUNDS):
             measure(crowds, hub, *WARM_UP)
+        if options.rates:
+            climb(crowds, hub, options.rates, options.seconds, 1)
+        if options.legs:
+            climb(crowds, hub, options.legs, options.seconds, ROUTE_LEGS)
         for rate in options.surge:
             surge(crowds, hub, rate, options.seconds)
-        if options.flat_out:
-            flat_out(crowds, pid, options.seconds)
-        if options.surge or options.flat_out:
-            return
-        result = f"no rate had {GOAL:.0%} right"
-        for rate in options.rates:
-            share, cost_us = measure(crowds, hub, rate, options.seconds)
-            if share < GOAL:
-                break
-            result = (
-                f"one hub on one core: {rate:,} questions a second, {share:.2%} right within"
-                f" {DEADLINE_S * 1000:.0f} ms, {cost_us:.1f} us of its processor each"
-            )
-        print(result)
+
+
+def climb(crowds, hub, rates, seconds, legs):
+    result, unit = f"no rate had {GOAL:.0%} right", "questions" if legs == 1 else "legs"
+    for rate in rates:
+        share, cost_us = measure(crowds, hub, rate, seconds, legs)
+        if share < GOAL:
+            break
+        result = (
+            f"one hub on one core: {rate:,} {unit} a second, {share:.2%} right within"
+            f" {DEADLINE_S * 1000:.0f} ms, {cost_us:.1f} us of its processor each"
+        )
+    print(result, flush=True)
 
 
 if __name__ == "__main__":

@@ -1,9 +1,9 @@
 """Times every interface, beside other releases.  python -m bench.interfaces [--beside FOLDER...]
 
 Each FOLDER is a checkout with a compiled `.venv`: 0.5.0 is commit 43d7d4b, and 0.6.0 is 8358577.
-The releases take turns. `probe.py` has the method, and the hub is timed by each release's own
-`bench.hub`. A cell has the median wait for one call, then the processor time of the app and of its
-node. A command's own processor time is left out. Linux only.
+The releases take turns. `probe.py` has the method, and `bench.hub` times the hubs beside C, Valkey
+and NATS. A cell has the median wait for one call, then the processor time of the app and of its
+node. A command's own processor time is left out. Linux only, and the hub's part needs 16 cores.
 """
 
 import argparse
@@ -16,6 +16,9 @@ from statistics import median
 
 PROBE = Path(__file__).with_name("probe.py")
 PARTS = ["ask", "observe", "hub"]
+HUB = """--seconds 2 --lease-ms 1000 --crowds 14 --flat-out
+    --rates 5000 10000 15000 20000 30000 40000 50000 60000 80000
+    --legs 100000 150000 200000 250000 300000 350000 450000"""
 
 
 def run(release, *arguments):
@@ -50,8 +53,8 @@ def main():
     for measure, row in figures.items():
         print(f"| {measure} |", " | ".join(cell(row[release]) for release in releases), "|")
     if "hub" in options.parts:
-        for name, release in zip(names, releases, strict=True):
-            print(f"{name}: {run(release, '-m', 'bench.hub')[-1]}", flush=True)
+        beside = ["--beside", *releases[:-1]] if options.beside else []
+        print(*run(releases[-1], "-m", "bench.hub", *HUB.split(), *beside), sep="\n")
 
 
 if __name__ == "__main__":

@@ -149,7 +149,7 @@ class AskingClient(Generic[AnyLine]):
         """A reply for each (segment, time, weather), in their order and inside one deadline.
 
         If one is malformed it raises, and asks none. A segment that the map lacks costs only its
-        own answer: its reply is the refusal `invalid`.
+        own answer: its reply is the refusal `invalid`. Questions about one context share a reply.
         """
         due = monotonic()
         asked = list(map(_parts, islice(questions, MAX_QUESTIONS + 1)))

@@ -38,6 +38,15 @@ async def test_replies_keep_their_order_and_a_strange_road_costs_only_its_own(bo
     assert await client.ask_many([]) == [] and await over_http(node, []) == (200, [])
 
 
+async def test_questions_about_one_context_share_a_query(box):
+    node, client = box
+    await answered(client)
+    before = node.device.desk.replies.total()
+    replies = await client.ask_many(ASKED * 5, **SLOW)
+    assert node.device.desk.replies.total() == before + 2
+    assert replies == [*replies[:3], replies[0]] * 5
+
+
 async def test_a_malformed_call_asks_nothing(box):
     node, client = box
     for more, cause in [

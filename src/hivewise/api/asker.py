@@ -194,18 +194,21 @@ class Asker:
         hop_limit: int,
         due: float,
     ) -> list[Reply]:
-        """Each question is a segment, an hour and a weather."""
+        """Each question is a segment, an hour and a weather. Equal ones share a reply."""
         if not questions:
             return []
-        gathering = _Gathering(len(questions))
-        for index, (segment, hour, weather) in enumerate(questions):
+        distinct: dict[tuple[int, int, Weather], int] = {}
+        places = [distinct.setdefault(question, len(distinct)) for question in questions]
+        gathering = _Gathering(len(distinct))
+        for (segment, hour, weather), index in distinct.items():
             done = gathering.place(index)
             self.submit(
                 segment, hour, weather, mode, date, deadline_ms, hop_limit, False, due, done
             )
         if gathering.whole.done():  # an app that asks in a loop must still let others run
             await asyncio.sleep(0)
-        return await gathering.whole
+        replies = await gathering.whole
+        return [replies[place] for place in places]
 
     def join(self, node: Frames) -> None:
         """Uses a node on this loop. `node` is its end of the stream."""

@@ -44,9 +44,12 @@ class Passage:
         known = sorted(filter(None, described), key=lambda road: road.free_flow_s)
         # A road that is newer than this node's map stands in as the route's median one.
         roads = [road or known[len(known) // 2] for road in described]
-        pieces = [piece for leg, road in enumerate(roads) for piece in self._pieces(leg, road)]
-        for _, group in groupby(pieces, lambda p: p.road if p.covers < _WHOLE else p):
-            self._add(list(group))
+        if all(map(ids.is_open, route)):  # as nearly every route is
+            self.roads, self._parts = roads, [[(leg, 1.0)] for leg in range(len(route))]
+        else:
+            pieces = [piece for leg, road in enumerate(roads) for piece in self._pieces(leg, road)]
+            for _, group in groupby(pieces, lambda p: p.road if p.covers < _WHOLE else p):
+                self._add(list(group))
         self.exits = exits_of(self.roads)
 
     @classmethod

@@ -130,5 +130,7 @@ async def _written(trip: Trip, passage: Passage, job: Job, totals_only: bool) ->
         also.append(msgspec.Raw(encode(passage.as_asked(other, totals_only))))
         await job.pause()
     first = encode(passage.as_asked(trip, totals_only))
+    if not also:
+        return msgspec.Raw(first)
     fields: dict[str, Any] = msgspec.json.decode(first, type=dict[str, msgspec.Raw])
     return msgspec.Raw(msgspec.json.encode(fields | {"also": also}))
