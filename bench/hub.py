@@ -12,9 +12,10 @@ the busiest phone process's share: near 100%, it is the limit and not the hub.
 `--surge RATE...` sends questions that were sealed beforehand, and heeds no pacing, as millions of
 phones that each ask once would. It prints the right answers in each second.
 
-`--legs RATE...` asks so many legs a second, in routes of 80. A row then counts legs, not routes.
+`--flat-out` sends a sealed question for each reply. It then does the same to the C roofline, Valkey
+and NATS on that core.
 
-`--flat-out` then times the C roofline, Valkey and NATS on the hub's core, as fast as they go.
+`--legs RATE...` asks so many legs a second, in routes of 80. A row then counts legs, not routes.
 
 `--beside CHECKOUT...` then runs earlier releases, each built in its own .venv, at the same rates.
 Questions are uneven: the nth most popular context has 1/n of the first's share.
@@ -72,7 +73,7 @@ HOP_LIMIT = 6
 GOAL = 0.99
 WARM_UP, WARM_UP_ROUNDS = (5_000, 10.0), 2
 RATES = (10_000, 15_000, 20_000, 25_000, 30_000, 35_000, 40_000)
-ROUTE_LEGS = 80
+MOST_A_SECOND = 150_000
 _EARLIER_RELEASE = """
 import sys
 from bench import hub
@@ -103,7 +104,7 @@ class Crowd(Hooks):
 
     def __init__(self, folder, hub, names, knowledge, deposit_s):
         self.knowledge, self.deposit_s, self.rng = knowledge, deposit_s, Random()
-        self.sealed = self.came_at = None
+        self.sealed, self.came_at, self.hub, self.wires = None, None, hub, {}
         self.packets, self.waits_s, self.ended = 0, [], 0
         self.city = read_map(folder / "map.csv")
         self.keys = {name: Credentials.load(folder / name).identity.alias_key for name in KNOWERS}
@@ -123,6 +124,7 @@ class Crowd(Hooks):
         settings = replace(settings, deposit_s=self.deposit_s)
         host = Host(settings, self.city, Snapshot(1, estimates), agenda, wire, Random())
         driver.attach(Peer(host), agenda, wire.receive)
+        self.wires[driver] = wire
         return driver
 
     def wrap(self, send, receive, turn):
@@ -145,7 +147,8 @@ class Crowd(Hooks):
             self.plan[query] = number / rate, context
             question = Question(query, 400, LEVEL, register, *split(context), HOP_LIMIT, 0)
             self.rng.choice(self.askers).router.parts.links.all["hub"].cast(question)
-        self.ready, self.sealed = self.sealed, None
+        # The phones stay silent, since one later packet would make all these look like replays.
+        self.ready, self.sealed = self.sealed, []
 
     async def surge(self, began):
         """Returns the right answers, by the second in which each was due."""
@@ -160,7 +163,7 @@ class Crowd(Hooks):
             if (early_s := began + due_s - clock()) > 0.0002:
                 time.sleep(early_s)
             send(*packet)
-        self.came_at, late_s = clock(), clock() - began - due_s
+        self.sealed, self.came_at, late_s = None, clock(), clock() - began - due_s
         for driver in self.askers:
             driver.router.parts.links.endpoint.handlers[Reply] = on_reply
         counted = -1
@@ -168,6 +171,27 @@ class Crowd(Hooks):
             await asyncio.sleep(DEADLINE_S)
         self.came_at = None
         return right, late_s
+
+    async def flat_out(self, window, began, seconds):
+        """Returns the questions, counted by verdict."""
+        packets, replies, wires = [data for _, data, _ in self.ready], [], {}
+        for driver in self.askers:
+            links = driver.router.parts.links
+            links.endpoint.handlers[Reply] = lambda _, reply: replies.append(reply)
+            wires[links.all["hub"].session.id] = self.wires[driver]
+
+        def take(data):  # a hub packs a turn's replies to one phone together
+            before = len(replies)
+            wires[int.from_bytes(data[:4])].receive(data, self.hub)
+            return len(replies) - before
+
+        sent = yardsticks.exchange(packets, window, self.hub, began, seconds, take)
+        self.sealed = None
+        verdicts = {r.id: self.verdict(self.plan[r.id][1], r) for r in replies}
+        return Counter(verdicts.values(), lost=sent - len(verdicts))
+
+    def verdict(self, context, reply):
+        return reply.reason or ("right" if self.is_right(context, reply.answer) else "wrong")
 
     async def offer(self, rate, seconds, legs):
         """Poisson arrivals. Returns the number due, the right ones' waits, packets and CPU."""
@@ -318,6 +342,21 @@ def surge(crowds, hub, rate, seconds):
     )
 
 
+def flat_out(crowds, hub, pid, seconds):
+    call_crowds(crowds, Crowd.seal, MOST_A_SECOND / len(crowds), seconds)
+    before, began = hub(), time.monotonic() + 0.5
+    for crowd in crowds:
+        crowd.send((Crowd.flat_out, yardsticks.UNDER_WAY // len(crowds), began, seconds))
+    used_s = yardsticks.used_during(pid, began, seconds)
+    verdicts = sum((crowd.recv() for crowd in crowds), Counter())
+    yardsticks.report("Hivewise", [(verdicts.total(), verdicts.pop("right", 0))], seconds, used_s)
+    used = hub() - before
+    print(
+        f"          not right: {dict(verdicts)}; the kernel shed {used['questions_shed']:,};"
+        f" {used['ready_replies'] / max(used['served'], 1):.0%} of replies were ready"
+    )
+
+
 def run_earlier(checkout, options):
     print(f"{checkout}:", flush=True)
     flags = [
@@ -345,7 +384,7 @@ def main():
     parser.add_argument("--flat-out", action="store_true")
     parser.add_argument("--beside", type=Path, nargs="+", default=[], metavar="CHECKOUT")
     options = parser.parse_args()
-    if not (options.rates or options.legs or options.surge):
+    if not (options.rates or options.legs or options.surge or options.flat_out):
         options.rates = RATES
     *others, core = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, others)
@@ -386,6 +425,8 @@ def run_hub(options, core):
             climb(crowds, hub, options.legs, options.seconds, ROUTE_LEGS)
         for rate in options.surge:
             surge(crowds, hub, rate, options.seconds)
+        if options.flat_out:
+            flat_out(crowds, pid, options.seconds)
 
 
 def climb(crowds, hub, rates, seconds, legs):

@@ -139,3 +139,5 @@ async def test_totals_come_without_their_legs(box):
     assert len(whole["legs"]) == 2
     totals = await planned(deadline_ms=5000, totals_only=True)
     assert totals == whole | {"legs": [], "also": [whole["also"][0] | {"legs": []}]}
+    trip = await box[1].trip([1, 2], "08:00", "rain", deadline_ms=5000, totals_only=True)
+    assert (trip.seconds, trip.legs) == (whole["seconds"], [])
