@@ -70,6 +70,7 @@ ASKED = yardsticks.uneven(CONTEXTS)
 CAPACITY = 1_000_000
 DEADLINE_S = 0.4
 HOP_LIMIT = 6
+ROUTE_LEGS = 80
 GOAL = 0.99
 WARM_UP, WARM_UP_ROUNDS = (5_000, 10.0), 2
 RATES = (10_000, 15_000, 20_000, 25_000, 30_000, 35_000, 40_000)
@@ -426,7 +427,7 @@ def run_hub(options, core):
         for rate in options.surge:
             surge(crowds, hub, rate, options.seconds)
         if options.flat_out:
-            flat_out(crowds, pid, options.seconds)
+            flat_out(crowds, hub, pid, options.seconds)
 
 
 def climb(crowds, hub, rates, seconds, legs):
