@@ -16,7 +16,7 @@ The full path notes what a reply rests on as it goes, and the reply is kept in i
 - **A hit goes out as any reply does.** It is admitted, counted as a visit and as load, remembered for
   resends, and given the road's present time.
 - **The simulator consults for every hit too,** and stops if the reply or its pooled answers differ.
-  None differed in the quick tests of deposits or in schedules 20000 to 20007. No more were played.
+  That holds in every story and schedule, for single questions and for legs. `test_ready_replies.py` spoils one to show it.
 
 ## Figures
 
