@@ -18,7 +18,7 @@ PROBE = Path(__file__).with_name("probe.py")
 PARTS = ["ask", "observe", "hub"]
 HUB = """--seconds 2 --lease-ms 1000 --crowds 14 --flat-out
     --rates 5000 10000 15000 20000 30000 40000 50000 60000 80000
-    --legs 100000 150000 200000 250000 300000 350000 450000"""
+    --legs 50000 75000 100000 150000 200000 250000 300000 350000 450000"""
 
 
 def run(release, *arguments):
