@@ -435,7 +435,7 @@ class Device:
             warnings=warnings + routed.warnings + self._store.warnings,
             map_ragged=self.config.map_ragged,
             edition=self.editions.held.signed.edition.number,
-            network_map=self.city.digest,
+            network_map=self.editions.ids.city.digest,  # changes with its file and its warnings
             network_map_file=path_text(self.editions.map_file),
             calendar_digest=self.desk.calendar.digest,
             differs_from=self.editions.rivals(),
