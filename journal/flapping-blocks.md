@@ -14,6 +14,9 @@ Hubs took each other to be in contact, or could have been, and yet records did n
 
 Each has a story in `tests/deposits/test_blocks.py` that fails without it. The schedules were played only with the first three rows together.
 
+**What failed:** sending what is owed whenever a doubted link is heard. With 0.6 s of delay on every box, links are doubted all the time, and the busiest box
+sent 156 packets a second against 119. Now the link must have had no heartbeat for 2 s, which gives 114.
+
 ## Other ways to mend the label
 
 They were argued, and not built.

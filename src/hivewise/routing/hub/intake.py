@@ -273,6 +273,8 @@ class Intake:
         short the contact. So what the keepers there lack goes ahead of it, by the same link.
         """
         now, mesh, owed = self._agenda.now, self._mesh, dict[int, Outbox]()
+        if now < link.answered_at + 2 * EPOCH_S:
+            return  # it was only slow
         if self._hearing.has_most(now) or now < self._flushed_at + HEARTBEAT_S or mesh.is_strained:
             return
         for one in self.pending.values():
