@@ -92,12 +92,13 @@ class Client(AskingClient[CallLine]):
         deadline_ms: int | None = None,
         hop_limit: int = HOP_LIMIT,
         also_at: Sequence[str | dt.datetime] = (),
+        totals_only: bool = False,
     ) -> Trip:
         """A route that departs at `time`, and in its `also` at each of `also_at`.
 
         In place of `segments`, give a routing engine's `line`: an encoded polyline, or GeoJSON.
         In place of `time`, give `arrive_by`, and the result's `leave_at` is on time 9 days in 10.
-        If the node is silent, raises `Unavailable` in time.
+        With `totals_only` it lists no legs. If the node is silent, raises `Unavailable` in time.
         """
         if isinstance(also_at, str):
             raise BadRequest(f"also_at must be a list of times, such as [{also_at!r}]")
@@ -113,6 +114,7 @@ class Client(AskingClient[CallLine]):
             deadline_ms=deadline_ms,
             hop_limit=hop_limit,
             also_at=list(map(str, also_at)),
+            totals_only=totals_only,
             mode=mode_named(mode),
         )
         check_question(weather, route.allowed_ms, hop_limit)
