@@ -59,5 +59,7 @@ allocation and look-ups: each becomes a routing reply, an outcome and an app's r
 
 `python -m bench.schedules 0 400 --routes --most-boxes 40` played 341, and none failed. With `--sleep --most-boxes 15`, 2 of the 117 from
 seed 1000 failed. 1004 (`poor_stable_period`) fails without routes too. 1035 has three late receipts of a box's own answers, and was not traced.
+With `--deposit-s 0`, 1 of the 77 from seed 2000 failed: 2034, with two `unexplained_ask`s. The one traced was a single question, which came
+2 ms after its keeper had asked that expert unprompted. The checker cannot tell that from a fault.
 
 Ordinary schedules hold routes too, of up to three legs, where one device asks twice in an instant.
