@@ -15,6 +15,8 @@ phones that each ask once would. It prints the right answers in each second.
 `--flat-out` sends a sealed question for each reply. It then does the same to the C roofline, Valkey
 and NATS on that core.
 
+`--legs RATE...` asks so many legs a second, in routes of 80. A row then counts legs, not routes.
+
 `--beside CHECKOUT...` then runs earlier releases, each built in its own .venv, at the same rates.
 Questions are uneven: the nth most popular context has 1/n of the first's share.
 """
@@ -68,6 +70,7 @@ ASKED = yardsticks.uneven(CONTEXTS)
 CAPACITY = 1_000_000
 DEADLINE_S = 0.4
 HOP_LIMIT = 6
+ROUTE_LEGS = 80
 GOAL = 0.99
 WARM_UP, WARM_UP_ROUNDS = (5_000, 10.0), 2
 RATES = (10_000, 15_000, 20_000, 25_000, 30_000, 35_000, 40_000)
@@ -191,25 +194,33 @@ class Crowd(Hooks):
     def verdict(self, context, reply):
         return reply.reason or ("right" if self.is_right(context, reply.answer) else "wrong")
 
-    async def offer(self, rate, seconds):
+    async def offer(self, rate, seconds, legs):
         """Poisson arrivals. Returns the number due, the right ones' waits, packets and CPU."""
         self.packets, self.waits_s, self.ended = 0, [], 0
         rng, due, asked = self.rng, clock(), 0
         end, cpu_s = due + seconds, time.process_time()
-        while (due := due + rng.expovariate(rate)) < end:
+        while (due := due + rng.expovariate(rate / legs)) < end:
             while due > clock():
                 await asyncio.sleep(0.001)
             if not asked % 16:
                 await asyncio.sleep(0)  # even when late, let the replies in
-            driver, context = rng.choice(self.askers), rng.choice(ASKED)
-            with driver:
-                done = partial(self.judge, context, due)
-                driver.router.ask(rng.getrandbits(63), context, DEADLINE_S, HOP_LIMIT, done)
-            asked += 1
+            with (driver := rng.choice(self.askers)):
+                self.ask(driver.router, rng.choices(ASKED, k=legs), due)
+            asked += legs
         await asyncio.sleep(DEADLINE_S + 0.05)
         while self.ended < asked:
             await asyncio.sleep(0.05)
         return asked, self.waits_s, self.packets, time.process_time() - cpu_s
+
+    def ask(self, router, contexts, due):
+        def ended(place, outcome):
+            self.judge(contexts[place], due, outcome)
+
+        query = self.rng.getrandbits(62)
+        if len(contexts) == 1:
+            router.ask(query, contexts[0], DEADLINE_S, HOP_LIMIT, partial(ended, 0))
+        else:
+            router.ask_many(query, [(c, None, 0) for c in contexts], DEADLINE_S, HOP_LIMIT, ended)
 
     def judge(self, context, due, outcome):
         self.ended += 1
@@ -299,10 +310,10 @@ def read_hub(folder, pid):
     return Counter(status.counters | status.gauges, cpu_s=ran_ns / 1e9, queued_s=queued_ns / 1e9)
 
 
-def measure(crowds, hub, rate, seconds):
+def measure(crowds, hub, rate, seconds, legs=1):
     """Prints one rate's row. Returns the share that was right, and the hub's cost of a query."""
     before = hub()
-    parts = call_crowds(crowds, Crowd.offer, rate / len(crowds), seconds)
+    parts = call_crowds(crowds, Crowd.offer, rate / len(crowds), seconds, legs)
     asked, waits_s, packets, cpu_s = zip(*parts, strict=True)
     after, due = hub(), sum(asked)
     used, right_s = after - before, sorted(wait_s for part in waits_s for wait_s in part)
@@ -355,7 +366,7 @@ def run_earlier(checkout, options):
         "--lease-ms",
         options.lease_ms,
         "--rates",
-        *options.rates,
+        *(options.rates or RATES),
     ]
     command = [checkout.resolve() / ".venv/bin/python", "-c", _EARLIER_RELEASE, *map(str, flags)]
     places = " ".join(map(str, yardsticks.uneven(range(len(CONTEXTS)))))
@@ -364,7 +375,8 @@ def run_earlier(checkout, options):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rates", type=int, nargs="+", default=RATES)
+    parser.add_argument("--rates", type=int, nargs="+", default=[])
+    parser.add_argument("--legs", type=int, nargs="+", default=[], metavar="RATE")
     parser.add_argument("--seconds", type=float, default=5.0, help="at each rate")
     parser.add_argument("--lease-ms", type=int, default=0, help="1000 is a node's default")
     parser.add_argument("--deposit-s", type=int, default=int(LONGEST_LEASE_S))
@@ -373,6 +385,8 @@ def main():
     parser.add_argument("--flat-out", action="store_true")
     parser.add_argument("--beside", type=Path, nargs="+", default=[], metavar="CHECKOUT")
     options = parser.parse_args()
+    if not (options.rates or options.legs or options.surge or options.flat_out):
+        options.rates = RATES
     *others, core = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, others)
     run_hub(options, core)
@@ -406,22 +420,27 @@ def run_hub(options, core):
         print("    q/s    right  p50 ms  p99 ms p99.9 ms  packets  hub us  busy  queued  phones")
         for _ in range(WARM_UP_ROUNDS):
             measure(crowds, hub, *WARM_UP)
+        if options.rates:
+            climb(crowds, hub, options.rates, options.seconds, 1)
+        if options.legs:
+            climb(crowds, hub, options.legs, options.seconds, ROUTE_LEGS)
         for rate in options.surge:
             surge(crowds, hub, rate, options.seconds)
         if options.flat_out:
             flat_out(crowds, hub, pid, options.seconds)
-        if options.surge or options.flat_out:
-            return
-        result = f"no rate had {GOAL:.0%} right"
-        for rate in options.rates:
-            share, cost_us = measure(crowds, hub, rate, options.seconds)
-            if share < GOAL:
-                break
-            result = (
-                f"one hub on one core: {rate:,} questions a second, {share:.2%} right within"
-                f" {DEADLINE_S * 1000:.0f} ms, {cost_us:.1f} us of its processor each"
-            )
-        print(result)
+
+
+def climb(crowds, hub, rates, seconds, legs):
+    result, unit = f"no rate had {GOAL:.0%} right", "questions" if legs == 1 else "legs"
+    for rate in rates:
+        share, cost_us = measure(crowds, hub, rate, seconds, legs)
+        if share < GOAL:
+            break
+        result = (
+            f"one hub on one core: {rate:,} {unit} a second, {share:.2%} right within"
+            f" {DEADLINE_S * 1000:.0f} ms, {cost_us:.1f} us of its processor each"
+        )
+    print(result, flush=True)
 
 
 if __name__ == "__main__":
