@@ -21,6 +21,8 @@ from hivewise.routing.rule import Hearing
 _PULL_S: Final = 4.0
 """No label waits for a whole keeper's pulls. They only spread changes that have no receipt."""
 _UNSURE_PULL_S: Final = 1.0
+_LAGGING_S: Final = 0.08
+"""A keeper so far behind turns new callers away, and would drop most pages that it asked for."""
 _PAGE: Final = 400
 _PAGE_ITEMS: Final = 10_000
 """Its records may all be fetched in one message, and a link refuses one of over 8 MB."""
@@ -68,6 +70,8 @@ class Merging:
         gap_s = _UNSURE_PULL_S if hopeful or not tables.clock.known else _PULL_S
         if (succession := self._hearing.lists.told()) != self._succession:
             self._succession, gap_s = succession, 0.0  # other hubs' receipts may wait for that
+        elif self._agenda.lag_s > _LAGGING_S:
+            gap_s = 2 * _PULL_S
         guests = [seat for seat, fellow in self._fellows.items() if now < fellow.guest_until]
         for seat in {*tables.fellows, *guests}:
             fellow = self._fellow(seat)
