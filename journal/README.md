@@ -145,3 +145,4 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [second-city](second-city.md) | 32,768 seats, and 10,000 boxes with sleeping phones | |
 | [second-reading](second-reading.md) | Whether changed tests and checkers are as strict as before | |
 | [interface-speed](interface-speed.md) | Every interface beside 0.5.0 | |
+| [fair-rivals](fair-rivals.md) | Rivals with deposits, and this release beside 0.6.0 | |
