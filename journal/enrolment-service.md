@@ -44,3 +44,13 @@ The guess that lost links would cause refusals was wrong at this size. The rekey
 
 Three copies enrol no faster than one, at 808 to 1,263 a second. Each takes in all the others' rows, and one process makes all the calls.
 Which of those is the limit was not measured.
+
+`bench.enrolment.spread`, compiled, on 32 cores. Times are from the service's folder to 99% of the boxes. No new map was timed.
+
+| Boxes | Rounds | A revocation | A holiday |
+| ---: | ---: | --- | --- |
+| 32 | 5 | 0.7 to 1.3 s | 0.5 to 1.0 s |
+| 300 | 3 | 1.5 to 1.7 s | 1.1 to 1.5 s |
+| 1,000 | 3 | 2.0 to 3.0 s | 7.6 to 8.3 s |
+
+1,000 processes overload that machine, to a load of 209. A first try asked each box for its status, and failed when one took over 5 s to reply.
