@@ -1,6 +1,6 @@
 # 89. The documents disagreed with each other and with the product
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent list of the promises
 
@@ -11,11 +11,11 @@
 **Fix.** The pages now agree on `made_up_trips`, `age_ms`, the label of a rider's own answer, a segment that
 is off the map, a phone's `revoked.pem`, who can resolve aliases, restarts by hand, the order of an upgrade,
 Python's versions, how long labels last, and what the checker judges. Where the product falls short of a
-promise, the README has a known issue, and the promise stands.
+promise, docs/limits.md has an open bug, and the promise stands.
 
 **Cost.** None.
 
-**What failed.** The figures for speed, faults and scale are still those of 0.5.0, and say so. The whole city
-needs 125 machines.
+**What failed.** The figures for speed, faults and scale stayed those of 0.5.0 throughout 0.6.0. For 0.7.0 each was measured again
+or dropped, and the pages say what was not measured.
 
-**Test.** `tests/test_docs.py::test_the_figures_are_of_this_release` is expected to fail.
+**Test.** `tests/test_docs.py::test_the_figures_are_of_this_release`.

@@ -106,7 +106,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [86](86-box-never-heard-of.md) | A phone cannot find a box that was added or moved while it was cut off | limit |
 | [87](87-late-in-a-stall.md) | A process that gets no processor time replies late | limit |
 | [88](88-what-a-reader-works-out.md) | A reader can name homes, join aliases, and time a trip from two answers | limit |
-| [89](89-documents-disagree.md) | The documents disagreed with each other and with the product | partly fixed |
+| [89](89-documents-disagree.md) | The documents disagreed with each other and with the product | fixed |
 | [90](90-backend-signs-with-old-key.md) | A running backend went on signing with the old key after the authority was replaced | fixed |
 | [91](91-restore-undoes-lapsed-revocation.md) | A restore undid a revocation whose certificate had since expired | fixed |
 | [92](92-revoked-relay-unknown-to-phones.md) | After `ca recover`, phones were not told that a promoted relay was revoked | fixed |
