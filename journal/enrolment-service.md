@@ -37,8 +37,12 @@ half-way to that end. A copied register kept its id, so readers skipped rows. A 
 | Run | Replies | Refused | Sessions ended or refused as expired |
 | --- | ---: | ---: | ---: |
 | Outages of 60 s, for 20 minutes, twice | 600,235 and 600,234 | 0 | 0 |
-| The same, without the half-way rekey | 600,235 | 0 | 20 |
+| A third time, beside the whole test suite | 600,235 | 299 | 0 |
+| As the first, without the half-way rekey | 600,235 | 0 | 20 |
 | Outages of 150 s, for 11 minutes | 330,429 | 49,216 | 2,137 |
+
+Those 299 were `unavailable`, `busy` or `timeout`, and one more reply was labelled. All but one came between seconds 870 and 890, while the
+service was up. None was `not_admitted`, and no dial failed. The likely cause is the shared machine, but its load then was not recorded.
 
 The guess that lost links would cause refusals was wrong at this size. The rekey stays, at a third more handshakes, since it keeps the links.
 
