@@ -1,32 +1,33 @@
 # What is left, now that the router for deposits is the only one
 
-## `.ci/run` fails
+## CI's schedules pass, and some others do not
 
-On `cc33b2c6`, 33 of its 1,600 schedules failed. `python -m bench.schedules SEED` plays one.
+| Commit | Of CI's 1,600, failed | What was mended next |
+| --- | ---: | --- |
+| `cc33b2c6` | 33 | A strained box put off each renewal by 55 to 99 s, though the shortest receipt runs short after 75 s. |
+| `560c4e33` | 8 | [Flapping blocks](flapping-blocks.md), two late starts, and the date of a receipt after a clock's step |
+| `a9f94b03` | 2 | A phone ignored a receipt from a spare (20354). Overloaded seeds kept new phones waiting (21469). |
+| `86866ba5` | 0 | |
 
-Most had one cause. A strained box put off each renewal by 55 to 99 s, whatever that record's lease, though the shortest receipt
-runs short after 75 s. It also put off records that still lacked a receipt. Since `6ada5156` a renewal waits only as much longer as its
-own lease is. With that change alone, 7 schedules fail, and `bench.triggers` still passes. Any change of the router may swap these seeds for others.
+Those seeds guided the mends, so they overstate how sound the router is. Any change in what it sends reshuffles them, and may expose a few more.
+These are of up to 15 boxes, played once on `86866ba5`. None of the failures was traced. `python -m bench.schedules SEED` plays one, given the same option.
 
-| Seed | Breach | Cause | A mend to try |
-| --- | --- | --- | --- |
-| 20009, 20049 | Late receipts | Blocks flap among over 100 boxes. Heartbeats get round them, but `Store` keeps taking blocked links, which are doubted only after seconds, and backs off. | Repeat it through the neighbour that last brought word of the keeper, and let the reply retrace that way. |
-| 21422 | Late receipts | A moment of contact with an absent keeper begins the wait for it again. | Pass over a keeper as soon as it is absent. Doing so only once the record is overdue was tried: `--skip 0 1 2 3 7 8 9 10` still fails. |
-| 20862 | Late receipts | A phone leaves a sound entry for its advised, lossy one, and ignores the receipts that the first then sends. | Keep an entry until its receipts have come. |
-| 20518 | Late receipts | The receipt was in time. The phone's clock stepped 2 s, so `receipts.csv` dates the deposit before the change that it covers. | Record the time at which that record was sent, not its age. |
-| 21131 | An unpublished confidence | A wiped box relays a `Fetched` with its own old record, which the recorder takes for its own claim. | Tell a relayed letter from the box's own. |
-| 21469 | A late start | Not traced. Wiped phones join while over half of the boxes are wiped and starved. | |
+| Seeds | Option | Failed | Which |
+| --- | --- | ---: | --- |
+| 70000 to 70399 | | 2 of 311 | 70187: a late start. 70315: 94% good after the faults, against 97%. |
+| 20000 to 21599 | `--deposit-s 0` | 2 of 1,226 | 21422: late receipts. 20747: one unexplained ask. |
+| 80000 to 80249 | `--sleep` | 2 of 194 | 80117: 18 superseded answers, and late receipts. 80151: a stable period 87.6% good. |
 
-- `test_a_slow_keeper_is_waited_for_as_long_as_it_has_lately_taken[1-live]` counts 9 stores and 10 replies.
+Of those found earlier, these still fail: `1004 --sleep`, `1035 --sleep --routes`, `41126 --sleep`, `60176 --deposit-s 0`.
 
 ## Not yet met
 
 | What | State |
 | --- | --- |
-| Schedules with `--deposit-s 0` and `--sleep` | Only some hundreds were played, and CI has none. 60176 (live) and 41126 (sleep) fail. |
-| `stadium` on 1,000 processes | 97.1 to 99.97% at `cc7a1dc7`, against 99.5 to 99.95%. The loss is in the first 3 s, as resting phones resume. The mend was only simulated. |
+| 3,000 fresh schedules, and CI's with `--deposit-s 0` | Only those above were played. |
+| `stadium` on 1,000 processes | 98.0 to 99.998% at `560c4e33`, against 99.6 to 99.8% in the two undisturbed runs of 0.6.0. The loss is in the first 3 s, as resting phones resume. |
 | `weak-hubs` | One real run had two missing labels, with a likely cause mended since. On one simulated seed of five, phones keep asking a full volunteer. |
-| `no-fog`, with 1,000 phones | 99.67% against 99.77% |
+| `no-fog`, on 1,000 processes | 46.9% at `560c4e33`, against 99.87%. As hubs turn steady, each view makes a phone check in with all its other homes. `4fccfab7` cuts those check-ins from 3,586 to 1,071 among 150 phones. It is not merged, since it reshuffles the schedules. |
 | Losing 30% of busy boxes | 97.0% in the worst 5 s. Entries that took the dead boxes' phones say `busy`. |
 | The end of a surge | Back in 32 s, since questions to dismissed volunteers time out |
 | A road that takes 1.5 times as long | [Three newer riders](news.md) dispute it in only 55% of cases. |
@@ -34,10 +35,12 @@ own lease is. With that change alone, 7 schedules fail, and `bench.triggers` sti
 
 ## Known and not mended
 
-- After a cut, a hub's stream waits out its back-off, and can miss a short contact.
+- After a cut, a hub's stream waits out its back-off, and can miss a short contact, unless it lacks two thirds and owes records.
+- A moment of contact with an absent keeper begins the wait for it again. Passing it over once the record is overdue was tried, and was not enough.
+- A phone may leave a sound entry for its advised, lossy one before its receipts have come.
+- Resends of a first deposit [do not back off](two-boxes-backlog.md) where boxes lack processor time.
 - Two deposits of 4 MB toward a paused keeper end the hubs' link, since a batch is bounded by items and not by bytes.
-- A longer or rounded export of a ride counts as another ride. Three copies are enough to publish it.
-- `Route` is neither sent nor taken, the list has 8,192 seats, and nothing reads `Host.memory_age_s`.
+- Nothing reads `Host.memory_age_s`.
 - docs/learning.md has the first router's figures. The ablations below have yet to replace them.
 
 ## Ablations
