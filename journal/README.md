@@ -146,3 +146,4 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [second-reading](second-reading.md) | Whether changed tests and checkers are as strict as before | |
 | [interface-speed](interface-speed.md) | Every interface beside 0.5.0 | |
 | [fair-rivals](fair-rivals.md) | Rivals with deposits, and this release beside 0.6.0 | |
+| [release-audit](release-audit.md) | The audit of 0.7.0, with 20 and 132 boxes | |

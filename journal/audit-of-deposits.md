@@ -82,7 +82,7 @@ These held in the small scripts:
 
 ## What failed, and what was not tried
 
-**No run with over 128 boxes was completed.** Twice the network did not form. The second time the drill's switch was measured: it got a third of a core, and dropped
+**No run with over 128 boxes was completed.** [A later audit](release-audit.md) has some. Twice the network did not form. The second time the drill's switch was measured: it got a third of a core, and dropped
 130,000 packets among about 75 boxes. With no switch (`--links none`) 127 boxes joined, and the next ones met ports that the first try's strays still held.
 The drill no longer leaves those, but there was no processor time for another run.
 

@@ -1,6 +1,6 @@
 # Are the tests and checkers as strict as at `cc7a1dc7`?
 
-[The last reading](retold-stories.md) ended there. The router, its stories and the recorder went on changing together.
+[The last reading](retold-stories.md) ended there, and this one ends at `746fa6b5`. The router, its stories and the recorder went on changing together.
 
 ## Method
 
@@ -42,5 +42,6 @@ the schedules and the triggers. Where an assertion had become looser, the story 
 - `0fef1ccb` and `b12a3698` only add assertions and stories. The tests of large trips and of schedules in routes lost none.
 - The recorder matches a receipt to its record by number, where it took the router's word for the time (`6cbce4b2`).
 - The excuse for a new list ends once two thirds of the oldest and the newest list have met, which is no later than before.
-- Stories that are now marked `long` still run in CI.
+- Stories that are now marked `long` still run in CI. Some new tests skip without their program, such as Chromium or promtool.
+- The rival broker lost its tests of live asks along with that code, and has tests of deposits instead.
 - The old operator's guide keeps its test. Its check of metrics' names moved to the alert rules.
