@@ -20,6 +20,7 @@ import msgspec
 from hivewise.lab.run.options import ClusterError
 from hivewise.lab.run.packed.switch import TO_THE_PROCESS
 from hivewise.lab.run.plan import Plan
+from hivewise.routing.params import GRACE_S, TRUST_S
 
 REPORT_S: Final = 0.25
 SILENT_S: Final = 60.0
@@ -136,6 +137,9 @@ class Director:
             hubs = sum(report.hubs for report in reports)
             prepared = stage == Stage.QUIETING or all(r.stage == stage for r in everyone)
             return prepared and waited_s > min(least_s + _IDLE_S_A_HUB * hubs, most_s)
+        labelling = stage == Stage.SETTLING and any("label" in r.hubs_lack for r in reports)
+        if labelling and waited_s < TRUST_S + 2 * GRACE_S:
+            return False  # or a stall while phones joined would count against the world
         left = sum(report.to_finish for report in reports)
         if not left or waited_s > self._settle_s:
             return True

@@ -97,6 +97,7 @@ class Worker:
         """What each hub lacked when it was last looked at."""
         self._heard_at: float | None = None
         self._reported = clock(), time.process_time()
+        self._initialised = False
         self._memory = {"empty": _own_bytes()}
         self._messages: dict[str, dict[str, int]] = {}
 
@@ -122,6 +123,8 @@ class Worker:
         phones = [device for device in present if device.number not in hubs]
         over_s = job.packing.phones_over_s
         self._go_through(Stage.STARTING_PHONES, phones, devices.start, self._has_joined, over_s)
+        for hub in self._hubs:
+            self._look_at(hub)  # the director waits for any that the crowd has left labelling
         self._go_through(Stage.SETTLING, present, is_done=self._has_settled)
         unsettled = len(self._to_finish)
         if not early:
@@ -155,6 +158,7 @@ class Worker:
             self._journal.add(Formed(last_s, unformed, rates, cpu_s / took_s))
 
     def _init(self) -> None:
+        self._initialised = True
         if founder := self._switch.stations.get(self._devices.seeds[0]):
             self._switch.call(founder, lambda router: router.init())
 
@@ -162,7 +166,7 @@ class Worker:
         """Returns what it lacks."""
         status, away = self._devices.status(hub), self._job.part.cast.hubs_away
         lack = hub_lacks(status.settled, status.gauges, away) if status else "are down"
-        unsteady = status and self._stage > Stage.IDLING and not status.gauges.get("steady", 1)
+        unsteady = status and self._initialised and not status.gauges.get("steady", 1)
         self._lack[hub.number] = "label" if unsteady else lack
         return lack
 
