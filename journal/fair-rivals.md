@@ -38,7 +38,7 @@ over a ramp.
 | | | `kademlia-k6` | 99.56% | 55 / 240 | 1.3 | Timeouts |
 
 **The aims were twice the best rival's rate and a quarter of Kademlia's misses. Both are missed by far.** We had expected deposits to put Hivewise ahead.
-They help any design, and help most the one that does least for each question. Past its limit Hivewise still serves over half, where two rivals serve nothing.
+They help any design. Past its limit Hivewise still serves over half, where two rivals serve nothing.
 
 ## Beside 0.6.0
 
@@ -56,3 +56,36 @@ They help any design, and help most the one that does least for each question. P
 **`two-fog`.** 12,800 first deposits had to cross the one link between the boxes, whose window was 3 chunks. Receipts came at 300 a second, and at 55
 once phones began to send everything again each 9 s. So play began with 643 devices unsettled. With the window forced to 15, no promise broke.
 `27ede0f3` is the mend.
+
+## On the final code
+
+`746fa6b5`, seed 8301, taking turns with 0.6.0. The host took up to one core during the first three worlds and the rivals' runs.
+
+| World | 0.6.0 | `746fa6b5` | Cores of each | And |
+| --- | ---: | ---: | ---: | --- |
+| `rush-hour`, 20 s | 98.45% | 93.66% | 19.7, 22.8 | Its first four seconds are 40, 61, 79 and 94% good. |
+| `stadium`, 20 s | 99.57% | 99.17% | 18.4, 20.7 | Its first two are 90 and 96%. |
+| `weak-hubs`, 20 s | 34.4% | 68.6% | 26.7, 27.4 | |
+| `storm`, 60 s at 4,000 | 99.86% | 99.56% | 12.7, 17.9 | **6,757 late receipts, not traced.** Trips come five times as fast as in the full scenario. |
+| `two-fog`, 15 s | 99.78% | 100% | 4.8, 3.2 | No promise broke. |
+| `no-fog`, 15 s | 99.84% | 45.8% | 6.0, 27.8 | **8,179 late receipts** |
+| `ramp` to 30,000, its worst 5 s | 99.92% | 99.61% | 17.6, 19.8 | |
+
+So with every phone awake and 20 boxes, this release takes more processor time than 0.6.0, though one hub alone is faster. A whole city was not profiled.
+
+`kademlia` was 99.79% good at 90,000. In `boxes-lost` at 10,000, Hivewise was 96.71% good and `kademlia-k6` 98.93%.
+
+## One hub
+
+`bench.hub --seconds 3 --lease-ms 1000` at `746fa6b5`. The machine was slower during the second run.
+
+| Run | Server | Held with 99% right | Flat out |
+| --- | --- | --- | --- |
+| 7 processes of phones | This release | 20,000, at 35 µs each | |
+| | 0.6.0 | 10,000, at 87 µs | |
+| | 0.5.0 | 15,000, at 57 µs. Its higher rows were not kept, so it may hold more. | |
+| 14 processes | This release | 15,000, at 60 µs; 70,000 legs, at 11 µs | 20,357 |
+| | C; Valkey; NATS | | 113,888; 57,783; 24,296 |
+
+That is 18% of the roofline, where the aim is 62%. Flat out on a busy machine, `perf` gave the kernel 39%, CPython 35%, compiled routing 12%, messages 7%
+and the cipher 3%. No function outside the kernel had over 6%, so there was no hot spot to mend, and nothing was changed.

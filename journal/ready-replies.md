@@ -40,10 +40,10 @@ and ready replies together. The commit before ready replies was not timed on thi
 
 ## What failed, and what is not known
 
-- `--flat-out` does not load the hub. It drew 5,000 answers a second with the hub 26 to 32% busy, and
-  3 to 5 of its 15,000 questions had no right answer. Neither cause is known. Ignore that row.
-- The share of hits in these runs was not read, and the path has not been profiled. The counter is
-  `ready_replies`.
+- `--flat-out` at first drew only 5,000 answers a second. It counted packets, but a hub packs several replies into one, so its window leaked away.
+  In one run all were lost, since a phone's check-in made its sealed questions look like replays. Both are mended.
+- A few of its questions had no right answer. They are not wrong answers: the hub's short buffer shrinks below the window, and the kernel drops them.
+  [A later run](fair-rivals.md#one-hub) lost 194, and `questions_shed` was 194. Of its replies, 99% were ready.
 
 ## Not yet tried
 
