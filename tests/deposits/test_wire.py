@@ -9,6 +9,7 @@ from msgspec import inspect, msgpack
 from hivewise.model.estimate import Estimate
 from hivewise.routing import messages as m
 from hivewise.routing.greetings import encode
+from hivewise.routing.hub.messages import PROTOCOL
 from hivewise.routing.interface import Answer
 from hivewise.routing.params import TRUST_S
 from hivewise.routing.peer import Peer
@@ -150,7 +151,7 @@ def test_both_halves_label_while_listed_hubs_speak_another_protocol():
     town = Town(6)
     town.run(10)
     for name in town.all_boxes[:3]:
-        town.network.start(town.devices[name], partial(Peer, protocol=2))
+        town.network.start(town.devices[name], partial(Peer, protocol=PROTOCOL + 1))
     town.run(8)
     assert town.says("f5")[1] == "catching_up"
     town.run(140)

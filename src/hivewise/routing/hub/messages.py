@@ -11,7 +11,7 @@ from hivewise.routing.greetings import Count, Milliseconds, Seat, Zone
 from hivewise.routing.interface import Answer, Timed
 from hivewise.routing.messages import Ask, Leased, Message, Question, Reading, Request
 
-PROTOCOL: Final = 1
+PROTOCOL: Final = 2
 MAX_POST_HOPS: Final = 16
 
 Seats: TypeAlias = Annotated[list[Seat], Meta(max_length=MAX_POST_HOPS)]
