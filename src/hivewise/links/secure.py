@@ -356,7 +356,8 @@ class SecureWire:
 
     def _end_revoked(self, serials: frozenset[int]) -> None:
         listed = Listed(serials)
-        for session in [s for s in self._sessions.values() if listed.shuts_out(s.identity)]:
+        named = [s for s in self._sessions.values() if listed.shuts_out(s.identity)]
+        for session in [s for s in named if self.revocations.against(s.identity)]:
             self.count("revoked", session.address, session.name)
             session.end(tell_peer=True)
         if listed.shuts_out(self.credentials.identity):

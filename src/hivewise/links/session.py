@@ -85,6 +85,14 @@ class SecureSession:
         return self._keys.id
 
     @property
+    def signer(self) -> bytes:
+        return self.identity.signer
+
+    @property
+    def generation(self) -> int:
+        return self.identity.generation
+
+    @property
     def sent(self) -> int:
         return self._keys.sent
 

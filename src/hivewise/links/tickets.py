@@ -29,6 +29,7 @@ MAX_SAVED: Final = 512
 """The newest. The file is written whole after each full handshake, so it must stay small."""
 SECRET_BYTES: Final = 16
 _KEY_ID_BYTES: Final = 4
+_AFTERS: Final = 1 << 34
 _HEAD_BYTES: Final = _KEY_ID_BYTES + 12
 
 
@@ -44,8 +45,12 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def peer(self) -> Identity:
-        name, serial, *rest = self.packed_peer
-        return Identity(name, int.from_bytes(serial), *rest)  # type: ignore[arg-type]
+        name, numbers, issuer, valid_from, expires_at, role, alias_key = self.packed_peer
+        serial, more = int.from_bytes(numbers[:20]), int.from_bytes(numbers[20:])
+        generation, after = divmod(more, _AFTERS)
+        return Identity(
+            name, serial, issuer, valid_from, expires_at, role, alias_key, after, generation
+        )
 
 
 class Grant(msgspec.Struct, array_like=True, gc=False):
@@ -58,7 +63,9 @@ class Grant(msgspec.Struct, array_like=True, gc=False):
 
 
 def _packed(peer: Identity) -> tuple[str, bytes, str, float, float, Role, bytes]:
-    return peer.name, peer.serial.to_bytes(20), *peer[2:]
+    """What 0.7.0 lacked follows the serial number, so that its tickets can still be read."""
+    more = (peer.generation * _AFTERS + peer.after).to_bytes(8).lstrip(b"\0")
+    return peer.name, peer.serial.to_bytes(20) + more, *peer[2:7]
 
 
 class _Key(NamedTuple):

@@ -3,7 +3,7 @@
 `secure.SecureWire` is the real one. The simulator has another, without the cryptography.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from enum import Enum
 from typing import Final, Protocol, TypeAlias
 
@@ -64,6 +64,14 @@ class Session(Protocol):
     early: Early
     receiver: Receiver | None
 
+    @property
+    def signer(self) -> bytes:
+        """Who signed its latest certificate: see `Revocations.disowns`."""
+
+    @property
+    def generation(self) -> int:
+        """It is higher in a certificate from a signer that has replaced an earlier one."""
+
     def send(self, payload: bytes, sheddable: bool = False) -> None:
         """A `sheddable` packet has only new questions. A full hub drops those first, unread."""
 
@@ -114,8 +122,15 @@ class Revocations(Protocol):
     def missing(self, their_digest: bytes, hub: bool) -> list[bytes]:
         """Signed items that a peer lacks, to be delivered in order. A phone needs only hubs'."""
 
-    def marks(self) -> Collection[int]:
-        """All that is revoked, `key_mark`s included. It may be long, so watch `digest` first."""
+    def marks(self) -> list[int]:
+        """All that is revoked, `key_mark`s included, the latest last. It may be long, so watch
+        `digest` first."""
+
+    def spares_boxes(self, mark: int) -> bool:
+        """Whether only the enrolment service has listed it."""
+
+    def disowns(self, signer: bytes) -> bool:
+        """Whether that service is revoked, or that authority no longer trusted."""
 
     def accept(self, item: bytes) -> bool:
         """Whether it is authentic and new. If so, the sessions that it revokes have ended."""

@@ -34,6 +34,8 @@ from hivewise.pki.warrants import Warrant
 
 LIST_ENTRIES: Final = 20
 """So that a revocation list fits one packet, and one more entry costs each node little."""
+FOR_GOOD: Final = 253_370_764_800.0
+"""The last date, in the year 9999, of the service's lists of keys that may never return."""
 
 _OF_HUBS: Final = x509.UniformResourceIdentifier("hivewise:hubs")
 _OF_PHONES: Final = x509.UniformResourceIdentifier("hivewise:phones")
@@ -68,6 +70,8 @@ class RevocationList(NamedTuple):
     summary: Summary
     warrant: Warrant | None = None
     """If it has one, the enrolment service signed it, and it holds only for phones."""
+    dated: float = 0.0
+    """When its latest entry was made."""
 
     @classmethod
     def parse(cls, der: bytes) -> Self:
@@ -86,7 +90,8 @@ class RevocationList(NamedTuple):
             serials = tuple(entry.serial_number for entry in listed)
             if (warrant := Warrant.of(listed)) and parts != [_OF_PHONES]:
                 raise ValueError("the enrolment service may retire only phones")
-            return cls(der, issuer, _OF_HUBS in parts, not parts, until, serials, summary, warrant)
+            of_hubs, dated = _OF_HUBS in parts, listed.last_update_utc.timestamp()
+            return cls(der, issuer, of_hubs, not parts, until, serials, summary, warrant, dated)
 
     def verify(self, authorities: Roots) -> None:
         root = authorities.get(self.issuer)

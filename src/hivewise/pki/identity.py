@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+import zlib
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from datetime import UTC, datetime
@@ -30,6 +31,9 @@ ROLE_FIELD: Final = x509.NameOID.ORGANIZATIONAL_UNIT_NAME
 """In a certificate's subject. Without it, the certificate is a phone's."""
 FIRST_FIELD: Final = x509.NameOID.GENERATION_QUALIFIER
 """Only in the subject of the first certificate that an authority signs for a name."""
+AFTER_FIELD: Final = x509.NameOID.DN_QUALIFIER
+"""Holds a certificate's `after` and `generation`, unless both are 0."""
+_AFTER: Final = re.compile(r"([0-9]{1,10})\.([0-9]{1,7})")
 _NAME: Final = re.compile(r"[^\s\x00-\x1f\ud800-\udfff]+")
 _TIMES: Final = 10**10
 _NAMES: Final = 10**30
@@ -73,6 +77,11 @@ class Identity(NamedTuple):
     expires_at: float
     role: Role = "phone"
     alias_key: bytes = b""
+    after: int = 0
+    """From the enrolment service: one more than the date of the last revocation of this name that
+    it knew of when it enrolled this key. Any later one shuts it out, whatever the clocks said."""
+    generation: int = 0
+    """It rises whenever the service or the authority is replaced."""
 
     @classmethod
     def of(cls, certificate: x509.Certificate) -> Self:
@@ -85,7 +94,16 @@ class Identity(NamedTuple):
             certificate.not_valid_after_utc.timestamp(),
             _role(subject),
             alias_key(public_bytes(check_public_key(certificate.public_key()))),
+            *_after(subject),
         )
+
+    @property
+    def signer(self) -> bytes:
+        """Whose fall takes this device's deposits with it. A hub outlasts a service, and a box,
+        which deposits nothing, an authority."""
+        if self.role == "fog":
+            return b""
+        return authority_id(self.issuer) + (self.service * (self.role == "phone")).to_bytes(6)
 
     @property
     def service(self) -> int:
@@ -100,7 +118,7 @@ class Identity(NamedTuple):
 
     @property
     def own_marks(self) -> tuple[int, int, int, int]:
-        dated = dated_mark(self.name, self.valid_from)
+        dated = dated_mark(self.name, self.after or self.valid_from)
         return self.serial, key_mark(self.alias_key), name_mark(self.name), dated
 
     def untimely(self, unix_s: float) -> Fault | None:
@@ -112,6 +130,26 @@ class Identity(NamedTuple):
 def _role(subject: x509.Name) -> Role:
     written = [field.value for field in subject.get_attributes_for_oid(ROLE_FIELD)]
     return next((role for role in ROLES if role in written), "phone")
+
+
+def _after(subject: x509.Name) -> tuple[int, int]:
+    for field in subject.get_attributes_for_oid(AFTER_FIELD):
+        if found := _AFTER.fullmatch(str(field.value)):
+            return int(found[1]), int(found[2])
+    return 0, 0
+
+
+def device_subject(name: str, role: Role, first: bool, after: int, generation: int) -> x509.Name:
+    fields = [*subject_of(name), x509.NameAttribute(ROLE_FIELD, role)]
+    if first:
+        fields.append(x509.NameAttribute(FIRST_FIELD, "first"))
+    if role != "fog" and (after or generation):
+        fields.append(x509.NameAttribute(AFTER_FIELD, f"{after}.{generation}"))
+    return x509.Name(fields)
+
+
+def authority_id(name: str) -> bytes:
+    return zlib.crc32(name.encode()).to_bytes(4)
 
 
 def public_bytes(key: ec.EllipticCurvePublicKey) -> bytes:
@@ -161,6 +199,10 @@ class Listed:
         for entry in entries:
             if _NAMES <= (name := entry // _TIMES) < 2 * _NAMES:
                 self._dated[name] = max(entry, self._dated.get(name, 0))
+
+    def revoked_until(self, name: str) -> int:
+        """The date of this name's last dated mark, or 0."""
+        return date_in(self._dated.get(dated_mark(name) // _TIMES, 0))
 
     def find(self, mark: int) -> int | None:
         if mark in self._entries:

@@ -4,11 +4,12 @@ The authority signs them in small lists. Lists of one authority, one audience an
 make up a *series*, which only ever grows at its end and is forgotten whole. So a count and a
 checksum for each series say what a node has (journal/revocation.md).
 
-No one clock can undo a revocation. A node forgets a series only when its own clock and the
-authority's both say that it is over, and admits nobody while its clock says that one is not.
+No one clock can undo a revocation. A node forgets a series only when its own clock and its
+signer's both say that it is over, and admits nobody while its clock says that one is not.
 
 The enrolment service's lists *retire* phones' keys. They form series of their own, and never count
-against a box or a relay.
+against a box or a relay. When a service is replaced its lists stop counting, but a box holds on to
+those that were for good, as *orphans*, until the next service has signed them as its own.
 """
 
 import zlib
@@ -16,13 +17,13 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import reduce
 from itertools import islice
-from operator import xor
+from operator import itemgetter, xor
 from struct import Struct
 from typing import Final
 
 import msgspec
 
-from hivewise.pki.bulletin import RevocationList
+from hivewise.pki.bulletin import FOR_GOOD, RevocationList
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import (
     BACKDATE_S,
@@ -31,8 +32,8 @@ from hivewise.pki.identity import (
     Fault,
     Identity,
     Listed,
+    authority_id,
     date_text,
-    key_mark,
 )
 from hivewise.pki.warrants import service_mark
 
@@ -48,7 +49,7 @@ _SERIES: Final = Struct("!III")
 class _Series:
     def __init__(self, first: RevocationList) -> None:
         self.issuer, self.of_hubs, self.until = first.issuer, first.of_hubs, first.until
-        self.service = _service(first)
+        self.service, self.for_good = _service(first), first.until == FOR_GOOD
         name = f"{self.issuer} {self.of_hubs} {self.until}"
         self.id = zlib.crc32(name.encode(), self.service & 0xFFFF_FFFF)
         self.lists: dict[int, bytes] = {}
@@ -92,13 +93,28 @@ class KnownRevocations:
         self._series: dict[tuple[str, bool, float, int], _Series] = {}
         self._closing: dict[str, RevocationList] = {}
         """For each authority whose whole file this node has seen, the list that ended it."""
+        self._service_clocks: dict[int, float] = {}
+        """The latest date in each service's lists."""
+        self._marks: dict[int, float] = {}
+        """With the date of the list that brought each."""
+        self._orphans: list[RevocationList] = []
         self._credentials = credentials
         with suppress(msgspec.DecodeError):
             for item in msgspec.msgpack.decode(saved, type=list[bytes]):
-                if signed := self._verified(item, closing_counts=True):
-                    self._take([signed])
+                self._load(item)
         self._take(credentials.lists)
         self.prune()
+        # In about the order in which other hubs heard of them, which saves keepers work.
+        self._marks = dict(sorted(self._marks.items(), key=itemgetter(1)))
+
+    def _load(self, item: bytes) -> None:
+        with suppress(CertificateError):
+            signed = RevocationList.parse(item)
+            if self._is_dropped(signed.issuer, _service(signed)):
+                self._orphan([signed])
+            else:
+                signed.verify(self._credentials.authorities)
+                self._take([signed])
 
     def __contains__(self, serial: object) -> bool:
         return any(serial in each.listed for each in self._series.values() if not each.service)
@@ -115,6 +131,27 @@ class KnownRevocations:
 
     def spares_boxes(self, mark: int) -> bool:
         return mark not in self
+
+    def disowns(self, signer: bytes) -> bool:
+        trusted = map(authority_id, self._credentials.authorities)
+        return signer[:4] not in trusted or int.from_bytes(signer[4:]) in self
+
+    @property
+    def retired_count(self) -> int:
+        return sum(len(series.lists) for series in self._series.values() if series.service)
+
+    def orphans(self, most: int) -> list[bytes]:
+        """Some of the lists that no service in force has signed as its own."""
+        lasting = [each.lists for each in self._series.values() if each.for_good]
+        found: list[RevocationList] = []
+        while self._orphans and len(found) < most:
+            signed = self._orphans.pop()
+            if all(any(mark in lists for lists in lasting) for mark in signed.serials):
+                self.on_unsaved()
+            else:
+                found.append(signed)
+        self._orphans[:0] = found  # so that one which the service turns down holds up no other
+        return [each.der for each in found]
 
     def __len__(self) -> int:
         return sum(len(series.lists) for series in self._series.values())
@@ -183,19 +220,22 @@ class KnownRevocations:
         retired = [der for s in self._series.values() if s.service for der in s.lists.values()]
         return [each.der for each in lists if not (each.of_hubs or each.closing)] + retired
 
-    def marks(self) -> set[int]:
-        marks = {mark for series in self._series.values() for mark in series.lists}
-        own = self._credentials.identity
-        if own.role != "phone" and self.spares_boxes(mark := key_mark(own.alias_key)):
-            marks.discard(mark)
-        return marks
+    def marks(self) -> list[int]:
+        return list(self._marks)
 
     def accept(self, item: bytes) -> bool:
-        signed = self._verified(item, closing_counts=False)
-        if signed is None:
+        """The signature is checked last, since most lists that arrive are known already."""
+        try:
+            signed = RevocationList.parse(item)
+            if not ((is_news := self._is_news(signed)) or self._saves_room(signed)):
+                return False
+            signed.verify(self._credentials.authorities)
+        except CertificateError:
             return False
         self._add(signed)
         self.on_unsaved()
+        if not is_news:
+            return False
         self.on_revoked(frozenset(signed.serials))
         self.on_change()
         return True
@@ -210,12 +250,14 @@ class KnownRevocations:
     def prune(self) -> None:
         """Forget series whose certificates have all expired, or whose signer is dropped."""
         for key, series in list(self._series.items()):
-            if (
-                self._is_over(series.issuer, series.until)
-                or series.issuer not in self._credentials.authorities
-                or (series.service and series.service in self)
-            ):
+            if is_dropped := self._is_dropped(series.issuer, series.service):
+                lasting = set(series.lists.values()) if series.for_good else ()
+                self._orphan(map(RevocationList.parse, lasting))
+            if is_dropped or self._is_over(series.issuer, series.service, series.until):
                 del self._series[key]
+                gone = set(series.lists).difference(*[s.lists for s in self._series.values()])
+                for mark in gone:
+                    del self._marks[mark]
                 self.on_unsaved()
         for issuer in self._closing.keys() - self._credentials.authorities.keys():
             del self._closing[issuer]
@@ -223,12 +265,22 @@ class KnownRevocations:
 
     def save(self) -> bytes:
         items = (item for series in self._series.values() for item in series.lists.values())
-        closing = (each.der for each in self._closing.values())
-        return msgspec.msgpack.encode(list(dict.fromkeys([*items, *closing])))
+        others = (each.der for each in [*self._closing.values(), *self._orphans])
+        return msgspec.msgpack.encode(list(dict.fromkeys([*items, *others])))
 
-    def _is_over(self, issuer: str, until: float) -> bool:
+    def _is_dropped(self, issuer: str, service: int) -> bool:
+        return issuer not in self._credentials.authorities or bool(service and service in self)
+
+    def _orphan(self, lists: Iterable[RevocationList]) -> None:
+        if self._credentials.identity.role == "fog":
+            self._orphans += [each for each in lists if each.warrant and each.until == FOR_GOOD]
+
+    def _is_over(self, issuer: str, service: int, until: float) -> bool:
         closing = self._closing.get(issuer)
-        return closing is not None and until <= min(closing.summary.dropped_until, self._clock())
+        theirs = self._service_clocks.get(service, 0.0)
+        if closing is not None:
+            theirs = max(theirs, closing.summary.dropped_until)
+        return until <= min(theirs, self._clock())
 
     def _is_early(self, closing: RevocationList) -> bool:
         """Whether its file leaves out certificates that are still in date by this clock."""
@@ -247,7 +299,11 @@ class KnownRevocations:
     def _add(self, signed: RevocationList) -> None:
         if (key := _key(signed)) not in self._series:
             self._series[key] = _Series(signed)
-        self._series[key].add(signed)
+        (series := self._series[key]).add(signed)
+        for mark in signed.serials:
+            self._marks.setdefault(mark, signed.dated)
+        if series.service and signed.dated > self._service_clocks.get(series.service, 0.0):
+            self._service_clocks[series.service] = signed.dated
 
     def _is_news(self, signed: RevocationList) -> bool:
         series = self._series.get(_key(signed))
@@ -255,16 +311,14 @@ class KnownRevocations:
         news = any(each not in known for each in signed.serials)
         if signed.warrant and _service(signed) in self:
             return False
-        return news and not self._is_over(signed.issuer, signed.until)
+        return news and not self._is_over(signed.issuer, _service(signed), signed.until)
 
-    def _verified(self, item: bytes, *, closing_counts: bool) -> RevocationList | None:
-        """The signature is checked last, since most lists that arrive are known already."""
-        with suppress(CertificateError):
-            signed = RevocationList.parse(item)
-            if self._is_news(signed) or (closing_counts and signed.closing):
-                signed.verify(self._credentials.authorities)
-                return signed
-        return None
+    def _saves_room(self, signed: RevocationList) -> bool:
+        """The service of 0.7.0 signed a list for each key. One that joins those replaces them."""
+        if not signed.warrant or (series := self._series.get(_key(signed))) is None:
+            return False
+        held = {series.lists.get(mark, b"") for mark in signed.serials}
+        return len(held) > 1 and all(0 < len(each) < len(signed.der) for each in held)
 
 
 def _key(signed: RevocationList) -> tuple[str, bool, float, int]:

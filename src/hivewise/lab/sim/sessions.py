@@ -45,6 +45,12 @@ class SimRevocations:
     def marks(self) -> list[int]:
         return [int(name, 16) for name in self._revoked if name.startswith(" ")]
 
+    def spares_boxes(self, mark: int) -> bool:
+        return False
+
+    def disowns(self, signer: bytes) -> bool:
+        return signer.decode(errors="replace") in self._revoked
+
     def digest(self) -> bytes:
         return self._checksum(True) + self._checksum(False) if self._revoked else b""
 
@@ -105,6 +111,7 @@ class SimSession:
         "role",
         "their_id",
     )
+    signer, generation = b"the service", 0
 
     def __init__(
         self, wire: Carrier, peer: Station, ids: tuple[int, int], address: Address, dialled: bool

@@ -163,10 +163,12 @@ def read_bulletin(source: Path, authority: Roots) -> Bulletin:
             f"it must have sound files named {HUBS_FILE} and {REVOCATIONS_FILE}"
         )
     lists = [RevocationList.parse(der) for der in msgspec.msgpack.decode(saved, type=list[bytes])]
-    own = [each for each in lists if each.issuer in authority]
+    # Were the authority to sign the service's lists as its own, they would count against boxes.
+    own = [each for each in lists if each.issuer in authority and not each.warrant]
     for each in own:
         each.verify(authority)
-    return Bulletin(own, hubs, sorted({each.issuer for each in lists}.difference(authority)))
+    others = {each.issuer for each in lists if not each.warrant}.difference(authority)
+    return Bulletin(own, hubs, sorted(others))
 
 
 async def claim_first_run(folder: Path, credentials: Credentials) -> bool:

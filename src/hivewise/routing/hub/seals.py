@@ -1,42 +1,201 @@
-"""Which records are of revoked keys. Finding out costs a hash for each revoked key and each zone.
+"""Which records are of devices that are shut out (journal/what-keepers-match.md).
 
-So a hub says with its records which revocations it has checked them against, and so does a disk.
-If this hub has had just those, only the keys that were revoked since are hashed.
+A record's seal stands for its device's key, and ends with who signed that device. Matching the key
+takes a step for each revoked key and each zone. So a hub says with its records which revocations it
+has checked them against, and so does a disk, and only the later ones are tried.
+
+A record that arrives is tried against the latest revocations at once. The rest of the work is
+*owed*, and is done a slice at a time.
 """
 
+from array import array
+from collections.abc import Callable
+from itertools import accumulate
+from typing import Final
+
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from msgspec.structs import replace
+
+from hivewise.model.aliases import ALIAS_MARK
+from hivewise.pki.identity import key_mark
+from hivewise.routing.hub.table import Held, Table
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Record
 from hivewise.routing.records import seal_of
 
+AT_ONCE: Final = 2048
+SLICE: Final = 100_000
+"""In steps, of which a slice takes about 5 ms."""
+_HASH: Final = 16
+_OFFER: Final = 40
+"""The steps that it takes to try a seal of 0.7.0's against one key, and to remove one offer."""
+_REST_S: Final = 0.005
+_CACHED_BYTES: Final = 8 << 20
+_BLOCK: Final = 16
+_TAG: Final = 8
+_SUMS: Final = 1 << 61
+
+
+def resealed(record: Record, mark: int, signer: bytes) -> Record:
+    """As keepers hold it. A device seals with a hash, which would be far slower to match."""
+    return replace(record, seal=_encrypted(_blocks([mark]), record.zone)[:_TAG] + b"/" + signer)
+
+
+def _blocks(marks: list[int]) -> bytes:
+    return b"".join([(mark % (1 << 8 * _BLOCK)).to_bytes(_BLOCK, "big") for mark in marks])
+
+
+def _encrypted(blocks: bytes, zone: int) -> bytes:
+    """A seal is half of a block, so it cannot be turned back into its mark."""
+    cipher = Cipher(algorithms.AES(zone.to_bytes(_BLOCK, "big")), modes.ECB())
+    return cipher.encryptor().update(blocks)
+
 
 class Seals:
     def __init__(self, host: Host) -> None:
-        self._revocations = host.wire.revocations
-        self._as_of, self.marks = self._revocations.digest(), set(self._revocations.marks())
-        self.checksum = self._sum()
-        self._in_order = list(self.marks)
-        self._counts = {0: 0, self.checksum: len(self._in_order)}
-        """For each checksum of this run, how many of those it covers."""
-        self._hashed: dict[int, tuple[int, int, set[bytes]]] = {}
-        """For each zone, the seals of a stretch of them."""
+        self._revocations, self._agenda = host.wire.revocations, host.agenda
+        self._own_mark = key_mark(host.settings.alias_key)
+        self._tables: dict[int, Table] = {}
+        self._remove: Callable[[Table, Held], None] = lambda table, held: None
+        self.marks: set[int] = set()
+        self._in_order: list[int] = []
+        self._blocks, self._sums = b"", array("Q", [0])
+        """The marks again, and the checksum of each number of them."""
+        self._counts: dict[int, int] = {}
+        self._signers: set[bytes] = set()
+        """Of the records that it has let in."""
+        self._cached: dict[tuple[int, int], bytes] = {}
+        self._cached_bytes = 0
+        self._owed: dict[int, int] = {}
+        """For a zone, the first mark that its records have yet to be tried against."""
+        self._is_resting = False
+        self._as_of = self._revocations.digest()
+        self._take_marks()
 
-    def _sum(self) -> int:
-        return sum(self.marks) % (1 << 61)
+    def watch(self, tables: dict[int, Table], remove: Callable[[Table, Held], None]) -> None:
+        self._tables, self._remove = tables, remove
+
+    @property
+    def checksum(self) -> int:
+        return self._sums[-1]
+
+    @property
+    def checked_by(self) -> int:
+        """The checksum of the revocations that all the tables have been checked against."""
+        return self._sums[min(self._owed.values())] if self._owed else self.checksum
 
     def follow(self) -> None:
+        """Each second."""
         if (digest := self._revocations.digest()) != self._as_of:
-            marks = set(self._revocations.marks())
-            self._in_order += marks - self.marks
-            self._as_of, self.marks = digest, marks
-            self.checksum = self._sum()
-            self._counts[self.checksum] = len(self._in_order)
+            self._as_of = digest
+            self._take_marks()
+        if gone := {signer for signer in self._signers if self._revocations.disowns(signer)}:
+            self._signers -= gone
+            self._owe(list(self._tables), len(self._in_order))
+        if not self._is_resting:
+            self._sweep()
 
     def is_revoked(self, record: Record, checked_by: int) -> bool:
-        marks, zone = self._in_order, record.zone
-        first = self._counts.get(checked_by, 0)
-        if first == len(marks):
+        """Of one that arrives. It may yet be removed from its table."""
+        if (signer := record.seal[_TAG + 1 :]) and signer not in self._signers:
+            if self._revocations.disowns(signer):
+                return True
+            self._signers.add(signer)
+        count, first = len(self._in_order), self._count(checked_by)
+        latest = max(first, count - (AT_ONCE if len(record.seal) > _TAG else AT_ONCE // _HASH))
+        if first < latest:
+            self._owe([record.zone], first)
+        return latest < count and self._binds(self._mark_of(record, latest), record)
+
+    def _take_marks(self) -> None:
+        marks, known = self._revocations.marks(), len(self._in_order)
+        if marks[:known] != self._in_order:  # some have been forgotten
+            still = self.marks.intersection(marks)
+            done = still.intersection(self._in_order[: self._count(self.checked_by)])
+            first = next((at for at, mark in enumerate(marks) if mark not in done), len(marks))
+            self.marks, self._in_order, self._owed = set(), [], {}
+            self._blocks, self._sums, new = b"", array("Q", [0]), marks
+            self._owe(list(self._tables), first)
+        elif new := marks[known:]:
+            self._owe(list(self._tables), known)
+        self.marks.update(new)
+        self._in_order += new
+        self._blocks += _blocks(new)
+        self._sums.extend([each % _SUMS for each in accumulate(new, initial=self._sums.pop())])
+        self._counts, self._cached, self._cached_bytes = {}, {}, 0
+
+    def _count(self, checksum: int) -> int:
+        """How many of this hub's marks that checksum is known to cover."""
+        if checksum == self.checksum:
+            return len(self._in_order)
+        if checksum not in self._counts:
+            at = self._sums.tobytes().rfind(array("Q", [checksum]).tobytes())
+            self._counts[checksum] = 0 if at % 8 else at // 8
+        return self._counts[checksum]
+
+    def _mark_of(self, record: Record, first: int) -> int | None:
+        is_hashed = len(record.seal) <= _TAG
+        key = record.zone, ~first if is_hashed else first
+        if (seals := self._cached.get(key)) is None:
+            if self._cached_bytes > _CACHED_BYTES:
+                self._cached, self._cached_bytes = {}, 0
+            seals = self._cached[key] = self._seals(record.zone, first, is_hashed)
+            self._cached_bytes += len(seals) + 200
+        at = seals.find(record.seal[:_TAG].ljust(_TAG))
+        return None if at % _BLOCK else self._in_order[first + at // _BLOCK]
+
+    def _seals(self, zone: int, first: int, hashed: bool) -> bytes:
+        """A block for each mark from that one on, which starts with its seal."""
+        if hashed:
+            return b"".join([seal_of(m, zone).ljust(_BLOCK) for m in self._in_order[first:]])
+        return _encrypted(self._blocks[first * _BLOCK :], zone)
+
+    def _binds(self, mark: int | None, record: Record) -> bool:
+        if mark is None:
             return False
-        start, end, seals = self._hashed.get(zone) or (first, first, set[bytes]())
-        seals.update([seal_of(mark, zone) for mark in marks[first:start] + marks[end:]])
-        self._hashed[zone] = min(first, start), len(marks), seals
-        return record.seal in seals
+        return record.node.startswith(ALIAS_MARK) or not self._revocations.spares_boxes(mark)
+
+    # What is owed
+
+    def _owe(self, zones: list[int], first: int) -> None:
+        for zone in zones:
+            self._owed[zone] = min(first, self._owed.get(zone, first))
+
+    def _sweep(self) -> None:
+        """The least work first, so that a new revocation does not wait behind a refill."""
+        steps = 0
+        for zone in sorted(self._owed, key=self._owed.__getitem__, reverse=True):
+            if steps >= SLICE:
+                break
+            first, table = self._owed.pop(zone), self._tables.get(zone)
+            if table is not None and table.held:
+                steps += self._clear(table, first)
+        self._is_resting = bool(self._owed)
+        if self._is_resting:
+            self._agenda.at(self._agenda.now + 2 * _REST_S * steps / SLICE, self._sweep)
+
+    def _clear(self, table: Table, first: int) -> int:
+        """Returns the steps that it took."""
+        helds, steps = list(table.held.values()), _HASH * len(table.held)
+        tags = {held.record.seal: _tag(held.record) for held in helds}
+        found: dict[int, int] = {}
+        for hashed in {len(seal) <= _TAG for seal in tags}:
+            seals = array("Q", self._seals(table.zone, first, hashed))[::2]
+            steps += len(seals) * (_HASH if hashed else 1)
+            if hits := set(tags.values()).intersection(seals):
+                found |= {s: self._in_order[at] for at, s in enumerate(seals, first) if s in hits}
+        # A box that is revoked will hear of no more erases.
+        own, revocations = self._own_mark, self._revocations
+        is_shut_out = own in self.marks and not revocations.spares_boxes(own)
+        signers = {seal[_TAG + 1 :] for seal in tags}
+        gone = {each for each in signers if is_shut_out or (each and revocations.disowns(each))}
+        for held in helds:
+            seal = held.record.seal
+            if seal[_TAG + 1 :] in gone or self._binds(found.get(tags[seal]), held.record):
+                steps += _OFFER * (1 + len(held.contexts))
+                self._remove(table, held)
+        return steps
+
+
+def _tag(record: Record) -> int:
+    return array("Q", record.seal[:_TAG].ljust(_TAG))[0]
