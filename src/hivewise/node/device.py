@@ -195,6 +195,7 @@ class Device:
         finally:
             self._suspensions -= 1
             await leaving
+            await self._join()  # it may have had no router to withdraw with
 
     def _check_saved(self) -> None:
         if error := self._store.unsaved:
@@ -385,9 +386,9 @@ class Device:
     def _go_by(self, ids: AppIds, calendar: Calendar) -> None:
         is_new = ids.city is not self.city
         self.desk.follow(ids, calendar)
-        if is_new and self.desk.router is not None:
+        if is_new and self.driver.router is not None:  # a suspended node may still be withdrawing
             with self.driver:
-                self.desk.router.set_city(ids.city)
+                self.driver.router.set_city(ids.city)
 
     @asynccontextmanager
     async def _outside(self) -> AsyncIterator[None]:
