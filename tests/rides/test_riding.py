@@ -152,10 +152,23 @@ async def test_a_ride_is_known_again_on_a_map_that_has_changed(city_map, box, id
     assert (await client.status()).observations == 8
 
 
-async def test_a_phone_keeps_nothing_of_a_ride_that_is_all_ends(town, city_map, box):
+async def test_a_phone_keeps_a_ride_that_is_all_ends_to_itself(town, city_map):
     _, phone = await town.start("phone", map=city_map, kind="phone")
-    assert (await phone.ride(drive(ZIGZAG[:5]))).stored == 0
-    assert (await box[1].ride(drive(ZIGZAG[:5]))).stored == 2
+    for fixes in past_mondays(ZIGZAG[:5]):
+        assert (await phone.ride(fixes, "car")).stored == 2
+    hidden = {row.segment for row in await phone.withheld() if row.why == "trip_end"}
+    assert hidden == set(ROUTE[1:3]) and not await phone.shared()
+    reply = await phone.ask(ROUTE[1], "08:20", "clear", hop_limit=0, deadline_ms=5000)
+    assert reply.seconds == pytest.approx(20, rel=0.2)
+
+
+async def test_a_ride_between_two_tracks_of_one_file_is_no_overlap(town, city_map):
+    _, phone = await town.start("phone", map=city_map, kind="phone")
+    first, between, last = past_mondays(ZIGZAG)
+    await phone.ride(between)
+    assert (await phone.ride(first + last)).stored == 16
+    with pytest.raises(Conflict, match="overlaps"):
+        await phone.ride(last[::2])
 
 
 async def test_no_fix_reaches_the_disk_or_the_log(town, city_map, caplog):

@@ -20,7 +20,7 @@ class Fix(msgspec.Struct, frozen=True, gc=False):
 class Trace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The fixes of one journey. `mode` defaults to the device's, or else to `car`.
 
-    `id` names the journey, and defaults to a digest of the fixes. Either way a retry is harmless.
+    `id` names the journey, and defaults to a keyed digest of the fixes. A retry is harmless.
     """
 
     fixes: list[Fix]

@@ -1,10 +1,14 @@
-"""Matches a ride on this device and stores its legs. The fixes last only as long as the call."""
+"""Matches a ride on this device and stores its legs. The fixes last only as long as the call.
+
+Each moment of a ride is stored once. If it comes again under another map, its stored legs stand,
+and only legs from the times that they leave open are added.
+"""
 
 import datetime as dt
-import struct
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable
 from functools import partial
-from hashlib import blake2b
-from itertools import starmap
+from itertools import accumulate
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
@@ -16,18 +20,15 @@ from hivewise.matching.rides import Timed, in_order, match_ride, off_the_map
 from hivewise.matching.roads import Roads
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Mode, Weather
-from hivewise.model.ends import driven
-from hivewise.model.holdback import FEWEST_LEGS
-from hivewise.model.journeys import find_journeys
 from hivewise.model.observation import Observation
 from hivewise.node.device import Device
+from hivewise.node.ride_names import Digests, digests_of
 from hivewise.node.runtime.atlas import drawn_map
-from hivewise.node.store.store import Store
-from hivewise.node.store.trip import name_of
+from hivewise.node.store.ride_legs import StoredLeg, leg_id
 from hivewise.node.threads import in_thread
 
-_FIX: Final = struct.Struct("<3d")
-_AT_ONCE: Final = 1024
+_REDRAWN_S: Final = 3.0
+"""By so much a redrawn junction may move the time at which a rider passed it."""
 
 
 class Recording(NamedTuple):
@@ -39,118 +40,186 @@ class Recording(NamedTuple):
     id: str | None
 
 
+class _Timeline:
+    """Stored legs, by when they were driven."""
+
+    def __init__(self, legs: Iterable[StoredLeg], zone: dt.tzinfo) -> None:
+        self._zone = zone
+        self.legs = sorted(legs, key=lambda leg: self.entered_s(leg.observation))
+        spans = [self.span(leg.observation) for leg in self.legs]
+        self._starts = [start for start, _ in spans]
+        self._ends = list(accumulate((end for _, end in spans), max))
+
+    def entered_s(self, leg: Observation | RideLeg) -> float:
+        return leg.time.replace(tzinfo=leg.time.tzinfo or self._zone).timestamp()
+
+    def span(self, leg: Observation | RideLeg) -> tuple[float, float]:
+        return (start := self.entered_s(leg)), start + (leg.seconds or 0)
+
+    def near(self, leg: Observation | RideLeg) -> list[StoredLeg]:
+        start, end = self.span(leg)
+        first = bisect_left(self._ends, start - _REDRAWN_S)
+        return self.legs[first : bisect_right(self._starts, end + _REDRAWN_S)]
+
+    def during(self, leg: Observation | RideLeg) -> list[StoredLeg]:
+        """Those on its road, or whose time holds its middle, or whose middle its time holds."""
+        start, end = self.span(leg)
+        return [
+            other
+            for other in self.near(leg)
+            for first, last in [self.span(other.observation)]
+            if abs(start + end - first - last) < max(end - start, last - first)
+            or other.segment == leg.segment
+        ]
+
+
 async def store_ride(device: Device, ride: Recording) -> Ride:
     ids, zone, spread = device.ids, device.zone, device.desk.workload.spread
-    city, mode = drawn_map(ids), ride.mode or device.config.mode or "car"
+    archive, store, usual = device.archive, device.archive.store, device.config.mode or "car"
     async with device.desk.workload.ride_turn:
-        journey = ride.id or await spread(_digest(in_order(ride.fixes)))
-        legs, timed, names = await spread(_matched(city, ride, mode, journey, zone))
-        if device.config.kind == "phone" and timed:  # a box may be sent a whole fleet's rides
-            await device.archive.call(partial(_refuse_overlap, device.archive.store, timed, zone))
-        if device.controls.hide_ends:
-            timed = await in_thread(_with_ends_to_hide, timed, city, zone)
-        if not timed:
-            return Ride(0, 0, journey, legs)
-        for last in {leg.source: place for place, leg in enumerate(timed)}.values():
-            timed[last] = replace(timed[last], ongoing=False)
-        receipt = await device.observe(timed, ids)
-    if receipt.conflict is None:
-        return Ride(receipt.stored, receipt.duplicates, journey, legs)
-    stored = await device.archive.call(partial(device.archive.store.named, names))
-    if not _is_same_ride(stored, ride, mode, ids.city, zone):
-        raise Conflict(
-            f"id {journey!r} names a different ride, or this one with another mode, weather or map;"
-            " nothing was stored. To replace it, erase that journey first"
-        )
-    return Ride(0, len(timed), journey, legs)
+        fixes = in_order(ride.fixes)
+        digests = await spread(digests_of(fixes, ride.has_zone, zone, store.rides_key))
+        names = [ride.id] if ride.id else digests.journeys
+        stored = await archive.change(partial(store.legs_of_ride, names, ids))
+        journey = stored[0].journey if stored else names[0]
+        ride = ride._replace(mode=ride.mode or (stored[0].observation.mode if stored else None))
+        legs, timed = await spread(_matched(drawn_map(ids), ride, usual, journey, zone))
+        known = _Timeline(stored, zone)
+        if stored and not await in_thread(_is_same_ride, known, timed, ride, digests, usual):
+            raise _names_another(journey)
+        new, again = await in_thread(_named, timed, known, journey, digests.keyed[0])
+        if device.config.kind == "phone" and new:  # a box may be sent a whole fleet's rides
+            period = new[0].wall_time, new[-1].wall_time
+            others = await archive.call(partial(store.legs_of_rides_around, *period))
+            await in_thread(_refuse_overlap, new, others, zone)
+        added = 0
+        if sent := _ended(sorted(new + again, key=known.entered_s)):
+            if (receipt := await device.observe(sent, ids)).conflict:
+                raise _names_another(journey)
+            added = receipt.stored
+    listed = await in_thread(_as_stored, legs, known) if stored else legs
+    return Ride(added, sum(leg.seconds is not None for leg in listed) - added, journey, listed)
 
 
-def _refuse_overlap(store: Store, legs: list[Observation], zone: dt.tzinfo) -> None:
-    """Nobody is on two rides at once, and three exports of one would be enough to publish it."""
-    first_s, last_s = _entered_s(legs[0], zone), _entered_s(legs[-1], zone) + legs[-1].seconds
-    for id, other in store.around(legs[0].wall_time, legs[-1].wall_time):
-        journey = other.journey
-        is_other_ride = journey and journey != legs[0].journey and id.startswith(_prefix(journey))
-        if is_other_ride and first_s < _entered_s(other, zone) + other.seconds / 2 < last_s:
-            raise Conflict(
-                f"this ride overlaps journey {journey!r} in time, so it may be another export of"
-                " it; nothing was stored. To replace that journey, erase it first"
-            )
-
-
-def _entered_s(leg: Observation, zone: dt.tzinfo) -> float:
-    return leg.time.replace(tzinfo=leg.time.tzinfo or zone).timestamp()
-
-
-def _prefix(journey: str) -> str:
-    """How the ids of a ride's legs begin."""
-    return blake2b(journey.encode(), digest_size=8).hexdigest()
+def _names_another(journey: str) -> Conflict:
+    return Conflict(
+        f"id {journey!r} names a different ride, or this one with another mode or weather;"
+        " nothing was stored. To replace it, erase that journey first"
+    )
 
 
 def _is_same_ride(
-    stored: list[Observation], ride: Recording, mode: Mode, city: CityMap, zone: dt.tzinfo
+    known: _Timeline, timed: list[Observation], ride: Recording, digests: Digests, usual: Mode
 ) -> bool:
-    """Whether those legs differ from this ride's only because an earlier map made them."""
-    if {(leg.mode or "car", leg.weather) for leg in stored} != {(mode, ride.weather)}:
+    stored = [leg.observation for leg in known.legs]
+    # Legs with no mode can be told one, but only all together.
+    are_all_sent = len(stored) == sum(_equal_of(leg, known) is not None for leg in timed)
+    modes = {o.mode or (ride.mode if are_all_sent else None) or usual for o in stored}
+    if modes != {ride.mode or usual} or {o.weather for o in stored} != {ride.weather}:
         return False
-    if ride.id is None:  # so its name is a digest of these very fixes
-        return True
-    first_s, last_s = min(ride.fixes)[0], max(ride.fixes)[0]
-    times_s = [_entered_s(leg, zone) for leg in stored]
-    is_within = first_s <= min(times_s) and max(times_s) <= last_s
-    return is_within and any(leg.segment not in city.segments for leg in stored)
+    if theirs := {leg.digest for leg in known.legs if leg.digest}:
+        return not theirs.isdisjoint(digests.keyed)
+    return ride.id is None or _fits(known, timed, ride)
 
 
-def _digest(fixes: list[Timed]) -> Steps[str]:
-    digest = blake2b(digest_size=8)
-    for first in range(0, len(fixes), _AT_ONCE):
-        digest.update(b"".join(starmap(_FIX.pack, fixes[first : first + _AT_ONCE])))
-        yield
-    return f"ride-{digest.hexdigest()}"
+def _fits(known: _Timeline, timed: list[Observation], ride: Recording) -> bool:
+    """Release 0.7.0 kept no digest of a ride that had an id, so its legs must show what it was."""
+    (first_s, _), (_, last_s) = (known.span(known.legs[n].observation) for n in (0, -1))
+    roads = {leg.segment for leg in known.legs}
+    agree = [
+        any(
+            other.segment == leg.segment
+            and abs(known.entered_s(other.observation) - known.entered_s(leg)) <= _REDRAWN_S
+            and abs(other.observation.seconds - leg.seconds) <= _REDRAWN_S
+            for other in known.near(leg)
+        )
+        for leg in timed
+        if leg.segment in roads
+    ]
+    is_within = min(ride.fixes)[0] - 1 <= first_s and last_s <= max(ride.fixes)[0] + 1
+    return is_within and 2 * sum(agree) >= len(agree)
+
+
+def _equal_of(leg: Observation, known: _Timeline) -> StoredLeg | None:
+    facts = leg.segment, known.span(leg)
+    return next(
+        (s for s in known.near(leg) if (s.segment, known.span(s.observation)) == facts), None
+    )
+
+
+def _named(
+    timed: list[Observation], known: _Timeline, journey: str, digest: str
+) -> tuple[list[Observation], list[Observation]]:
+    """The legs that are new, and those that are stored as they are, which may bring a mode."""
+    new, again = list[Observation](), list[Observation]()
+    first = max((leg.number + 1 for leg in known.legs), default=0)
+    for leg in timed:
+        if equal := _equal_of(leg, known):
+            again.append(replace(leg, id=equal.observation.id, source=equal.observation.source))
+        elif not known.during(leg):
+            new.append(replace(leg, id=leg_id(journey, digest, first + len(new))))
+    return new, again
+
+
+def _ended(legs: list[Observation]) -> list[Observation]:
+    last = set({leg.source: place for place, leg in enumerate(legs)}.values())
+    return [replace(leg, ongoing=place not in last) for place, leg in enumerate(legs)]
+
+
+def _as_stored(legs: list[RideLeg], known: _Timeline) -> list[RideLeg]:
+    """The stored legs take the places of those that were matched to their times."""
+    kept = [
+        RideLeg(leg.segment, leg.observation.time, leg.observation.seconds)
+        for leg in known.legs
+        if leg.segment is not None
+    ]
+    for leg in legs:
+        others = {other.segment for other in known.during(leg)}
+        if leg.segment not in others and (leg.seconds is None or others <= {None}):
+            kept.append(replace(leg, seconds=None) if others else leg)
+    return sorted(kept, key=known.span)
+
+
+def _refuse_overlap(legs: list[Observation], others: list[StoredLeg], zone: dt.tzinfo) -> None:
+    """Nobody is on two rides at once, and three exports of one would be enough to publish it."""
+    timeline = _Timeline((other for other in others if other.journey != legs[0].journey), zone)
+    for other in (other for leg in legs for other in timeline.during(leg)):
+        raise Conflict(
+            f"this ride overlaps journey {other.journey!r} in time, so it may be another export of"
+            " it; nothing was stored. To replace that journey, erase it first"
+        )
 
 
 def _matched(
-    city: CityMap, ride: Recording, mode: Mode, journey: str, zone: dt.tzinfo
-) -> Steps[tuple[list[RideLeg], list[Observation], list[str]]]:
-    """Its legs, the timed ones, and the name that each leg would have in the store.
+    city: CityMap, ride: Recording, usual: Mode, journey: str, zone: dt.tzinfo
+) -> Steps[tuple[list[RideLeg], list[Observation]]]:
+    """Its legs, and the timed ones.
 
     The roads are read afresh, so that a retry breaks ties as the first try did.
     """
     try:
-        roads = Roads(city, mode)
+        roads = Roads(city, mode := ride.mode or usual)
     except ValueError as error:
         raise BadRequest(str(error)) from None
     found = yield from match_ride(roads, ride.fixes, mode)
     if not found:
         raise BadRequest(f"{off_the_map(roads, ride.fixes, mode)}; nothing was stored")
-    prefix = _prefix(journey)
-    legs, timed, names = list[RideLeg](), list[Observation](), list[str]()
-    at_start = next((leg.stops for leg in found if leg.seconds), 0)
+    legs, timed = list[RideLeg](), list[Observation]()
     for number, (road, enters_s, seconds, stops) in enumerate(found):
         time = dt.datetime.fromtimestamp(enters_s, zone)
-        offset = dt.timezone(time.utcoffset() or dt.timedelta()) if ride.has_zone else None
+        # Only an offset tells the hour that autumn repeats from the first.
+        has_offset = ride.has_zone or time.fold
+        offset = dt.timezone(time.utcoffset() or dt.timedelta()) if has_offset else None
         legs.append(RideLeg(road.segment, time := time.replace(tzinfo=offset), seconds))
-        id, source = f"{prefix}-{number}", _source(stops - at_start)
-        names.append(name_of(source, id))
         if seconds is not None:  # so it was left by a junction, and another leg follows
             timed.append(Observation(
-                road.segment, time, ride.weather, seconds, id, mode=ride.mode, source=source,
-                journey=journey, ongoing=True, next_segment=found[number + 1].road.segment,
+                road.segment, time, ride.weather, seconds, mode=ride.mode, source=_source(stops),
+                journey=journey, next_segment=found[number + 1].road.segment,
             ))  # fmt: skip
         yield
-    return legs, timed, names
+    return legs, timed
 
 
 def _source(stops: int) -> str | None:
     """The store cannot tell a stop from a slow tunnel, but hides ends where the source changes."""
     return f"after-stop-{stops}" if stops else None
-
-
-def _with_ends_to_hide(
-    legs: list[Observation], city: CityMap, zone: dt.tzinfo
-) -> list[Observation]:
-    """One or two legs that stand alone are all ends, but the store would not take them for any."""
-    each = [driven(leg, zone) for leg in legs]
-    journeys = (one.legs for one in find_journeys(each, city) if len(one.legs) >= FEWEST_LEGS)
-    safe = {leg for journey in journeys for leg in journey}
-    return [leg for leg, key in zip(legs, each, strict=True) if key in safe]

@@ -95,6 +95,16 @@ class Roads:
         """A road's permanent id, which may be a retired one. None if it has none."""
         return row.segment if (row := self._rows.get(key)) else None
 
+    def own_id(self, key: RoadKey, ids: AppIds) -> int | None:
+        """What those apps call a road, if anything."""
+        if (now := self.now(key)) is not None and (id := ids.own(now)) is not None:
+            return id
+        return key[0] if key[0] in ids.map.segments and key in self.rows_of(key[0], ids) else None
+
+    def rows_of(self, id: int, ids: AppIds) -> set[RoadKey]:
+        """Those with observations on the road that those apps call so."""
+        return {key for key, _ in self.meaning(id, ids).same}
+
     def row(self, key: RoadKey) -> Road | None:
         return self._rows.get(key)
 

@@ -43,6 +43,7 @@ from hivewise.node.store.database import StoreError as StoreError
 from hivewise.node.store.database import StoreUnwritable as StoreUnwritable
 from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.private_roads import PrivateRoads, with_areas
+from hivewise.node.store.ride_legs import StoredLeg, stored_leg
 from hivewise.node.store.roads import Roads
 from hivewise.node.store.store_state import State
 from hivewise.node.store.stored_model import StoredModel
@@ -120,7 +121,7 @@ class Store:
             state = self._recounted(state, rows)
         self._private = private = PrivateRoads(ids, wishes)
         state = replace(startup.obeying(state, wishes), line=state.line or new_line())
-        state = state.with_pause(private.shares)
+        state = state.with_pause(private.shares).with_rides_key()
         self._stored = stored = StoredModel(
             self._database, state, ids.city, today, calendar, private, self._freshness, ids
         )
@@ -281,15 +282,24 @@ class Store:
         """The roads that have a `now`. Any thread may call this."""
         return self._stored.timing.roads(self._stored.model.private)
 
-    def named(self, ids: Sequence[str]) -> list[Observation]:
-        """The stored observations that have those ids."""
-        return [trip.observation() for trip in self._stored.table.named(ids) if trip.content()]
+    @property
+    def rides_key(self) -> bytes:
+        return self._stored.state.rides_key
 
-    def around(self, first: datetime, last: datetime) -> list[tuple[str, Observation]]:
-        """Those with ids, from a day before to a day after, since a row may have another offset."""
+    def legs_of_ride(self, journeys: Sequence[str], ids: AppIds) -> list[StoredLeg]:
+        """Of the first of those journeys that is a stored ride."""
+        self._make_way()
+        stored, legs = self._stored, list[StoredLeg | None]()
+        for journey in journeys:
+            trips = () if any(legs) else stored.table.of_ride(journey)
+            legs += (stored_leg(trip, stored.roads.own_id(trip.road, ids)) for trip in trips)
+        return list(filter(None, legs))
+
+    def legs_of_rides_around(self, first: datetime, last: datetime) -> list[StoredLeg]:
+        """From a day before to a day after, since a row may have another offset."""
         day = timedelta(days=1) // timedelta.resolution
         found = self._stored.table.scan(None, microseconds(first) - day, microseconds(last) + day)
-        return [(t.id, t.observation()) for some in found for t in some if t.id and t.content()]
+        return [leg for some in found for trip in some if (leg := stored_leg(trip))]
 
     def _may_use(self, segment: int) -> bool:
         doomed = self._to_erase
@@ -302,12 +312,7 @@ class Store:
 
         Their segments are by `ids`, or else by those that the store was last given.
         """
-        self._follow_file()
-        self._controls.retry()
-        while self._eraser.goes_first:
-            self.work()
-            if self.delay and self._eraser.goes_first:
-                raise self.delay.with_traceback(None)
+        self._make_way()
         if self.unsaved:
             raise self.unsaved.with_traceback(None)
         self._eraser.keep_bounds()
@@ -318,6 +323,15 @@ class Store:
                 self._stored.relearn_due()
                 self._stored.save()
         return added
+
+    def _make_way(self) -> None:
+        """For new observations. Raises StoreError while a confirmed erasure has rows left."""
+        self._follow_file()
+        self._controls.retry()
+        while self._eraser.goes_first:
+            self.work()
+            if self.delay and self._eraser.goes_first:
+                raise self.delay.with_traceback(None)
 
     def tend(self, today: date) -> None:
         """Follows the date, publishes the trips that are due, and retries what the disk refused."""

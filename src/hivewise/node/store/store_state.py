@@ -1,6 +1,7 @@
 """What a store knows about itself."""
 
 from datetime import date
+from hashlib import blake2b
 from typing import TypeVar
 
 import msgspec
@@ -66,6 +67,12 @@ class State(msgspec.Struct, frozen=True):
     """Of each erasure under way: its `given_at`, and the number of the last row before it."""
     paused: tuple[date, bool] | None = None
     """While nothing is shared, or an erase waits: the first day, and whether it had a prior."""
+    rides_key: bytes = b""
+    """For the digests of rides. Unlike the secret, it goes with the store into another folder."""
+
+    def with_rides_key(self) -> "State":
+        key = self.rides_key or blake2b(key=self.wishes.secret, person=b"rides").digest()[:16]
+        return replace(self, rides_key=key)
 
     def with_pause(self, shares: bool) -> "State":
         if shares or self.paused:

@@ -21,6 +21,7 @@ from hivewise.model.posterior import STEP
 from hivewise.node.store.database import Database, Row
 from hivewise.node.store.identity import Admission, Arrival, hashed_id
 from hivewise.node.store.identity import Receipt as Receipt
+from hivewise.node.store.ride_legs import MAY_BE_OF_RIDE, is_of_ride
 from hivewise.node.store.roads import AppIds, Meaning, Roads
 from hivewise.node.store.schema import KEY_TABLES, NAME
 from hivewise.node.store.trip import Form, RoadKey, name_of, on_clock, time_of
@@ -63,6 +64,8 @@ class TripTable:
         self._late_exits = Counter[RoadKey]()
         self._latest: int | None = None
         """No stored time is later than this."""
+        self._rides: dict[str, tuple[int, int]] | None = None
+        """The numbers between which each ride's rows lie, once a ride has been looked up."""
 
     def by_clock(self, zone: tzinfo) -> "TripTable":
         """For reading the rows as another calendar would."""
@@ -97,6 +100,10 @@ class TripTable:
         self._database.put(KEY_TABLES[0], sorted(keys))
         for trip in changed + new if self._last_times else ():
             self._last_times.pop(trip.road, None)
+        if self._rides is not None:
+            for trip in filter(is_of_ride, changed + new):
+                numbers = *self._rides.get(trip.journey or "", ()), trip.number
+                self._rides[trip.journey or ""] = min(numbers), max(numbers)
         pairs = zip(before, changed, strict=True)
         retold = {a.road for a, b in pairs if (a.mode, a.paused) != (b.mode, b.paused)}
         return Admitted(receipts, admission.new, retold)
@@ -213,6 +220,15 @@ class TripTable:
         names = {name for id in ids for name in (id, hashed_id(id))}
         found = self._find((), list(names))
         return [trip for trip in found if trip.name in names or trip.alias in names]
+
+    def of_ride(self, journey: str) -> list[Trip]:
+        """Only the first call reads the whole table, since a box may be sent a fleet's rides."""
+        if self._rides is None:
+            sql = f"SELECT journey, min(number), max(number) FROM trips WHERE {MAY_BE_OF_RIDE}"
+            rows = self._database.select(f"{sql} GROUP BY journey")
+            self._rides = {name: (first, last) for name, first, last in rows}
+        sql = "SELECT * FROM trips WHERE journey = ? AND number BETWEEN ? AND ?"
+        return self._read(self._database.select(sql, journey, *self._rides.get(journey, (0, 0))))
 
     def contents_like(self, trips: Iterable[Trip]) -> set[bytes]:
         """Includes the content of each of those that has an equal in the table."""
