@@ -184,6 +184,10 @@ class Ends:
 
     def _ends_of(self, pieces: Sequence[Piece]) -> Iterator[tuple[int, _End]]:
         """With the hour of each. Two legs that join are a trip too, if they have lost a third."""
+        for piece in pieces:
+            for leg in piece.legs if len(piece.legs) < FEWEST_LEGS else ():
+                if leg[3] < UNNAMED:  # so short a ride is all ends
+                    yield _hour(leg), _End(piece.origin, False, (leg,), (leg,))
         if not (joined := [piece for piece in pieces if len(piece.legs) > 1]):
             return
         short = (piece for piece in pieces if len(piece.legs) < FEWEST_LEGS)

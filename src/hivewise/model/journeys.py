@@ -30,13 +30,17 @@ _SEAMLESS_S: Final = 2.0
 """With no name, only a leg that begins as another ends is surely the same vehicle's."""
 
 
-def journey_of(source: str | None, journey: str | None) -> int:
-    """A number for the journey that the app named, which is the same at every start."""
-    return UNNAMED if journey is None else 1 + crc32(repr((source, journey)).encode())
+def journey_of(source: str | None, journey: str | None, is_ride: bool = False) -> int:
+    """A number for the journey that the app named, which is the same at every start.
+
+    A ride's is negative. It is known to be a whole journey, so it has ends however short it is.
+    """
+    number = UNNAMED if journey is None else 1 + crc32(repr((source, journey)).encode())
+    return -number if is_ride else number
 
 
 def find_journeys(legs: Iterable[Driven], city: Streets) -> list[Piece]:
-    """Every leg is in one of these. Those of under `FEWEST_LEGS` legs have no ends to hide."""
+    """Every leg is in one of these. Of those under `FEWEST_LEGS` legs, only rides have ends."""
     by_name: defaultdict[int, list[Driven]] = defaultdict(list)
     for leg in legs:
         by_name[leg[3]].append(leg)

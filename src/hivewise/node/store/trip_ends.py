@@ -17,6 +17,7 @@ from hivewise.model.citymap import Segment, distance_m
 from hivewise.model.ends import Ends, winter_s
 from hivewise.model.journeys import journey_of
 from hivewise.model.pieces import Driven
+from hivewise.node.store.ride_legs import is_of_ride
 from hivewise.node.store.roads import RoadKey, Roads
 from hivewise.node.store.trip import time_of
 from hivewise.node.store.trip_table import Trip
@@ -51,7 +52,7 @@ class _AsDriven:
                     self._in_degrees |= {road} if row.geographic else set()
         for id, trip in sound:
             starts_s = winter_s(time_of(trip.time, trip.clock, trip.zone), self._zone)
-            journey = journey_of(trip.source or None, trip.journey or None)
+            journey = journey_of(trip.source or None, trip.journey or None, is_of_ride(trip))
             yield trip.number, (starts_s, id, trip.seconds, journey)
 
     def on_map(self, ids: Iterable[int]) -> frozenset[int]:
