@@ -168,6 +168,7 @@ def test_a_heartbeat_fits_a_packet_however_many_hubs_are_missing(seats):
     for told in beats(presence, 1000.0, 0):
         beat = m.Heartbeat(9999, 255, True, 1 << 31, told, 1 << 39, True)
         beat.founding, beat.phones = True, 1 << 20
+        beat.list_number, beat.revocations = 1 << 40, 1 << 31
         assert beat.epochs and len(m.encode(beat)) <= casts._CAST_BYTES
     assert len(presence.epochs) <= 3 * m.MAX_EPOCHS
 

@@ -196,9 +196,9 @@ class KnownRevocations:
         return min(found, key=len, default=b"")
 
     def digest(self) -> bytes:
-        return b"".join(
-            _SERIES.pack(each.id, len(each.lists), each.checksum) for each in self._series.values()
-        )
+        """Sorted, so that nodes with the same revocations have the same digest."""
+        series = self._series.values()
+        return b"".join(sorted(_SERIES.pack(s.id, len(s.lists), s.checksum) for s in series))
 
     def missing(self, their_digest: bytes, hub: bool) -> list[bytes]:
         if len(their_digest) % _SERIES.size:

@@ -153,7 +153,7 @@ class Message(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
 
 
 class Hello(Message, tag=6):
-    """Sent first, and again when any of it changes."""
+    """Sent first, and again to tell of a change or to ask for revocations."""
 
     map: MapName
     revocations: bytes
@@ -206,6 +206,9 @@ class Heartbeat(Message, tag=15):
     """Whether its links to its own neighbours do all that a link to another hub could."""
     founding: bool = False
     """Whether `init` has been called, and the hubs have yet to link up."""
+    list_number: Count = 0
+    revocations: Count = 0
+    """A checksum of the sender's. A hub fetches these and the list, and is not told of them."""
 
 
 class Sync(Message, tag=17):

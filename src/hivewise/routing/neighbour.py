@@ -22,9 +22,9 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 
 class Neighbour(Link):
     __slots__ = (
-        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "fault", "foreign",
-        "hello", "late", "linked", "load", "load_at", "member", "phones", "retest_at",
-        "seat", "spares", "steady", "usual_rtt_s",
+        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "compared", "fault",
+        "foreign", "hello", "late", "linked", "load", "load_at", "member", "phones", "retest_at",
+        "revoked_at", "same_protocol", "seat", "spares", "steady", "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -36,7 +36,12 @@ class Neighbour(Link):
         """Whether its greeting has shown that its ids may name other roads."""
         self.member: Member | None = None
         """Set if it says that it is a hub, and its certificate allows that."""
+        self.revoked_at = -inf
+        """When it last brought a revocation that was news."""
         # Written by the node's role
+        self.same_protocol = False
+        self.compared = -1, -1
+        """The checksums of its revocations and of this hub's, when it was last asked for them."""
         self.seat = -1
         """Set on a hub, if the directory bears that out."""
         self.linked = b""
@@ -59,6 +64,11 @@ class Neighbour(Link):
     @property
     def usable(self) -> bool:
         return self.open and self.suspect_since is None
+
+    @property
+    def is_fellow(self) -> bool:
+        """Whether both ends are hubs, and can work together."""
+        return self.same_protocol and self.member is not None
 
     def may_reach(self, seat: int) -> bool:
         linked, byte, bit = self.linked, seat // 8, seat % 8

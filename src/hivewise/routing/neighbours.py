@@ -13,6 +13,9 @@ from hivewise.routing.revisions import is_foreign, name_of
 from hivewise.routing.ring import FIRST_LISTED
 
 _GATHER_S: Final = 0.5
+_GREETINGS: Final = 8
+_TURN_S: Final = 0.125
+"""A hub greets so many fellows this often. The first are its neighbours, which it linked first."""
 _REVOCATIONS: Final = 16
 """In one message, so that a long list does not keep questions waiting."""
 FOG_WINDOW: Final = 3
@@ -38,12 +41,16 @@ class Role(Protocol):
 
 
 class Links:
-    __slots__ = ("_host", "_replaced", "_telling", "all", "endpoint", "member", "role", "willing")
+    __slots__ = (
+        "_host", "_replaced", "_telling", "_ungreeted", "all", "endpoint", "member", "role",
+        "willing",
+    )  # fmt: skip
     role: Role
 
     def __init__(self, host: Host) -> None:
         self._host, self._telling = host, False
         self._replaced: Neighbour | None = None
+        self._ungreeted: list[Neighbour] = []
         settings = host.settings
         tap = None if host.observer is None else host.observer.sent
         self.endpoint = Endpoint(settings.name, host.agenda, host.wire, self, Neighbour, tap)
@@ -86,14 +93,39 @@ class Links:
             link.send(message)
 
     def greet_all(self) -> None:
-        self.broadcast(list(self.all.values()), self._hello())
+        """Fellow hubs are greeted in turns, since all of them may have the same news at once."""
+        for link in self.all.values():
+            if link.hello is not None:
+                link.foreign = is_foreign(self._host.city, link.hello.map)
+        self.greet_outsiders()
+        under_way = bool(self._ungreeted)
+        self._ungreeted = [link for link in self.all.values() if link.is_fellow]
+        if not under_way:
+            self._greet_some()
+
+    def _greet_some(self) -> None:
+        some, self._ungreeted = self._ungreeted[:_GREETINGS], self._ungreeted[_GREETINGS:]
+        self.broadcast([link for link in some if link.open], self._hello())
+        if self._ungreeted:
+            self._host.agenda.at(self._host.agenda.now + _TURN_S, self._greet_some)
+
+    def greet_outsiders(self) -> None:
+        """For news that fellow hubs find in their heartbeats."""
+        self.broadcast(self._outsiders(), self._hello())
+
+    def greet(self, link: Neighbour) -> None:
+        """It answers with the revocations that this node lacks."""
+        link.send(self._hello())
+
+    def _outsiders(self) -> list[Neighbour]:
+        return [link for link in self.all.values() if not link.is_fellow]
 
     def _spread_revocations(self) -> None:
         """Tells those who lack any. They then say what they have, and are sent the rest."""
 
         def tell() -> None:
             self._telling = False
-            self.broadcast([link for link in self.all.values() if self._lacks(link)], self._hello())
+            self.broadcast([link for link in self._outsiders() if self._lacks(link)], self._hello())
 
         if not self._telling:
             self._telling = True
@@ -123,7 +155,7 @@ class Links:
             link.rtt_s, link.fault = old.rtt_s, old.fault  # a new link makes no slow peer fast
         link.twice = phones == 2  # a resend there would take a third of the deadline
         link.window = link.window if phones else FOG_WINDOW
-        link.send(self._hello())
+        self.greet(link)
         self.role.linked(link)
 
     def unlinked(self, link: Neighbour) -> None:
@@ -156,7 +188,7 @@ class Links:
             for first in range(0, len(items), _REVOCATIONS):
                 link.send(Revoked(items[first : first + _REVOCATIONS]))
         elif news:
-            link.send(self._hello())  # so that it sends what this node lacks
+            self.greet(link)  # so that it sends what this node lacks
         self.role.greeted(link)
 
     def on_goodbye(self, link: Neighbour, goodbye: Goodbye) -> None:
@@ -164,4 +196,5 @@ class Links:
 
     def on_revoked(self, link: Neighbour, revoked: Revoked) -> None:
         for item in revoked.items:
-            self._host.wire.revocations.accept(item)
+            if self._host.wire.revocations.accept(item):
+                link.revoked_at = self._host.agenda.now

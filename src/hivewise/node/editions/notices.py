@@ -7,6 +7,7 @@ new edition in the first packet of its next link.
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import date
+from math import inf
 from typing import Final
 
 import msgspec
@@ -70,6 +71,7 @@ class Notices:
         self._heeded: dict[Link, Neighbour] = {}
         """Hubs, and any phone with a newer edition. So a hub's phones cost it no pass."""
         self._untold: list[Neighbour] = []
+        self._rested_at, self._is_due = -inf, False
         self._reconsider()
 
     def hold(self, own: Held, held: Held) -> None:
@@ -112,7 +114,7 @@ class Notices:
     def unlinked(self, link: Link) -> None:
         self._all.pop(link, None)
         if self._heeded.pop(link, None):
-            self._reconsider()
+            self._reconsider_soon()
 
     def on_notice(self, link: Link, notice: Notice) -> None:
         if (neighbour := self._all.get(link)) is None:
@@ -126,7 +128,7 @@ class Notices:
                 notice.header or neighbour.unreadable
             )
             self._heeded[link] = neighbour
-            self._reconsider()
+            self._reconsider_soon()
 
     def _read(self, link: Link, notice: Notice, before: Held | None) -> Held | None:
         known = next(
@@ -153,6 +155,22 @@ class Notices:
         return Held(name, calendar, Signed(edition, signed)) if name and calendar else None
 
     # What follows from it
+
+    def _reconsider_soon(self) -> None:
+        """Each pass is over all the hubs in sight, and all may speak at once. So a node rests
+        between passes, for a turn for every `LINKS_A_TURN` of them.
+        """
+        now = self._agenda.now
+        if now >= self._rested_at:
+            self._rested_at = now + len(self._heeded) // LINKS_A_TURN * TURN_S
+            self._reconsider()
+        elif not self._is_due:
+            self._is_due = True
+            self._agenda.at(self._rested_at, self._end_rest)
+
+    def _end_rest(self) -> None:
+        self._rested_at, self._is_due = -inf, False
+        self._reconsider_soon()
 
     def _reconsider(self) -> None:
         self.chosen = choose(

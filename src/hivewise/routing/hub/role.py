@@ -209,23 +209,19 @@ class Hub:
             link.send(h.Speaks(self._parts.protocol, link in self._direct))
 
     def _on_speaks(self, link: Neighbour, speaks: h.Speaks) -> None:
-        self._versions.spoken[link] = speaks.protocol
+        self._versions.hear(link, speaks.protocol)
         if speaks.direct:
             self._direct.add(link)
         self.greeted(link)
 
-    def _is_fellow_hub(self, link: Neighbour) -> bool:
-        return link.member is not None and self._versions.agrees(link)
-
     def greeted(self, link: Neighbour) -> None:
         member = link.member
-        if member is None or (self._is_fellow_hub(link) and link not in self._direct):
+        if member is None or (link.is_fellow and link not in self._direct):
             self.mesh.greeted(link)
-        elif self._is_fellow_hub(link) and link.name in self.mesh.directory.seating.seat_of:
+        elif link.is_fellow and link.name in self.mesh.directory.seating.seat_of:
             self._ways.direct[self.mesh.directory.seating.seat_of[link.name]] = link
 
     def parted(self, link: Neighbour) -> None:
-        self._versions.spoken.pop(link, None)
         if link in self._direct:
             self._direct.remove(link)
             direct = self._ways.direct
@@ -254,7 +250,7 @@ class Hub:
             self._has_roster = roster.quorate
 
     def _on_route(self, link: Neighbour, route: m.Route) -> None:
-        if route.askers is None or self._is_fellow_hub(link):
+        if route.askers is None or link.is_fellow:
             self._timely(self._splitting.on_route, link, route)
 
     def _timely(self, handler: Callable[[Neighbour, Any], None], link: Neighbour, one: Any) -> None:
@@ -264,7 +260,7 @@ class Hub:
     def _from_hub(
         self, handler: Callable[[Neighbour, Any], None], link: Neighbour, message: Any
     ) -> None:
-        if self._is_fellow_hub(link):
+        if link.is_fellow:
             self._timely(handler, link, message)
 
     def _put_off(

@@ -146,7 +146,7 @@ class Directory:
         self.own = self._links.member = replace(own, version=own.version + 1)
         self._keep(self.own)
         for link in self._links.all.values():
-            if link.member is not None:
+            if link.seat >= 0:
                 link.send(m.Members([self.own]))
 
     def _keep(self, member: m.Member) -> None:

@@ -14,6 +14,7 @@ from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.linking import Linking
 from hivewise.routing.hub.membership.listening import Listening
 from hivewise.routing.hub.membership.presence import Epoch, Presence, marks_of
+from hivewise.routing.hub.membership.pulling import Pulling
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
@@ -44,6 +45,7 @@ class Mesh:
         self._behind_at = -inf
         self.directory, self.seat = directory, directory.own.seat
         self.linking = Linking(host, links, directory, strangers)
+        self._pulling = Pulling(host, links)
         self.presence = Presence(self.seat, self._enter)
         self.listening = Listening(directory, self.presence, now)
         self.hearing, self._comings = self.listening.hearing, Comings()
@@ -134,7 +136,7 @@ class Mesh:
         self._count_neighbours()
         self._place(self.ring.present)
         self.changes += 1
-        self._links.greet_all()
+        self._links.greet_outsiders()
 
     def greeted(self, link: Neighbour) -> None:
         member, hello = link.member, link.hello
@@ -187,7 +189,8 @@ class Mesh:
             self.presence.epochs[0].other_maps |= link.foreign
         elif heard_s > overdue_s + EPOCH_S and not self._agenda.behind:
             link.probe()  # it is heard, but may not hear
-        self.directory.compare(link, beat.digest, link.hello.list_number)
+        self.directory.compare(link, beat.digest, beat.list_number)
+        self._pulling.compare(link, beat.revocations)
         if not self._is_due(link) and now >= link.beat_at + 0.8 * EPOCH_S:
             self._beat(link)
 
@@ -195,6 +198,7 @@ class Mesh:
 
     def tick(self) -> None:
         self._judge()
+        self._pulling.tick()
         self._send_heartbeats()
         self.linking.tick(self.present, self._agenda.now <= self.listening.most_at + PRESENT_S)
 
@@ -288,7 +292,8 @@ class Mesh:
         heard_ms, steady = int((now - link.heard_at) * 1000), self.hearing.is_steady(now)
         for told in self.presence.pieces(now, link.seat) or [epochs or self.presence.message(now)]:
             beat = m.Heartbeat(heard_ms, self.load, steady, self.directory.digest, told)
-            beat.phones = self.phones
+            beat.phones, beat.revocations = self.phones, self._pulling.checksum
+            beat.list_number = self.directory.seating.number
             beat.linked, beat.spares_bridges = self._linked, self._spares
             self.age.tell(beat)
             link.cast(beat)

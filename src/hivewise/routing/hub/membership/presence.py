@@ -16,11 +16,11 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 
-_BYTES: Final = 1118
+_BYTES: Final = 1108
 """Of epochs in one heartbeat, which then fits a packet."""
 _WHOLE_SEATS: Final = FIRST_LISTED + 4096
 """With more seats two epochs do not fit, and the newest is sent in pieces."""
-_PIECE_SEATS: Final = 8000
+_PIECE_SEATS: Final = 7880
 _ALL: Final = (1 << m.SEATS) - 1
 _LEAP: Final = 1 << 40
 """No honest count of epochs is further ahead. One at the end of its range could not go on."""

@@ -25,11 +25,12 @@ def hubs_before_upgrade(memory: bytes) -> list[Member]:
 class Versions:
     def __init__(self, host: Host, directory: Directory, protocol: int) -> None:
         self._host, self._directory, self._protocol = host, directory, protocol
-        self.spoken: dict[Neighbour, int] = {}
-        """The protocol that each peer has named."""
+        self._others: list[Neighbour] = []
 
-    def agrees(self, link: Neighbour) -> bool:
-        return self.spoken.get(link) == self._protocol
+    def hear(self, link: Neighbour, protocol: int) -> None:
+        link.same_protocol = protocol == self._protocol
+        if not link.same_protocol and link not in self._others:
+            self._others.append(link)
 
     def others(self) -> int:
         """How many have linked with another protocol, or answer pings in another wire version."""
@@ -37,8 +38,8 @@ class Versions:
 
     def _linked(self) -> list[Neighbour]:
         listed = self._directory.seating.seat_of
-        others = [link for link, protocol in self.spoken.items() if protocol != self._protocol]
-        return [link for link in others if link.name in listed]
+        self._others = [link for link in self._others if link.open and not link.same_protocol]
+        return [link for link in self._others if link.name in listed]
 
     def sweep(self) -> None:
         """So that labels end when the last of them is switched off."""
