@@ -259,3 +259,22 @@ def test_a_box_paces_its_parts_and_sends_none_while_it_is_behind(net):
     agenda.lag_s = 0.0
     agenda.run(2.0)
     assert asked
+
+
+@pytest.mark.parametrize("count", [250, 2000])
+def test_a_notice_from_every_neighbour_costs_a_few_passes_over_them(count):
+    class Link:
+        session = type("Session", (), {"role": "fog"})
+        send = staticmethod(lambda notice: None)
+
+    old, new = (Held(MAP, PLAIN).under(signed(n, days)) for n, days in enumerate([PLAIN, LATER], 1))
+    notices, agenda, passes = Notices(old, old, verify, lambda: TODAY), Agenda(0.0), []
+    notices.restart(agenda)
+    notices.on_change = lambda: passes.append(agenda.now)
+    header = msgspec.msgpack.encode((new.signed.header, None, None))
+    for held in [old] * count + [new]:
+        notices.linked(link := Link())
+        word = held.name, held.calendar.digest, *held.rank, False
+        notices.on_notice(link, Notice(*word, header=header * (held is new)))
+    agenda.run(1.0)
+    assert notices.chosen == new and len(passes) < 40

@@ -1,6 +1,7 @@
 """From the line that a routing engine drew to the roads of this map."""
 
 import re
+from collections.abc import Iterator
 from itertools import pairwise
 from math import dist
 from typing import Any, Final, NamedTuple
@@ -14,6 +15,8 @@ from hivewise.matching.roads import Roads
 
 _Parts = list[list[list[float]]]
 _SAMPLES: Final = 5
+_POINTS_A_STEP: Final = 256
+_PIECE: Final = re.compile(rf"(?:(?:[_-~]{{0,6}}[?-^]){{2}}){{1,{_POINTS_A_STEP}}}")
 _FORMS: Final = "an encoded polyline, or a GeoJSON LineString"
 
 
@@ -26,9 +29,7 @@ class Planned(NamedTuple):
 
 def match_line(roads: Roads, line: object) -> Steps[Planned]:
     """Raises ValueError if it is no line, or if half of it follows none of the roads."""
-    readings = [
-        [(roads.x_of(lon), roads.y_of(lat)) for lon, lat in places] for places in _readings(line)
-    ]
+    readings = yield from _readings(roads, line)
     points, most = readings[0], -1
     for reading in readings if len(readings) > 1 else ():
         if (near := (yield from _near_roads(roads, reading))) > most:
@@ -53,27 +54,41 @@ def _near_roads(roads: Roads, points: list[Point]) -> Steps[int]:
     return count
 
 
-def _readings(line: object) -> list[list[Point]]:
+def _readings(roads: Roads, line: object) -> Steps[list[list[Point]]]:
     """A polyline does not say whether it has 5 decimals or 6, but the wrong one is far away."""
-    if isinstance(line, str):
-        fine = _decoded(line.strip())
-        readings = [[(10 * lon, 10 * lat) for lon, lat in fine], fine]
-    else:
-        readings = [_positions(line)]
-    if len(set(readings[0])) < 2:
+    pieces = _decoded(line.strip()) if isinstance(line, str) else _in_pieces(_positions(line))
+    readings = {scale: list[Point]() for scale in ((10, 1) if isinstance(line, str) else (1,))}
+    different: set[Point] = set()
+    for piece in pieces:
+        if len(different) < 2:
+            different.update(piece)
+        for scale, points in list(readings.items()):
+            if all(scale * abs(lon) <= 180 and scale * abs(lat) <= 90 for lon, lat in piece):
+                points += [(roads.x_of(scale * lon), roads.y_of(scale * lat)) for lon, lat in piece]
+            else:
+                del readings[scale]
+        yield
+    if len(different) < 2:
         raise ValueError("a line needs two different points or more")
-    if sound := [r for r in readings if all(abs(x) <= 180 and abs(y) <= 90 for x, y in r)]:
-        return sound
-    raise ValueError("the line's points are not longitudes and latitudes")
+    if not readings:
+        raise ValueError("the line's points are not longitudes and latitudes")
+    return list(readings.values())
 
 
-def _decoded(text: str) -> list[Point]:
-    try:
-        if re.fullmatch(r"(?:[_-~]{0,6}[?-^])*", text):
-            return polyline.decode(text, 6, geojson=True)
-    except IndexError:  # it ends after a latitude
-        pass
-    raise ValueError(f"line must be {_FORMS}; {text[:40]!r} is neither, or is cut short")
+def _in_pieces(points: list[Point]) -> Iterator[list[Point]]:
+    return (points[at : at + _POINTS_A_STEP] for at in range(0, len(points), _POINTS_A_STEP))
+
+
+def _decoded(text: str) -> Iterator[list[Point]]:
+    """Each piece of a polyline is itself one, which counts from the end of the piece before."""
+    at, lon, lat = 0, 0.0, 0.0
+    while at < len(text):
+        if (piece := _PIECE.match(text, at)) is None:
+            raise ValueError(f"line must be {_FORMS}; {text[:40]!r} is neither, or is cut short")
+        moves = polyline.decode(piece[0], 6, geojson=True)
+        points = [(round(lon + east, 6), round(lat + north, 6)) for east, north in moves]
+        at, (lon, lat) = piece.end(), points[-1]
+        yield points
 
 
 def _positions(shape: Any) -> list[Point]:

@@ -24,6 +24,9 @@ from hivewise.node.rides import Recording
 from hivewise.node.store.database import StoreError, StoreUnwritable
 from hivewise.pki.certs import CertificateError
 
+_READ_AT_ONCE: Final = 4096
+"""A question's body of more bytes waits for a turn, since anyone may send many."""
+
 _log = logging.getLogger(__name__)
 
 
@@ -122,6 +125,8 @@ async def from_body(
             return from_query(call, fields.items())
         if not call.public:
             json.loads(body, object_pairs_hook=bodies.without_repeats)
+        elif len(body) > _READ_AT_ONCE:
+            await device.desk.workload.turn()
         if "segments" in getattr(call.takes, "__struct_fields__", ()):
             body = _with_numbered_segments(body, device.ids.map)
         return msgspec.json.decode(body, type=call.takes)

@@ -9,7 +9,7 @@ import asyncio
 import datetime as dt
 import time
 from collections.abc import AsyncIterator, Collection, Sequence
-from contextlib import asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from math import inf
 from typing import Final
 
@@ -25,7 +25,7 @@ from hivewise.node.runtime.atlas import Atlas
 LEG_S: Final = 30e-6
 """To work out and send one leg of a small trip, once the replies are in."""
 SMALL_LEGS: Final = 100
-"""A trip with no more is over in a few milliseconds, and neither waits nor is refused."""
+"""A trip with no more is over in a few milliseconds, and needs only one turn."""
 SLICE_S: Final = 0.0015
 _DEPARTURE_LEGS: Final = 0.8
 """A departure's total costs as much as this many legs."""
@@ -121,29 +121,41 @@ class Workload:
     def __init__(self) -> None:
         self._jobs: list[Job] = []
         self._leg_s = 0.0
-        self._timed_at = -inf
-        self._slice_turn = asyncio.Lock()
+        self._timed_at = self._slice_ends = -inf
+        self._slice_turn, self._asking_turn = asyncio.Lock(), asyncio.Lock()
         self.ride_turn = asyncio.Lock()
         """One ride is matched at a time, since each holds its part of the map in memory."""
         self.atlas = Atlas()
 
-    async def spread(self, steps: Steps[Result], ends: float = inf) -> Result:
-        """In slices. However much is being matched, each round of the event loop has only one."""
-        while time.monotonic() < ends:
-            async with self._slice_turn:
-                slice_ends = time.monotonic() + SLICE_S
-                try:
-                    while time.monotonic() < slice_ends:
-                        next(steps)
-                except StopIteration as end:
-                    result: Result = end.value
-                    return result
+    async def turn(self, ends: float = inf) -> None:
+        """Call before each short piece of work. However many calls come at once, a round of the
+        event loop then has about one slice. Raises `Unavailable` if others keep it past `ends`.
+        """
+        async with _holding(self._slice_turn, ends):
+            if time.monotonic() >= self._slice_ends:
                 await asyncio.sleep(0)
+                self._slice_ends = time.monotonic() + SLICE_S
+
+    def alone(self, ends: float) -> AbstractAsyncContextManager[None]:
+        """Calls of many questions ask one after another, so that the earlier ones finish."""
+        return _holding(self._asking_turn, ends)
+
+    async def spread(self, steps: Steps[Result], ends: float = inf) -> Result:
+        """A slice at each turn."""
+        while time.monotonic() < ends:
+            await self.turn(ends)
+            try:
+                while time.monotonic() < self._slice_ends:
+                    next(steps)
+            except StopIteration as end:
+                result: Result = end.value
+                return result
         raise Unavailable("this node could not match the line in time; raise deadline_ms")
 
     @asynccontextmanager
     async def admit(self, segments: int, departures: int, ends: float) -> AsyncIterator[Job]:
         """Raises `Unavailable` if it cannot be done by `ends`, on the monotonic clock."""
+        await self.turn(ends)
         if segments * departures <= SMALL_LEGS:
             yield Job([], segments, departures, LEG_S, inf)
             return
@@ -158,6 +170,19 @@ class Workload:
         finally:
             self._jobs.remove(job)
             job.end()
+
+
+@asynccontextmanager
+async def _holding(lock: asyncio.Lock, ends: float) -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(None if ends == inf else ends - time.monotonic()):
+            await lock.acquire()
+    except TimeoutError:
+        raise Unavailable("this node is busy with other calls; try again in a second") from None
+    try:
+        yield
+    finally:
+        lock.release()
 
 
 def _has_stops(reply: Reply) -> bool:
