@@ -9,7 +9,6 @@ from math import inf
 from typing import Final
 
 from hivewise.model.context import Context
-from hivewise.pki.identity import key_mark
 from hivewise.routing import saved
 from hivewise.routing.clock import Clock
 from hivewise.routing.greetings import Range, encode
@@ -59,8 +58,7 @@ class Tables:
         self._log: list[Held] = []
         self._places: list[int] = []
         self.seals = Seals(host)
-        self.checked_by = self.seals.checksum
-        """The revocations that the tables have been checked against."""
+        self.seals.watch(self.all, self._remove)
         self._compact_at = self.cursor = 0
         self._thin_at = self._go_over_at = -inf
         self._calm_in: Spell | None = None
@@ -178,7 +176,9 @@ class Tables:
             self.clock.guess(0)  # the fellows whose clocks it has waited for are gone
         if self.clock.known and self._dated_by is None:
             self._load()
-        self._follow_revocations()
+        self.seals.follow()
+        if self._dated_by is not None:
+            self._past.annals.checked_by = self.checked_by
         calm = spell is self._calm_in and spell.lasts(now)
         if not calm or now >= self._go_over_at:
             self._go_over()
@@ -212,7 +212,6 @@ class Tables:
             self._places = [held.logged for held in self._log]
             self._compact_at = 2 * len(self._log) + 1
         if self._dated_by is not None:
-            self._past.annals.checked_by = self.checked_by
             self._past.review(self.unsure)
             self._save_standing(self._dated_by)
 
@@ -244,15 +243,10 @@ class Tables:
             self._remove(table, held)
         del self.all[table.zone]
 
-    def _follow_revocations(self) -> None:
-        self.seals.follow()
-        before, self.checked_by = self.checked_by, self.seals.checksum
-        for table in self.all.values() if before != self.checked_by else ():
-            # A box that is revoked will hear of no more erases.
-            shut_out = key_mark(self._host.settings.alias_key) in self.seals.marks
-            for held in list(table.held.values()):
-                if shut_out or self.seals.is_revoked(held.record, before):
-                    self._remove(table, held)
+    @property
+    def checked_by(self) -> int:
+        """The revocations that the tables have been checked against."""
+        return self.seals.checked_by
 
     def report_holdings(self) -> None:
         if (observer := self._host.observer) is not None:
