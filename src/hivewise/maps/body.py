@@ -14,7 +14,7 @@ from heapq import merge
 from itertools import groupby, islice
 from operator import attrgetter
 from pathlib import Path
-from typing import Final
+from typing import BinaryIO, Final
 
 import msgspec
 
@@ -61,18 +61,23 @@ def install(body: Path, name: MapName, path: Path, base: MapFile | None = None) 
 
     Raises `FileError` for any other body, and OSError if the disk fails. Neither leaves a file.
     """
+    with replacing(path) as built:
+        rebuild(body, name, built, base)
+    return MapFile(path)
+
+
+def rebuild(body: Path, name: MapName, built: BinaryIO, base: MapFile | None = None) -> None:
     with body.open("rb") as file:
         try:
             if read_header(file) is None:
                 raise ValueError("it is no edition")
             with gzip.GzipFile(fileobj=file) as packed:
-                _rebuild(_read_frames(packed, 2 * name.size), name, path, base)
+                _rebuild(_read_frames(packed, 2 * name.size), name, built, base)
         except (ValueError, LookupError, ArithmeticError, *_BROKEN) as error:
             raise FileError(body, None, f"not a sound copy of map {name.digest}: {error}") from None
-    return MapFile(path)
 
 
-def _rebuild(frames: Iterator[bytes], name: MapName, path: Path, base: MapFile | None) -> None:
+def _rebuild(frames: Iterator[bytes], name: MapName, built: BinaryIO, base: MapFile | None) -> None:
     start = msgspec.msgpack.decode(next(frames), type=_Start)
     if start.after < 0:
         base = None
@@ -94,7 +99,8 @@ def _rebuild(frames: Iterator[bytes], name: MapName, path: Path, base: MapFile |
             turnover, pairs = held or islice(frames, 2)
             yield from (turnover, pairs if revision.has_renaming else b"")
 
-    write_parts(path, start.head, zones(), lists(), name.checksum)
+    if write_parts(built, start.head, zones(), lists()) != name.checksum:
+        raise ValueError("it is not the map that was named")
 
 
 def _read_frames(file: gzip.GzipFile, most: int) -> Iterator[bytes]:

@@ -12,15 +12,13 @@ import hashlib
 import struct
 from array import array
 from collections.abc import Iterable, Iterator
-from pathlib import Path
-from typing import Final
+from typing import BinaryIO, Final
 
 import msgspec
 
 from hivewise.maps.hashindex import index_of
 from hivewise.model.citymap import Segment, Successor, extent_of, spelling
 from hivewise.model.lines import Line
-from hivewise.pki.disk import replacing
 
 MAGIC: Final = b"hivewise map 1\n\0"
 ROW: Final = struct.Struct("<3q4dB?HI")
@@ -109,32 +107,26 @@ def row_of(s: Segment, is_retired: bool = False, changed_in: int = 0, details: i
 
 
 def write_parts(
-    path: Path,
-    head: Head,
-    zones: Iterable[ZonePart],
-    lists: Iterable[bytes],
-    checksum: bytes | None = None,
-) -> None:
+    file: BinaryIO, head: Head, zones: Iterable[ZonePart], lists: Iterable[bytes]
+) -> bytes:
     """`lists` has two for each revision: its turnover, and its pairs of own and permanent ids.
 
-    Raises ValueError, and leaves no file, if the result does not have the `checksum`.
+    Returns the map's checksum.
     """
     digest = hashlib.sha256()
-    with replacing(path) as file:
 
-        def write(data: bytes) -> int:
-            digest.update(data)
-            return file.write(data)
+    def write(data: bytes) -> int:
+        digest.update(data)
+        return file.write(data)
 
-        write(MAGIC)
-        sizes = []
-        for section in _sections(head, zones, lists):
-            sizes.append(sum(map(write, section)))
-            write(bytes(-sizes[-1] % 8))
-        size = write(msgspec.msgpack.encode((head, sizes)))
-        file.write(END.pack(size, digest.digest()))
-        if checksum not in (None, digest.digest()):
-            raise ValueError("it is not the map that was named")
+    write(MAGIC)
+    sizes = []
+    for section in _sections(head, zones, lists):
+        sizes.append(sum(map(write, section)))
+        write(bytes(-sizes[-1] % 8))
+    size = write(msgspec.msgpack.encode((head, sizes)))
+    file.write(END.pack(size, digest.digest()))
+    return digest.digest()
 
 
 def _sections(

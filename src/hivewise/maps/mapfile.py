@@ -5,7 +5,9 @@ import mmap
 from array import array
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterator, Mapping, Sequence, ValuesView
+from contextlib import nullcontext
 from functools import cached_property, lru_cache
+from io import BytesIO
 from math import inf
 from pathlib import Path
 from typing import Any, Final, TypeVar
@@ -32,6 +34,7 @@ from hivewise.maps.layout import (
 from hivewise.model.boxes import BoxIndex
 from hivewise.model.citymap import CityMap, Renaming, Retired, Revision, Segment, traits_in
 from hivewise.model.lines import Line
+from hivewise.pki.disk import replacing
 from hivewise.pki.edition import MapName
 
 _REMEMBERED: Final = 1 << 16
@@ -45,9 +48,12 @@ _Value = TypeVar("_Value")
 class MapFile(CityMap):
     """Threads may share one. Its file may be removed or replaced, but not written over."""
 
-    def __init__(self, path: Path) -> None:
-        """Checks the whole file, without holding up other threads. Raises `FileError`."""
-        data, checksum = _checked(path)
+    def __init__(self, path: Path, content: BytesIO | None = None) -> None:
+        """Checks the whole file, without holding up other threads. Raises `FileError`.
+
+        With its `content` the map stays in memory, and `path` only names it.
+        """
+        data, checksum = _checked(path, content)
         end = len(data) - END.size
         packed = data[end - END.unpack_from(data, end)[0] : end]
         try:
@@ -164,7 +170,8 @@ def write_map(city: CityMap, path: Path, after: CityMap | None = None) -> MapFil
 
     names = [RevisionName(r.digest, r.source, r.renaming is not None) for r in city.revisions]
     parts = (part_of(zone, place) for zone, place in city.place_of.items())
-    write_parts(path, Head(city.geographic, city.frame, names), parts, lists())
+    with replacing(path) as file:
+        write_parts(file, Head(city.geographic, city.frame, names), parts, lists())
     return MapFile(path)
 
 
@@ -175,12 +182,15 @@ def _records(city: CityMap | None, zone: int) -> dict[int, tuple[bytes, bytes]]:
     return {road.segment: (row_of(road, False, last), b"") for road in city.in_zone(zone)}
 
 
-def _checked(path: Path) -> tuple[memoryview, bytes]:
+def _checked(path: Path, content: BytesIO | None) -> tuple[memoryview, bytes]:
     try:
-        with path.open("rb") as file:
+        with nullcontext(content) if content else path.open("rb") as file:
             if file.read(len(MAGIC)) != MAGIC:
                 raise FileError(path, None, "not a map that this release of Hivewise can read")
-            data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+            if content:
+                data = memoryview(content.getvalue())
+            else:
+                data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
             digest, left = hashlib.sha256(MAGIC), len(data) - END.size - len(MAGIC)
             for done in range(0, left, _BLOCK):  # not from `data`, or all would stay in memory
                 digest.update(file.read(min(_BLOCK, left - done)))

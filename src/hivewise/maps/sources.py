@@ -126,7 +126,8 @@ def _import_table(table: SegmentTable, path: Path) -> None:
         for zone, place in first_places({z: len(some) for z, some in starts.items()}).items()
     )
     head = Head(table.geographic, digest, [RevisionName(digest, digest, True)])
-    write_parts(path, head, parts, [b"", b""])
+    with replacing(path) as file:
+        write_parts(file, head, parts, [b"", b""])
 
 
 def _in_order(ids: Sequence[int]) -> Iterator[list[int]]:

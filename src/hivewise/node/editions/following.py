@@ -125,8 +125,11 @@ class Following:
 
     def _read_own(self, config: Config, last: Held | None) -> tuple[CityMap, Held]:
         shipped = signed_edition_in(config.map, self.authorities())
-        own_map = self._unpack(config.map, shipped) if shipped else self._shelf.own_map(config)
-        if own_map is None:
+        if shipped is None:
+            own_map = self._shelf.own_map(config)
+        elif shipped.edition.map:
+            own_map = self._shelf.shipped_map(config.map, shipped.edition.map)
+        else:
             raise FileError(config.map, None, "this edition has only a calendar, and no map")
         standing = BOX if config.kind == "fog" else PHONE if last is None else last.standing
         own = Held(name_of(own_map), config.calendar, Signed(), standing, first_hand=True)
@@ -138,9 +141,10 @@ class Following:
             shipped if shipped and not shipped.lapsed else Signed()
         )
 
-    def _unpack(self, path: Path, signed: Signed) -> CityMap | None:
+    def _unpack(self, path: Path, signed: Signed) -> None:
         try:
-            return self._shelf.unpack(path, signed.edition.map) if signed.edition.map else None
+            if signed.edition.map:
+                self._shelf.unpack(path, signed.edition.map)
         except OSError as error:
             raise FileError(path, None, f"cannot unpack it: {error.strerror}") from None
 

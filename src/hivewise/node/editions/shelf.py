@@ -12,14 +12,15 @@ Each name begins with `map-`. All of it is public, and can be made or fetched ag
 import hashlib
 from collections.abc import Collection
 from contextlib import suppress
+from io import BytesIO
 from pathlib import Path
 from typing import Final
 
 import msgspec
 
 from hivewise.files.table import FileError
-from hivewise.maps.body import install, write_body
-from hivewise.maps.mapfile import MapFile
+from hivewise.maps.body import install, rebuild, write_body
+from hivewise.maps.mapfile import MapFile, is_built
 from hivewise.maps.sources import import_map, open_map
 from hivewise.model.citymap import CityMap
 from hivewise.node.config import Config
@@ -82,6 +83,15 @@ class Shelf:
         path = self.path_of(name)
         return install(parcel, name, path, self._to_read_whole(base) if base else None)
 
+    def shipped_map(self, edition: Path, name: MapName) -> MapFile:
+        """As `own_map`, where the config's `map` is an edition."""
+        try:
+            return self.unpack(edition, name)
+        except OSError:
+            rebuild(edition, name, built := BytesIO())
+            built.seek(0)
+            return MapFile(edition, built)
+
     def _to_read_whole(self, city: CityMap) -> MapFile | None:
         """Opened anew, since what is read of a map stays in memory for as long as it is open."""
         return self.find(city.name) or city if isinstance(city, MapFile) else None
@@ -100,6 +110,8 @@ class Shelf:
             for earlier in self._all("*.name"):
                 earlier.unlink()
         except OSError:  # a node must start on a full disk too, so that its rider can erase
+            if is_built(config.map):
+                return MapFile(config.map, BytesIO(config.map.read_bytes()))
             return open_map(config.map, config.map_decimal, config.map_ragged)
         if _source_of(config) == source:  # or it was replaced while it was read
             note.write(msgspec.msgpack.encode(built.name))
