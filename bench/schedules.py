@@ -11,6 +11,7 @@ import os
 import sys
 import tempfile
 import time
+import tomllib
 import traceback
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor, as_completed
@@ -26,6 +27,7 @@ from hivewise.lab.sim.sleepy import with_sleep
 
 _WIDTH: Final = 240
 _SEEDS_SHOWN: Final = 12
+EXPECTED: Final = Path(__file__).parents[1] / "tests/known/schedules.toml"
 
 
 class Game(NamedTuple):
@@ -110,6 +112,17 @@ def summary(games: list[Game]) -> str:
     return "\n".join(lines)
 
 
+def surprises(games: list[Game], options: str, listed: Path = EXPECTED) -> list[str]:
+    """Each game must fail in just the ways that are listed for it, which for most is none."""
+    expected, found = tomllib.loads(listed.read_text(encoding="utf-8")), []
+    for game in games:
+        name = f"{game.schedule.seed}{options}"
+        kinds = [] if game.schedule.skipped else expected.get(name, {}).get("kinds", [])
+        if game.kinds != set(kinds):
+            found.append(f"{name}: expected {sorted(kinds)}, got {sorted(game.kinds)}")
+    return found
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("first", type=int, help="the first seed")
@@ -152,7 +165,9 @@ def main() -> int:
     failed = sum(bool(game.wrong) for game in games)
     took = f"{time.monotonic() - began:.0f} s ({os.times().children_user:.0f} s of processor time)"
     print(summary(games), f"{failed} of {len(games)} schedules failed, in {took}", sep="\n")
-    return int(failed > 0)
+    unexpected = surprises(games, options)
+    print(f"{len(unexpected)} went otherwise than {EXPECTED.name} says", *unexpected, sep="\n")
+    return int(bool(unexpected))
 
 
 if __name__ == "__main__":
