@@ -37,7 +37,7 @@ from hivewise.pki.identity import (
 )
 from hivewise.pki.warrants import service_mark
 
-_TELLINGS: Final = 3
+TELLINGS: Final = 3
 """In each run, a phone that was enrolled again tells so many hubs that its old key is revoked."""
 _OUT_OF_ORDER: Final = 64
 """The service's copies retire keys in no common order. Two hubs that differ swap only so many of
@@ -89,7 +89,7 @@ class KnownRevocations:
         self.on_revoked: Callable[[frozenset[int]], None] = lambda serials: None
         """For the wire, which ends the sessions before `on_change` is called."""
         self.on_unsaved: Callable[[], None] = lambda: None
-        self._clock, self._tellings = clock, _TELLINGS
+        self._clock, self._tellings = clock, TELLINGS
         self._series: dict[tuple[str, bool, float, int], _Series] = {}
         self._closing: dict[str, RevocationList] = {}
         """For each authority whose whole file this node has seen, the list that ended it."""

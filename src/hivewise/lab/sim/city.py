@@ -187,6 +187,8 @@ class City:
             for device in devices:
                 if action == "wipe":  # every shard plays the authority, for every device
                     self._revoke(_mark(device), hub=False)
+                    own = {_mark(device): False}
+                    device.revoked_file |= own if device.role == "phone" else self._revoked
                     self._give_key(device)
                     network.wipe(device)
                 elif action == "start" and device in self._unenrolled:
@@ -213,16 +215,13 @@ class City:
         self.disks[device] = self.disks[device].wiped(device.alias_key)
         self._emptied.add(device)
         self._restart(device)
-        if device.kind == "fog":  # its new credentials have the authority's whole list
-            self.network.call(device, partial(_load_revoked, dict(self._revoked), device))
 
     def _revoke(self, *items: str, hub: bool) -> None:
         """The operator hands the list to the seeds, whether or not they run."""
         self._revoked |= (revoked := dict.fromkeys(items, hub))
         for seed in self.seeds:
-            if seed.state == "down":
-                seed.wire_disk.revoked |= revoked
-            else:
+            seed.revoked_file |= revoked
+            if seed.state != "down":
                 self.network.call(seed, partial(_load_revoked, revoked, seed))
 
     def _erase(self, device: Device) -> None:

@@ -27,8 +27,8 @@ class Backup(NamedTuple):
 class Device(Station):
     __slots__ = (
         "agenda", "backlog", "calls", "city", "clock_s", "hubs", "leaving", "memory", "model",
-        "observer", "outdated", "restored", "router", "saved_at", "settings", "shelf", "started_at",
-        "starts", "state", "wakes_at", "wall_ahead_s", "wire", "wire_disk",
+        "observer", "outdated", "restored", "revoked_file", "router", "saved_at", "settings",
+        "shelf", "started_at", "starts", "state", "wakes_at", "wall_ahead_s", "wire", "wire_disk",
     )  # fmt: skip
     agenda: Agenda
     model: Published
@@ -51,6 +51,8 @@ class Device(Station):
         """When `memory` was saved, on the network's clock."""
         self.hubs = KnownList()
         self.wire_disk = WireDisk()
+        self.revoked_file: dict[str, bool] = {}
+        """The revocations among its credentials, which a restore of its data leaves alone."""
         self.restored = False
         """Whether its files have been put back from a backup since it last started."""
         self.state: Literal["down", "running", "paused"] = "down"

@@ -180,6 +180,9 @@ class Network(Medium):
         device.agenda = Agenda(self.now + device.clock_s)
         if not device.memory:
             device.wire_disk = WireDisk()
+        device.wire_disk.revoked |= device.revoked_file
+        if device.role == "phone":
+            device.wire_disk.earlier_keys = [*device.revoked_file]
         ids = count(device.index << 48 | device.starts << 32)
         device.wire = SimWire(self, device, device.agenda, ids, device.wire_disk)
         device.state = "running"

@@ -12,6 +12,7 @@ from hivewise.lab.sim.medium import Medium, Packet, Station
 from hivewise.links.early import HubClock
 from hivewise.links.session import OVERHEAD_BYTES, PROVEN, SHEDDABLE, WINDOW
 from hivewise.links.wire import MAX_PAYLOAD, Address, Early, Receiver
+from hivewise.pki.revocations import TELLINGS
 
 _WINDOW_MASK: Final = (1 << WINDOW) - 1
 
@@ -27,15 +28,18 @@ class WireDisk:
     names: dict[Address, str] = field(default_factory=dict)
     revoked: dict[str, bool] = field(default_factory=dict)
     """Names, and whether each was a hub's. A key's mark is in hex, after a space."""
+    earlier_keys: list[str] = field(default_factory=list)
+    """A phone's own, of which it tells the first few hubs in each run."""
 
 
 class SimRevocations:
     """An item is a name, after one byte that says whether it is a hub's."""
 
-    __slots__ = ("_revoked", "_sessions", "on_change")
+    __slots__ = ("_revoked", "_sessions", "_tellings", "on_change")
 
     def __init__(self, disk: WireDisk, sessions: dict[int, "SimSession"]) -> None:
         self._revoked, self._sessions = disk.revoked, sessions
+        self._tellings = [disk.earlier_keys] * TELLINGS
         self.on_change: Callable[[], None] = _nothing
 
     def revoke(self, name: str, hub: bool) -> None:
@@ -61,10 +65,11 @@ class SimRevocations:
         own = {part: self._checksum(part) for part in theirs}
         # A peer that has more tells this node first, as a real one does.
         differs = {p: theirs[p] != own[p] and theirs[p][:4] <= own[p][:4] for p in theirs}
+        own_keys = self._tellings.pop() if hub and self._tellings else []
         return [
             bytes([of_hub]) + name.encode()
             for name, of_hub in self._revoked.items()
-            if differs[of_hub] and (hub or of_hub)
+            if (differs[of_hub] and (hub or of_hub)) or name in own_keys
         ]
 
     def accept(self, item: bytes) -> bool:
