@@ -28,6 +28,7 @@ def main() -> None:
     args = parser.parse_args()
     world, random = generate("rush-hour", args.devices, 1, 1, args.seed), Random(args.seed)
     history, roads, today = world.observations, world.city.segments, world.today
+    day = today.toordinal()
     experts, trips = defaultdict[int, list[Model]](list), defaultdict[object, list[float]](list)
     for device in range(len(world.devices)):
         samples = list(history[history.device == device].samples())
@@ -41,15 +42,13 @@ def main() -> None:
         models = list(experts[context])
         for like in random.sample(models, STEP):
             times = enumerate(random.sample(trips[like, context], STEP))
-            new = [
-                (context, today.toordinal() - n, slower * s, True, False, None) for n, s in times
-            ]
+            new = [(context, day - n, slower * s, True, False, None) for n, s in times]
             models.append(Model.from_history(new, today))
         models = [model for model in models if context in model.estimates]
         models.sort(key=lambda model: -model.estimates[context].confidence)
         said, days = [m.estimates[context] for m in models], [m.day_of(context) for m in models]
         road = roads[context >> SLOT_BITS]
-        return weigh(said, None, road)[2], judge(said, days, None, road).disputed
+        return weigh(said, None, road)[2], judge(said, days, None, road, day).disputed
 
     print("| Experts | Contexts | Slower by | The vote alone | With days |\n" + "| --- " * 5 + "|")
     for least in FEWEST, BUSY:

@@ -18,6 +18,7 @@ from hivewise.model.confidence import confidence_of, entropy_of, idle_of
 from hivewise.model.consensus import interval, weigh
 from hivewise.model.context import context_of, slot_of
 from hivewise.model.estimate import Estimate, Stops
+from hivewise.model.news import judge
 from hivewise.model.publishing import Model
 from hivewise.model.stops import mean_s
 from tests.model.test_confidence import DAY, TODAY, commuted, daily, trips
@@ -29,6 +30,12 @@ def expert(seconds, count=12, spread=0.2, idle=0):
     return Estimate(
         seconds, seconds / reach, seconds * reach, confidence, count, spread**2, entropy
     )
+
+
+def by_age(experts):
+    """As `weigh`, with the days that their idle periods imply."""
+    found = judge(experts, [DAY - 15 * idle_of(one) for one in experts], None, None, DAY)
+    return found.consensus, found.winners[0], found.disputed
 
 
 @pytest.mark.parametrize("others", [(4, 4.3), (4, 4.3, 3.8)])
@@ -82,16 +89,18 @@ def test_the_reply_is_the_most_confident_of_those_who_agree_against_the_first():
 def test_riders_who_left_long_ago_do_not_outvote_one_who_drives_the_road_daily(ago, then_s):
     daily = commuted(trips(50, 100, 0.12))
     former = [commuted(trips(40, then_s, 0.12), DAY - ago)] * 2
-    pooled, reply, disputed = weigh([daily, *former])
-    assert (reply, disputed) == (0, False)
+    pooled, reply, disputed = by_age([daily, *former])
+    assert (reply, disputed) == (0, then_s != 85)  # since most of the experts are dropped
+    assert not by_age([daily, former[0]])[2]
     assert abs(log(pooled.seconds / daily.seconds)) < min(0.08, abs(log(then_s / 100)) / 2)
 
 
 def test_an_old_answer_that_newer_ones_contradict_is_disputed():
     old, new = expert(60, 96, 0.1, idle=4), expert(100, 6)
-    pooled, reply, disputed = weigh([old, old, new])
-    assert (pooled.seconds, reply, disputed) == (100, 0, True)
-    assert weigh([old, old, new, new])[1:] == (2, True)
+    pooled, reply, disputed = by_age([old, old, new])
+    assert (pooled.seconds, reply, disputed) == (60, 0, True)
+    pooled, reply, disputed = by_age([old, old, new, new, new])
+    assert (pooled.seconds, disputed) == (100, True)
 
 
 def test_old_opinions_that_a_new_one_confirms_still_vote():

@@ -11,7 +11,7 @@ from hivewise.model.citymap import Segment
 from hivewise.model.consensus import weigh
 from hivewise.model.estimate import Estimate, Figures, Turn
 from tests.model.test_confidence import commuted
-from tests.model.test_consensus import expert, figure, stops
+from tests.model.test_consensus import by_age, expert, figure, stops
 
 SIGNAL = Segment(0, 0, 1, 0, 0, 500, 36, signal=True)
 
@@ -28,12 +28,12 @@ def test_those_of_most_trips_are_heard_and_not_the_luckiest():
 @pytest.mark.parametrize(("now_s", "count"), [(150, 3), (90, 3), (85, 12), (35, 3)])
 def test_three_newer_riders_are_heard_against_any_number_of_surer_ones(leaders, idle, now_s, count):
     experts = [expert(60, 96, 0.05, idle)] * leaders + [expert(now_s, count)] * 3
-    pooled, _, disputed = weigh(experts)
+    pooled, _, disputed = by_age(experts)
     assert disputed and pooled.seconds == now_s
 
 
 def test_newer_riders_who_agree_with_the_leaders_join_them():
-    pooled, _, disputed = weigh([expert(60, 96, 0.05, 2)] * 100 + [expert(66, 3)] * 3)
+    pooled, _, disputed = by_age([expert(60, 96, 0.05, 2)] * 100 + [expert(66, 3)] * 3)
     assert pooled.experts == MOST_POOLED and pooled.seconds < 62 and not disputed
 
 

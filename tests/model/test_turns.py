@@ -88,7 +88,7 @@ def test_a_rider_who_took_the_turn_on_green_leaves_the_light_that_a_box_knows():
 
 def test_a_keeper_that_holds_those_worth_keeping_can_still_answer_for_a_rare_turn():
     experts = [rider({LEFT: trips(40, 100)})] * 100 + [rider({AHEAD: trips(3, 40)})]
-    kept = [experts[place] for place in worth_keeping(experts)]
+    kept = [experts[place] for place in worth_keeping(experts, [DAY] * len(experts))]
     assert len(kept) <= 2 * MOST_POOLED and weigh(kept, AHEAD) == weigh(experts, AHEAD)
 
 

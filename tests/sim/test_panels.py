@@ -27,7 +27,7 @@ def replies(seed, deposit_s, *groups):
         ]
         for name in names or ["box"]:
             model = story.models[name]
-            model.seconds = seconds
+            model.seconds, model.day = seconds, 740_000 - 15 * idle
             model.publish({ROAD: 0.8 - place / 4})
             doubt = exp(2 * entropy_of(0.01, 24)) + 2 * pi * e * DRIFT**2 * idle
             one = replace(model.estimates[ROAD], variance=0.01, count=24, entropy=log(doubt) / 2)

@@ -20,7 +20,8 @@ from hivewise.model.history import (
 )
 from hivewise.model.moments import evidence_of, is_a_step
 from hivewise.model.posterior import HALF_LIFE_DAYS, NO_EVIDENCE, STEP, Evidence
-from hivewise.model.rounding import PERIOD_DAYS, rounded
+from hivewise.model.recency import WEEK_DAYS, coarse, exact
+from hivewise.model.rounding import rounded
 from hivewise.model.sifting import counted
 from hivewise.model.walks import may_hold_walks, without_walks
 
@@ -28,7 +29,6 @@ _CARRIED_SPREAD: Final = 0.15
 """In log time. A split road's delay is seldom shared out as its length is."""
 _FRESH_DAYS: Final = HALF_LIFE_DAYS // 4
 """Three trips of this age still weigh 2.52 together, and a step needs 2.5."""
-_NEW_DAYS: Final = 7
 
 Newcomer: TypeAlias = tuple[float, float, int, int | None]
 """An `Arrival` whose marks do not yet hold its exit, and that exit."""
@@ -134,12 +134,12 @@ def day_known(cell: Cell) -> int:
     """The day of its last trip, if half of those that count are from the week before.
 
     Otherwise its figures tell of an earlier road, and the exact day would only help to join a
-    commuter's aliases. It is then the first day of that trip's period.
+    commuter's aliases. It then tells only the week.
     """
     day, count = cell.evidence.day, cell.evidence.count
     count += cell.evidence.waits.count if cell.evidence.waits else 0
     older = cell.history[: max(len(cell.history) - 8 * (count // 2), 8)]
-    return day if day - last_day(older) <= _NEW_DAYS else day - day % PERIOD_DAYS
+    return exact(day) if day - last_day(older) <= WEEK_DAYS else coarse(day)
 
 
 def _weakened(evidence: Evidence) -> Evidence:

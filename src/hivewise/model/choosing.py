@@ -8,6 +8,7 @@ from typing import Final
 from hivewise.model.confidence import entropy_of, idle_of
 from hivewise.model.estimate import Estimate, Figures, Turn
 from hivewise.model.posterior import HALF_LIFE_DAYS
+from hivewise.model.recency import as_of
 from hivewise.model.rounding import COUNTS, PERIOD_DAYS
 
 MOST_POOLED: Final = 16
@@ -64,7 +65,10 @@ def chosen(estimates: Sequence[Estimate], exit: int | None = None) -> list[int]:
 
 
 def newest(estimates: Sequence[Estimate], days: Sequence[int], exit: int | None) -> list[int]:
-    """The places of those who could tell of a change, in order. With fewer trips, more are new."""
+    """The places of those who could tell of a change, in order. With fewer trips, more are new.
+
+    The days are as `as_of` reads them.
+    """
     ranks = [
         (-days[place], one.count, place)
         for place, one in enumerate(estimates)
@@ -74,13 +78,15 @@ def newest(estimates: Sequence[Estimate], days: Sequence[int], exit: int | None)
 
 
 def worth_hearing(estimates: Sequence[Estimate], days: Sequence[int], exit: int | None) -> set[int]:
-    return {*chosen(estimates, exit), *newest(estimates, days, exit)}
+    """On any day, so that the choice need not be made again at midnight."""
+    early, late = as_of(days, 0), as_of(days, max(days, default=0) + PERIOD_DAYS)
+    places = {*chosen(estimates, exit), *newest(estimates, early, exit)}
+    return places if early == late else places.union(newest(estimates, late, exit))
 
 
-def worth_keeping(estimates: Sequence[Estimate], days: Sequence[int] = ()) -> list[int]:
+def worth_keeping(estimates: Sequence[Estimate], days: Sequence[int]) -> list[int]:
     """The places of all who are heard for some question, whichever exit it names."""
     exits = {None, *[turn.exit for estimate in estimates for turn in estimate.turns]}
-    days = days or [0] * len(estimates)
     return sorted({place for exit in exits for place in worth_hearing(estimates, days, exit)})
 
 

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from hivewise.model.choosing import chosen, turned_into
 from hivewise.model.citymap import Segment
-from hivewise.model.confidence import DRIFT
 from hivewise.model.estimate import Consensus as Consensus
 from hivewise.model.estimate import Estimate, Figures
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
@@ -32,7 +31,7 @@ honest rider is always unlucky, and on a busy road that rider's answer goes to t
 _SAME_TURN: Final[tuple[float, ...]] = (2.0, log(1.2))
 """Within both of these of those who took a turn, one who took another is pooled with them."""
 _WIDER_IN_A_CROWD: Final = 1.08  # where even the pooled experts are the steadiest of many
-_ENOUGH_TRIPS: Final = 12  # for their being steady to be more than luck
+ENOUGH_TRIPS: Final = 12  # for their being steady to be more than luck
 _LEAST_LUCK: Final = 0.002  # a chance that one of a busy road's hundreds of riders will have had
 _MOST_ALIKE: Final = 3  # riders. A larger pool has more who were lucky alike, and is no less fair
 _COMMON_STOPS: Final = 0.25  # a share from which another rider may well have seen over half
@@ -48,10 +47,7 @@ def weigh(
     more than chance explains: then it is the most confident of those.
     """
     opinions, other_turn = heard(estimates, exit)
-    if len(opinions) == 1:
-        consensus, reply, disputed = pooled(opinions, road), 0, False
-    else:
-        consensus, reply, disputed = _voted(opinions, road)
+    consensus, reply, disputed = voted(opinions, road)
     if other_turn:
         consensus = replace(consensus, other_turn=True)
     return consensus, 0 if opinions[0].place else reply, disputed
@@ -113,19 +109,19 @@ def _is_of_another_turn(one: Opinion, turn_s: float, doubt: float, trips: int) -
     return abs(own_s - turn_s) > TWO_AGAINST[0] * sqrt(variance)
 
 
-def _voted(opinions: list[Opinion], road: Segment | None) -> tuple[Consensus, int, bool]:
+def voted(opinions: list[Opinion], road: Segment | None) -> tuple[Consensus, int, bool]:
+    """As `weigh`, of those who are heard."""
     first, times = opinions[0], [opinion.time for opinion in opinions]
     # It was chosen as the most confident, so a wide interval does not excuse it.
     first.doubt = min([opinion.doubt for opinion in opinions])
     if max(times) - min(times) <= TWO_AGAINST[1]:
         return pooled(opinions, road), 0, False
     _note_luck(opinions, road)
-    voters = [opinion for opinion in opinions if not _outdated(opinion, opinions)]
-    rivals = _agreed_against(first, voters)
-    contradicted = bool(rivals) or _outvoted(first, voters)
-    disputed = first not in voters or (contradicted and _is_apart(first, voters))
+    rivals = _agreed_against(first, opinions)
+    contradicted = bool(rivals) or _outvoted(first, opinions)
+    disputed = contradicted and _is_apart(first, opinions)
     # The pool loses little without the first, even where it was only unlucky.
-    left = [opinion for opinion in voters if opinion is not first or not rivals]
+    left = [opinion for opinion in opinions if opinion is not first or not rivals]
     while outvoted := [opinion for opinion in left if _outvoted(opinion, left)]:
         middle = fsum([opinion.time for opinion in left]) / len(left)
         left.remove(max(outvoted, key=lambda opinion: abs(opinion.time - middle)))
@@ -147,11 +143,16 @@ def side(one: Opinion, other: Opinion, limits: tuple[float, ...]) -> int:
     gap = one.time - other.time
     if abs(gap) <= limits[1] or abs(gap) <= limits[0] * sqrt(one.doubt + other.own_doubt):
         return 0
-    # Where about half of the trips stop, the median falls among the quick or the slow by chance.
-    # And a rider with few trips may have met the one kind only.
-    if one.lucky_by & other.lucky_by or _explains(other, one) or _may_be_luck(other, one):
-        return 0
-    return 1 if gap > 0 else -1
+    return 0 if reconciled(one, other) else 1 if gap > 0 else -1
+
+
+def reconciled(one: Opinion, other: Opinion) -> bool:
+    """Where about half of the trips stop, the median falls among the quick or the slow by chance.
+
+    And a rider with few trips may have met the one kind only.
+    """
+    shared = bool(one.lucky_by & other.lucky_by)
+    return shared or _explains(other, one) or _may_be_luck(other, one)
 
 
 def _quorum(opinions: list[Opinion]) -> int:
@@ -185,36 +186,10 @@ def _is_apart(one: Opinion, opinions: list[Opinion]) -> bool:
     middle = median(sorted([other.time for other in others]))
     doubt = one.doubt + 1 / fsum([1 / other.own_doubt for other in others])
     errors, least = APART
-    if one.count < _ENOUGH_TRIPS or one.stops is not None:
+    if one.count < ENOUGH_TRIPS or one.stops is not None:
         # Among hundreds, some rider's few trips agree, or the slower of them look like stops.
         least = ONE_AGAINST[1]
     return abs(one.time - middle) > max(errors * sqrt(doubt), least)
-
-
-def _outdated(one: Opinion, opinions: list[Opinion]) -> bool:
-    """Whether those who drove the road more recently contradict it: the road has changed.
-
-    That is most of those who are much newer, or else three or more who are at all newer, taken
-    together. Newcomers have few trips each, so none of them may be sure enough alone. One or two
-    will do only if each has many trips, and is far off.
-    """
-    later = [other for other in opinions if other.idle < one.idle]
-    sides = [side(one, other, TWO_AGAINST) for other in later if _is_much_newer(other, one)]
-    if 2 * (len(sides) - sides.count(0)) > len(sides):
-        return True
-    if len(later) < STEP:
-        sure = [o for o in later if o.count >= _ENOUGH_TRIPS and side(one, o, ONE_AGAINST)]
-        return bool(sure) and sure == later
-    errors, least = TWO_AGAINST
-    against = abs(sum([side(one, other, (0.0, least)) for other in later]))
-    doubt = 1 / fsum([1 / other.own_doubt for other in later])
-    doubt += max(one.doubt - DRIFT**2 * one.idle, 0.0)  # its age is what is in question
-    gap = abs(one.time - median(sorted([other.time for other in later])))
-    return against >= max(STEP, len(later) // 2 + 1) and gap > errors * sqrt(doubt)
-
-
-def _is_much_newer(other: Opinion, one: Opinion) -> bool:
-    return 2 * other.idle + 2 <= one.idle
 
 
 def _note_luck(opinions: list[Opinion], road: Segment | None) -> None:
@@ -224,7 +199,7 @@ def _note_luck(opinions: list[Opinion], road: Segment | None) -> None:
         seconds = prior.moving_s
         figures = Figures(seconds, seconds, seconds, 0.0, STEP, 1.0, 0.0, prior)
         witnesses.append(Opinion(figures, -1, False))
-    few = [one for one in opinions if one.count < _ENOUGH_TRIPS and one.stops is None]
+    few = [one for one in opinions if one.count < ENOUGH_TRIPS and one.stops is None]
     for one in few if witnesses else ():
         alike = sum([abs(one.time - other.time) < TWO_AGAINST[1] for other in few])
         one.alike = min(alike, _MOST_ALIKE)
@@ -241,7 +216,7 @@ def _explains(one: Opinion, other: Opinion) -> bool:
 
 def _may_be_luck(rider: Opinion, one: Opinion) -> bool:
     """Whether chance may have given them such different shares of stops, on the road as it is."""
-    if one.stops is None or not _explains(one, rider) or _is_much_newer(rider, one):
+    if one.stops is None or not _explains(one, rider):
         return False
     share = rider.stops.share if rider.stops else round(stopped_share(rider, one.stops))
     usual = one.stops.share

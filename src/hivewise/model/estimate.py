@@ -78,7 +78,7 @@ class Published(Protocol):
         """The tag of a published context's answers. Below 2**53, so JSON readers keep it exact."""
 
     def day_of(self, context: Context) -> int:
-        """How new its knowledge is, as a date's ordinal, or 0. Keepers are told, and no rider."""
+        """How new its knowledge is, as `recency.py` says. Keepers are told, and no rider."""
 
     @property
     def coming(self) -> Sequence[tuple[float, "Published"]]:

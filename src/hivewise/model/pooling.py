@@ -19,6 +19,7 @@ from hivewise.model.stops import expected_on, hidden_share, is_sound, mixed, tim
 
 _LEAST_ERROR: Final = 0.02  # a claimed standard error is held between these two
 _MOST_ERROR: Final = 0.3
+LEAST_DOUBT: Final = _LEAST_ERROR**2
 FEW_POOLED: Final = 6
 """A router that brings no more experts may have picked the most confident, who are steadiest."""
 _NARROWER: Final = 0.98  # than one expert's interval, which allows for the error of its own time
@@ -80,7 +81,7 @@ def pooled(opinions: list[Opinion], road: Segment | None) -> Consensus:
         only = quickest.figures
         times_s = only.seconds, only.low_s, only.high_s
         return Consensus(*times_s, 1, only.stops, False, quickest.count, quickest.jam)
-    if (seen := _seen(opinions) or prior) is None:
+    if (seen := stops_seen(opinions) or prior) is None:
         return _plain(opinions)
     moving = [o for o in opinions if o.stops is not None or stopped_share(o, seen) < _NEARLY_NONE]
     # The vote was on whole times, so the moving ones have yet to be held near each other.
@@ -158,7 +159,7 @@ def _mean(weights: list[float], values: list[float], least: float, most: float) 
     return total / fsum(weights)
 
 
-def _seen(opinions: list[Opinion]) -> Stops | None:
+def stops_seen(opinions: list[Opinion]) -> Stops | None:
     """The stops of those who show any, by their numbers of trips."""
     if not (shown := [(o.count, o.stops) for o in opinions if o.stops is not None]):
         return None

@@ -77,13 +77,14 @@ class Snapshot:
     __slots__ = ("coming", "days", "estimates", "secret", "version")
 
     def __init__(
-        self, version: int, estimates: dict[Context, Estimate], secret: bytes = b""
-    ) -> None:
+        self, version: int, estimates: dict[Context, Estimate], secret: bytes = b"",
+        days: dict[Context, int] | None = None,
+    ) -> None:  # fmt: skip
         self.secret = secret
         """Up to 64 random bytes that stay on the device and outlast a restart."""
         self.version = version
         self.estimates = estimates
-        self.days: dict[Context, int] = {}
+        self.days = {} if days is None else days
         self.coming: Sequence[tuple[float, Snapshot]] = ()
 
     def day_of(self, context: Context) -> int:
@@ -225,7 +226,8 @@ class Model(Snapshot):
         }
         for context, (cell, evidence) in shared.items():
             new = self._said(context, cell, evidence, prior, day, private)
-            if new != self.estimates.get(context):
+            redated = context in changed and day_known(cell) != self.days.get(context)
+            if redated or new != self.estimates.get(context):
                 estimates[context] = new
         version = version if estimates else self.version
         return Publication(version, estimates, changed, today, prior, private)
@@ -245,9 +247,8 @@ class Model(Snapshot):
             self._ahead = self._dated_ahead(self.cells)
 
     def snapshot(self) -> Snapshot:
-        copy = Snapshot(self.version, dict(self.estimates), self.secret)
-        copy.days = self.days  # shared, since a day that is read a moment early does no harm
-        return copy
+        # The days are shared, since one that is read a moment early does no harm.
+        return Snapshot(self.version, dict(self.estimates), self.secret, self.days)
 
     def at_midnights(self, nights: int) -> list[tuple[date, Snapshot]]:
         """The days on which its answers will change if it learns nothing more, and those answers.
@@ -262,7 +263,8 @@ class Model(Snapshot):
                 then = dict(self.estimates)
                 _update(then, self.review(day, 0).estimates)
                 if changed := {c: said for c, said in then.items() if said != before.get(c, said)}:
-                    found.append((day, Snapshot(0, changed, self.secret)))
+                    days = {context: self.days[context] for context in changed}
+                    found.append((day, Snapshot(0, changed, self.secret, days)))
                 before = then
         return found
 
