@@ -42,7 +42,7 @@ class AskingClient(Generic[AnyLine]):
         The client gives up `margin_s` before each deadline. Raise it if your event loop lags.
         """
         self._target = Target(url, token, trust)
-        self._margin_s = margin_s
+        self._margin_s = float(margin_s)
         self._new_line = self._kind_of_line()
         self._lines: dict[tuple[int, asyncio.AbstractEventLoop], AnyLine] = {}
         """By process and loop. A child keeps its parent's untouched: they share their sockets."""
@@ -203,7 +203,7 @@ class AskingClient(Generic[AnyLine]):
             deadline_ms,
             int(hop_limit),
             bool(explain),
-            due,
+            None if due is None else float(due),
             done,
         )
 

@@ -4,11 +4,13 @@ import asyncio
 import os
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
+from functools import partial
 from pathlib import Path
 from typing import Final, NoReturn
 
 from hivewise.api.call_line import CallLine, Request
 from hivewise.api.encoding import ITEMIZE_HEADER
+from hivewise.api.errors import NotAllowed
 from hivewise.api.target import Target
 from hivewise.client import Client
 from hivewise.node.config import load_config
@@ -21,25 +23,38 @@ from hivewise.node.runtime.assembly import Node, serve
 _CALLS: Final = {(call.method, call.path): call for call in CALLS}
 
 
+class _Home:
+    """Where the node runs. It has no device once that has stopped."""
+
+    def __init__(self, device: Device | None) -> None:
+        self.device, self.pid, self.loop = device, os.getpid(), asyncio.get_running_loop()
+
+
 class _InnerLine(CallLine):
     """Hands questions and calls to the node as they are, with no socket."""
 
-    def __init__(self, target: Target, margin_s: float, device: Device | None = None) -> None:
+    def __init__(self, home: _Home, target: Target, margin_s: float) -> None:
+        if os.getpid() != home.pid:
+            raise NotAllowed("a forked child cannot reach a node that was embedded with http=False")
         super().__init__(target, margin_s)
-        self.device = device
+        self._home = home
         self._join()
 
     def _join(self) -> None:
-        if self.device is not None:
-            self.asker.join(AskStream(self.device.desk, by_rider=True))
+        if (device := self._home.device) is not None:
+            self.asker.join(AskStream(device.desk, by_rider=True), self._home.loop)
 
     async def exchange(self, request: Request) -> tuple[int, bytes]:
+        loop, device = self._home.loop, self._home.device
         assert not isinstance(request.body, AsyncIterator), "only a far node is sent one"
-        if self.device is None:
+        if device is None:
             _out_of_reach()
+        if loop is not asyncio.get_running_loop():
+            there = asyncio.run_coroutine_threadsafe(self.exchange(request), loop)
+            return await asyncio.wrap_future(there)
         call = _CALLS[request.method, request.path]
         itemize = ITEMIZE_HEADER in (request.headers or ())
-        return await call_directly(self.device, call, request.body or b"", itemize=itemize)
+        return await call_directly(device, call, request.body or b"", itemize=itemize)
 
     async def close(self) -> None:
         await super().close()
@@ -47,27 +62,26 @@ class _InnerLine(CallLine):
 
 
 def _out_of_reach() -> NoReturn:
-    raise OSError("it has stopped or is on another event loop, and was embedded with http=False")
+    raise OSError("it has stopped, and was embedded with http=False")
 
 
 class _InnerClient(Client):
-    """From another loop or process, or once the node has stopped, it dials as any client does."""
+    """From another loop or process, or once the node has stopped, it dials if the node listens."""
 
     def __init__(self, node: Node) -> None:
-        self._listens = bool(node.api)
+        self._listens, self._home = bool(node.api), _Home(node.device)
         super().__init__(node.api or "http://embedded.invalid", node.token)
         self._target.look_up = dict if node.api else _out_of_reach  # it is on this machine
-        self._inner = _InnerLine(self._target, self._margin_s, node.device)
-        self._home = os.getpid(), asyncio.get_running_loop()
-        self._lines[self._home] = self._inner
+        line = _InnerLine(self._home, self._target, self._margin_s)
+        self._lines[self._home.pid, self._home.loop] = line
 
     def _kind_of_line(self) -> Callable[[Target, float], CallLine]:
-        return super()._kind_of_line() if self._listens else _InnerLine
+        return super()._kind_of_line() if self._listens else partial(_InnerLine, self._home)
 
     async def _let_go(self) -> None:
-        self._inner.device = None
+        self._home.device = None
         await self.close()
-        del self._lines[self._home]
+        del self._lines[self._home.pid, self._home.loop]
 
 
 @asynccontextmanager
@@ -75,7 +89,7 @@ async def embed(config: str | Path, *, http: bool = True) -> AsyncIterator[Clien
     """Runs the node of this config file on the current event loop, and yields its client.
 
     The node may still be joining: `wait_until_ready` tells when it has. Without `http` it has no
-    listener and needs no web library, and only this client reaches it, from this loop.
+    listener and needs no web library, and only this client reaches it, from this process.
     """
     closing = AsyncExitStack()
     try:

@@ -44,7 +44,7 @@ async def test_an_embedded_client_opens_no_connection(town, monkeypatch):
 
 async def test_a_call_that_has_begun_is_finished_though_its_caller_gives_up(town, monkeypatch):
     async with embed(town.configure("box")) as client:
-        device, begun, go_on = client._inner.device, asyncio.Event(), asyncio.Event()
+        device, begun, go_on = client._home.device, asyncio.Event(), asyncio.Event()
         observe = device.observe
 
         async def slowly(*args):
@@ -103,7 +103,7 @@ async def test_without_http_nothing_listens_and_a_caller_out_of_reach_is_told_wh
             await client.observe(trips(1))
         await answered(client)
         assert not (town.folder / "box/data/api-url").exists()
-        with pytest.raises(Unavailable, match="http=False"):
-            await asyncio.to_thread(asyncio.run, client.status())
+        assert (await asyncio.to_thread(asyncio.run, client.status())).observations == 6
+        assert (await asyncio.to_thread(asyncio.run, answered(client))).seconds
     reply = await client.ask(**QUESTION, deadline_ms=5000)
     assert reply.reason == "unavailable" and "http=False" in reply.detail

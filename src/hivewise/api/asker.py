@@ -4,7 +4,9 @@ import asyncio
 import datetime as dt
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from email.parser import BytesHeaderParser
+from functools import partial
 from math import inf
 from random import Random
 from typing import Any, Final
@@ -80,11 +82,20 @@ class _Connection(Frames):
         status, _, rest = self.head.result().partition(b"\r\n")
         if b" 401 " in status:
             raise NotAllowed(f"the node at {host} does not accept this token")
+        if b" 403 " in status:
+            raise NotAllowed(_refusal(rest) or f"the node at {host} allows this token no stream")
         if b" 101 " not in status or self.transport.is_closing():
             raise Unavailable(_refusal(rest) or f"no Hivewise node replied at {host}")
         said = BytesHeaderParser().parsebytes(rest)
         self.shares_clock = asked <= float(said.get(stream.CLOCK_HEADER, inf)) <= now
         return None if stalled else now - asked - float(said.get(stream.HELD_HEADER, 0.0))
+
+
+def _hand_across(
+    loop: asyncio.AbstractEventLoop, take: Callable[[list[Any]], None], items: list[Any]
+) -> None:
+    with suppress(RuntimeError):  # that loop has ended
+        loop.call_soon_threadsafe(take, items)
 
 
 def _refusal(response: bytes) -> str:
@@ -210,11 +221,14 @@ class Asker:
         replies = await gathering.whole
         return [replies[place] for place in places]
 
-    def join(self, node: Frames) -> None:
-        """Uses a node on this loop. `node` is its end of the stream."""
+    def join(self, node: Frames, loop: asyncio.AbstractEventLoop) -> None:
+        """Uses a node in this process. `node` is its end of the stream, and runs on `loop`."""
         connection = self._connection = _Connection(self._replied, self._give_up)
         connection.shares_clock = connection.is_near = True
         connection.hand_over, node.hand_over = node.received, self._replied_here
+        if loop is not self._loop:
+            connection.hand_over = partial(_hand_across, loop, node.received)
+            node.hand_over = partial(_hand_across, self._loop, self._replied_here)
 
     def _replied_here(self, items: list[Any]) -> None:
         """The app's callbacks must not run inside the node's turn, nor get the node's own lists."""

@@ -24,7 +24,10 @@ class Target:
             raise BadRequest("the token must be one line of ASCII")
         self.url = url.rstrip("/")
         self.token = token
-        self.tls = ssl.create_default_context(cafile=trust) if parts.scheme == "https" else None
+        try:
+            self.tls = ssl.create_default_context(cafile=trust) if parts.scheme == "https" else None
+        except OSError as error:
+            raise BadRequest(f"cannot trust {trust}: it must be a PEM file ({error})") from None
         self.look_up: Callable[[], dict[str, str]] | None = None
         """For a node on this machine: updates `url` and `token`, and returns further headers."""
         self.seems_local = self.tls is None and parts.hostname in ("127.0.0.1", "::1", "localhost")

@@ -1,16 +1,21 @@
 """`hivewise export`: the network's speeds, as a file that OSRM loads."""
 
 import datetime as dt
+import fcntl
+import os
+import shutil
 import sys
 from collections import Counter
-from contextlib import nullcontext
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
 from itertools import pairwise
 from pathlib import Path
-from typing import Annotated, Final
+from tempfile import TemporaryFile
+from typing import IO, Annotated, Final
 
 import typer
 
-from hivewise.api.errors import Unavailable
+from hivewise.api.errors import BadRequest, Unavailable
 from hivewise.api.speeds import Speed
 from hivewise.cli.ca import errors_reported
 from hivewise.cli.connect import ApiOption, ConfigOption, TokenOption, connect
@@ -18,8 +23,8 @@ from hivewise.cli.progress import progress_shown
 from hivewise.files.observations import parse_mode, parse_weather
 from hivewise.pki.disk import replacing
 
-_LEAST_KMH: Final = 1
-"""OSRM closes a road whose speed is 0, and its older releases read only whole numbers."""
+_LEAST_KMH: Final = 0.01
+"""OSRM closes a road whose speed is 0."""
 
 
 def export(
@@ -31,6 +36,9 @@ def export(
     date: Annotated[
         dt.datetime | None, typer.Option(formats=["%Y-%m-%d"], help="Default: the city's today.")
     ] = None,
+    whole_kmh: Annotated[
+        bool, typer.Option("--whole-kmh", help="For an old OSRM that reads no decimals.")
+    ] = False,
     config: ConfigOption = None,
     api: ApiOption = None,
     token: TokenOption = None,
@@ -40,7 +48,7 @@ def export(
     with (
         errors_reported(),
         connect(config, api, token) as client,
-        replacing(out) if out else nullcontext(sys.stdout.buffer) as file,
+        _written_whole(out) if out else nullcontext(sys.stdout.buffer) as file,
         progress_shown("asking") as progress,
     ):
         page: int | None = 0
@@ -48,7 +56,7 @@ def export(
             got = client.speeds(
                 time, parse_weather(weather), mode=parse_mode(mode), date=day, page=page
             )
-            file.write("".join(map(osrm_rows, got.speeds)).encode())
+            file.write("".join(osrm_rows(speed, whole_kmh) for speed in got.speeds).encode())
             refused.update(got.refused)
             known += len(got.speeds)
             labelled += sum(speed.degraded for speed in got.speeds)
@@ -61,7 +69,29 @@ def export(
     typer.echo(f"{summary} Left out: {reasons or 'none'}.", err=True)
 
 
-def osrm_rows(speed: Speed) -> str:
+@contextmanager
+def _written_whole(out: Path) -> Iterator[IO[bytes]]:
+    """Exports may overlap, so each gathers its rows apart, and they take turns to replace it."""
+    if out.exists() and not out.is_file():
+        raise BadRequest(f"{out} is no plain file; leave out --out, and redirect the output")
+    out = out.resolve()
+    with TemporaryFile(dir=out.parent) as rows:
+        yield rows
+        rows.seek(0)
+        folder = os.open(out.parent, os.O_RDONLY)
+        try:
+            fcntl.flock(folder, fcntl.LOCK_EX)
+            with replacing(out, secret=out.exists()) as file:
+                if out.exists():
+                    os.fchmod(file.fileno(), out.stat().st_mode & 0o777)
+                shutil.copyfileobj(rows, file)
+        finally:
+            os.close(folder)
+
+
+def osrm_rows(speed: Speed, whole_kmh: bool = False) -> str:
     """OSRM cannot read the negative id of a node that was drawn in an editor."""
-    kmh, pairs = max(round(speed.kmh), _LEAST_KMH), pairwise(speed.osm_nodes)
+    kmh, pairs = f"{max(round(speed.kmh), 1)}", pairwise(speed.osm_nodes)
+    if speed.kmh < 10 and not whole_kmh:
+        kmh = f"{max(speed.kmh, _LEAST_KMH):.2g}"
     return "".join(f"{start},{end},{kmh}\n" for start, end in pairs if min(start, end) >= 0)

@@ -178,6 +178,9 @@ def parse_observation(fields: Mapping[str, object], zone: tzinfo) -> Observation
         o = msgspec.convert(fields, _Documented)
     except msgspec.ValidationError:
         cells = _cells(fields, OPTIONAL)
+        for key in fields:
+            if column_name(key[:64]) not in _Documented.__struct_fields__:
+                raise ValueError(f"field {key[:40]!r} is not one of {', '.join(_KEYS)}") from None
         segment, time, weather, seconds = _trip(cells, zone)
         return Observation(segment, time, weather, seconds, cells[4] or None, 0, *_told(cells))
     segment = o.segment if isinstance(o.segment, int) else integer(o.segment, "segment")

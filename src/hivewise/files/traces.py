@@ -3,6 +3,7 @@
 import datetime as dt
 from pathlib import Path
 from typing import Final, TypeAlias
+from xml.parsers import expat
 
 from hivewise.files.numbers import number
 from hivewise.files.table import FileError, open_text, read_table
@@ -48,39 +49,70 @@ def _from_csv(path: Path) -> list[Read]:
         if len(fixes) == MAX_FIXES:
             raise FileError(path, None, TOO_MANY)
         try:
-            # No place reaches a thousand degrees, so a comma is a decimal mark.
-            place = number(lat.replace(",", "."), "lat"), number(lon.replace(",", "."), "lon")
-            fixes.append((written_time(time), *place))
-            check_fix(*fixes[-1])
+            fixes.append(_fix(time, lat, lon))
         except ValueError as error:
             raise FileError(path, line, str(error)) from None
     return fixes
 
 
 def _from_gpx(path: Path, xml: str) -> list[Read]:
-    import gpxpy.gpx  # a node never needs it
-
     if len(xml) >= _MAX_GPX_CHARS:
         raise FileError(path, None, f"a GPX file may have at most {_MAX_GPX_CHARS >> 20} MiB")
-    if xml.count("trkpt") - xml.count("trkpt>") > MAX_FIXES:  # before the slow part
-        raise FileError(path, None, TOO_MANY)
+    gpx, parser = _Gpx(), expat.ParserCreate()
+    parser.StartElementHandler, parser.EndElementHandler = gpx.start, gpx.end
+    parser.CharacterDataHandler = gpx.text
     try:
-        gpx = gpxpy.parse(xml)
-    except (gpxpy.gpx.GPXException, ValueError) as error:
+        parser.Parse(xml, True)
+    except expat.ExpatError as error:
         raise FileError(path, None, f"not valid GPX: {error}") from None
-    points = [point for track in gpx.tracks for part in track.segments for point in part.points]
-    if not points:
-        other = "; waypoints and planned routes are no ride" if gpx.waypoints or gpx.routes else ""
+    except ValueError as error:
+        raise FileError(path, None, str(error)) from None
+    if not gpx.points:
+        other = "; waypoints and planned routes are no ride" if gpx.has_plans else ""
         raise FileError(path, None, f"it has no GPX track points{other}")
-    fixes: list[Read] = []
-    for place, point in enumerate(points, 1):
-        try:
-            if time := point.time:
-                zone = dt.timezone(time.utcoffset() or dt.timedelta())  # GPX's default is UTC
-                fixes.append((time.replace(tzinfo=zone), point.latitude, point.longitude))
-                check_fix(*fixes[-1])
-        except ValueError as error:
-            raise FileError(path, None, f"track point {place}: {error}") from None
-    if not fixes:
+    if not gpx.fixes:
         raise FileError(path, None, "its track points have no times; export the recording itself")
-    return fixes
+    return gpx.fixes
+
+
+class _Gpx:
+    """Goes by local names, since XML tools declare a namespace in many ways."""
+
+    def __init__(self) -> None:
+        self.fixes: list[Read] = []
+        self.points, self.has_plans = 0, False
+        self._open: list[str] = []
+        self._place: dict[str, str] = {}
+        self._time: list[str] = []
+
+    def _is_in(self, *names: str) -> bool:
+        return tuple(self._open[-len(names) :]) == names
+
+    def start(self, name: str, attributes: dict[str, str]) -> None:
+        self._open.append(name.rpartition(":")[2])
+        self.has_plans |= self._is_in("wpt") or self._is_in("rte")
+        if self._is_in("trkpt"):
+            self.points, self._place, self._time = self.points + 1, attributes, []
+            if self.points > MAX_FIXES:
+                raise ValueError(TOO_MANY)
+
+    def text(self, text: str) -> None:
+        if self._is_in("trkpt", "time"):
+            self._time.append(text)
+
+    def end(self, name: str) -> None:
+        if self._is_in("trkpt") and (time := "".join(self._time).strip()):
+            try:
+                at, lat, lon = _fix(time, self._place.get("lat", ""), self._place.get("lon", ""))
+            except ValueError as error:
+                raise ValueError(f"track point {self.points}: {error}") from None
+            self.fixes.append((at if at.tzinfo else at.replace(tzinfo=dt.UTC), lat, lon))
+        self._open.pop()
+
+
+def _fix(time: str, lat: str, lon: str) -> Read:
+    """No place reaches a thousand degrees, so a comma is a decimal mark."""
+    lat, lon = (degrees.strip().replace(",", ".") for degrees in (lat, lon))
+    place = number(lat, "lat"), number(lon, "lon")
+    check_fix(*(fix := (written_time(time), *place)))
+    return fix

@@ -93,6 +93,8 @@ async def call_directly(
 
 def from_query(call: Call, pairs: Collection[tuple[str, Any]]) -> object:
     if call.takes is None:
+        for name, _ in pairs:
+            raise BadRequest(f"{call.path} takes no parameters, but got {name[:40]!r}")
         return None
     if len(query := dict(pairs)) < len(pairs):
         raise BadRequest("a parameter is given twice")

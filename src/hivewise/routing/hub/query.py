@@ -16,9 +16,11 @@ class Judged:
     """Counts the replies that a hub has made."""
 
     def __init__(self) -> None:
-        self.vouched = self.degraded = self.unknown = self.failed = 0
+        self.vouched = self.degraded = self.unknown = self.failed = self.repeated = 0
 
     def count(self, reply: Reply) -> None:
+        if reply.age_ms and not reply.deposited:
+            self.repeated += 1
         if not reply.reason:
             self.vouched += 1
         elif reply.answer is not None:
@@ -31,6 +33,7 @@ class Judged:
     def report(self, counters: dict[str, int]) -> None:
         counters["judged_vouched"], counters["judged_degraded"] = self.vouched, self.degraded
         counters["judged_unknown"], counters["judged_failed"] = self.unknown, self.failed
+        counters["repeated"] = self.repeated
 
 
 class Query:
