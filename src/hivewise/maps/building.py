@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from hivewise.maps.overlaying import overlay
 from hivewise.model.carrying import STAYS
-from hivewise.model.citymap import CityMap, Renaming
-from hivewise.model.comparing import Comparison, Same, compare, shape_of
+from hivewise.model.citymap import CityMap, Renaming, Segment
+from hivewise.model.comparing import Comparison, Same, compare
+from hivewise.model.returning import find_again, junctions_kept
 from hivewise.model.revising import revise
 
 ID_BYTES: Final = 6
@@ -34,7 +35,10 @@ def match_roads(
     left = {id: tuple(n for n in some if n not in given) for id, some in found.doubts.items()}
     doubts = {id: some for id, some in left.items() if some and id not in decided}
     found = Comparison(kept, successors, doubts, found.carry)
-    kept |= {id: now for id, now in _reopened(old, source, found).items() if id not in decided}
+    if retired := [was.road for id, was in old.retired.items() if id not in decided]:
+        back = _reopened(retired, old, source, found)
+        kept |= back.kept
+        doubts |= back.doubts
     return found
 
 
@@ -53,16 +57,27 @@ def _compared(old: CityMap, source: CityMap, same: Same | None) -> Comparison:
     )
 
 
-def _reopened(old: CityMap, source: CityMap, found: Comparison) -> dict[int, int]:
-    """Retired roads that are back exactly as they were, as when a bad export is put right."""
-    taken, carry = set(found.kept.values()), found.carry or STAYS
-    alike: dict[tuple[int, ...], tuple[list[int], list[int]]] = {}
-    for id, was in old.retired.items():
-        alike.setdefault(tuple(map(round, shape_of(carry(was.road)))), ([], []))[0].append(id)
-    for id, road in source.segments.items() if alike else ():
-        if id not in taken and (both := alike.get(tuple(map(round, shape_of(road))))):
-            both[1].append(id)
-    return {was[0]: now[0] for was, now in alike.values() if len(was) == len(now) == 1}
+def _reopened(
+    retired: list[Segment], old: CityMap, source: CityMap, found: Comparison
+) -> Comparison:
+    """Retired roads that are back, as after roadworks, or when a bad export is put right."""
+    taken = set(found.kept.values())
+    free = (road for road in source.segments.values() if road.segment not in taken)
+    heirs = {heir.segment for some in found.successors.values() for heir in some}
+    back = find_again(
+        retired,
+        found.carry or STAYS,
+        CityMap(free, geographic=source.geographic),
+        junctions_kept(old, source, found.kept),
+        {id for some in found.doubts.values() for id in some},
+    )
+    # A road that has passed its history on, or a new one that has been given some, needs no word.
+    doubts = {
+        id: some
+        for id, some in back.doubts.items()
+        if not old.successors(id) and heirs.isdisjoint(some)
+    }
+    return back._replace(doubts=doubts)
 
 
 def build_after(old: CityMap, source: CityMap, found: Comparison) -> CityMap:

@@ -55,6 +55,8 @@ def _rows(
             yield "doubt" if id in found.doubts else "closed", road, [*found.doubts.get(id, ())]
     for id in old.retired.keys() & found.kept.keys():
         yield "reopened", old.retired[id].road, [found.kept[id]]
+    for id in old.retired.keys() & found.doubts.keys():
+        yield "doubt", old.retired[id].road, [*found.doubts[id]]
     known = {*found.kept.values(), *inherited}
     yield from (("added", road, [id]) for id, road in source.segments.items() if id not in known)
 

@@ -1,6 +1,6 @@
 """Places that a rider keeps to themselves."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from heapq import nsmallest
 from math import inf, isfinite
 from typing import Final, Self
@@ -8,7 +8,8 @@ from typing import Final, Self
 import msgspec
 
 from hivewise.model.carrying import apart_m, reach_of, with_its_id, with_its_junctions
-from hivewise.model.citymap import CityMap, Segment, distance_m, project
+from hivewise.model.citymap import CityMap, Segment, distance_m, project, unproject
+from hivewise.model.lines import Line
 
 _LANDMARKS: Final = 5
 
@@ -37,10 +38,13 @@ class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
         """Those of which any part may lie inside. A map gives only a midpoint and a length."""
         return {road.segment for road in city.near(*self.centre(), self.radius_m)}
 
-    def reaches(self, road: Segment, geographic: bool) -> bool:
-        """`geographic` is of the road's map."""
-        away_m = distance_m(road, *self.centre(), geographic)
-        return geographic == (self.x is None) and away_m <= self.radius_m + road.length_m / 2
+    def reaches(self, road: Segment, geographic: bool, line: Line | None = None) -> bool:
+        """`geographic` is of the road's map. With no line, it goes by the midpoint and length."""
+        if geographic != (self.x is None):
+            return False
+        if line is not None and geographic:
+            return line.away_m(unproject(*self.centre())) <= self.radius_m
+        return distance_m(road, *self.centre(), geographic) <= self.radius_m + road.length_m / 2
 
     def nearest(self, city: CityMap, count: int) -> list[Segment]:
         """By their midpoints. It reads no more of the map than it must."""
@@ -50,18 +54,27 @@ class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
             reach_m *= 2
         return nsmallest(count, roads, key=lambda road: city.distance_m(road, x, y))
 
-    def check(self, city: CityMap, former: Iterable[Segment] = ()) -> None:
-        """Raises ValueError for an area that would do nothing. `former` roads have left the map."""
-        given = "lon and lat" if city.geographic else "x and y, in metres"
+    def crosses(self, city: CityMap, segment: int) -> bool:
+        """By the road's line, if the map has it."""
+        return self.reaches(city.segments[segment], city.geographic, city.lines.get(segment))
+
+    def check_fits(self, city: CityMap) -> None:
         if not self.fits(city):
-            raise ValueError(f"this node's map places roads by {given}; give the area that way")
-        if not (self.segments(city) or any(self.reaches(s, city.geographic) for s in former)):
-            x, y = self.centre()
-            nearest_m = min((city.distance_m(s, x, y) for s in self.nearest(city, 1)), default=inf)
             raise ValueError(
-                f"no road lies {self}: the nearest is {nearest_m:,.0f} m away."
-                f" The centre must be the map's {given}, in that order"
+                f"this node's map places roads by {_axes(city)}; give the area that way"
             )
+
+    def empty_on(self, city: CityMap) -> ValueError:
+        """For an area that would do nothing."""
+        x, y = self.centre()
+        nearest_m = min((city.distance_m(s, x, y) for s in self.nearest(city, 1)), default=inf)
+        if city.lines:
+            lines = (city.lines[road.segment] for road in city.near(x, y, nearest_m))
+            nearest_m = min(line.away_m(unproject(x, y)) for line in lines)
+        return ValueError(
+            f"no road lies {self}: the nearest is {nearest_m:,.0f} m away."
+            f" The centre must be the map's {_axes(city)}, in that order"
+        )
 
     def centre(self) -> tuple[float, float]:
         match self.x, self.y, self.lon, self.lat:
@@ -70,6 +83,10 @@ class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
             case None, None, lon, lat if lon is not None and lat is not None:
                 return project(lon, lat)
         raise ValueError("an area needs either x and y, or lon and lat")
+
+
+def _axes(city: CityMap) -> str:
+    return "lon and lat" if city.geographic else "x and y, in metres"
 
 
 class Landmarks(msgspec.Struct, frozen=True, array_like=True):

@@ -41,8 +41,12 @@ class Carry(NamedTuple):
     """How far off a carried point may be. It is infinite if nothing is known."""
 
     def __call__(self, road: Segment) -> Segment:
-        point = complex(road.x, -road.y if self.is_mirrored else road.y) * self.scale + self.shift
-        return replace(road, x=point.real, y=point.imag)
+        x, y = self.point(road.x, road.y)
+        return replace(road, x=x, y=y)
+
+    def point(self, x: float, y: float) -> tuple[float, float]:
+        point = complex(x, -y if self.is_mirrored else y) * self.scale + self.shift
+        return point.real, point.imag
 
 
 STAYS: Final = Carry()
@@ -104,6 +108,24 @@ def find_carry(
 
 def told_carry(sample: Sequence[Segment], city: CityMap, find: Finder) -> Carry:
     return _fit(_pairs(sample, city, find), city)
+
+
+def carry_of(pairs: _Pairs, city: CityMap, geographic: bool) -> Carry:
+    """From a few roads of a map that is `geographic` or not, each with the same road of `city`."""
+    if geographic != city.geographic or not pairs:
+        return STAYS if geographic and city.geographic else _fit(pairs, city)
+    moved = Carry(shift=_middle(_point(now) - _point(was) for was, now in pairs))
+    # Degrees have no origin to change, so there a small move is the roads' own.
+    if abs(moved.shift) <= (RESURVEY_M if geographic else ROUNDING_M):
+        moved = STAYS
+    misses_m = [apart_m(city, moved(was), now) for was, now in pairs]
+    fitted, slack_m = _fit(pairs, city), _MISFITS * median(misses_m)
+    if median(misses_m) > RESURVEY_M or slack_m > 2 * fitted.slack_m + _MISFITS * ROUNDING_M:
+        return fitted
+    # A survey moves each road a little, and the origin with none of them.
+    if abs(moved.shift) <= min(slack_m, RESURVEY_M):
+        return STAYS
+    return moved._replace(slack_m=round(slack_m, 2))
 
 
 def _nudge(pairs: _Pairs, city: CityMap) -> Carry:

@@ -279,6 +279,11 @@ class CityMap:
             by_zone.setdefault(self.zone_of[id], []).append(segment)
         return by_zone
 
+    def sample(self, count: int) -> list[Segment]:
+        """Up to so many roads, from all over it."""
+        zones = self.zones[:: len(self.zones) // count + 1]
+        return [road for zone in zones for road in self.in_zone(zone)[: count // len(zones)]]
+
     def near(self, x: float, y: float, reach_m: float) -> Iterator[Segment]:
         """The roads of which some part may be so near, going by their midpoints and lengths."""
         for zone in self.zones_near(x, y, reach_m):

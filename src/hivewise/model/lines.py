@@ -1,7 +1,7 @@
 """Where a road runs, and what OpenStreetMap calls it."""
 
 from collections.abc import Sequence
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from math import cos, hypot, radians, remainder
 from operator import sub
 from typing import Final, TypeAlias
@@ -39,6 +39,14 @@ class Line(msgspec.Struct, frozen=True, array_like=True, gc=False):
         both = zip(accumulate(lons), accumulate(lats), strict=True)
         points = [(lon / STEPS, lat / STEPS) for lon, lat in both]
         return points[::-1] if self.backward else points
+
+    def away_m(self, point: Point) -> float:
+        """From a place to the nearest part of it."""
+        corners = [complex(*offset_m(point, corner)) for corner in self.points()]
+        return min(
+            abs(a + (b - a) * min(max((a / (a - b)).real, 0), 1)) if a != b else abs(a)
+            for a, b in pairwise([corners[0], *corners])
+        )
 
     def ways(self) -> list[int]:
         """Negative where the road runs against a way."""

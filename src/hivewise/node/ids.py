@@ -11,11 +11,12 @@ from typing import Final, Self
 import msgspec
 
 from hivewise.api.errors import BadRequest
-from hivewise.model.carrying import STAYS
+from hivewise.model.carrying import STAYS, Carry, carry_of
 from hivewise.model.citymap import CityMap, Renaming, Segment, Successor
 from hivewise.model.comparing import compare
+from hivewise.model.returning import find_again, junctions_kept
 
-_SAMPLED_ZONES: Final = 32
+_SAMPLE: Final = 32
 
 
 class RoadNotOpen(BadRequest):
@@ -33,15 +34,15 @@ class Table(msgspec.Struct, frozen=True):
     renamed: dict[int, int] = {}
     lost: dict[int, tuple[Successor, ...]] = {}
     """The roads that the network lacks, or that are in doubt, with any roads that they became."""
-    same_frame: bool = True
-    """Whether the two maps have the same coordinates."""
 
     @classmethod
     def between(cls, own: CityMap, city: CityMap) -> Self:
         found = compare(own.segments.values(), city, geographic=own.geographic)
+        if city.retired and found.carry and len(found.kept) < len(own.segments):
+            found.kept.update(_retired_since(own, city, found.kept, found.carry))
         renamed = {id: kept for id, kept in found.kept.items() if id != kept}
         lost = {id: found.successors.get(id, ()) for id in own.segments if id not in found.kept}
-        return cls(renamed, lost, found.carry == STAYS)
+        return cls(renamed, lost)
 
 
 class AppIds:
@@ -57,14 +58,26 @@ class AppIds:
         renaming = city.renaming_of(own.digest)
         self.same = city.digest in own.lineage if renaming is None else not renaming.permanent
         """Whether the apps use permanent ids. They may then name roads that their map lacks."""
-        table = Table(same_frame=own.frame == city.frame)
-        if renaming is None and not self.same:
-            table = compared(own, city)
-        elif renaming is not None:
-            table = Table(same_frame=_mostly_in_place(own, city, renaming))
+        table = compared(own, city) if renaming is None and not self.same else Table()
         self._renaming, self._lost = renaming or Renaming.of(table.renamed), table.lost
-        self.drawn_on = city if table.same_frame else own
-        """The map on which the apps' areas lie."""
+        self.carry = STAYS if own.digest == city.digest else self._find_carry()
+        """From the apps' coordinates to the network's."""
+        self.drawn_on = city if self.carry == STAYS else own
+        """The newest map in the apps' coordinates."""
+
+    def _find_carry(self) -> Carry:
+        own, city = self.map, self.city
+        ids = {road.segment for road in own.sample(_SAMPLE)}
+        ids.update(id for s in city.sample(_SAMPLE) if (id := self.own(s.segment)) is not None)
+        pairs = [
+            (was, now)
+            for id in sorted(ids)
+            if (permanent := self.permanent(id)) is not None
+            and (was := own.segments.get(id))
+            and (now := city.segments.get(permanent))
+        ]
+        is_same = not pairs and own.frame == city.frame
+        return STAYS if is_same else carry_of(pairs, city, own.geographic)
 
     def permanent(self, id: int) -> int | None:
         if self.same:
@@ -94,13 +107,6 @@ class AppIds:
         """In permanent ids."""
         permanent = self.permanent(id)
         return self._lost.get(id, ()) if permanent is None else self.city.successors(permanent)
-
-    def meant_by(self, drawn: Iterable[int]) -> set[int]:
-        """The permanent ids for some roads of `drawn_on`, and for the roads that they became."""
-        if self.drawn_on is self.city:
-            return set(drawn)
-        each = ((self.permanent(id), *(s.segment for s in self.successors(id))) for id in drawn)
-        return {id for ids in each for id in ids if id is not None}
 
     def check_unchanged(self, before: "AppIds", ids: Iterable[int]) -> None:
         """For a call that began under other ids."""
@@ -139,12 +145,11 @@ class AppIds:
         return RoadNotOpen(text, named)
 
 
-def _mostly_in_place(own: CityMap, city: CityMap, renaming: Renaming) -> bool:
-    """An edition keeps the ids of the files that it was built from, but not their coordinates."""
-    stayed = moved = 0
-    for zone in own.zones[:: len(own.zones) // _SAMPLED_ZONES + 1]:
-        for was in own.in_zone(zone)[:1]:
-            if now := city.segments.get(renaming.permanent.get(was.segment, was.segment)):
-                is_there = (now.x, now.y) == (was.x, was.y)
-                stayed, moved = stayed + is_there, moved + (not is_there)
-    return stayed > moved
+def _retired_since(
+    own: CityMap, city: CityMap, kept: dict[int, int], carry: Carry
+) -> dict[int, int]:
+    """A road keeps its permanent id when it is closed, split or joined."""
+    lost, taken = [s for s in own.segments.values() if s.segment not in kept], set(kept.values())
+    retired = (was.road for id, was in city.retired.items() if id not in taken)
+    former = CityMap(retired, geographic=city.geographic)
+    return find_again(lost, carry, former, junctions_kept(own, city, kept)).kept

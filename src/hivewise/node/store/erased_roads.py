@@ -16,14 +16,17 @@ from msgspec import msgpack
 from msgspec.structs import asdict, replace
 
 from hivewise.api.device import Erasure
-from hivewise.model.areas import Area, Landmarks
+from hivewise.model.areas import Area
 from hivewise.model.carrying import apart_m, reach_of, with_its_junctions
-from hivewise.model.citymap import Segment, distance_m, junctions
+from hivewise.model.citymap import Segment, junctions
+from hivewise.node.areas import PlacedArea, landmarks_of, stands
 from hivewise.node.ids import AppIds
 from hivewise.node.store.roads import Described, RoadKey, Roads
 from hivewise.node.store.wishes import Pinned, Place
 
 _SHAPE: Final = struct.Struct("<2q3d")
+_NEARLY_ALL: Final = 0.9
+"""If so much of a retired road lies on its successors, their lines stand for its own."""
 
 
 def check(erasure: Erasure, ids: AppIds, roads: Roads, zone: tzinfo) -> None:
@@ -34,8 +37,13 @@ def check(erasure: Erasure, ids: AppIds, roads: Roads, zone: tzinfo) -> None:
             " or everything"
         )
     if (area := erasure.area) is not None:
-        seen = (row.seen for row in _off_map(roads).values() if row)
-        area.check(ids.drawn_on, [at.road for at in seen if area.reaches(at.road, at.geographic)])
+        area.check_fits(ids.drawn_on)
+        place = PlacedArea(area, ids)
+        is_on_a_map = place.roads_to_erase() or any(
+            area.crosses(ids.map, id) for id in area.segments(ids.map)
+        )
+        if not (is_on_a_map or _in_area(place, ids, roads, True) or _near_area(place, ids, roads)):
+            raise area.empty_on(ids.drawn_on)
     if erasure.since is not None and erasure.until is not None:
         since, until = erasure.since, erasure.until
         since = since.replace(tzinfo=since.tzinfo or zone)
@@ -54,9 +62,9 @@ def pin(erasure: Erasure, ids: AppIds, roads: Roads, zone: tzinfo) -> tuple[Pinn
     what may be the same road before it was rebuilt.
     """
     pinned = Pinned(**asdict(erasure), lineage=ids.city.lineage, zone=str(zone))
-    if area := erasure.area:
-        inside = sorted(ids.meant_by(area.segments(ids.drawn_on)))
-        pinned = replace(pinned, inside=inside, landmarks=Landmarks.of(area, ids.drawn_on))
+    if area := erasure.area and PlacedArea(erasure.area, ids):
+        inside = sorted(area.roads_to_erase())
+        pinned = replace(pinned, inside=inside, landmarks=landmarks_of(area.area, ids))
     if erasure.segments is None:
         return pinned, []
     reached = _reached(pinned, ids, roads)
@@ -64,6 +72,7 @@ def pin(erasure: Erasure, ids: AppIds, roads: Roads, zone: tzinfo) -> tuple[Pinn
     for id in sorted(set(erasure.segments)):
         if (now := ids.permanent(id)) is None or (road := ids.road(id)) is None:
             others.append(id)
+            permanent += _once_called(id, ids, roads)
             continue
         driven, rows = roads.filed(now) & reached, roads.described([id])
         aside = (key for key in rows if key in reached and roads.now(key) is None)
@@ -72,10 +81,8 @@ def pin(erasure: Erasure, ids: AppIds, roads: Roads, zone: tzinfo) -> tuple[Pinn
         may_be_reused = lost or (len(ids.city.lineage) == 1 and driven - {(id, 0)})
         is_meant = True
         if may_be_reused and area and erasure.ids is None:
-            is_meant = _holds(area, road if ids.drawn_on is ids.city else ids.map.segments[id])
-            left = [
-                row for row in (rivals if is_meant else lost) if not _holds(area, row.seen.road)
-            ]
+            is_meant = area.holds(road)
+            left = [row for row in (rivals if is_meant else lost) if not area.holds(row.seen.road)]
             lost = [row for row in lost if row not in left]
             spared += [id for s in left if any(map(eq, junctions(s.seen.road), junctions(road)))]
         if not (is_meant or lost) or (driven and rivals and not area and erasure.ids is None):
@@ -89,6 +96,16 @@ def pin(erasure: Erasure, ids: AppIds, roads: Roads, zone: tzinfo) -> tuple[Pinn
             " of the one that you mean, or of both, or give the trips' own ids"
         )
     return replace(pinned, segments=others, permanent=permanent, marks=(*sorted(marks),)), spared
+
+
+def _once_called(id: int, ids: AppIds, roads: Roads) -> list[int]:
+    """The permanent ids of roads that were sent under an id, and that the apps have no other for.
+
+    The store may have followed such a road where a comparison of the two maps cannot.
+    """
+    own = id if id in ids.map.segments else None
+    keys = (key for key in roads.described([id]) if roads.own_id(key, ids) == own)
+    return [now for key in keys if (now := roads.now(key)) is not None]
 
 
 def for_this_store(erasure: Pinned, keys: Collection[RoadKey], roads: Roads, room: int) -> Pinned:
@@ -142,12 +159,9 @@ def roads_of(erasure: Pinned, ids: AppIds, roads: Roads) -> set[RoadKey] | None:
     return keys
 
 
-def unplaced(ids: AppIds, roads: Roads) -> set[int]:
-    """Segments with trips that an area may miss, as no map told where they lie on this one."""
-    rows, geographic = _off_map(roads).items(), ids.drawn_on.geographic
-    return {
-        k[0] for k, row in rows if not (row and row.is_placed and row.seen.geographic == geographic)
-    }
+def unplaced(area: Area, ids: AppIds, roads: Roads) -> set[RoadKey]:
+    """Roads that an area may miss, as no map tells whether they run through it."""
+    return _in_area(PlacedArea(area, ids), ids, roads, None)
 
 
 def _has_ids(erasure: Pinned, ids: AppIds) -> bool:
@@ -157,8 +171,11 @@ def _has_ids(erasure: Pinned, ids: AppIds) -> bool:
 
 def _has_area(erasure: Pinned, ids: AppIds) -> bool:
     if erasure.landmarks is not None:
-        return erasure.landmarks.stand(ids.drawn_on)
-    return erasure.area is None or erasure.map_digest in ("", ids.map.digest, ids.drawn_on.frame)
+        return stands(erasure.landmarks, ids)
+    if erasure.area is None:
+        return True
+    is_of_this_map = erasure.map_digest in ("", ids.map.digest, ids.drawn_on.frame)
+    return is_of_this_map and erasure.area.fits(ids.drawn_on)
 
 
 def _named(erasure: Pinned, segments: Iterable[int], ids: AppIds, roads: Roads) -> set[RoadKey]:
@@ -183,24 +200,59 @@ def _reached(erasure: Pinned, ids: AppIds, roads: Roads) -> set[RoadKey]:
     keys = _named(erasure, erasure.inside or (), ids, roads)
     if not _has_area(erasure, ids):
         return keys
-    on_map = ids.meant_by(area.segments(ids.drawn_on))
+    on_map = (place := PlacedArea(area, ids)).roads_to_erase()
     if erasure.inside is None or not _has_ids(erasure, ids):
         keys.update(*map(roads.filed, on_map))
     keys.update(key for id in on_map for key in roads.filed(id) if roads.now(key) == id)
-    for key, row in _off_map(roads).items():
-        # Coordinates that may be another map's count only if the area means nothing on this one.
+    keys |= _in_area(place, ids, roads, True)
+    # Coordinates that may be another map's count only if the area means nothing on this one.
+    for key, row in () if on_map else _off_map(roads).items():
         if (
             row
-            and (row.is_placed or not on_map)
-            and area.reaches(row.seen.road, row.seen.geographic)
+            and not _is_placed(row, ids)
+            and area.reaches(row.seen.road, row.seen.geographic, row.seen.line)
         ):
             keys.add(key)
     return keys
 
 
-def _holds(area: Area, road: Segment) -> bool:
-    """Its middle, that is. A circle round one road reaches the end of the next."""
-    return distance_m(road, *area.centre(), area.x is None) <= area.radius_m
+def _in_area(place: PlacedArea, ids: AppIds, roads: Roads, verdict: bool | None) -> set[RoadKey]:
+    """The roads with that verdict of `PlacedArea.has`, of those that the map alone cannot judge."""
+
+    def judged(key: RoadKey, row: Described | None) -> bool | None:
+        if row is None:
+            return None
+        road, now = row.seen.road if _is_placed(row, ids) else None, roads.now(key)
+        if road and now is not None and now in ids.city.retired:
+            road = ids.city.retired[now].road
+        found, whole = place.has(road, roads.own_id(key, ids), row.seen.line), roads.row(key)
+        if found is None and place.is_placed and road and whole and whole.heirs:
+            return None if sum(heir.share for heir in whole.successors) < _NEARLY_ALL else False
+        return found
+
+    rows = _off_map(roads)
+    found = {key for key, row in rows.items() if judged(key, row) is verdict}
+    for key in roads.in_use() - rows.keys() if verdict is None and ids.carry.slack_m else ():
+        (id,) = roads.counts_for(key)
+        if place.has(ids.city.segments.get(id), ids.own(id)) is None:
+            found.add(key)
+    return found
+
+
+def _near_area(place: PlacedArea, ids: AppIds, roads: Roads) -> bool:
+    """Whether it may be meant for a road that is in doubt."""
+    rows = roads.described()
+    return any(
+        place.may_reach(row.seen.road)
+        if _is_placed(row, ids)
+        else place.area.reaches(row.seen.road, row.seen.geographic)
+        for key in _in_area(place, ids, roads, None)
+        if (row := rows[key])
+    )
+
+
+def _is_placed(row: Described, ids: AppIds) -> bool:
+    return row.is_placed and row.seen.geographic == ids.city.geographic
 
 
 def _off_map(roads: Roads) -> dict[RoadKey, Described | None]:

@@ -113,10 +113,12 @@ class Eraser:
             self._jobs = [*others, job := _Job(replace(pinned, given_at=given_at), keys)]
             job.is_answered = False
         self._wish(wishes)
-        unplaced = sorted({*spared, *erased_roads.unplaced(ids, roads)}) if erasure.area else []
-        return partial(self._reply, job, unplaced[:_MOST_UNPLACED])
+        unplaced = erased_roads.unplaced(erasure.area, ids, roads) if erasure.area else set()
+        return partial(
+            self._reply, job, unplaced.difference(keys or ()).union(roads.described(spared))
+        )
 
-    def _reply(self, job: _Job, unplaced: list[int], delay: StoreError | None) -> Erased:
+    def _reply(self, job: _Job, unplaced: set[RoadKey], delay: StoreError | None) -> Erased:
         job.is_answered, count, done = True, job.count, job.done
         if self.has_rows_left and (unsaved := self._controls.unsaved):
             raise StoreUnwritable(
@@ -131,8 +133,8 @@ class Eraser:
             raise StoreUnwritable(
                 f"{error}. The trips are withheld, and will be erased once the store can be read"
             ) from error
-        left = [id for id in unplaced if self._stored.roads.described([id])]
-        return Erased(count, str(delay) if delay else None, left)
+        left = sorted({id for id, _ in unplaced & self._stored.roads.in_use()})
+        return Erased(count, str(delay) if delay else None, left[:_MOST_UNPLACED])
 
     def work(self) -> None:
         """One slice, which is all that a small erasure needs. Raises StoreError."""

@@ -14,13 +14,16 @@ import msgspec
 from msgspec import msgpack
 from msgspec.structs import astuple, replace
 
-from hivewise.model.carrying import ROUNDING_M, Carry, as_long, with_its_junctions
+from hivewise.model.carrying import ROUNDING_M, UNKNOWN, Carry, as_long, with_its_junctions
 from hivewise.model.citymap import CityMap, Segment, Successor, junctions
 from hivewise.model.comparing import Comparison, compare, witnesses
+from hivewise.model.lines import Line
 from hivewise.node.store.trip import RoadKey
 
 SET_ASIDE: Final = 2**63
 """No segment has an id from here on, so the model's cache files set-aside roads under those."""
+RULES: Final = 1
+"""Raise it when rows would be placed otherwise, so that a start places them again."""
 _MOST_IDS: Final = 8
 _LANDMARKS: Final = 32
 
@@ -35,6 +38,9 @@ class AppIds(Protocol):
     @property
     def map(self) -> CityMap:
         """The apps' own."""
+
+    @property
+    def carry(self) -> Carry: ...
 
     def permanent(self, id: int, /) -> int | None: ...
 
@@ -52,6 +58,8 @@ class Sighting(msgspec.Struct, frozen=True, array_like=True, gc=False):
     road: Segment
     witnesses: bytes
     """The roads at its ends, packed, since only a comparison reads them."""
+    line: Line | None = None
+    """A map drops a retired road's line, which an erase by area still needs."""
 
 
 class Described(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -79,6 +87,17 @@ class Road(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Each `Trip.clock` that it has had. Empty if it is only a road that others turn into."""
     exits: tuple[RoadKey | None, ...] = ()
     """The roads that its observations turn into. One that was erased leaves a blank."""
+    covers: tuple[float, ...] = ()
+    """How much of each heir it is. Release 0.7.0 did not keep that."""
+
+    @property
+    def successors(self) -> list[Successor]:
+        """Its heirs, in full."""
+        covers = self.covers if len(self.covers) == len(self.heirs) else ()
+        parts = covers or [min(1.0, 1 / scale) for _, scale in self.heirs]
+        return [
+            Successor(id, by * part, part) for (id, by), part in zip(self.heirs, parts, strict=True)
+        ]
 
     @property
     def filed_under(self) -> list[int]:
@@ -97,19 +116,44 @@ class LastMap(msgspec.Struct, frozen=True):
     segments: int = 0
     landmarks: Sighting | None = None
     """Roads from all over it. A store may have too few of its own to show how the next differs."""
+    rules: int = 0
 
     @classmethod
     def of(cls, city: CityMap, ids: AppIds | None) -> Self:
-        zones = city.zones[:: len(city.zones) // _LANDMARKS + 1]
-        marks = [road for zone in zones for road in city.in_zone(zone)[: _LANDMARKS // len(zones)]]
+        marks = city.sample(_LANDMARKS)
         seen = Sighting(_name(city), city.geographic, marks[0], packed(marks)) if marks else None
-        return cls(city.lineage, (ids.map if ids else city).digest, len(city.segments), seen)
+        return cls(city.lineage, (ids.map if ids else city).digest, len(city.segments), seen, RULES)
 
 
 def describe(city: CityMap, road: Segment) -> Described:
     others = witnesses(city, road) if road.segment in city.segments else []
-    seen = Sighting(_name(city), city.geographic, road, packed(others))
+    seen = Sighting(
+        _name(city), city.geographic, road, packed(others), city.lines.get(road.segment)
+    )
     return Described(city.geographic, road, seen)
+
+
+def named(row: Road, id: int, city: CityMap, ids: AppIds | None) -> Road:
+    """Fills in a blank row with the road that an app means by an id, if a map has that.
+
+    `ids` may be those of a map that `city` has just replaced.
+    """
+    is_current = ids is None or ids.city is city or city.shares_ids_with(ids.city.lineage)
+    permanent = id if ids is None else ids.permanent(id) if is_current else None
+    own = [(ids.map.digest, id)] if ids else []
+    if permanent is not None and (permanent in city.segments or permanent in city.retired):
+        road = city.segments.get(permanent) or city.retired[permanent].road
+        known = tuple(dict.fromkeys([(city.digest, permanent), *own]))
+        return settled(replace(row, described=describe(city, road), ids=known), permanent, (), city)
+    if ids is None or id not in ids.map.segments:
+        return row
+    described = describe(ids.map, ids.map.segments[id])
+    if not is_current:
+        row = replace(row, described=described, ids=tuple(own))
+        return placed({(id, 0): row}, LastMap(), city, None)[id, 0]
+    described = _moved(described, None if ids.carry == UNKNOWN else ids.carry, city)
+    row = replace(row, described=described, ids=tuple(own))
+    return settled(row, None, ids.successors(id) if ids.city.digest == city.digest else (), city)
 
 
 def packed(roads: Sequence[Segment]) -> bytes:
@@ -133,7 +177,7 @@ def placed(
     digests = {digest for row in rows.values() for digest, _ in row.ids}
     renamings = {digest: city.renaming_of(digest) for digest in digests}
 
-    def told(key: RoadKey, row: Road) -> int | None:
+    def told(row: Road) -> int | None:
         if keeps_ids and row.segment is not None:
             return row.segment
         for digest, id in row.ids:
@@ -141,11 +185,9 @@ def placed(
                 return renaming.permanent.get(id, id)
             if ids and digest == ids.map.digest and (found := ids.permanent(id)) is not None:
                 return found
-        if row.described is None and not row.ids and key[0] in (ids.map if ids else city).segments:
-            return ids.permanent(key[0]) if ids else key[0]
         return None
 
-    found = {key: told(key, row) for key, row in rows.items()}
+    found = {key: told(row) for key, row in rows.items()}
     is_new = last.lineage[-1:] != (city.digest,)  # what this very map left in doubt is so still
     off_map = (rows[key] for key, id in found.items() if id is None or id not in city.segments)
     sought = [row.described.seen for row in off_map if row.described and is_new]
@@ -155,6 +197,9 @@ def placed(
     after = dict(rows)
     for key, row in rows.items():
         id, successors, was = found[key], list[Successor](), row.described
+        if was is None and not row.ids:
+            after[key] = named(row, key[0], city, ids)
+            continue
         if was and is_new and (id is None or id not in city.segments):
             result = results[was.seen.map, was.seen.geographic]
             if id is None:
@@ -162,7 +207,9 @@ def placed(
                 successors += result.successors.get(was.seen.road.segment, ())
             if id is None or id not in city.segments:
                 row = replace(row, described=_carried(was, result.carry, city))
-        if id is not None or is_new:
+        if id is None and ids and (own := dict(row.ids).get(ids.map.digest)) is not None:
+            successors = [*ids.successors(own)] or successors  # the whole map shows more
+        if id is not None or is_new or successors:
             after[key] = settled(row, id, successors, city)
     return after
 
@@ -211,7 +258,10 @@ def settled(row: Road, id: int | None, successors: Sequence[Successor], city: Ci
         successors = [Successor(id, 1.0)]
         if described is None:
             described = describe(city, road)
-        elif (described.seen.map, described.seen.road) != (_name(city), road):
+        elif (seen := described.seen).line != city.lines.get(id) or (seen.map, seen.road) != (
+            _name(city),
+            road,
+        ):
             described = Described(described.geographic, described.road, describe(city, road).seen)
         if not (ids and ids[0][1] == id and ids[0][0] in city.lineage):
             ids = tuple(dict.fromkeys([(city.digest, id), *ids]))[:_MOST_IDS]
@@ -220,17 +270,24 @@ def settled(row: Road, id: int | None, successors: Sequence[Successor], city: Ci
     heirs = tuple((heir.segment, heir.share / heir.covers) for heir in successors)
     # Roads that are set aside together stay together, since they share their waiting counts.
     aside = set_aside_under((city.digest, row.heirs)) if row.heirs and not heirs else row.aside
-    return replace(row, described=described, segment=id, heirs=heirs, aside=aside, ids=ids)
+    covers = tuple(heir.covers for heir in successors if heir.segment != id)
+    return replace(
+        row, described=described, segment=id, heirs=heirs, aside=aside, ids=ids, covers=covers
+    )
 
 
 def _carried(row: Described, carry: Carry | None, city: CityMap) -> Described:
     """Moves a road that the map lacks as the others moved, so that an area still finds it."""
     if with_its_junctions(city, row.seen.road):
         row = replace(row, has_junctions=False)
+    return _moved(row, carry, city)
+
+
+def _moved(row: Described, carry: Carry | None, city: CityMap) -> Described:
     if carry is None or (road := carry(row.seen.road)) == row.seen.road:
         return replace(row, is_placed=carry is not None)
     others = packed([carry(other) for other in _unpacked(row.seen.witnesses)])
-    seen = Sighting(f"{row.seen.map}/{city.frame}", city.geographic, road, others)
+    seen = Sighting(f"{row.seen.map}/{city.frame}", city.geographic, road, others, row.seen.line)
     return replace(row, seen=seen, is_placed=True)
 
 

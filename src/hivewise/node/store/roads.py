@@ -15,9 +15,9 @@ from msgspec.structs import replace
 
 from hivewise.model.citymap import CityMap, junctions
 from hivewise.node.store.database import Database, sealed, unsealed
+from hivewise.node.store.placing import RULES, LastMap, Road, named, placed, set_aside_under
 from hivewise.node.store.placing import AppIds as AppIds
 from hivewise.node.store.placing import Described as Described
-from hivewise.node.store.placing import LastMap, Road, describe, placed, set_aside_under, settled
 from hivewise.node.store.trip import RoadKey as RoadKey
 from hivewise.node.store.trip import Trip
 
@@ -99,11 +99,10 @@ class Roads:
         """What those apps call a road, if anything."""
         if (now := self.now(key)) is not None and (id := ids.own(now)) is not None:
             return id
-        return key[0] if key[0] in ids.map.segments and key in self.rows_of(key[0], ids) else None
-
-    def rows_of(self, id: int, ids: AppIds) -> set[RoadKey]:
-        """Those with observations on the road that those apps call so."""
-        return {key for key, _ in self.meaning(id, ids).same}
+        row, road = self._rows.get(key), ids.map.segments.get(key[0])
+        if not (row and row.described and road):
+            return None
+        return key[0] if row.described.road == road or (ids.map.digest, key[0]) in row.ids else None
 
     def row(self, key: RoadKey) -> Road | None:
         return self._rows.get(key)
@@ -164,27 +163,15 @@ class Roads:
     def _row_for(
         self, id: int, ids: AppIds | None, rows: Mapping[RoadKey, Road]
     ) -> tuple[RoadKey, Road]:
-        city, road = self._city, None
-        is_current = ids is None or ids.city is city or city.shares_ids_with(ids.city.lineage)
-        permanent = id if ids is None else ids.permanent(id) if is_current else None
-        if permanent is not None and (permanent in city.segments or permanent in city.retired):
-            its_map, road = city, city.segments.get(permanent) or city.retired[permanent].road
-        else:
-            permanent, its_map = None, ids.map if ids else city
-            road = its_map.segments.get(id)
+        free = next((id, generation) for generation in count() if (id, generation) not in rows)
+        new = named(Road(aside=set_aside_under(free)), id, self._city, ids)
         for key, row in rows.items():
-            if (row.described and row.described.road) == road and permanent in (None, row.segment):
+            is_alike = (row.described and row.described.road) == (
+                new.described and new.described.road
+            )
+            if is_alike and new.segment in (None, row.segment):
                 return key, row
-        key = next((id, generation) for generation in count() if (id, generation) not in rows)
-        row = Road(aside=set_aside_under(key))
-        if road is not None:
-            known = [(its_map.digest, road.segment), *([(ids.map.digest, id)] if ids else [])]
-            row = replace(row, described=describe(its_map, road), ids=tuple(dict.fromkeys(known)))
-            if permanent is not None or not is_current:
-                row = placed({key: row}, LastMap(), city, None)[key]
-            elif ids and ids.city.digest == city.digest:
-                row = settled(row, None, ids.successors(id), city)
-        return key, row
+        return free, new
 
     def _kinds(self, keys: Iterable[RoadKey]) -> _Kinds:
         return sorted({(k, clock is not None) for k in keys for clock in self._rows[k].clocks})
@@ -207,7 +194,10 @@ class Roads:
 
     def is_on(self, city: CityMap, ids: AppIds | None) -> bool:
         is_same = self.last.lineage[-1:] == (city.digest,) and not self.is_damaged
-        return is_same and self.last.apps_map == (ids.map if ids else city).digest
+        return is_same and (self.last.apps_map, self.last.rules) == (
+            (ids.map if ids else city).digest,
+            RULES,
+        )
 
     def follow(self, city: CityMap, ids: AppIds | None) -> Followed:
         self._meant_by, self._meanings = None, {}  # they would keep the last map open

@@ -33,6 +33,7 @@ from hivewise.model.observation import Observation
 from hivewise.model.offsets import offsets_of
 from hivewise.model.publishing import Publication, Snapshot
 from hivewise.model.rounding import REVISION
+from hivewise.node.areas import PlacedArea
 from hivewise.node.ids import AppIds
 from hivewise.node.store import erased_roads, erasing, startup
 from hivewise.node.store.controls import ControlFiles
@@ -154,7 +155,7 @@ class Store:
             if state is not None and state.map_digest not in ("", city.digest):
                 known = Roads(self._database, city).described().values()
                 former = [row.road for row in known if row]
-            wishes = with_areas(wishes, wishes.areas, city, former)
+            wishes = with_areas(wishes, wishes.areas, self.ids, former)
         if state is not None and state.count:
             may_be_another = startup.serial_of(state) < wishes.gap_at
             by_marks = [e for e in wishes.pending if not erased_roads.is_told(e, self.ids)]
@@ -376,8 +377,10 @@ class Store:
         """Replaces the list. Raises ValueError for a new area that would hide nothing."""
         for area in areas:
             if area not in self.wishes.areas:
-                area.check(self.ids.drawn_on)
-        self._wish(with_areas(self.wishes, areas, self.ids.drawn_on))
+                area.check_fits(drawn_on := self.ids.drawn_on)
+                if not (PlacedArea(area, self.ids).roads_to_hide() or area.segments(self.ids.map)):
+                    raise area.empty_on(drawn_on)
+        self._wish(with_areas(self.wishes, areas, self.ids))
         self._review(self.today)
         self._stored.save()
 
