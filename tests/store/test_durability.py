@@ -102,8 +102,9 @@ WAYS = [SENT, replace(SENT, repeat=1), replace(SENT, id="t-17")]
 
 
 @pytest.mark.parametrize("ways", list(permutations(WAYS)))
-def test_one_trip_sent_three_ways_counts_once_and_keeps_its_id(start, ways):
-    assert [start().add([[way]])[0][0].stored for way in ways] == [1, 0, 0]
+def test_a_logged_trip_counts_once_and_a_send_with_no_id_is_always_another(start, ways):
+    stored = {way: start().add([[way]])[0][0].stored for way in ways}
+    assert stored.pop(SENT) == 1 and list(stored.values()) == [1, 0]
     assert erase(start(), ids=["t-17"]).erased == 1
 
 

@@ -132,14 +132,15 @@ def test_a_failed_read_does_not_have_a_store_called_damaged(former, start, monke
     assert_whole(start(), former)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: 0.5.0 kept no trace of the shorter id")
 @pytest.mark.parametrize("former", [3], indirect=True)
-def test_a_trip_that_it_renamed_is_erased_by_its_first_id(former, start, data):
+def test_an_erase_by_its_first_id_finds_a_trip_that_it_renamed(former, start, data):
     with closing(sqlite3.connect(data / FILE_NAME)) as connection, connection:
         connection.execute("UPDATE trips SET id = 'van/1-0' WHERE id = '1-0'")
         keys = ~crc32(b"van/1-0"), ~crc32(b"1-0")
         connection.execute("UPDATE keys_new SET key = ? WHERE key = ?", keys)
-    assert erase(start(), ids=["1-0"]).erased == 1
+    with pytest.raises(ValueError, match="only under 'van'"):
+        erase(start(), ids=["1-0"])
+    assert erase(start(), ids=["1-0"], sources=["van"]).erased == 1
 
 
 def test_its_trips_stay_with_their_roads(former, start, city):

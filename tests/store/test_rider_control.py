@@ -58,7 +58,7 @@ def test_erased_observations_leave_every_file(start, data):
         )
         for n in range(1500)
     ]
-    store.add([[replace(o, id=None) for o in trips]])
+    store.add([[replace(o, id=None, repeat=1) for o in trips]])
     store.add([random.sample(trips, len(trips))])
     store.add([[waiting := trip(137.31, time=MORNING.replace(hour=9))]])
     gone = [o for o in trips if o.segment <= 7]

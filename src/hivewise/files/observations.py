@@ -94,7 +94,7 @@ def read_rows(
             may_be_cut={*COLUMNS, *optional} - {"weather", "mode", "paused", "ongoing"},
             ragged=ragged, hash_rows=hash_rows,
         )  # fmt: skip
-    seen: dict[int, int] = {}  # by hash, which is half the memory of the trips' text
+    seen = _EqualRows()
     try:
         for line, cells in rows:
             try:
@@ -108,7 +108,7 @@ def read_rows(
                     # A time with an offset counts as its moment, whatever the city's clock shows.
                     written = time.timestamp() if time.tzinfo else time.isoformat()
                     key = hash(f"{written}/{segment}/{weather}/{seconds}/{cells[6] or source}")
-                    repeat = seen[key] = seen.get(key, 0) + 1
+                    repeat = seen.count(key, own_mode)
                 observation = Observation(segment, time, weather, seconds, id, repeat, *told)
             except ValueError as error:
                 refuse(FileError(path, line, str(error)))
@@ -116,6 +116,22 @@ def read_rows(
                 yield line, observation
     except FileError as error:
         raise _with_remedy(error) from None
+
+
+class _EqualRows:
+    """Counts a file's rows by their hash, which is half the memory of their text."""
+
+    def __init__(self) -> None:
+        self._by_mode: dict[Mode | None, dict[int, int]] = {}
+
+    def count(self, key: int, mode: Mode | None) -> int:
+        """With this one. Rows whose modes are told and differ are not equal."""
+        own = self._by_mode.setdefault(mode, {})
+        own[key] = own.get(key, 0) + 1
+        if len(self._by_mode) == 1:
+            return own[key]
+        modes = self._by_mode.keys() & (mode, None) if mode else self._by_mode
+        return sum(self._by_mode[other].get(key, 0) for other in modes)
 
 
 def _with_remedy(error: FileError) -> FileError:

@@ -32,7 +32,7 @@ from hivewise.model.aliases import alias
 from hivewise.model.areas import Area
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import Context, Mode, describe_slot, mode_of, slot_distance, split
+from hivewise.model.context import Context, describe_slot, mode_of, slot_distance, split
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication
 from hivewise.node.config import RELOADED, Config, ConfigError, join_address, path_text, reread
@@ -57,10 +57,6 @@ CLOCK_CHECK_S: Final = 5.0
 
 _Result = TypeVar("_Result")
 _log = logging.getLogger(__name__)
-
-
-def _with_mode(observations: Sequence[Observation], mode: Mode) -> list[Observation]:
-    return [each if each.mode else replace(each, mode=mode) for each in observations]
 
 
 class Device:
@@ -221,8 +217,6 @@ class Device:
     async def observe(self, observations: Sequence[Observation], ids: AppIds) -> Receipt:
         """`ids` are those that the apps had when the call began."""
         async with self._trips_turn:
-            if (mode := self.config.mode) is not None:
-                observations = await in_thread(_with_mode, observations, mode)
             if (today := self.desk.today) != self._store.today:
                 await self._change(partial(self._store.tend, today))
         receipt = await self.archive.add(observations, ids)

@@ -1,7 +1,6 @@
 """The calls under /v1/, in the one table from which both the server and its OpenAPI are made."""
 
 from collections.abc import AsyncIterator, Awaitable, Callable
-from datetime import tzinfo
 from typing import Annotated, Any, Final, NamedTuple
 
 import msgspec
@@ -131,15 +130,14 @@ async def ride(device: Device, recording: Recording) -> Ride:
 async def read_upload(body: AsyncIterator[bytes], device: Device, *, itemize: bool) -> Upload:
     """As the body comes."""
     try:
-        return await _read_observations(body, device.ids, device.zone, itemize)
+        return await _read_observations(body, device, itemize)
     except ValueError as error:
         kind = type(error) if isinstance(error, BadRequest) else BadRequest
         raise kind(f"{error}; nothing was stored") from None
 
 
-async def _read_observations(
-    body: AsyncIterator[bytes], ids: AppIds, zone: tzinfo, itemize: bool
-) -> Upload:
+async def _read_observations(body: AsyncIterator[bytes], device: Device, itemize: bool) -> Upload:
+    ids, zone, usual_mode = device.ids, device.zone, device.config.mode
     observations: list[Observation] = []
     unknown, sent_as_numbers = set(), set()
     bad: dict[int, str] = {}
@@ -158,7 +156,7 @@ async def _read_observations(
                 if (road := ids.road(o.segment)) is None:
                     unknown.add(o.segment)
                 elif not o.paused:
-                    check_possible(road, o.seconds, o.mode)
+                    check_possible(road, o.seconds, o.mode or usual_mode)
             except ValueError as error:
                 refuse(len(observations) + len(bad), str(error))
                 continue

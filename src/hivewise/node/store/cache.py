@@ -40,6 +40,8 @@ class Lesson(NamedTuple):
 
     publication: Publication
     samples: Samples
+    spans_rows: bool = False
+    """Whether it depends on other rows than those that its samples name."""
 
 
 class _Job(NamedTuple):
@@ -141,6 +143,15 @@ class Cache:
         if self._job and self._job.segment in segments:
             self._job = None
 
+    def is_guarded(self, segment: int) -> bool:
+        return any(context >> SLOT_BITS == segment for context in self._guarded)
+
+    def revise(self, segments: Collection[int], *, withdraw: bool) -> None:
+        """Has them learned again, but each context moves only if that makes a whole step."""
+        self._guarded.update(*self._contexts(segments).values())
+        self._unsaved_roads.update(segments)
+        self.owe(segments, withdraw=withdraw)
+
     def _withdraw(self, segment: int, contexts: Collection[Context]) -> None:
         entries = {entry.slot: entry for entry in self._entries(contexts)}
         self._withdrawn[segment] = self._withdrawn.get(segment, {}) | entries
@@ -217,9 +228,8 @@ class Cache:
         self.owe(retimed | in_part, withdraw=True)
         self.calendar = self._calendars[calendar.digest] = calendar
         self._job = None
-        self.owe(redated, withdraw=False)
         # Holidays are public, so a smaller step would tell the date of the observation that moved.
-        self._guarded.update(*self._contexts(redated).values())
+        self.revise(redated, withdraw=False)
 
     def work(self, read: Reader, set_backs: SetBacks) -> None:
         """Learns one slice. A failed read leaves its road's debt as it was."""

@@ -154,10 +154,9 @@ class ControlFiles:
     def exist(self) -> bool:
         return any(map(Path.exists, self._copies))
 
-    def store_lost(self) -> None:
-        """A store of format 1 has the only copy of the controls, and is damaged or restored."""
-        if not self.exist():
-            self._mark(self._no_share)
+    def mark_outdated(self) -> None:
+        """The next `load` then stops sharing."""
+        self._mark(self._no_share)
 
     def fingerprint(self, content: bytes) -> bytes:
         key = self.wishes.secret

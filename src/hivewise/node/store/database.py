@@ -14,6 +14,7 @@ import sqlite3
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import chain
+from operator import methodcaller
 from pathlib import Path
 from typing import Any, BinaryIO, Final, TypeVar
 from zlib import crc32
@@ -189,11 +190,13 @@ class Database:
             f" {self.log.name} alone. Copy or remove the two files only together"
         ]
 
-    def is_restored_format_1(self) -> bool:
-        """Call it first. Later formats have files of controls, which show a restore themselves."""
+    def has_format_1(self) -> bool:
         with explained(self.path):
-            is_first = self.path.exists() and int.from_bytes(self._header()[_FORMAT_FIELD]) == 1
-        return is_first and not any(map(is_as_written, (self.path, self.log)))
+            return self.path.exists() and int.from_bytes(self._header()[_FORMAT_FIELD]) == 1
+
+    def is_copy(self) -> bool:
+        """Call it first. Only a copy that kept its file times shows."""
+        return not any(map(is_as_written, (self.path, self.log)))
 
     def check(self) -> int:
         """Raises unless the file is a sound store of a known format, which it returns."""
@@ -504,6 +507,7 @@ def _connect(path: Path, is_current: bool) -> tuple[sqlite3.Connection, bool]:
         check_same_thread=False,
         cached_statements=16,
     )
+    connection.text_factory = methodcaller("decode", "utf-8", "replace")  # a bit may be bad
     with ExitStack() as on_failure:
         on_failure.callback(connection.close)
         connection.executescript(f"""

@@ -5,11 +5,12 @@ rows is left. The rows are deleted, the model learns their roads again, and last
 wherever they lay. A restart takes it up at any point.
 """
 
+from bisect import bisect_right
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime, tzinfo
-from functools import partial
+from functools import cached_property, partial
 from typing import Final
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
@@ -20,6 +21,7 @@ from hivewise.node.ids import AppIds
 from hivewise.node.store import erased_roads
 from hivewise.node.store.controls import ControlFiles
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
+from hivewise.node.store.erased_names import Names, in_full
 from hivewise.node.store.roads import RoadKey
 from hivewise.node.store.stored_model import StoredModel
 from hivewise.node.store.trip_table import Trip, microseconds
@@ -54,6 +56,12 @@ class _Job:
     """The roads that may still have some of its rows, once that has been looked up."""
     fingerprints: set[bytes] | None = None
     """If it is for erasures that are done again, it takes the rows that have these."""
+    numbers: list[int] | None = None
+    """Of the rows that may have its ids, once that has been looked up."""
+
+    @cached_property
+    def names(self) -> Names:
+        return Names(self.erasure)
 
 
 class Eraser:
@@ -97,6 +105,12 @@ class Eraser:
         erased_roads.check(erasure, ids, roads, zone)
         pinned, spared = erased_roads.pin(erasure, ids, roads, zone)
         keys = erased_roads.roads_of(pinned, ids, roads)
+        if erasure.ids is not None and erasure.sources is None:
+            pinned = replace(pinned, in_any_source=True)
+            with suppress(StoreError):  # the erasure then waits
+                found = self._find(_Job(pinned, keys), 0, 2**32)[0]
+                names = in_full(erasure.ids, found, stored.table.has_ids_with_no_source)
+                pinned = replace(pinned, ids=names, in_any_source=False)
         wishes = controls.erasing(partial(erased_roads.for_any_store, pinned, ids))
         if erasure.everything:
             emptied_at = max(wishes.emptied_at, wishes.erased_at, stored.state.changed_at)
@@ -201,7 +215,9 @@ class Eraser:
         """Some of its rows that come after that number, and the number that the search reached."""
         erasure, table, end = job.erasure, self._stored.table, self._last_for(job)
         if erasure.ids is not None:
-            trips = [t for t in table.named(erasure.ids) if after < t.number <= end][:most]
+            job.numbers = table.named(erasure.ids) if job.numbers is None else job.numbers
+            first, last = (bisect_right(job.numbers, number) for number in (after, end))
+            trips = table.numbered(job.numbers[first : min(last, first + most)])
         else:
             end = min(end, after + most * _SEARCHED_A_ROW)
             sql = f"SELECT number FROM trips WHERE {_roughly(job)} ORDER BY number LIMIT {most}"
@@ -300,19 +316,14 @@ def _roughly(job: _Job) -> str:
         tests.append(f"time BETWEEN {first - _ZONES_APART_US} AND {last + _ZONES_APART_US}")
     if job.roads is not None and len(job.roads) <= _ROADS_A_STATEMENT:
         tests.append(f"sent_as IN ({','.join(str(sent_as) for sent_as, _ in job.roads)})")
-    for column, names in ("source", erasure.sources), ("journey", erasure.journeys):
-        if names is not None:
-            texts = (f"CAST(x'{name.encode().hex()}' AS TEXT)" for name in names)
-            tests.append(f"{column} IN ({','.join(texts)})")
-    return " AND ".join(tests)
+    return " AND ".join(tests + job.names.sql())
 
 
 def _matches(job: _Job, trip: Trip, zone: tzinfo) -> bool:
     erasure = job.erasure
     return (
         (job.roads is None or trip.road in job.roads)
-        and (erasure.sources is None or trip.source in erasure.sources)
-        and (erasure.journeys is None or trip.journey in erasure.journeys)
+        and job.names.match(trip)
         and _within(trip, erasure.since, erasure.until, zone)
     )
 

@@ -3,19 +3,21 @@
 Its sender says who it is: by `(source, id)`, or for a file's row with no id, by its source, its
 content and which of the equal rows it is. A send with neither is always another observation.
 
-One leg may come in several of those ways, as when a log is imported again with a source. So a
+One leg may come with several labels, as when a log is imported again with a source. So a
 stored row has room for one label of each way, and an observation with a new label takes an equal
 row that has that room free. Told modes that differ are never equal.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import count
+from itertools import count, islice
 from typing import TypeAlias
 from zlib import crc32
 
 import msgspec
 
+from hivewise.model.context import Mode
 from hivewise.model.observation import Observation
+from hivewise.node.store.ride_legs import is_of_ride
 from hivewise.node.store.trip import Form, Trip, name_of
 
 _Label: TypeAlias = tuple[str | int | None, ...]
@@ -49,17 +51,19 @@ class Arrival(msgspec.Struct, gc=False):
 class _Equal:
     """Stored rows of one form. A log in whole minutes may have thousands."""
 
-    __slots__ = ("labelled", "searched", "trips")
+    __slots__ = ("labelled", "modes", "searched", "trips")
 
     def __init__(self, trips: list[Trip]) -> None:
         self.trips = trips
         self.labelled: dict[_Label, list[Trip]] = {}
+        self.modes: set[Mode | None] = set()
         self.searched: dict[_Label, int] = {}
         """For each way of sending, how many of the rows are known to have no room for it."""
         for trip in trips:
             self.index(trip)
 
     def index(self, trip: Trip) -> None:
+        self.modes.add(trip.mode)
         for label in _labels(trip):
             self.labelled.setdefault(label, []).append(trip)
 
@@ -169,11 +173,17 @@ class Admission:
             labels = [("name", _whole(name)), ("plain" if o.source else "own", _whole(o.id))]
             labels += [("plain", hashed_id(name)), ("plain", hashed_id(o.id))]
         equals = self._equals(forms)
+        if o.repeat and not o.id and len({o.mode}.union(*(e.modes for e in equals)) - {None}) > 1:
+            # Earlier releases numbered a file's equal rows whatever their modes, so count them.
+            listed = (t for e in equals for t in e.trips if _is_listed(t, o) and _modes_agree(t, o))
+            return next(islice(listed, o.repeat - 1, None), None)
         found = (t for label in labels for equal in equals for t in equal.labelled.get(label, ()))
         return next((t for t in found if _may_be(t, o) and _modes_agree(t, o)), None)
 
     def _label(self, trip: Trip, o: Observation) -> None:
         trip.mode, trip.paused = trip.mode or o.mode, trip.paused or o.paused or None
+        if o.journey and not (trip.journey != o.journey and is_of_ride(trip)):
+            trip.journey = o.journey  # exports may number their journeys anew
         if o.id:
             name, had = name_of(o.source, o.id), trip.name
             if name not in (had, trip.alias):
@@ -186,6 +196,8 @@ class Admission:
                     trip.alias = trip.alias or name
                 if trip.name == name:
                     self._named.setdefault(name, []).append(trip)
+            elif name == had and o.source and trip.source == "":
+                trip.source, trip.id = o.source, o.id
         elif o.repeat and o.source:
             trip.source, trip.nth = o.source, o.repeat
         elif o.repeat:
@@ -214,6 +226,11 @@ def _labels(trip: Trip) -> Iterator[_Label]:
             yield "own", id
 
 
+def _is_listed(trip: Trip, o: Observation) -> bool:
+    """Whether a file of that one's source has had it."""
+    return bool(trip.nth and trip.source == o.source if o.source else trip.repeat)
+
+
 def _may_be(trip: Trip, o: Observation) -> bool:
     """Two sources that were both told must agree. An alias is a whole name, with no source."""
     if trip.alias and o.id and trip.alias == name_of(o.source, o.id):
@@ -235,9 +252,11 @@ def _has_room(trip: Trip, o: Observation) -> bool:
     takes_source = trip.source == o.source or (trip.source is None and trip.id is None)
     if not _modes_agree(trip, o) or ((o.id or o.source) and not takes_source):
         return False
+    if trip.sent and not (trip.id or trip.repeat or trip.nth):
+        return False
     if o.id:
         return trip.id is None
-    return not ((trip.nth if o.source else trip.repeat) if o.repeat else trip.sent)
+    return bool(o.repeat) and not (trip.nth if o.source else trip.repeat)
 
 
 def _whole(id: str) -> str:

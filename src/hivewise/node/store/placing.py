@@ -24,6 +24,7 @@ SET_ASIDE: Final = 2**63
 """No segment has an id from here on, so the model's cache files set-aside roads under those."""
 RULES: Final = 1
 """Raise it when rows would be placed otherwise, so that a start places them again."""
+_ALL: Final = 0.999
 _MOST_IDS: Final = 8
 _LANDMARKS: Final = 32
 
@@ -123,6 +124,11 @@ class LastMap(msgspec.Struct, frozen=True):
         marks = city.sample(_LANDMARKS)
         seen = Sighting(_name(city), city.geographic, marks[0], packed(marks)) if marks else None
         return cls(city.lineage, (ids.map if ids else city).digest, len(city.segments), seen, RULES)
+
+
+def is_part(heir: Successor) -> bool:
+    """Whether a retired road is less than all of that heir."""
+    return heir.covers < _ALL
 
 
 def describe(city: CityMap, road: Segment) -> Described:

@@ -15,7 +15,15 @@ from msgspec.structs import replace
 
 from hivewise.model.citymap import CityMap, junctions
 from hivewise.node.store.database import Database, sealed, unsealed
-from hivewise.node.store.placing import RULES, LastMap, Road, named, placed, set_aside_under
+from hivewise.node.store.placing import (
+    RULES,
+    LastMap,
+    Road,
+    is_part,
+    named,
+    placed,
+    set_aside_under,
+)
 from hivewise.node.store.placing import AppIds as AppIds
 from hivewise.node.store.placing import Described as Described
 from hivewise.node.store.trip import RoadKey as RoadKey
@@ -110,6 +118,19 @@ class Roads:
     def counts_for(self, key: RoadKey) -> tuple[int, ...]:
         """The segments that learn from a road's observations: itself, its successors or none."""
         return tuple(segment for segment, _ in row.heirs) if (row := self._rows.get(key)) else ()
+
+    def exit_of(self, key: RoadKey, place: int | None) -> RoadKey | None:
+        exits = row.exits if (row := self._rows.get(key)) else ()
+        return exits[place] if place is not None and 0 <= place < len(exits) else None
+
+    def joined_into(self, keys: Iterable[RoadKey]) -> set[int]:
+        """The segments of which those roads are now only parts."""
+        rows = (row for key in keys if (row := self._rows.get(key)))
+        retired = (row for row in rows if row.heirs and row.heirs[0][0] != row.segment)
+        return {heir.segment for row in retired for heir in row.successors if is_part(heir)}
+
+    def parts_of(self, segment: int) -> set[RoadKey]:
+        return {key for key in self.filed(segment) if segment in self.joined_into([key])}
 
     def leading_to(self, segments: Iterable[int]) -> set[int]:
         """Those whose observations turn into these."""

@@ -87,20 +87,20 @@ class Store:
         self.ids, self._freshness, self._mode = ids or AppIds(city, city), freshness, mode
         self._to_erase: set[int] | None = set()
         """The segments of erasures that are put off. None stands for all."""
+        self._uncounted: Wishes | None = None
+        """The wishes when the file was opened, until it has been checked against the tally."""
         with explained(folder):
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._database, self._controls = Database(folder), ControlFiles(folder, stamp)
         self._tally, self._is_open = Tally(folder), False
         try:
-            if self._database.is_restored_format_1():
-                self._controls.store_lost()
             if not (self._controls.exist() or self._database.path.exists()):
                 self._database.open()  # with no room, a first start ends before it leaves a mark
             self._open(self.ids, today, calendar)
             self._is_open = True
         except BaseException as error:
-            if isinstance(error, StoreDamaged):
-                self._controls.store_lost()
+            if isinstance(error, StoreDamaged) and not self._controls.exist():
+                self._controls.mark_outdated()  # a store of format 1 had the only copy of them
             self.close()
             raise
 
@@ -112,6 +112,9 @@ class Store:
         return self._read_file(ids, today, calendar)
 
     def _read_file(self, ids: AppIds, today: date, calendar: Calendar) -> None:
+        # Format 1 had its controls inside, and no record of what was erased after a copy was made.
+        if self._database.has_format_1() and (self._controls.exist() or self._database.is_copy()):
+            self._controls.mark_outdated()
         on_disk = load_state(self._database)
         rows = count_trips(self._database)
         state = self._controls.load(on_disk, rows, self._tally.is_copy)
@@ -138,14 +141,9 @@ class Store:
         self._to_erase = self._eraser.doomed()
         if self._to_erase != set() or wishes.areas or (state.paused and private.shares):
             self._review(today)
+        self._uncounted = wishes
         self._tend(today)
-        if self._follow_tally():
-            stored.state = replace(stored.state, line=new_line())
-            self._follow_tally()
-            self._controls.note_gap()
-            # An erasure that was waiting has not seen the missing trips either.
-            self._wish(past_the_gap(self.wishes) if wishes.pending else self.wishes)
-            stored.save()
+        self._follow_tally()
 
     def _fit_controls_to_map(self, state: State | None) -> None:
         """They may have been given on another map."""
@@ -339,6 +337,8 @@ class Store:
         with suppress(StoreUnwritable):
             self._follow_file()
         self._tend(today)
+        if self._uncounted is not None:
+            self._follow_tally()
         self._tally.settle()
 
     def _tend(self, today: date) -> None:
@@ -466,13 +466,24 @@ class Store:
         self._tally.settle()
         self._database.close()
 
-    def _follow_tally(self) -> bool:
-        """Whether that shows that trips have gone missing."""
-        state = self._stored.state
-        is_current = state.emptied == self.wishes.emptied
-        return is_current and self._tally.follow(
-            state.emptied, state.count + state.erased, state.line
-        )
+    def _follow_tally(self) -> None:
+        """An old copy is counted only once the erasures that it missed are done again."""
+        if self._eraser.is_behind:
+            return
+        stored, at_start, self._uncounted = self._stored, self._uncounted, None
+
+        def has_lost_some() -> bool:
+            state = stored.state
+            return self._tally.follow(state.emptied, state.count + state.erased, state.line)
+
+        if has_lost_some() and at_start is not None:
+            stored.state = replace(stored.state, line=new_line())
+            has_lost_some()
+            self._controls.note_gap()
+            # An erasure that was waiting has not seen the missing trips either.
+            has_waited = at_start.pending or at_start.erased_at != self.wishes.erased_at
+            self._wish(past_the_gap(self.wishes) if has_waited else self.wishes)
+            stored.save()
 
     def _wish(self, wishes: Wishes) -> None:
         self._controls.change(wishes)

@@ -7,10 +7,11 @@ withdrawal needs no such care, and takes effect whether or not the disk has room
 import logging
 import os
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date, datetime, timedelta
+from itertools import chain
 from math import inf
 from typing import Final
 
@@ -32,10 +33,11 @@ from hivewise.node.store.database import Database, StoreError, StoreUnwritable
 from hivewise.node.store.false_dates import after_day_change, after_erase
 from hivewise.node.store.freshness import Freshness, uptime_s
 from hivewise.node.store.identity import Arrival
+from hivewise.node.store.passages import vehicle_of
 from hivewise.node.store.placing import SET_ASIDE
 from hivewise.node.store.relearning import Samples
 from hivewise.node.store.roads import AppIds, RoadKey, Roads
-from hivewise.node.store.sampling import samples_of
+from hivewise.node.store.sampling import gained, samples_of
 from hivewise.node.store.store_state import State
 from hivewise.node.store.timing import Timing
 from hivewise.node.store.trip import on_clock
@@ -48,6 +50,8 @@ _LEGS_JOINED: Final = 16
 """So many of the last legs may get their exit from a new one, and two more for each in its call."""
 _MOST_JOINED: Final = 2000
 """A larger call is part of an import, in which nearly every leg comes with the next."""
+_LEARNED_AT_ONCE: Final = 2000
+"""A road with fewer rows is learned again within the call, so nobody sees it withdrawn."""
 _MOST_UNLOGGED: Final = 16
 """So many observations are learned before their cells are logged. Their list fits one page."""
 
@@ -78,7 +82,7 @@ class StoredModel:
         self._saved: State | None = None
         self._withholding: tuple[object, object, Callable[[int], bool]] = None, None, private
         self.roads = Roads(database, city)
-        self.timing = Timing()
+        self.timing = Timing(self.roads.now)
         self._load(calendar)
         self.state = replace(self._with_set_backs(today), revision=REVISION)
         if today != state.today or state.revision != REVISION:
@@ -181,10 +185,13 @@ class StoredModel:
                     free, ended = held.release(uptime_s())
                     legs = [trip for trip in new if trip.number in old]
                     more = ends.plus([legs + self.table.numbered(ended)])
+                    if retold:  # stored legs may now be of other journeys
+                        more = self._find_ends(replace(self.state, held=held.trips))
                     self._follow_ends(more, new[0].number if new else inf)
                     new = legs + self.table.numbered(free)
                 if not (arrivals or retold) and held.trips == self.state.held:
                     return receipts, self.model.learn((), self.model.version)
+                self._cache.revise(self.roads.joined_into(retold), withdraw=False)
                 self._cache.owe(self.roads.filed_under(retold), withdraw=False)
                 state = _recounted(self.state, self.state.count + len(arrivals))
                 state = replace(state, added_under=state.wishes.serial, held=held.trips)
@@ -192,14 +199,14 @@ class StoredModel:
                 sent = {
                     a.trip.number: o for a in arrivals if (o := a.observation).mode == a.trip.mode
                 }
-                state = self._write(state, lesson := self._lesson(new, sent))
+                state = self._write(state, lesson := self._lesson(state, new, sent, joined))
         except StoreError:
             self._follow_ends(ends)  # legs that are not stored must not move an end
             raise
         self._commit(state, lesson)
         if self._freshness is None:
             self.timing.add(new, self.calendar, state.mode, self.model.private)
-        if retold:
+        if retold or (lesson.spans_rows and self.is_busy):
             with suppress(StoreError):
                 self.work()
         return receipts, lesson.publication
@@ -221,6 +228,8 @@ class StoredModel:
             self._follow_ends(self.ends.plus([self.table.numbered(ended)]))
         if held.trips != self.state.held:
             self._store(replace(self.state, held=held.trips), self.table.numbered(free))
+            if self.is_busy:
+                self.work()
 
     def next_release_in_s(self) -> float:
         return self._held().next_at(now := uptime_s()) - now
@@ -273,6 +282,7 @@ class StoredModel:
             followed = self.roads.follow(city, ids)
             ends = self._find_ends(self.state)
         self.city, self.ids, self.model.roads = city, ids, city.segments
+        self.timing.follow()
         self._cache.move(followed.moves)
         self._cache.owe(followed.retold, withdraw=True)
         self._take_ends(ends)
@@ -380,6 +390,8 @@ class StoredModel:
             parts = (
                 [t for t in some if t.number < first_new and t.number not in held] for some in found
             )
+            if len(self.roads.parts_of(segment)) > 1:  # one vehicle's legs may lie far apart
+                parts = (list(chain(*all_parts)) for all_parts in [parts])
             near = (samples_of(trips, *by) for trips in parts)
             if slots is None:
                 return near
@@ -433,7 +445,7 @@ class StoredModel:
                     if is_damaged:  # that row may have counted on any road
                         ways.update((key, None) for key in self.roads.in_use())
                     self._forget(ways, numbers, is_damaged or whole_roads)
-                state = self._write(state, lesson := self._lesson(()))
+                state = self._write(state, lesson := self._lesson(state))
             self._commit(state, lesson)
         except BaseException:
             self._take_ends(before)
@@ -481,7 +493,7 @@ class StoredModel:
 
     def forget_all(self) -> None:
         """In memory only."""
-        self.timing = Timing()
+        self.timing = Timing(self.roads.now)
         self._cache.drop_all()
         self.roads.forget_all()
         self.ends = TripEnds(self._secret, self.roads, self.table.zone)
@@ -512,22 +524,60 @@ class StoredModel:
 
     def _store(self, state: State, new: Collection[Trip] = ()) -> None:
         with self._database.transaction():
-            state = self._write(state, lesson := self._lesson(new))
+            state = self._write(state, lesson := self._lesson(state, new))
         self._commit(state, lesson)
 
-    def _samples(self, trips: Iterable[Trip], sent: Mapping[int, Observation] = {}) -> Samples:
+    def _samples(
+        self, trips: Iterable[Trip], sent: Mapping[int, Observation] = {}, only: int | None = None
+    ) -> Samples:
         by = self.roads, self.ends, self.calendar, self.city, self.state.mode
-        return samples_of(trips, *by, as_sent=sent)
+        return samples_of(trips, *by, only, sent)
 
-    def _lesson(self, new: Collection[Trip], sent: Mapping[int, Observation] = {}) -> Lesson:
-        samples, segments = self._samples(new, sent), self.roads.filed_under({t.road for t in new})
+    def _on_joined_road(
+        self, segment: int, new: Collection[Trip], state: State, given_exits: Collection[int]
+    ) -> Samples:
+        """A leg there may go on from a stored one, so it is learned with those round it."""
+        parts = self.roads.parts_of(segment)
+        own = [trip for trip in new if trip.road in parts and trip.content()]
+        unlearned = {*HoldBack(self._secret, state.held).keys(), *(trip.number for trip in new)}
+        near, vehicles = (
+            self.table.near_in_time(own, parts if len(parts) > 1 else ()),
+            set(map(vehicle_of, own)),
+        )
+        earlier = [t for t in near if t.number not in unlearned and vehicle_of(t) in vehicles]
+        as_learned = (replace(t, exit=None) if t.number in given_exits else t for t in earlier)
+        before = self._samples(as_learned, only=segment)
+        samples, has_changed = gained(before, self._samples([*earlier, *new], only=segment))
+        # A part's first rows make those that turned into it wait, however long ago they were.
+        counts = Counter(trip.road for trip in own).items() if len(parts) > 1 else ()
+        is_first = any(self.table.has_fewer([part], count + 1) for part, count in counts)
+        if has_changed or is_first or self._cache.is_guarded(segment):
+            is_quick = self.table.has_fewer(self.roads.filed(segment), _LEARNED_AT_ONCE)
+            if has_changed or is_first or is_quick:
+                self._cache.revise([segment], withdraw=is_quick)
+        return samples
+
+    def _lesson(
+        self, state: State, new: Collection[Trip] = (), sent: Mapping[int, Observation] = {},
+        given_exits: Collection[int] = (),
+    ) -> Lesson:  # fmt: skip
+        """`given_exits` are the numbers of rows that have just been given theirs."""
+        keys = {trip.road for trip in new}
+        samples, segments = self._samples(new, sent), self.roads.filed_under(keys)
+        if joined := {segment: list[Trip]() for segment in self.roads.joined_into(keys)}:
+            samples = [one for one in samples if split(one[1][0])[0] not in joined]
+            for trip in new:
+                for segment in joined.keys() & self.roads.counts_for(trip.road):
+                    joined[segment].append(trip)
+            for segment, trips in joined.items():
+                samples += self._on_joined_road(segment, trips, state, given_exits)
         self._cache.owe([segment for segment in segments if segment >= SET_ASIDE], withdraw=True)
         publication = self._cache.lesson(samples, self._next_version()).publication
         # Figures are rounded, so some steps change none. Those keep the version.
         shown = self.model.estimates
         if all(estimate == shown.get(c) for c, estimate in publication.estimates.items()):
             publication = replace(publication, version=self.model.version)
-        return Lesson(publication, samples)
+        return Lesson(publication, samples, bool(joined))
 
     def _write(self, state: State, lesson: Lesson) -> State:
         """Inside a transaction. A few observations are only listed, and a start learns them."""
@@ -535,7 +585,7 @@ class StoredModel:
         batches = (*end.batches, tuple({number: 0 for number, _ in lesson.samples}))
         is_alike = saved and (saved.today, saved.map_digest) == (state.today, self.city.digest)
         is_small = batches[-1] and sum(map(len, batches)) <= _MOST_UNLOGGED
-        if is_alike and is_small and self._cache.has_only_learned:
+        if is_alike and is_small and self._cache.has_only_learned and not lesson.spans_rows:
             cells = lesson.publication.cells.items()
             waiting = (*end.waiting, *((*split(c), cell.waiting) for c, cell in cells if cell))
             end = replace(end, batches=batches, waiting=waiting)

@@ -13,7 +13,7 @@ from hivewise.model.calendar import Calendar
 from hivewise.model.context import MODES, Mode
 from hivewise.model.now import LASTS_S, Level, Passing, with_vehicles
 from hivewise.node.store.freshness import uptime_s
-from hivewise.node.store.trip import Trip, microseconds
+from hivewise.node.store.trip import RoadKey, Trip, microseconds
 from hivewise.routing.interface import Timed
 
 _AHEAD_S: Final = 120.0
@@ -25,7 +25,9 @@ _Key = tuple[int, int]
 
 
 class Timing:
-    def __init__(self) -> None:
+    def __init__(self, permanent: Callable[[RoadKey], int | None]) -> None:
+        self._permanent = permanent
+        self._roads: dict[_Key, RoadKey] = {}
         self._levels: dict[_Key, Level] = {}
         self._waiting: dict[_Key, list[Passing]] = {}
         self._rows: dict[_Key, tuple[int, float]] = {}
@@ -42,8 +44,9 @@ class Timing:
             self._sweep_at = at + LASTS_S
             self._drop([key for key, (_, last) in self._rows.items() if at >= last + LASTS_S])
         for trip, ago_s in _fresh(new, calendar):
-            if not private(trip.segment):
-                touched.add(key := _key(trip, mode))
+            if (key := self._key(trip, mode)) and not private(key[0]):
+                touched.add(key)
+                self._roads[key] = trip.road
                 self._waiting.setdefault(key, []).append((at - ago_s, trip.seconds))
                 self._rows[key] = self._rows.get(key, (trip.number, at))[0], at
         for key in touched:
@@ -54,12 +57,29 @@ class Timing:
     def erase(self, trips: Iterable[Trip], mode: Mode | None) -> None:
         """Their roads start afresh. A time worked out again without one vehicle would show it."""
         for trip in trips if self._rows else ():
-            if (key := _key(trip, mode)) in self._rows and trip.number >= self._rows[key][0]:
+            key = self._key(trip, mode)
+            if key and key in self._rows and trip.number >= self._rows[key][0]:
                 self._drop([key])
+
+    def follow(self) -> None:
+        """A new map may have given the roads other ids."""
+        ids = ((key, self._permanent(road)) for key, road in self._roads.items())
+        moved = {(id, key[1]): key for key, id in ids if id is not None}
+        self._roads = {now: self._roads[was] for now, was in moved.items()}
+        self._rows = {now: self._rows[was] for now, was in moved.items()}
+        self._waiting = {now: self._waiting[was] for now, was in moved.items()}
+        self._levels = {now: self._levels[was] for now, was in moved.items() if was in self._levels}
+
+    def _key(self, trip: Trip, mode: Mode | None) -> _Key | None:
+        """None for a road that the network lacks. Its app's id may be another road's there."""
+        if (segment := self._permanent(trip.road)) is None:
+            return None
+        told = trip.mode if trip.mode in MODES else None  # an erased row may be damaged
+        return segment, MODES.index(told or mode or "car")
 
     def _drop(self, keys: list[_Key]) -> None:
         for key in keys:
-            del self._rows[key], self._waiting[key]
+            del self._rows[key], self._waiting[key], self._roads[key]
             self._levels.pop(key, None)
 
     def roads(self, private: Callable[[int], bool]) -> list[Timed]:
@@ -70,11 +90,6 @@ class Timing:
             for (segment, mode), level in self._levels.copy().items()
             if (now := level.as_of(at)) is not None and not private(segment)
         ]
-
-
-def _key(trip: Trip, mode: Mode | None) -> _Key:
-    told = trip.mode if trip.mode in MODES else None  # an erased row may be damaged
-    return trip.segment, MODES.index(told or mode or "car")
 
 
 def _fresh(trips: Iterable[Trip], calendar: Calendar) -> Iterator[tuple[Trip, float]]:

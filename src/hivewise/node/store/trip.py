@@ -14,7 +14,7 @@ from zlib import crc32
 import msgspec
 
 from hivewise.model.context import MODES, WEATHERS, Mode
-from hivewise.model.observation import Observation
+from hivewise.model.observation import MAX_ID_BYTES, Observation
 
 _CONTENT: Final = struct.Struct("<qqBd")
 _WEATHER_CODES: Final = {weather: code for code, weather in enumerate(WEATHERS)}
@@ -95,8 +95,18 @@ class Trip(msgspec.Struct, gc=False):
             content = _CONTENT.pack(self.sent_as, self.time, self.weather, self.seconds)
         except struct.error:
             return b""
-        is_sound = crc32(content) == self.checksum and isinstance(self.clock or 0, int)
-        return content if is_sound else b""
+        return content if crc32(content) == self.checksum and self._is_well_formed() else b""
+
+    def _is_well_formed(self) -> bool:
+        """The checksum leaves these out, and one bad bit can give a column another type."""
+        for name in self.source, self.journey:
+            if name is not None and not (type(name) is str and len(name.encode()) <= MAX_ID_BYTES):
+                return False
+        return (
+            type(self.id or "") is type(self.alias or "") is type(self.mode or "") is str
+            and type(self.clock or 0) is type(self.exit or 0) is type(self.copy) is int
+            and 0 <= self.copy < 2**31
+        )
 
     def numbered_content(self) -> bytes:
         """Tells it from its equals in every copy of the store, whatever ids it had in each."""

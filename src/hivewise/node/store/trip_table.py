@@ -43,6 +43,7 @@ _ROWS_A_PUT: Final = 1000
 _ROWS_A_SCAN: Final = 10_000
 _SEGMENTS_A_SCAN: Final = 5000
 """More than this are not written into the statement, but picked out of all the rows."""
+_NAMES_A_STATEMENT: Final = 1000
 _HOUR_US: Final = 3_600_000_000
 _ROAD_SHIFT: Final = 39
 _COLUMNS: Final = Trip.__struct_fields__[: Trip.__struct_fields__.index("segment")]
@@ -52,7 +53,7 @@ class Admitted(NamedTuple):
     receipts: list[Receipt]
     new: list[Arrival]
     retold: set[RoadKey]
-    """The roads of stored observations that have now been told a mode or a pause."""
+    """The roads of stored observations that have now been told a mode, pause, source or journey."""
 
 
 class TripTable:
@@ -105,7 +106,7 @@ class TripTable:
                 numbers = *self._rides.get(trip.journey or "", ()), trip.number
                 self._rides[trip.journey or ""] = min(numbers), max(numbers)
         pairs = zip(before, changed, strict=True)
-        retold = {a.road for a, b in pairs if (a.mode, a.paused) != (b.mode, b.paused)}
+        retold = {a.road for a, b in pairs if _told(a) != _told(b)}
         return Admitted(receipts, admission.new, retold)
 
     def _not_after_all(self, arrivals: list[Arrival]) -> list[Arrival]:
@@ -185,7 +186,7 @@ class TripTable:
         self._late_exits.update(roads := [trip.road for trip in joined])
         late = {road: self._late_exits[road] for road in roads}
         most = {road: _RELEARNED_AN_EXIT * legs for road, legs in late.items() if legs >= STEP}
-        due = [road for road, rows in most.items() if len(self._numbers_on(road, rows)) < rows]
+        due = [road for road, rows in most.items() if self.has_fewer([road], rows)]
         for road in due:
             del self._late_exits[road]
         return due
@@ -216,10 +217,25 @@ class TripTable:
                 self._database.select(f"INSERT OR IGNORE INTO {larger} SELECT * FROM {table}")
                 self._database.select(f"DELETE FROM {table}")
 
-    def named(self, ids: Iterable[str]) -> list[Trip]:
-        names = {name for id in ids for name in (id, hashed_id(id))}
-        found = self._find((), list(names))
-        return [trip for trip in found if trip.name in names or trip.alias in names]
+    def named(self, ids: Iterable[str]) -> list[int]:
+        """The numbers of the rows that may have those ids, in order. It trusts no key."""
+        names = {name.encode() for id in ids for name in (id, hashed_id(id))}
+        columns = [f"CAST({column} AS BLOB)" for column in ("id", NAME, "alias")]
+        test = "id NOT NULL"
+        if len(names) <= _NAMES_A_STATEMENT:
+            among = f"IN ({','.join(f'x{name.hex()!r}' for name in names)})"
+            test = " OR ".join([*(f"{c} {among}" for c in columns), "source = ''"])
+        sql = f"SELECT number, source = '', {','.join(columns)} FROM trips WHERE {test}"
+        return [
+            number
+            for rows in self._database.stream(f"{sql} ORDER BY number")
+            for number, is_former, *own in rows
+            if not names.isdisjoint(_endings(own[0] or b"") + own if is_former else own)
+        ]
+
+    def has_ids_with_no_source(self) -> bool:
+        sql = "SELECT 1 FROM trips WHERE id NOT NULL AND source IS NULL"
+        return bool(self._database.select(f"{sql} AND NOT ({MAY_BE_OF_RIDE}) LIMIT 1"))
 
     def of_ride(self, journey: str) -> list[Trip]:
         """Only the first call reads the whole table, since a box may be sent a fleet's rides."""
@@ -246,21 +262,34 @@ class TripTable:
 
         With `hours` of the day, it leaves out the rows that are surely in others.
         """
-        numbers = sorted({n for road in roads for n in self._numbers_on(road, hours=hours)})
+        test = f"clock OR time / {_HOUR_US} % 24 IN ({','.join(map(str, hours))})" if hours else "1"
+        numbers = sorted({n for road in roads for n in self._numbers_on(road, test=test)})
         parts = (numbers[n : n + _ROWS_A_SCAN] for n in range(0, len(numbers), _ROWS_A_SCAN))
         return map(self.numbered, parts)
+
+    def near_in_time(self, trips: Collection[Trip], roads: Iterable[RoadKey]) -> list[Trip]:
+        """The rows on those roads that may be of the same journeys as these."""
+        hours = {
+            t.time // _HOUR_US + n for t in trips for n in range(-2, 3 + int(t.seconds) // 3600)
+        }
+        test = f"time / {_HOUR_US} IN ({','.join(map(str, hours))})"
+        return self.numbered(
+            sorted({n for road in roads for n in self._numbers_on(road, test=test)})
+        )
+
+    def has_fewer(self, roads: Iterable[RoadKey], rows: int) -> bool:
+        return sum(len(self._numbers_on(road, rows)) for road in roads) < rows
 
     def has_any(self, road: RoadKey, exit: int | None = None) -> bool:
         return bool(self._numbers_on(road, 1, exit))
 
     def _numbers_on(
-        self, road: RoadKey, most: int = -1, exit: int | None = None, hours: Collection[int] = ()
+        self, road: RoadKey, most: int = -1, exit: int | None = None, test: str = "1"
     ) -> list[int]:
         keyed = "CROSS JOIN trips USING (number) WHERE key BETWEEN ?3 AND ?4"
-        in_hours = f"clock OR time / {_HOUR_US} % 24 IN ({','.join(map(str, hours))})"
         sql = " UNION ALL ".join(
             f"SELECT number {rows} AND sent_as = ?1 AND generation = ?2"
-            f" AND (?6 IS NULL OR exit = ?6) AND ({in_hours if hours else 1})"
+            f" AND (?6 IS NULL OR exit = ?6) AND ({test})"
             for rows in (_UNKEYED, *(f"FROM {table} {keyed}" for table in KEY_TABLES))
         )
         keys = _road_key(road[0]), _road_key(road[0]) + (1 << _ROAD_SHIFT) - 1
@@ -335,6 +364,10 @@ class TripTable:
             yield from self._database.where_in(f"SELECT * {_UNKEYED} AND {column} IN", values)
 
 
+def _endings(name: bytes) -> list[bytes]:
+    return [name.split(b"/", cuts)[-1] for cuts in range(1, name.count(b"/") + 1)]
+
+
 def put_trips(database: Database, trips: Sequence[Trip]) -> None:
     """Columns that all of them leave empty are not sent, as that is much of the cost."""
     for start in range(0, len(trips), _ROWS_A_PUT):
@@ -366,6 +399,10 @@ def index_again(database: Database) -> None:
 def keys_of(trips: Iterable[Trip]) -> list[tuple[int, int]]:
     sound = list(filter(Trip.content, trips))
     return sorted([(_key(trip.form()), trip.number) for trip in sound] + _name_keys(sound))
+
+
+def _told(trip: Trip) -> object:
+    return trip.mode, trip.paused, trip.source or None, trip.journey
 
 
 def _name_keys(trips: Iterable[Trip]) -> list[tuple[int, int]]:
