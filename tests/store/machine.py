@@ -27,7 +27,7 @@ from msgspec.structs import replace
 from hivewise.api.device import Erasure, Switches
 from hivewise.model.areas import Area
 from hivewise.model.calendar import Calendar
-from hivewise.model.citymap import CityMap, Segment, Successor
+from hivewise.model.citymap import TOUCHING_M, CityMap, Segment, Successor
 from hivewise.model.context import split
 from hivewise.model.observation import Observation
 from hivewise.model.revising import revise
@@ -70,6 +70,10 @@ def name_of(row):
 
 def reaches(area, road):
     return abs(road.x - area.x) <= area.radius_m + road.length_m / 2
+
+
+def shares_a_stretch(road, other):
+    return (road.length_m + other.length_m) / 2 - abs(road.x - other.x) > TOUCHING_M
 
 
 class Machine:
@@ -234,14 +238,18 @@ class Machine:
         return Area(road.x + road.length_m * self.random.uniform(-0.4, 0.4), 0.0, 7.3)
 
     def heirs(self, id):
-        if id in self.open:
-            return {id}
-        return {last for heir in self.successors.get(id, ()) for last in self.heirs(heir)}
+        return self.descendants(id) & self.open.keys()
+
+    def descendants(self, id):
+        """Itself, and each later road that has had some of its stretch."""
+        first, found = self.every_road[id], [id]
+        for road in found:
+            later = (self.every_road[heir] for heir in self.successors.get(road, ()))
+            found += [s.segment for s in later if shares_a_stretch(first, s)]
+        return set(found)
 
     def leading_to(self, ids):
-        ids = set(ids)
-        earlier = {id for id, heirs in self.successors.items() if ids.intersection(heirs)}
-        return ids | self.leading_to(earlier) if ids else ids
+        return {id for id in self.every_road if self.descendants(id).intersection(ids)}
 
     def erase_under_load(self):
         def meanwhile():
@@ -452,7 +460,7 @@ def play(home, seed, steps):
             machine.store.close()
 
 
-def main(first, seeds, steps=80):
+def main(first, seeds, steps=80, play=play):
     logging.disable()
     failed = []
     for seed in range(first, first + seeds):

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from hivewise.maps.overlaying import overlay
 from hivewise.model.carrying import STAYS
-from hivewise.model.citymap import CityMap, Renaming, Segment
+from hivewise.model.citymap import CityMap, Renaming, Successor
 from hivewise.model.comparing import Comparison, Same, compare
-from hivewise.model.returning import find_again, junctions_kept
+from hivewise.model.returning import find_again, is_copy, junctions_kept
 from hivewise.model.revising import revise
 
 ID_BYTES: Final = 6
@@ -35,11 +35,7 @@ def match_roads(
     left = {id: tuple(n for n in some if n not in given) for id, some in found.doubts.items()}
     doubts = {id: some for id, some in left.items() if some and id not in decided}
     found = Comparison(kept, successors, doubts, found.carry)
-    if retired := [was.road for id, was in old.retired.items() if id not in decided]:
-        back = _reopened(retired, old, source, found)
-        kept |= back.kept
-        doubts |= back.doubts
-    return found
+    return _with_reopened(old, source, found, decided) if old.retired else found
 
 
 def _compared(old: CityMap, source: CityMap, same: Same | None) -> Comparison:
@@ -57,27 +53,38 @@ def _compared(old: CityMap, source: CityMap, same: Same | None) -> Comparison:
     )
 
 
-def _reopened(
-    retired: list[Segment], old: CityMap, source: CityMap, found: Comparison
+def _with_reopened(
+    old: CityMap, source: CityMap, found: Comparison, decided: Mapping[int, int | None]
 ) -> Comparison:
-    """Retired roads that are back, as after roadworks, or when a bad export is put right."""
-    taken = set(found.kept.values())
-    free = (road for road in source.segments.values() if road.segment not in taken)
-    heirs = {heir.segment for some in found.successors.values() for heir in some}
-    back = find_again(
-        retired,
-        found.carry or STAYS,
-        CityMap(free, geographic=source.geographic),
-        junctions_kept(old, source, found.kept),
-        {id for some in found.doubts.values() for id in some},
-    )
-    # A road that has passed its history on, or a new one that has been given some, needs no word.
-    doubts = {
-        id: some
-        for id, some in back.doubts.items()
-        if not old.successors(id) and heirs.isdisjoint(some)
+    """Retired roads may be back, as after roadworks, or when a bad export is put right.
+
+    One that is back exactly takes its place again from an open road that is only like it.
+    """
+    carry, (kept, successors, doubts, _) = found.carry or STAYS, found
+    only_like = {
+        now: id
+        for id, now in kept.items()
+        if id not in decided and not is_copy(carry(old.segments[id]), source.segments[now])
     }
-    return back._replace(doubts=doubts)
+    taken = set(kept.values()) - only_like.keys()
+    free = (road for road in source.segments.values() if road.segment not in taken)
+    back = find_again(
+        (was.road for id, was in old.retired.items() if id not in decided),
+        carry,
+        CityMap(free, geographic=source.geographic),
+        junctions_kept(old, source, kept),
+        set(only_like).union(*doubts.values()),
+    )
+    for now in only_like.keys() & back.kept.values():
+        del kept[only_like[now]]
+        successors[only_like[now]] = (Successor(now, 1.0, 1.0, (0.0, 0.0)),)
+    kept |= back.kept
+    # A road that has passed its history on, or a new one that has been given some, needs no word.
+    known = {heir.segment for some in successors.values() for heir in some} | only_like.keys()
+    for id, some in back.doubts.items():
+        if not old.successors(id) and (new := tuple(now for now in some if now not in known)):
+            doubts[id] = new
+    return found
 
 
 def build_after(old: CityMap, source: CityMap, found: Comparison) -> CityMap:

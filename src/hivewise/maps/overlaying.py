@@ -8,10 +8,13 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from math import cos, hypot, radians, remainder
+from statistics import median
 from typing import Final, NamedTuple
 
+from msgspec.structs import replace
+
 from hivewise.model.carrying import RESURVEY_M, as_long
-from hivewise.model.citymap import CityMap, Segment, Successor
+from hivewise.model.citymap import TOUCHING_M, CityMap, Segment, Successor
 from hivewise.model.comparing import Comparison
 from hivewise.model.lines import DEGREE_M, Point, offset_m
 
@@ -54,6 +57,12 @@ class _Piece(NamedTuple):
         return remainder(lon, 360), lat + part * (self.end[1] - lat)
 
 
+class _Stretch(NamedTuple):
+    metres: float
+    middle: float
+    """As a part of its road's length."""
+
+
 def overlay(old: CityMap, new: CityMap) -> Comparison:
     """It leaves no road in doubt."""
     with_line = {line: id for id, line in new.lines.items()}
@@ -63,13 +72,17 @@ def overlay(old: CityMap, new: CityMap) -> Comparison:
     after = _roads(new, set(new.segments) - set(kept.values()))
     forth, back = _lying_on(before, after), _lying_on(after, before)
     shared = {
-        was: {now: min(m, back[now][was]) for now, m in forth[was].items() if was in back[now]}
+        was: {
+            now: min(on.metres, back[now][was].metres)
+            for now, on in forth[was].items()
+            if was in back[now]
+        }
         for was in before
     }
     # Where two roads meet end to end, a step or two of one may fall on the other.
     for was, some in shared.items():
         shorter_m = {now: min(before[was].length_m, after[now].length_m) for now in some}
-        shared[was] = {n: m for n, m in some.items() if m > min(_NEAR_M, shorter_m[n] / 2)}
+        shared[was] = {n: m for n, m in some.items() if m > min(TOUCHING_M, shorter_m[n] / 2)}
     inherited = Counter(now for some in shared.values() for now in some)
     successors = {}
     for was, some in shared.items():
@@ -81,7 +94,10 @@ def overlay(old: CityMap, new: CityMap) -> Comparison:
         if is_alone and as_long(length_m, after[now].length_m):
             kept[was] = now
         else:
-            successors[was] = _successors(before[was], [(after[n], m) for n, m in some.items()])
+            heirs = _successors(before[was], [(after[n], m) for n, m in some.items()])
+            successors[was] = tuple(
+                _placed(heir, forth[was][heir.segment], back[heir.segment][was]) for heir in heirs
+            )
     return Comparison(kept, successors, {})
 
 
@@ -100,6 +116,13 @@ def _successors(was: _Road, shared: list[tuple[_Road, float]]) -> tuple[Successo
     )
 
 
+def _placed(heir: Successor, on_old: _Stretch, on_new: _Stretch) -> Successor:
+    def start(stretch: _Stretch, part: float) -> float:
+        return round(max(min(stretch.middle - part / 2, 1 - part), 0.0), 6)
+
+    return replace(heir, starts=(start(on_old, heir.share), start(on_new, heir.covers)))
+
+
 def _roads(city: CityMap, ids: set[int]) -> dict[int, _Road]:
     roads = {}
     for id in sorted(ids):
@@ -113,19 +136,21 @@ def _kinds(road: Segment) -> frozenset[str]:
     return frozenset(("ferry",) if road.ferry else ("car",) if "car" in road.modes else road.modes)
 
 
-def _lying_on(roads: dict[int, _Road], others: dict[int, _Road]) -> dict[int, dict[int, float]]:
-    """For each road, in its order, the metres of it that are nearest to each of the others."""
+def _lying_on(roads: dict[int, _Road], others: dict[int, _Road]) -> dict[int, dict[int, _Stretch]]:
+    """For each road, in its order, the stretch of it that is nearest to each of the others."""
     grid = _Grid(others.values())
-    found: dict[int, dict[int, float]] = {}
+    found: dict[int, dict[int, _Stretch]] = {}
     for road in roads.values():
         step_m = road.step_m
-        metres, along_m = found.setdefault(road.id, {}), step_m / 2
+        steps, along_m = dict[int, list[float]](), step_m / 2
+        passed_m = 0.0
         for piece in _pieces(road.points):
             while along_m < piece.length_m:
                 if (other := grid.nearest(road, piece, piece.at(along_m))) is not None:
-                    metres[other] = metres.get(other, 0) + step_m
+                    steps.setdefault(other, []).append((passed_m + along_m) / road.length_m)
                 along_m += step_m
-            along_m -= piece.length_m
+            along_m, passed_m = along_m - piece.length_m, passed_m + piece.length_m
+        found[road.id] = {id: _Stretch(len(at) * step_m, median(at)) for id, at in steps.items()}
     return found
 
 

@@ -33,6 +33,9 @@ LINE: Final = 1 << 32
 MAX_ROADS: Final = 16_000_000
 """Retired ones included. A built map's indexes number its roads in 24 bits."""
 MAX_LATITUDE: Final = 85
+TOUCHING_M: Final = 10
+"""Two roads that share no more than this, and under half of the shorter, only meet end to end."""
+_ALL: Final = 0.999
 _TRUE_AT: Final = cos(radians(45))
 _RADIUS: Final = 6_371_009 * _TRUE_AT
 _ROAD: Final = struct.Struct("<3q4d")
@@ -65,6 +68,27 @@ class Successor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How much of the retired road lies on it: under 1 after a split."""
     covers: float = 1.0
     """How much of it was the retired road: under 1 after a join."""
+    starts: tuple[float, float] | None = None
+    """How far along each the stretch that they share begins, as a part of its length: first the
+    retired road. A map of release 0.7.0 does not say."""
+
+    def then(self, later: "Successor", overlap: float | None) -> "Successor":
+        """For a successor that was itself retired. `overlap` is the part of it that the first road
+        and the last both have, for when `starts` cannot tell."""
+        starts = None
+        if self.starts and later.starts:
+            here, there = self.starts[1], later.starts[0]
+            first = max(here, there)
+            overlap = min(here + self.covers, there + later.share) - first
+            starts = (
+                self.starts[0] + self.share * (first - here) / self.covers,
+                later.starts[1] + later.covers * (first - there) / later.share,
+            )
+        if overlap is None:
+            overlap = self.covers * later.share
+        overlap = max(min(overlap, self.covers, later.share), 0.0)
+        share, covers = self.share * overlap / self.covers, later.covers * overlap / later.share
+        return Successor(later.segment, share, covers, starts)
 
 
 class Retired(msgspec.Struct, frozen=True, gc=False):
@@ -230,16 +254,37 @@ class CityMap:
     def successors(self, segment: int) -> tuple[Successor, ...]:
         """The roads of this map that a retired one became, through any number of revisions."""
         found: dict[int, Successor] = {}
-        for heir in self.retired[segment].successors if segment in self.retired else ():
-            is_open = heir.segment in self.segments
-            for last in [Successor(heir.segment, 1)] if is_open else self.successors(heir.segment):
-                so_far = found.get(last.segment, Successor(last.segment, 0, 0))
-                found[last.segment] = Successor(
-                    last.segment,
-                    so_far.share + heir.share * last.share,
-                    so_far.covers + heir.covers * last.covers,
-                )
+        for heir in self.descendants(segment):
+            if heir.segment in self.segments:
+                so_far = found.get(heir.segment, Successor(heir.segment, 0, 0))
+                parts = so_far.share + heir.share, so_far.covers + heir.covers
+                found[heir.segment] = Successor(heir.segment, *parts)
         return tuple(found.values())
+
+    def descendants(self, segment: int) -> Iterator[Successor]:
+        """Every road that has had a stretch of a retired one, in their order along it."""
+        if (first := self.retired.get(segment)) is None:
+            return
+        left = list(first.successors[::-1])
+        while left:
+            yield (heir := left.pop())
+            if (middle := self.retired.get(heir.segment)) and heir.covers:
+                later = (self._through(first.road, heir, middle.road, s) for s in middle.successors)
+                left += reversed(list(filter(None, later)))
+
+    def _through(
+        self, first: Segment, heir: Successor, middle: Segment, later: Successor
+    ) -> Successor | None:
+        """After a join and a split, most of the first roads have nothing of most of the last."""
+        last, overlap = self.segments.get(later.segment) or self.retired[later.segment].road, None
+        if max(heir.covers, later.share) < _ALL and middle.length_m:
+            apart_m = self.distance_m(first, last.x, last.y)
+            overlap = ((first.length_m + last.length_m) / 2 - apart_m) / middle.length_m
+        if not later.share:
+            return None
+        both = heir.then(later, overlap)
+        least_m = min(TOUCHING_M, first.length_m / 2, last.length_m / 2)
+        return both if round(both.share * first.length_m, 3) > least_m else None
 
     def zone_from(self, place: int) -> int:
         """The first zone at or after a place, going round the end of the line."""

@@ -6,6 +6,7 @@ and its junctions, by what the open roads show those to have become.
 
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping
+from itertools import product
 
 from hivewise.model.carrying import Carry, in_its_place, reach_of
 from hivewise.model.citymap import CityMap, Segment, junctions
@@ -35,9 +36,10 @@ def find_again(
         for now in in_its_place(city, was, reach_of(was) + carry.slack_m)
     ]
     kept: dict[int, int] = {}
-    for likeness in (3, 2, 1):
+    for likeness, by_id in product((3, 2, 1), (False, True)):  # a loop's two directions tie
         taken = set(kept.values())
         some = [(a, b) for n, a, b in pairs if n >= likeness and a not in kept and b not in taken]
+        some = [(a, b) for a, b in some if a == b or not by_id]
         olds, news = Counter(a for a, _ in some), Counter(b for _, b in some)
         kept |= {a: b for a, b in some if olds[a] == news[b] == 1}
     doubts, taken = dict[int, tuple[int, ...]](), set(kept.values())
@@ -47,9 +49,13 @@ def find_again(
     return Comparison(kept, {}, doubts, carry)
 
 
+def is_copy(was: Segment, now: Segment) -> bool:
+    return [*map(round, shape_of(was))] == [*map(round, shape_of(now))]
+
+
 def _likeness(was: Segment, now: Segment, junction_of: Mapping[int, int], contested: bool) -> int:
     """3 for a copy, or else how many junctions bear it out. Negative if it leads elsewhere."""
-    if [*map(round, shape_of(was))] == [*map(round, shape_of(now))]:
+    if is_copy(was, now):
         return 3
     ends = tuple(junction_of.get(end, end) for end in junctions(was))
     agree = [a == b for a, b in zip(ends, junctions(now), strict=True)]

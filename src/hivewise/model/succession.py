@@ -83,9 +83,14 @@ def _shares(
                     return {}
                 both_m = both * min(old_m, new_m)
                 parts = round(both_m / road.length_m, 6), round(both_m / heir.length_m, 6)
+                begins = max(start, first)
+                starts = (
+                    round((begins - start) / (end - start), 6),
+                    round((begins - first) / (last - first), 6),
+                )
                 shares[road.segment] = (
                     *shares.get(road.segment, ()),
-                    Successor(heir.segment, *parts),
+                    Successor(heir.segment, *parts, starts),
                 )
     return shares
 

@@ -55,7 +55,12 @@ class AppIds:
         """The apps'."""
         self.city = city
         """The network's."""
-        renaming = city.renaming_of(own.digest)
+        self._is_earlier = own.digest in city.lineage
+        # The first map has its file's digest, and a later one may be built from that file again.
+        # Only a CSV's apps can have the file's own ids, which that one's table then translates.
+        renaming = (
+            Renaming({}, {}) if self._is_earlier and own.lines else city.renaming_of(own.digest)
+        )
         self.same = city.digest in own.lineage if renaming is None else not renaming.permanent
         """Whether the apps use permanent ids. They may then name roads that their map lacks."""
         table = compared(own, city) if renaming is None and not self.same else Table()
@@ -80,7 +85,7 @@ class AppIds:
         return STAYS if is_same else carry_of(pairs, city, own.geographic)
 
     def permanent(self, id: int) -> int | None:
-        if self.same:
+        if self.same or (self._is_earlier and id not in self.map.segments):
             return id
         if id in self._lost or id not in self.map.segments:
             return None

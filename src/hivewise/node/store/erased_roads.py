@@ -81,8 +81,12 @@ def pin(erasure: Erasure, ids: AppIds, roads: Roads, zone: tzinfo) -> tuple[Pinn
         may_be_reused = lost or (len(ids.city.lineage) == 1 and driven - {(id, 0)})
         is_meant = True
         if may_be_reused and area and erasure.ids is None:
-            is_meant = area.holds(road)
-            left = [row for row in (rivals if is_meant else lost) if not area.holds(row.seen.road)]
+            is_meant = area.circle.holds(road)
+            left = [
+                row
+                for row in (rivals if is_meant else lost)
+                if not area.circle.holds(row.seen.road)
+            ]
             lost = [row for row in lost if row not in left]
             spared += [id for s in left if any(map(eq, junctions(s.seen.road), junctions(road)))]
         if not (is_meant or lost) or (driven and rivals and not area and erasure.ids is None):
@@ -180,15 +184,15 @@ def _has_area(erasure: Pinned, ids: AppIds) -> bool:
 
 def _named(erasure: Pinned, segments: Iterable[int], ids: AppIds, roads: Roads) -> set[RoadKey]:
     """By their ids on the erasure's map. Predecessors go too, as a road learns from them."""
-    named, retired = set(segments), ids.city.retired
+    named = set(segments)
     if not _has_ids(erasure, ids):
         maps = erasure.lineage or (erasure.map_digest,)
         known = ((key, row.ids) for key in roads.in_use() if (row := roads.row(key)))
         return {key for key, had in known if any(on in maps and id in named for on, id in had)}
 
     def leads_there(id: int | None) -> bool:
-        heirs = retired[id].successors if id is not None and id in retired else ()
-        return id in named or any(leads_there(heir.segment) for heir in heirs)
+        heirs = () if id is None else ids.city.descendants(id)
+        return id in named or any(heir.segment in named for heir in heirs)
 
     earlier = {key for key in _off_map(roads) if leads_there(roads.now(key))}
     return earlier.union(*map(roads.filed, named))
@@ -226,7 +230,7 @@ def _in_area(place: PlacedArea, ids: AppIds, roads: Roads, verdict: bool | None)
         if road and now is not None and now in ids.city.retired:
             road = ids.city.retired[now].road
         found, whole = place.has(road, roads.own_id(key, ids), row.seen.line), roads.row(key)
-        if found is None and place.is_placed and road and whole and whole.heirs:
+        if found is None and place.circle.is_placed and road and whole and whole.heirs:
             return None if sum(heir.share for heir in whole.successors) < _NEARLY_ALL else False
         return found
 
@@ -243,7 +247,7 @@ def _near_area(place: PlacedArea, ids: AppIds, roads: Roads) -> bool:
     """Whether it may be meant for a road that is in doubt."""
     rows = roads.described()
     return any(
-        place.may_reach(row.seen.road)
+        place.circle.may_reach(row.seen.road)
         if _is_placed(row, ids)
         else place.area.reaches(row.seen.road, row.seen.geographic)
         for key in _in_area(place, ids, roads, None)

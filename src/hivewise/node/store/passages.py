@@ -69,15 +69,16 @@ def _linked(parts: list[Part], roads: Roads) -> list[list[Part]]:
 
 
 def _goes_on(passage: list[Part], roads: Roads) -> bool:
-    """Whether it turned into a further part, which this device times too, and lacks that leg.
+    """Whether a named journey turned into a further part, and lacks that leg.
 
-    Such a one waits for its leg. Otherwise a journey that is sent a leg at a time would first be
-    published with a part's pace, and then corrected.
+    It counts once it has. Otherwise one that is sent a leg at a time would first be published with
+    one part's pace, and then corrected.
     """
+    if not passage[0].trip.journey:
+        return False
     driven, segment = {_road(part.trip.road, roads) for part in passage}, passage[0].heir.segment
     exits = (roads.exit_of(part.trip.road, part.trip.exit) for part in passage)
-    onward = (exit for exit in exits if exit and _road(exit, roads) not in driven)
-    return any(exit in roads.parts_of(segment) for exit in onward)
+    return segment in roads.joined_into(e for e in exits if e and _road(e, roads) not in driven)
 
 
 def _road(key: RoadKey, roads: Roads) -> object:

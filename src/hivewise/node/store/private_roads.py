@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hivewise.model.areas import Area
 from hivewise.model.citymap import Segment
-from hivewise.node.areas import PlacedArea, landmarks_of, stands
+from hivewise.node.areas import Circle, PlacedArea, landmarks_of, stands
 from hivewise.node.ids import AppIds
 from hivewise.node.store.roads import Roads
 from hivewise.node.store.wishes import Wishes
@@ -16,8 +16,8 @@ from hivewise.node.store.wishes import Wishes
 class PrivateRoads:
     def __init__(self, ids: AppIds, wishes: Wishes) -> None:
         """Nothing is shared while the map may put an area over other roads than were meant."""
-        self._ids, self._on_map, self.shares = ids, ids.city.segments, wishes.share
-        self._areas, self._inside = list[PlacedArea](), set[int]()
+        self._on_map, self.shares = ids.city.segments, wishes.share
+        self._areas, self._inside = list[Circle](), set[int]()
         self.warnings: list[str] = []
         moved = {marks.area for marks in wishes.landmarks if not stands(marks, ids)}
         for area in wishes.areas:
@@ -28,14 +28,15 @@ class PrivateRoads:
                     " roads have moved or gone. Remove it, and add it as this map places them"
                 )
                 continue
-            self._areas.append(place := PlacedArea(area, ids))
+            self._areas.append((place := PlacedArea(area, ids)).circle)
             self._inside |= (inside := place.roads_to_hide())
             if not (inside or area.segments(ids.drawn_on)):
                 self.warnings.append(
                     f"the private area {area} hides no road; remove it, and add it as the map"
                     " places roads"
                 )
-        self._hides_new_roads = not all(place.is_placed for place in self._areas)
+        self._placed_by = None if all(place.is_placed for place in self._areas) else ids
+        """If only the apps' map can place the areas, any road that it lacks may lie in one."""
         # What was driven on a private road also counts for its successors, wherever they lie.
         for id, was in ids.city.retired.items() if self._areas else ():
             if self._reach(was.road):
@@ -51,7 +52,7 @@ class PrivateRoads:
         return any(place.may_reach(road) for place in self._areas)
 
     def _is_inside(self, segment: int) -> bool:
-        if self._hides_new_roads and self._ids.own(segment) not in self._ids.map.segments:
+        if (ids := self._placed_by) and ids.own(segment) not in ids.map.segments:
             return True
         return segment in self._inside
 

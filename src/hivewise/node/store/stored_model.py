@@ -7,7 +7,7 @@ withdrawal needs no such care, and takes effect whether or not the disk has room
 import logging
 import os
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date, datetime, timedelta
@@ -82,7 +82,7 @@ class StoredModel:
         self._saved: State | None = None
         self._withholding: tuple[object, object, Callable[[int], bool]] = None, None, private
         self.roads = Roads(database, city)
-        self.timing = Timing(self.roads.now)
+        self.timing = Timing(self.roads.now, self.roads.exit_of)
         self._load(calendar)
         self.state = replace(self._with_set_backs(today), revision=REVISION)
         if today != state.today or state.revision != REVISION:
@@ -493,7 +493,7 @@ class StoredModel:
 
     def forget_all(self) -> None:
         """In memory only."""
-        self.timing = Timing(self.roads.now)
+        self.timing = Timing(self.roads.now, self.roads.exit_of)
         self._cache.drop_all()
         self.roads.forget_all()
         self.ends = TripEnds(self._secret, self.roads, self.table.zone)
@@ -548,12 +548,9 @@ class StoredModel:
         as_learned = (replace(t, exit=None) if t.number in given_exits else t for t in earlier)
         before = self._samples(as_learned, only=segment)
         samples, has_changed = gained(before, self._samples([*earlier, *new], only=segment))
-        # A part's first rows make those that turned into it wait, however long ago they were.
-        counts = Counter(trip.road for trip in own).items() if len(parts) > 1 else ()
-        is_first = any(self.table.has_fewer([part], count + 1) for part, count in counts)
-        if has_changed or is_first or self._cache.is_guarded(segment):
+        if has_changed or self._cache.is_guarded(segment):
             is_quick = self.table.has_fewer(self.roads.filed(segment), _LEARNED_AT_ONCE)
-            if has_changed or is_first or is_quick:
+            if has_changed or is_quick:
                 self._cache.revise([segment], withdraw=is_quick)
         return samples
 

@@ -25,8 +25,12 @@ _Key = tuple[int, int]
 
 
 class Timing:
-    def __init__(self, permanent: Callable[[RoadKey], int | None]) -> None:
-        self._permanent = permanent
+    def __init__(
+        self,
+        permanent: Callable[[RoadKey], int | None],
+        exit_of: Callable[[RoadKey, int | None], RoadKey | None],
+    ) -> None:
+        self._permanent, self._exit_of = permanent, exit_of
         self._roads: dict[_Key, RoadKey] = {}
         self._levels: dict[_Key, Level] = {}
         self._waiting: dict[_Key, list[Passing]] = {}
