@@ -407,24 +407,27 @@ def heirs(old, new):
 def test_a_split_road_is_shared_out_by_length_in_each_direction():
     side_street = Segment(50, 150, 7777, 150, 50, 100, 9)
     assert heirs(line(0, 600, first_id=10), [*line(0, 150, 600, first_id=10), side_street]) == {
-        10: (Successor(10, 0.25), Successor(12, 0.75)),
-        11: (Successor(13, 0.75), Successor(11, 0.25)),
+        10: (Successor(10, 0.25, 1, (0, 0)), Successor(12, 0.75, 1, (0.25, 0))),
+        11: (Successor(13, 0.75, 1, (0, 0)), Successor(11, 0.25, 1, (0.75, 0))),
     }
 
 
 def test_a_piece_that_has_nearly_all_of_the_road_is_still_a_successor():
     found = heirs(line(0, 600, first_id=10), line(0, 588, 600, first_id=10))
-    assert found[10] == (Successor(10, 0.98), Successor(12, 0.02))
+    assert found[10] == (Successor(10, 0.98, 1, (0, 0)), Successor(12, 0.02, 1, (0.98, 0)))
 
 
 def test_joined_roads_each_cover_a_part():
     found = heirs(line(0, 150, 600, first_id=10), line(0, 600, first_id=20))
-    assert (found[10], found[13]) == ((Successor(20, 1, 0.25),), (Successor(21, 1, 0.75),))
+    assert (found[10], found[13]) == (
+        (Successor(20, 1, 0.25, (0, 0)),),
+        (Successor(21, 1, 0.75, (0, 0)),),
+    )
 
 
 def test_a_junction_may_move_along_the_street():
     found = heirs(line(0, 200, 600, first_id=10), line(0, 400, 600, first_id=20))
-    assert found[12] == (Successor(20, 0.5, 0.5), Successor(22, 0.5, 1))
+    assert found[12] == (Successor(20, 0.5, 0.5, (0, 0.5)), Successor(22, 0.5, 1, (0.5, 0)))
 
 
 def test_a_short_road_whose_junction_was_moved_is_succeeded_by_its_new_length():
@@ -435,7 +438,7 @@ def test_a_short_road_whose_junction_was_moved_is_succeeded_by_its_new_length():
         ),
         geographic=False,
     )
-    assert found.successors == {9: (Successor(9, 1, 0.888889),)}
+    assert found.successors == {9: (Successor(9, 1, 0.888889, (0, 0)),)}
 
 
 def test_a_junction_may_be_drawn_anew(followed):

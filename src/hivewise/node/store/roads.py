@@ -251,8 +251,12 @@ class Roads:
         leading, exits = set[RoadKey](), set[RoadKey | None]()
         if not untaken:
             return leading
-        for key in emptied:
-            self._put(key, None)
+        for key in emptied & self._rows.keys():
+            self._put(key, replace(self._rows[key], clocks=(), exits=()))
+        # A road may have several rows, and is gone only once all of them are empty.
+        alike = [self._same_as(key) for key in emptied]
+        in_use = self.in_use()
+        emptied = set[RoadKey]().union(*(keys for keys in alike if in_use.isdisjoint(keys)))
         for key, row in list(self._rows.items()):
             numbered = enumerate(row.exits)
             left = tuple(None if to in emptied or (key, n) in untaken else to for n, to in numbered)
@@ -260,10 +264,15 @@ class Roads:
             if left != row.exits:
                 self._put(key, replace(row, exits=left))
                 leading.add(key)
-        for key in self._rows.keys() - self.in_use() - exits:
+        for key in self._rows.keys() - in_use - exits:
             self._put(key, None)
         self._count_set_aside()
         return leading
+
+    def _same_as(self, key: RoadKey) -> set[RoadKey]:
+        if (now := self.now(key)) is None:
+            return {key}
+        return {other for other in self._filed[now] if self.now(other) == now}
 
     def forget_all(self) -> None:
         """For a file that is about to be destroyed."""
