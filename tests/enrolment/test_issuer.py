@@ -113,7 +113,8 @@ def test_a_revoked_or_replaced_key_is_not_renewed_and_hubs_learn_its_mark(office
     if cause == "revoked":
         office.authority.revoke("van")
         office.update()
-        office.issuer.retire_the_revoked()
+        office.issuer.retiring.follow_orders()
+        office.issuer.retiring.saved()
     else:
         office.enrol(new_key())
     with pytest.raises(NotAllowed, match=cause):
@@ -136,11 +137,11 @@ def test_its_key_makes_no_hub_edition_or_list_and_shuts_out_no_box(office):
         false_hub, _ = issuer._sign(box, load_key(key).public_key(), warrant)
         with pytest.raises(CertificateError, match="not signed by a trusted"):
             office.credentials(key, false_hub)
-    assert verify_edition(roots, sign_edition(issuer._key, Edition(1, None, None))) is None
-    assert verify_hubs(roots, issuer._signer.hubs(Contents(2**40))) is None
+    assert verify_edition(roots, sign_edition(issuer.orders.key, Edition(1, None, None))) is None
+    assert verify_hubs(roots, issuer.orders.signer.hubs(Contents(2**40))) is None
     known, entries = office.known_to_the_box(), [(mark, time.time()) for mark in box.marks]
-    assert not known.accept(*issuer._signer.series(True, box.expires_at, entries))
-    assert known.accept(*issuer._signer.series(False, box.expires_at, entries))
+    assert not known.accept(*issuer.orders.signer.series(True, box.expires_at, entries))
+    assert known.accept(*issuer.orders.signer.series(False, box.expires_at, entries))
     assert known.fault(box) is None
 
 

@@ -11,6 +11,7 @@ from hivewise.pki import seating
 from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import DAY_S, CertificateError
+from hivewise.pki.keys import make_request, new_key
 from hivewise.pki.known_hubs import KnownHubs
 from hivewise.routing.rule import has_a_third
 from tests.secure.harness import Device, boxes, ca
@@ -263,7 +264,7 @@ def test_only_the_operator_s_word_ends_a_list_that_was_lately_in_use(authority, 
     held.note_use()
     boxes(authority, "b c d")
     month_later = later(authority, 32)
-    month_later.enrol(Device(authority, "e", role="phone").request, role="fog")
+    month_later.enrol(make_request(new_key(), "e"), role="fog")
     assert held.accept(month_later.hubs().signed) and len(held.current.names) == 5
     assert not has_a_third(0b11110, held.current.in_use)
     ca("publish ca --phones-know")

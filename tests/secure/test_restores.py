@@ -270,10 +270,12 @@ def test_a_box_with_a_new_key_keeps_its_seat_until_that_key_is_revoked(authority
 
 
 @pytest.mark.parametrize("role", ["phone", "relay"])
-def test_a_role_that_was_raised_since_the_backup_is_not_lowered(authority, box, role):
+def test_a_role_that_was_raised_since_the_backup_is_not_lowered(authority, box, role, monkeypatch):
     Device(authority, "van", role=role)
     restored = backup(authority)
-    authority.renew("van", role="fog")
+    with monkeypatch.context() as earlier_release:
+        earlier_release.setattr("hivewise.pki.ledger.Ledger._may_have_deposits", lambda *_: False)
+        authority.renew("van", role="fog")
     restored.recover(bulletin(authority))
     with pytest.raises(CertificateError, match="--role"):
         restored.renew("van")

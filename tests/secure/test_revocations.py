@@ -131,7 +131,7 @@ def test_entries_are_dropped_once_their_certificates_have_expired(authority, box
     (brief,), (long,) = enrol(authority, ["brief"], days=2), enrol(authority, ["long"])
     node = knowing(box, authority.revoke("brief", "long"), lambda: now)
     items, later = node.missing(b"", True), Authority(authority.folder, lambda: now)
-    for days, left in [(2.9, {brief, long}), (5, {long}), (365.9, {long}), (400, set())]:
+    for days, left in [(2.9, {brief, long}), (8, {long}), (365.9, {long}), (403, set())]:
         now = time.time() + days * DAY_S
         node.reload(published := box.credentials(revoked=later.revoke()))
         assert not any(map(node.accept, items))

@@ -192,11 +192,10 @@ def test_a_ledger_of_the_first_format_in_its_place_is_no_copy(tmp_path):
 
 def test_boxes_of_0_3_0_make_one_first_list_until_it_is_published(old):
     authority = Authority(old / "ca")
-    for name in ("third", "fourth"):
-        Device(authority, name, role="phone")
+    Device(authority, "third", role="phone")
     authority.revoke()
     for name in ("box", "phone", "third"):
         authority.renew(name, role="fog")
     assert Bulletin.read(authority.revoke(), authority.roots).hubs.in_use == [0b111]
-    authority.renew("fourth", role="fog")
+    Device(authority, "fourth", role="fog")
     assert authority.hubs().in_use == [0b111, 0b1111]

@@ -15,6 +15,8 @@ class Application(msgspec.Struct):
     token: str
     request: bytes
     """A signing request, in PEM."""
+    certificate: bytes = b""
+    """The last that this key had, which may be one that the service has never seen."""
 
 
 class Visit(msgspec.Struct):
@@ -26,6 +28,8 @@ class Visit(msgspec.Struct):
     """The `checksum` of the last `revoked.pem` that the service gave it."""
     read_to: dict[str, int] = {}
     """For each copy of the service, how far this hub has read its retired keys."""
+    orphans: list[bytes] = []
+    """From a box: lists of keys that were retired for good, and that this copy may lack."""
 
 
 class News(msgspec.Struct, omit_defaults=True):
@@ -42,10 +46,12 @@ class News(msgspec.Struct, omit_defaults=True):
     retired: list[bytes] = []
     """Signed lists. A phone gets those of its own earlier keys, and tells the hubs."""
     read_to: dict[str, int] = {}
+    for_good: int | None = None
+    """For a box: how many keys this copy has retired for good."""
 
 
 class Failure(msgspec.Struct):
-    """With status 403 it is a refusal, which another copy of the service would repeat."""
+    """With status 403 it is a refusal, though a copy with another clock may not repeat it."""
 
     error: str
 

@@ -15,7 +15,9 @@ from hivewise.api.errors import BadRequest, HivewiseError, Unavailable
 from hivewise.cli.batches import Plan, plan_new_map, plan_restart
 from hivewise.cli.calendars import read_calendar
 from hivewise.cli.local import find_config
+from hivewise.enrolment.orders import Orders
 from hivewise.enrolment.register import Register
+from hivewise.enrolment.retiring import Retiring
 from hivewise.files.numbers import DecimalMark
 from hivewise.files.table import FileError
 from hivewise.maps import publishing
@@ -45,7 +47,6 @@ from hivewise.pki.identity import (
 from hivewise.pki.keys import make_request, new_key
 from hivewise.pki.ledger import LEDGER_FILE
 from hivewise.pki.roles import Role
-from hivewise.pki.stamps import stamp_of
 
 REQUEST_FILE: Final = "device.csr"
 _MAX_GUESSES: Final = 50_000_000
@@ -78,24 +79,36 @@ def errors_reported() -> Iterator[None]:
 
 
 @contextmanager
-def _authority(folder: Path) -> Iterator[ca.Authority]:
+def _authority(folder: Path, *, tells_service: bool = True) -> Iterator[ca.Authority]:
+    """The service is told even if nothing has changed, since the last run may have been killed."""
     with errors_reported():
         authority = ca.Authority(folder)
-        before = stamp_of(folder / LEDGER_FILE)
         yield authority
-        if stamp_of(folder / LEDGER_FILE) != before:
+        if tells_service:
             _tell_service(authority)
         for warning in authority.warnings():
             typer.echo(f"warning: {warning}", err=True)
 
 
-def _tell_service(authority: ca.Authority) -> None:
-    try:
-        if authority.write_delegation():
-            path = authority.folder / DELEGATION_FILE
-            typer.echo(f"Copy {path} to each copy of the enrolment service.", err=True)
-    except CertificateError as error:  # the command itself has taken effect
-        typer.echo(f"warning: {error}", err=True)
+def _tell_service(authority: ca.Authority, *, must: bool = True) -> None:
+    for each, whose in _with_successor(authority):
+        try:
+            if each.write_delegation():
+                typer.echo(f"Copy {each.folder / DELEGATION_FILE} to {whose}.", err=True)
+        except CertificateError as error:
+            if must and each is authority:  # a restored successor cannot recover yet
+                raise CertificateError(f"that is recorded, but not in force: {error}") from None
+            typer.echo(f"warning: {error}", err=True)
+
+
+def _with_successor(authority: ca.Authority) -> list[tuple[ca.Authority, str]]:
+    """Each with where its files go."""
+    if (successor := authority.successor()) is None:
+        return [(authority, "each copy of the enrolment service")]
+    return [
+        (authority, "each copy of the old authority's service, while that runs"),
+        (successor, "each copy of the new authority's service"),
+    ]
 
 
 def _say_how_to_spread(authority: Path) -> None:
@@ -145,10 +158,11 @@ def enrol(
     days: Days = ca.DEVICE_DAYS,
 ) -> None:
     """Sign a device's request. A fog box joins the list of hubs."""
-    with _authority(authority) as signer:
+    with _authority(authority, tells_service=False) as signer:
         ca.refuse_existing(out, *ca.HANDED_OVER)
         asked = request.read_bytes()
         certificate = signer.enrol(asked, name=name, days=days, role=role, sector=sector)
+        _tell_service(signer, must=False)
         signer.hand_over(certificate, out)
     typer.echo(f"Enrolled {_term(certificate)}.")
     typer.echo(f"Put {', '.join(ca.HANDED_OVER)} from {out} beside its {KEY_FILE}.")
@@ -166,6 +180,8 @@ def delegate(
     with errors_reported():
         ca.Authority(authority).delegate(service, replace=replace)
     typer.echo(f"Copy {service} to each machine that will run `hivewise ca serve`.")
+    if Orders(service).given.earlier:
+        typer.echo("Leave the old service's folder beside it there, so that it learns the phones.")
     typer.echo(f"Give {service / TOKEN_SECRET_FILE} to the backend that signs tokens.")
 
 
@@ -215,16 +231,17 @@ def renew(
     authority: AuthorityFolder,
     name: Name,
     out: Annotated[Path, typer.Argument(help="A new file, to replace the device's device.pem.")],
-    role: Annotated[Role | None, typer.Option(help=f"A higher role: {_ROLE_HELP}")] = None,
+    role: Annotated[Role | None, typer.Option(help="relay lets a phone serve as a hub.")] = None,
     days: Days = ca.DEVICE_DAYS,
     not_revoked: Annotated[
         bool, typer.Option("--not-revoked", help="Where a restored ledger cannot tell.")
     ] = False,
 ) -> None:
     """Sign a fresh certificate for the key that a device already has."""
-    with _authority(authority) as signer:
+    with _authority(authority, tells_service=False) as signer:
         ca.refuse_existing(out.parent, out.name)
         certificate = signer.renew(name, days=days, role=role, not_revoked=not_revoked)
+        _tell_service(signer, must=False)
         write_new(out, certificate)
     typer.echo(f"Renewed {_term(certificate)}, in {out}.")
     if role is not None:
@@ -259,11 +276,15 @@ def revoke(
     with _authority(authority) as signer:
         if not names and not key:
             raise BadRequest("name a device, or give its --key")
-        keys = [file.read_bytes() for file in key]
+        keys, unchecked = [file.read_bytes() for file in key], signer.unchecked(*names)
         signer.revoke(*names, keys=keys, ban=ban, keep_seat=keep_seat, no_successor=no_successor)
-    typer.echo(f"Revoked {' '.join(map(str, [*names, *key]))}.")
-    if names and (authority / DELEGATION_FILE).exists():
-        typer.echo("Only the service knows its phones' names. Check them with `ca show SERVICE`.")
+    if checked := [*[name for name in names if name not in unchecked], *map(str, key)]:
+        typer.echo(f"Revoked {' '.join(checked)}.")
+    if unchecked:
+        typer.echo(
+            f"Revoked {' '.join(unchecked)}, if the service has such a phone when it gets that "
+            "file. A wrong name cannot be seen from here, so check with `ca show SERVICE`."
+        )
     _say_how_to_spread(authority)
 
 
@@ -322,7 +343,7 @@ def lost(
 @app.command()
 def hubs(authority: AuthorityFolder, as_json: AsJson = False) -> None:
     """Show the list of hubs, and the retired boxes that still count on earlier lists."""
-    with _authority(authority) as signer:
+    with _authority(authority, tells_service=False) as signer:
         contents = signer.hubs().contents
     rows = [
         {"seat": seat, "state": "retired" if entry.removed else "hub", "name": entry.name}
@@ -352,7 +373,7 @@ def batches(
     as_json: AsJson = False,
 ) -> None:
     """Work out which hubs may restart, or load a new map, together: a line for each batch."""
-    with _authority(authority) as signer:
+    with _authority(authority, tells_service=False) as signer:
         city, listed = open_map(map, map_decimal, ragged), signer.hubs()
         if new_map is None:
             plan = plan_restart(city, listed, down or ())
@@ -413,14 +434,20 @@ def publish(
             city = import_map(map, Path(folder, "map"), map_decimal, ragged) if map else None
             edition = publishing.publish(signer, city, days, new_register=new_register)
             typer.echo(_described(edition))
-            where = "into any hub's credentials folder and reload it"
-            if (authority / DELEGATION_FILE).exists():
-                where = "to each copy of the enrolment service"
-            typer.echo(f"Copy {authority / EDITION_FILE} {where}. It spreads from there.")
+            _say_where_editions_go(signer)
         if phones_know:
             signer.forget_earlier_lists()
         signer.revoke()
     typer.echo(f"Wrote {authority / REVOKED_FILE}.")
+
+
+def _say_where_editions_go(authority: ca.Authority) -> None:
+    """A service's new phones trust only its own authority."""
+    served = [
+        one for one in _with_successor(authority) if (one[0].folder / DELEGATION_FILE).exists()
+    ]
+    for each, whose in served or [(authority, "any hub's credentials folder, and reload it")]:
+        typer.echo(f"Copy {each.folder / EDITION_FILE} to {whose}. It spreads from there.")
 
 
 def _described(edition: Edition) -> str:
@@ -482,8 +509,7 @@ def show(
         if (folder / LEDGER_FILE).exists():
             devices = ca.Authority(folder).issued()
         elif is_service:
-            with closing(Register(folder)) as register:
-                devices = [(p.identity, bool(register.retirement(p.key)[1])) for p in register]
+            devices = _phones_of(folder)
         else:
             own = Credentials.load(folder)
             listed = Listed(own.revoked)
@@ -499,6 +525,14 @@ def show(
             typer.echo("{role:9}  {allows:5}  {state:13}  until {until}  {name}".format_map(row))
     if fault is not None:
         raise typer.Exit(1)
+
+
+def _phones_of(service: Path) -> list[tuple[Identity, bool]]:
+    with closing(Register(service)) as register:
+        retiring = Retiring(Orders(service), register)
+        for warning in retiring.warnings():
+            typer.echo(f"warning: {warning}", err=True)
+        return [(each.identity, retiring.is_shut_out(each)) for each in register]
 
 
 @app.command()

@@ -8,14 +8,18 @@ import secrets
 import sqlite3
 import time
 from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
 from typing import Final, NamedTuple
 
+from hivewise.pki.bulletin import LIST_ENTRIES
+from hivewise.pki.delegation import MARK_BYTES
 from hivewise.pki.identity import CertificateError, Identity, name_in, name_mark, read_identities
 from hivewise.pki.stamps import birth_of
 
 REGISTER_FILE: Final = "enrolled.db"
 PAGE: Final = 200
+KEYS_PAGE: Final = 100 * LIST_ENTRIES
 _SCHEMA: Final = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
@@ -24,13 +28,16 @@ CREATE TABLE IF NOT EXISTS phones (
     certificate BLOB
 );
 CREATE INDEX IF NOT EXISTS by_name ON phones (name_id);
-CREATE TABLE IF NOT EXISTS retired (
-    id INTEGER PRIMARY KEY, key BLOB UNIQUE, until REAL, list BLOB
+CREATE TABLE IF NOT EXISTS marks (
+    id INTEGER PRIMARY KEY, mark BLOB UNIQUE, until REAL, batch INTEGER, dated REAL
 );
+CREATE INDEX IF NOT EXISTS by_batch ON marks (until, batch);
+CREATE TABLE IF NOT EXISTS state (key TEXT PRIMARY KEY, value);
 CREATE TABLE IF NOT EXISTS copies (id TEXT PRIMARY KEY, read_to INTEGER);
 CREATE TABLE IF NOT EXISTS own (birth TEXT PRIMARY KEY, id TEXT);
 """
 _PHONES: Final = "SELECT name, key, enrolled_at, certificate, id FROM phones"
+_AFTER: Final = "WHERE id > ? ORDER BY id LIMIT ?"
 
 
 class Phone(NamedTuple):
@@ -45,6 +52,13 @@ class Phone(NamedTuple):
     @property
     def identity(self) -> Identity:
         return read_identities(self.certificate)[0]
+
+
+class Batch(NamedTuple):
+    """The keys that share a signed list. The last one of each date grows until it is full."""
+
+    until: float
+    number: int
 
 
 class Register:
@@ -82,7 +96,7 @@ class Register:
         return next(iter(self._phones("WHERE key = ?", key)), None)
 
     def after(self, id: int) -> list[Phone]:
-        return self._phones("WHERE id > ? ORDER BY id LIMIT ?", id, PAGE)
+        return self._phones(_AFTER, id, PAGE)
 
     def __iter__(self) -> Iterator[Phone]:
         return (Phone(*row) for row in self._db.execute(_PHONES))
@@ -90,17 +104,42 @@ class Register:
     def keep(self, phone: Phone) -> None:
         self._write("phones", name_in(name_mark(phone.name)), *phone[:4])
 
-    def retirement(self, key: bytes) -> tuple[float, bytes]:
-        """Until when a list retires it, and that list. Both are empty if none does."""
-        row = self._db.execute("SELECT until, list FROM retired WHERE key = ?", (key,)).fetchone()
-        return row or (0.0, b"")
+    def names_with_several_keys(self) -> list[str]:
+        query = "SELECT name FROM phones GROUP BY name HAVING count(*) > 1"
+        return [name for (name,) in self._db.execute(query)]
 
-    def retire(self, key: bytes, until: float, signed: bytes) -> None:
-        self._write("retired", key, until, signed)
+    def retirement(self, mark: int) -> Batch | None:
+        query = "SELECT until, batch FROM marks WHERE mark = ?"
+        row = self._db.execute(query, (mark.to_bytes(MARK_BYTES),)).fetchone()
+        return Batch(*row) if row else None
 
-    def retired_after(self, id: int, now: float) -> list[tuple[int, bytes]]:
-        query = "SELECT id, list FROM retired WHERE id > ? AND until > ? ORDER BY id LIMIT ?"
-        return self._db.execute(query, (id, now, PAGE)).fetchall()
+    def retire(self, mark: int, until: float, now: float) -> None:
+        self.begin()
+        query = "SELECT ifnull(max(batch), 0) FROM marks WHERE until = ?"
+        (last,) = self._db.execute(query, (until,)).fetchone()
+        is_full = len(self.entries(Batch(until, last))) >= LIST_ENTRIES
+        self._write("marks", mark.to_bytes(MARK_BYTES), until, last + is_full, now)
+
+    def count_retired(self, until: float) -> int:
+        query = "SELECT count(*) FROM marks WHERE until = ?"
+        return int(self._db.execute(query, (until,)).fetchone()[0])
+
+    def entries(self, batch: Batch) -> list[tuple[int, float]]:
+        query = "SELECT mark, dated FROM marks WHERE until = ? AND batch = ? ORDER BY id"
+        return [(int.from_bytes(mark), dated) for mark, dated in self._db.execute(query, batch)]
+
+    def retired_after(self, id: int, now: float) -> list[tuple[int, Batch]]:
+        query = "SELECT id, until, batch FROM marks WHERE id > ? AND +until > ? ORDER BY id LIMIT ?"
+        return [(id, Batch(*batch)) for id, *batch in self._db.execute(query, (id, now, KEYS_PAGE))]
+
+    def noted(self, key: str) -> bytes | None:
+        row = self._db.execute("SELECT value FROM state WHERE key = ?", (key,)).fetchone()
+        return bytes(row[0]) if row else None
+
+    def note(self, key: str, value: bytes) -> None:
+        if self.noted(key) != value:
+            self.begin()
+            self._db.execute("INSERT OR REPLACE INTO state VALUES (?, ?)", (key, value))
 
     def read_to(self) -> dict[str, int]:
         """How far this copy has read each other copy's phones."""
@@ -116,3 +155,10 @@ class Register:
         id = f"max(?, (SELECT ifnull(max(id), 0) + 1 FROM {table}))"
         query = f"INSERT OR REPLACE INTO {table} VALUES ({id}{', ?' * len(values)})"
         self._db.execute(query, (time.time_ns() // 1000, *values))
+
+
+def phones_after(folder: Path, id: int) -> list[Phone]:
+    """As `Register.after`, of another service's register, to which it adds nothing."""
+    uri = f"{(folder / REGISTER_FILE).absolute().as_uri()}?mode=ro"
+    with closing(sqlite3.connect(uri, uri=True)) as db:
+        return [Phone(*row) for row in db.execute(f"{_PHONES} {_AFTER}", (id, PAGE))]

@@ -1,11 +1,14 @@
-"""The enrolment service on HTTP. It follows its own files, and its other copies."""
+"""The enrolment service on HTTP. It follows its own files, its other copies, and the register of
+any earlier service whose folder lies beside its own."""
 
 import asyncio
 import hmac
 import logging
+import os
 import sqlite3
 import ssl
 from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Final, TypeVar
@@ -13,17 +16,23 @@ from typing import Any, Final, TypeVar
 import aiohttp
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from hivewise.api.enrolment import Application, Failure, Visit
 from hivewise.api.errors import NotAllowed
 from hivewise.enrolment.issuer import Issuer
-from hivewise.enrolment.register import PAGE, Phone, Register
+from hivewise.enrolment.orders import Orders
+from hivewise.enrolment.register import PAGE, REGISTER_FILE, Phone, Register, phones_after
+from hivewise.node.http.connections import connection_of
+from hivewise.pki.authority import service_key_in
 from hivewise.pki.delegation import DELEGATION_FILE, SERVICE_KEY_FILE, TOKEN_SECRET_FILE
 from hivewise.pki.edition import EDITION_FILE
 from hivewise.pki.identity import CertificateError
-from hivewise.pki.stamps import stamp_of
+from hivewise.pki.stamps import birth_of, stamp_of
 
 MAX_REQUEST_BYTES: Final = 16_384
+_CHUNK_BYTES: Final = 65_536
+_HEAD_START_S: Final = 3.0
 _LOOK_S: Final = 0.5
 """How often it looks at its files, and asks each other copy for news."""
 
@@ -36,29 +45,34 @@ class Service:
         if not (folder / SERVICE_KEY_FILE).exists():
             raise CertificateError(f"{folder} has no {SERVICE_KEY_FILE}; see `ca delegate`")
         self._folder, self._register = folder, Register(folder)
-        self._read_files = partial(Issuer, folder, self._register, seeds, life_s)
-        self._stamps, self._issuer = self._stamp_files(), self._read_files()
-        self._issuer.retire_the_revoked()
-        self._register.commit()
+        self._make_issuer = partial(Issuer, folder, self._register, seeds, life_s)
+        self._stamps, self._issuer = self._stamp_files(), self._make_issuer()
+        self._followed: Orders | None = None
+        """The last orders whose retirements are on the disk."""
+        self._tried, self._taking = self._stamps, asyncio.Lock()
+        self._failures: dict[str, str] = {}
         self._waiting: list[tuple[Callable[[], Any], asyncio.Future[Any]]] = []
 
     def app(
-        self, copies: Sequence[str] = (), trust: ssl.SSLContext | bool = True
-    ) -> web.Application:
+        self, copies: Sequence[str] = (), trust: Callable[[], ssl.SSLContext | bool] = lambda: True,
+        more_jobs: dict[str, Callable[[], Any]] | None = None,
+    ) -> web.Application:  # fmt: skip
         async def background(_: web.Application) -> AsyncIterator[None]:
-            connector = aiohttp.TCPConnector(ssl=trust)
-            timeout = aiohttp.ClientTimeout(10)
-            async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
-                jobs: dict[str, Callable[[], Any]] = {
-                    f"follow {url}": partial(self._follow, session, url) for url in copies
-                }
-                jobs["take the new files"] = self._take_files
-                tasks = [asyncio.create_task(_repeat(*each)) for each in jobs.items()]
+            async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(10)) as session:
+                jobs = self._local_jobs()
+                with suppress(TimeoutError):  # ahead of the callers, who may be revoked
+                    async with asyncio.timeout(_HEAD_START_S):
+                        for what, job in jobs.items():
+                            await self._try(what, job)
+                for url in copies:
+                    jobs[f"follow {url}"] = partial(self._follow, session, url, trust)
+                jobs |= more_jobs or {}
+                tasks = [asyncio.create_task(self._repeat(*each)) for each in jobs.items()]
                 yield
                 for task in tasks:
                     task.cancel()
 
-        app = web.Application(client_max_size=MAX_REQUEST_BYTES)
+        app = web.Application(client_max_size=MAX_REQUEST_BYTES, middlewares=[_whole])
         app.router.add_post("/v1/enrol", partial(self._call, Application, Issuer.enrol))
         app.router.add_post("/v1/renew", partial(self._call, Visit, Issuer.renew))
         app.router.add_post("/v1/signed", self._signed)
@@ -67,11 +81,50 @@ class Service:
         app.cleanup_ctx.append(background)
         return app
 
+    def _local_jobs(self) -> dict[str, Callable[[], Any]]:
+        jobs: dict[str, Callable[[], Any]] = {
+            "take the new files": self._take_files,
+            "save the revoked phones' keys": self._follow_orders,
+        }
+        earlier = self._issuer.given.earlier
+        for register in (
+            self._folder.absolute().parent.glob(f"*/{REGISTER_FILE}") if earlier else ()
+        ):
+            if service_key_in(folder := register.parent) in earlier:
+                jobs[f"learn the phones in {register}"] = partial(self._take_over, folder)
+        if earlier and len(jobs) == 2 and not self._register.after(0):
+            _log.warning(
+                "no earlier service's folder lies beside %s. Until a phone enrols here, revoking "
+                "it leaves its deposits to lapse",
+                self._folder,
+            )
+        return jobs
+
+    async def _repeat(self, what: str, job: Callable[[], Any]) -> None:
+        while True:
+            await self._try(what, job)
+            await asyncio.sleep(_LOOK_S)
+
+    async def _try(self, what: str, job: Callable[[], Any]) -> None:
+        """A failure that lasts is logged once."""
+        try:
+            await job()
+            self._failures.pop(what, None)
+        except (OSError, ValueError, aiohttp.ClientError, sqlite3.Error) as error:
+            if self._failures.get(what) != (why := f"cannot {what}: {str(error) or 'no reply'}"):
+                _log.warning("%s", why)
+            self._failures[what] = why
+
     async def _call(
         self, form: Any, decide: Callable[[Issuer, Any], object], request: web.Request
     ) -> web.Response:
         try:
             asked = msgspec.json.decode(await request.read(), type=form)
+            if form is Application and (
+                self._taking.locked() or self._stamp_files() != self._tried
+            ):
+                # A key that came just after a revocation must not count as one from before it.
+                await self._try("take the new files", self._take_files)
             return _reply(await self._durably(lambda: decide(self._issuer, asked)))
         except (msgspec.DecodeError, UnicodeDecodeError, OverflowError) as error:
             return _reply(Failure(f"malformed request: {error}"), 400)
@@ -96,6 +149,8 @@ class Service:
             for work, done in batch:
                 try:
                     results.append((done, work()))
+                    if not self._register.has_begun:  # such as a hub's visit, which only reads
+                        done.set_result(results.pop()[1])
                 except sqlite3.Error:
                     raise
                 except Exception as error:
@@ -110,11 +165,28 @@ class Service:
             for done, result in results:
                 done.set_result(result)
 
-    async def _edition(self, _: web.Request) -> web.StreamResponse:
-        return web.FileResponse(self._folder / EDITION_FILE)
+    async def _edition(self, request: web.Request) -> web.StreamResponse:
+        """A caller that stops reading comes to look idle, and is closed."""
+        response = web.StreamResponse()
+        try:
+            file = (self._folder / EDITION_FILE).open("rb")
+        except FileNotFoundError:
+            return _reply(Failure("no edition has been published"), 404)
+        with file, suppress(ConnectionError):
+            left = response.content_length = os.fstat(file.fileno()).st_size
+            if request.transport is not None:
+                request.transport.set_write_buffer_limits(_CHUNK_BYTES)
+            await response.prepare(request)
+            while request.method == "GET" and (chunk := file.read(min(left, _CHUNK_BYTES))):
+                left -= len(chunk)
+                await response.write(chunk)
+                _note_progress(request)
+                await asyncio.sleep(0)
+        return response
 
     async def _health(self, _: web.Request) -> web.Response:
-        return _reply({"delegation": self._issuer.given.number})
+        warnings = [*self._failures.values()]
+        return _reply({"delegation": self._issuer.given.number, "warnings": warnings})
 
     # Its files
 
@@ -123,14 +195,28 @@ class Service:
         return [stamp_of(self._folder / file) for file in files]
 
     async def _take_files(self) -> None:
-        if (stamps := self._stamp_files()) != self._stamps:
-            issuer = await asyncio.to_thread(self._read_files)
-            if issuer.given.number < self._issuer.given.number:
-                raise CertificateError(f"this {DELEGATION_FILE} is older than the one in force")
-            self._issuer = issuer
-            await self._durably(issuer.retire_the_revoked)
-            self._stamps = stamps
-            _log.info("took %s %d", DELEGATION_FILE, issuer.given.number)
+        async with self._taking:
+            self._tried = self._stamp_files()
+            if self._tried != self._stamps:
+                orders = await asyncio.to_thread(Orders, self._folder)
+                if orders.is_behind(self._issuer.orders):
+                    raise CertificateError(f"this {DELEGATION_FILE} is older than the one in force")
+                self._issuer, self._stamps = self._make_issuer(orders=orders), self._tried
+                _log.info("took %s %d", DELEGATION_FILE, orders.given.number)
+                await self._try("save the revoked phones' keys", self._follow_orders)
+
+    async def _follow_orders(self) -> None:
+        if (issuer := self._issuer).orders is not self._followed:
+            await self._durably(partial(issuer.retiring.follow_orders, self._followed))
+            issuer.retiring.saved()
+            self._followed = issuer.orders
+            for warning in issuer.retiring.warnings():
+                _log.warning("%s", warning)
+
+    async def _take_over(self, folder: Path) -> None:
+        source = birth_of(folder / REGISTER_FILE)  # empty once the operator has removed it
+        while source and (phones := phones_after(folder, self._register.read_to().get(source, 0))):
+            await self._durably(partial(self._hear, source, phones))
 
     # Its copies
 
@@ -143,11 +229,15 @@ class Service:
             dict[str, int], lambda _, read_to: (own, after(read_to.get(own, 0))), request
         )
 
-    async def _follow(self, session: aiohttp.ClientSession, url: str) -> None:
+    async def _follow(
+        self, session: aiohttp.ClientSession, url: str, trust: Callable[[], ssl.SSLContext | bool]
+    ) -> None:
         headers = {"Authorization": f"Bearer {self._issuer.password}"}
         while True:
             read_to = self._register.read_to()
-            async with session.post(f"{url}/v1/signed", json=read_to, headers=headers) as reply:
+            async with session.post(
+                f"{url}/v1/signed", json=read_to, headers=headers, ssl=trust()
+            ) as reply:
                 reply.raise_for_status()
                 copy, phones = msgspec.json.decode(await reply.read(), type=tuple[str, list[Phone]])
             if phones:
@@ -161,17 +251,23 @@ class Service:
         self._register.note_read(copy, phones[-1].id)
 
 
-async def _repeat(what: str, job: Callable[[], Any]) -> None:
-    """A failure that lasts is logged once."""
-    failure = ""
-    while True:
-        try:
-            await job()
-            failure = ""
-        except (OSError, ValueError, aiohttp.ClientError, sqlite3.Error) as error:
-            if failure != (failure := str(error) or "no reply"):
-                _log.warning("cannot %s: %s", what, failure)
-        await asyncio.sleep(_LOOK_S)
+@web.middleware
+async def _whole(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Until its whole request has come, a caller is a stranger, whom the listener soon closes."""
+    if (connection := connection_of(request)) is not None:
+        connection.serve(request)
+    try:
+        await request.read()
+    except (ConnectionError, web.RequestPayloadError):
+        return _reply(Failure("the request ends early"), 400)
+    _note_progress(request)
+    return await handler(request)
+
+
+def _note_progress(request: web.Request) -> None:
+    if (connection := connection_of(request)) is not None:
+        connection.begin_call()
+        connection.end_call()
 
 
 def _reply(value: object, status: int = 200) -> web.Response:

@@ -89,6 +89,10 @@ class SecureSession:
         return self.identity.signer
 
     @property
+    def pseudonym(self) -> bytes:
+        return self.identity.pseudonym
+
+    @property
     def generation(self) -> int:
         return self.identity.generation
 

@@ -46,11 +46,10 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def peer(self) -> Identity:
         name, numbers, issuer, valid_from, expires_at, role, alias_key = self.packed_peer
-        serial, more = int.from_bytes(numbers[:20]), int.from_bytes(numbers[20:])
+        serial, more = int.from_bytes(numbers[:20]), int.from_bytes(numbers[20:27])
         generation, after = divmod(more, _AFTERS)
-        return Identity(
-            name, serial, issuer, valid_from, expires_at, role, alias_key, after, generation
-        )
+        later = after, generation, numbers[27:]
+        return Identity(name, serial, issuer, valid_from, expires_at, role, alias_key, *later)
 
 
 class Grant(msgspec.Struct, array_like=True, gc=False):
@@ -64,8 +63,8 @@ class Grant(msgspec.Struct, array_like=True, gc=False):
 
 def _packed(peer: Identity) -> tuple[str, bytes, str, float, float, Role, bytes]:
     """What 0.7.0 lacked follows the serial number, so that its tickets can still be read."""
-    more = (peer.generation * _AFTERS + peer.after).to_bytes(8).lstrip(b"\0")
-    return peer.name, peer.serial.to_bytes(20) + more, *peer[2:7]
+    more = (peer.generation * _AFTERS + peer.after).to_bytes(7) + peer.pseudonym
+    return peer.name, peer.serial.to_bytes(20) + more * bool(peer.pseudonym), *peer[2:7]
 
 
 class _Key(NamedTuple):

@@ -69,6 +69,10 @@ class Session(Protocol):
         """Who signed its latest certificate: see `Revocations.disowns`."""
 
     @property
+    def pseudonym(self) -> bytes:
+        """What stands for its key in a revocation of its name. It may have none."""
+
+    @property
     def generation(self) -> int:
         """It is higher in a certificate from a signer that has replaced an earlier one."""
 

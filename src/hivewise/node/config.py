@@ -166,11 +166,11 @@ def reread(config: Config) -> tuple[Config, list[str]]:
 
 
 def with_seeds(config: Config) -> Config:
-    """With the enrolment service's seeds in place of its own, once it has been given some."""
+    """With the enrolment service's seeds before its own, once it has been given some."""
     if config.enrolment:
         with suppress(FileNotFoundError):
             seeds = tuple((config.credentials / SEEDS_FILE).read_text("utf-8").split())
-            return msgspec.structs.replace(config, seeds=seeds)
+            return msgspec.structs.replace(config, seeds=(*dict.fromkeys(seeds + config.seeds),))
     return config
 
 

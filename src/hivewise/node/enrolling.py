@@ -1,6 +1,9 @@
 """A node's side of the enrolment service: it enrols from a token, and then keeps itself up to date.
 
 All that it is told goes into its credentials' folder, as if an operator had copied it there.
+
+It calls when the service has told it to, but by half-way to its certificate's end at the latest. It
+also calls, ever less often, for as long as it is lapsed or refused, or reaches no hub.
 """
 
 import asyncio
@@ -44,6 +47,11 @@ _CLOCK_CHECK_S: Final = 5.0
 _RETRY_S: Final = 600.0
 _URGENT_RETRY_S: Final = 30.0
 """The longest waits after a failure. The second is for a box, or a certificate that has lapsed."""
+_LOST_S: Final = 10.0
+"""A phone that has reached no hub for so long asks the service where they are."""
+_MOST_REGISTERS: Final = 32
+_MOST_ORPHANS: Final = 7
+"""These two keep a visit within the size that the service takes."""
 _FAILURES: Final = (HivewiseError, CertificateError, FileError, OSError)
 
 _log = logging.getLogger(__name__)
@@ -59,6 +67,8 @@ class _Notes(msgspec.Struct):
     read_to: dict[str, int] = {}
     retired: list[bytes] = []
     """The lists that the node has yet to take."""
+    taken: int | None = None
+    """How many retired keys the node knew of once it had taken the rest."""
 
 
 class Enrolling:
@@ -68,6 +78,10 @@ class Enrolling:
         self._file = KeptFile(config.data / "enrolment", stale_is_useful=True)
         saved = self._file.load()
         self._notes = msgspec.msgpack.decode(saved, type=_Notes) if saved else _Notes()
+        self._orphans: list[bytes] = []
+        self._for_good: int | None = None
+        self._has_checked_lists = self._has_new_seeds = False
+        self._replies, self._is_unanswered, self._lost_since = (0, 0), False, inf
 
     async def prepare(self) -> Config:
         """Fetches what the node cannot start without. If it has all that, it calls nobody."""
@@ -78,9 +92,10 @@ class Enrolling:
                     f"this device is not enrolled: run `hivewise ca key {folder}`, and put a token"
                     f" for that key in {folder / TOKEN_FILE}"
                 )
-            await self._visit()
+            await self._visit(self._token())
         elif not with_seeds(config).seeds:
-            await self._visit()
+            await self._visit(self._token())
+        self._has_new_seeds = False
         if config.map == folder / FIRST_EDITION_FILE and not config.map.exists():
             await self._fetch_edition(config.map)
         return with_seeds(config)
@@ -95,62 +110,121 @@ class Enrolling:
             await asyncio.wait([task])
 
     async def _keep(self, device: Device) -> None:
-        retry_s, peering = 0.0, device.peering
+        retry_s, retry_at, tried, peering = 0.0, -inf, "", device.peering
         while True:
-            notes, now = self._notes, time.time()
-            try:
-                await self._take_retired(device)
-                is_early = notes.visited_at <= now < notes.due_at
-                if is_early and not retry_s and not self._token():
-                    await asyncio.sleep(min(notes.due_at - now, _CLOCK_CHECK_S))
-                    continue
-                await self._bring_up_to_date(device)
-                retry_s, peering.service_failure = 0.0, ""
-            except _FAILURES as error:
-                if peering.service_failure != (failure := f"the enrolment service: {error}"):
-                    _log.warning("%s", failure)
-                peering.service_failure = failure
-                is_urgent = self._config.kind == "fog" or peering.credentials.expires_at < now
-                longest_s = _URGENT_RETRY_S if is_urgent else _RETRY_S
-                # Often enough that the end of an outage is noticed within the certificate's life.
-                retry_s = min(2 * retry_s or 0.5, (notes.life_s or inf) / 30, longest_s)
-                await asyncio.sleep(retry_s * random.uniform(0.5, 1))
+            token = self._token()
+            is_out = not peering.admitted or self._is_lost(device)
+            if token and token != tried:
+                retry_s, retry_at, tried = 0.0, -inf, token
+            await self._take_retired(device)
+            wait_s = retry_at - time.monotonic()
+            if not (token or is_out or peering.service_failure):
+                retry_s, wait_s = 0.0, self._due_in_s(peering.credentials)
+            if wait_s > 0:
+                await asyncio.sleep(min(wait_s, _CLOCK_CHECK_S))
+                continue
+            await self._try_to_visit(device)
+            is_urgent = self._config.kind == "fog" or peering.credentials.expires_at < time.time()
+            longest_s = _URGENT_RETRY_S if is_urgent else _RETRY_S
+            # Often enough that the end of an outage is noticed within the certificate's life.
+            retry_s = min(2 * retry_s or 0.5, (self._notes.life_s or inf) / 30, longest_s)
+            retry_at = time.monotonic() + retry_s * random.uniform(0.5, 1)
+
+    def _due_in_s(self, own: Credentials) -> float:
+        notes, now = self._notes, time.time()
+        half_way = notes.visited_at + max((own.expires_at - notes.visited_at) / 2, 0.5)
+        return min(notes.due_at, half_way) - now if notes.visited_at <= now else 0.0
+
+    def _is_lost(self, device: Device) -> bool:
+        """A box is never taken to be, since it calls often anyway."""
+        if self._config.kind == "fog" or (router := device.desk.router) is None:
+            self._lost_since = inf
+            return False
+        replies, before = device.desk.replies, self._replies
+        failed = sum(n for (_, why), n in replies.items() if why in ("no_route", "timeout"))
+        self._replies = failed, replies.total() - failed
+        if self._replies != before:
+            self._is_unanswered = self._replies[1] == before[1]
+        with device.driver:
+            routed = router.status()
+        if routed.ready and not (routed.shared_s or self._is_unanswered):
+            self._lost_since = inf
+        elif self._lost_since == inf:  # at random, since a whole city may lose its hubs at once
+            self._lost_since = time.monotonic() + random.uniform(0, _LOST_S)
+        return time.monotonic() > self._lost_since + _LOST_S
+
+    async def _try_to_visit(self, device: Device) -> None:
+        peering, failure = device.peering, ""
+        try:
+            await self._bring_up_to_date(device)
+        except _FAILURES as error:
+            if (failure := f"the enrolment service: {error}") != peering.service_failure:
+                _log.warning("%s", failure)
+        else:
+            left_s = peering.credentials.expires_at - time.time()
+            if not peering.admitted or left_s < self._notes.life_s / 2 or self._lost_since < inf:
+                self._copies.pass_over()  # this one may have a wrong clock, or old files
+            self._is_unanswered = False
+        peering.service_failure = failure
 
     async def _bring_up_to_date(self, device: Device) -> None:
-        news = await self._visit()
+        try:
+            await self._apply(await self._visit(token := self._token()), device)
+        except (NotAllowed, Unavailable):
+            if token:  # it must not stand in the way of a renewal
+                with suppress(NotAllowed, Unavailable):
+                    await self._apply(await self._visit(""), device)
+            raise
+
+    async def _apply(self, news: News, device: Device) -> None:
         if news.certificate or news.revoked:
             await device.peering.reload_credentials()
-        if with_seeds(device.config).seeds != device.config.seeds:
+        if self._has_new_seeds:
             await device.reload()
+            self._has_new_seeds = False
         # A phone gets its editions from the hubs, which send only what has changed.
         if device.peering.may_relay and news.edition > device.editions.held.number:
             await self._fetch_edition(self._folder / EDITION_FILE)
             await device.editions.take_given()
 
     async def _take_retired(self, device: Device) -> None:
-        if self._notes.retired and (wire := device.peering.wire) is not None:
-            for signed in self._notes.retired:
+        if (wire := device.peering.wire) is None:
+            return
+        notes, known = self._notes, wire.revocations
+        if not self._has_checked_lists:
+            # The node saves its lists a little later than these notes, or may have lost them.
+            if notes.taken is None or known.retired_count < notes.taken:
+                notes.read_to, notes.due_at = (
+                    {},
+                    0.0 if notes.read_to or notes.taken else notes.due_at,
+                )
+            self._has_checked_lists, notes.taken = True, known.retired_count
+        if notes.retired:
+            for signed in notes.retired:
                 with device.driver:
-                    wire.revocations.accept(signed)
+                    known.accept(signed)
                 await asyncio.sleep(0)
-            self._notes.retired = []
+            notes.retired, notes.taken = [], known.retired_count
             await in_thread(self._save)
+        self._orphans = known.orphans(_MOST_ORPHANS * (self._config.kind == "fog"), self._for_good)
 
-    async def _visit(self) -> News:
-        key, token = (self._folder / KEY_FILE).read_bytes(), self._token()
+    async def _visit(self, token: str) -> News:
+        key = (self._folder / KEY_FILE).read_bytes()
         certificate, notes = self._folder / CERTIFICATE_FILE, self._notes
         if token:
+            held = certificate.read_bytes() if certificate.exists() else b""
+            application = Application(token, make_request(key, "new"), held)
             try:
-                reply = await in_thread(
-                    self._copies.call, "enrol", Application(token, make_request(key, "new"))
-                )
+                reply = await in_thread(self._copies.call, "enrol", application)
             except NotAllowed:
-                if certificate.exists():  # or a bad token would stand in the way of each renewal
+                if certificate.exists():
                     self._use_up(token)
                 raise
         else:
             proof = sign(load_key(key), PROOF, None)
-            visit = Visit(certificate.read_bytes(), proof, notes.revoked, notes.read_to)
+            visit = Visit(
+                certificate.read_bytes(), proof, notes.revoked, notes.read_to, self._orphans
+            )
             reply = await in_thread(self._copies.call, "renew", visit)
         try:
             news = msgspec.json.decode(reply, type=News)
@@ -161,7 +235,7 @@ class Enrolling:
         return news
 
     def _token(self) -> str:
-        with suppress(FileNotFoundError):
+        with suppress(OSError):
             return (self._folder / TOKEN_FILE).read_text("utf-8-sig", "replace").strip()
         return ""
 
@@ -186,11 +260,14 @@ class Enrolling:
         for name, content in reversed(files.items()):
             if content:
                 write_over(folder / name, content)
+        self._for_good = news.for_good
+        self._has_new_seeds |= bool(files[SEEDS_FILE])
         notes.visited_at, notes.life_s = time.time(), news.life_s
         notes.due_at = notes.visited_at + news.again_s * random.uniform(1, 1.1)
         notes.revoked = checksum(news.revoked) if news.revoked else notes.revoked
-        notes.retired += news.retired
-        notes.read_to |= news.read_to
+        notes.retired = list(dict.fromkeys(notes.retired + news.retired))
+        others = [each for each in notes.read_to.items() if each[0] not in news.read_to]
+        notes.read_to = dict([*others, *news.read_to.items()][-_MOST_REGISTERS:])
         if any(files.values()) or self._config.kind == "phone":  # a box calls every few seconds
             self._save()
 

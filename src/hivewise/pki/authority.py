@@ -23,7 +23,14 @@ from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.pki.bulletin import Bulletin, Signer
-from hivewise.pki.delegation import DELEGATION_FILE, SERVICE_KEY_FILE, TOKEN_SECRET_FILE, Delegation
+from hivewise.pki.delegation import (
+    DELEGATION_FILE,
+    MARK_BYTES,
+    SERVICE_KEY_FILE,
+    TOKEN_SECRET_FILE,
+    Delegation,
+    Devices,
+)
 from hivewise.pki.disk import make_folder, sync_folder, write_new, write_over
 from hivewise.pki.edition import EDITION_FILE
 from hivewise.pki.hublist import HubList
@@ -32,10 +39,8 @@ from hivewise.pki.identity import (
     BACKDATE_S,
     CERTIFICATE_FILE,
     DAY_S,
-    FIRST_FIELD,
     KEY_FILE,
     REVOKED_FILE,
-    ROLE_FIELD,
     CertificateError,
     Identity,
     alias_key,
@@ -44,9 +49,11 @@ from hivewise.pki.identity import (
     common_name,
     date_of,
     date_text,
+    device_subject,
     key_mark,
     load_key,
     parsing,
+    pseudonym_of,
     public_bytes,
     read_identities,
     subject_of,
@@ -56,7 +63,7 @@ from hivewise.pki.ledger import LEDGER_FILE, Ledger, create_ledger, open_ledger
 from hivewise.pki.roles import Role
 from hivewise.pki.seating import Seating
 from hivewise.pki.series import Series
-from hivewise.pki.warrants import Warrant, short_key
+from hivewise.pki.warrants import Warrant, short_key, whole_key
 
 AUTHORITY_DAYS: Final = 20 * 365
 DEVICE_DAYS: Final = 365
@@ -66,6 +73,8 @@ SIGNING_KEY_FILE: Final = "authority.key"
 HANDED_OVER: Final = (CERTIFICATE_FILE, AUTHORITY_FILE, REVOKED_FILE)
 
 _WAITING_KEY_FILE: Final = "authority.key.waiting"
+_UNFINISHED_FILE: Final = "authority.unfinished"
+"""While it is there, nothing relies on the folder, and `create` may start afresh."""
 _MADE: Final = (
     SIGNING_KEY_FILE,
     REVOKED_FILE,
@@ -117,6 +126,10 @@ class Authority:
         Whatever that one has revoked, or revokes from now on, is revoked here too."""
         if replaces is not None and _key_waits(folder) and replaces._finish_or_remove(folder):
             return cls(folder, clock)
+        if (folder / _UNFINISHED_FILE).exists():
+            if not os.path.lexists(folder / SIGNING_KEY_FILE):
+                _remove(folder)
+            (folder / _UNFINISHED_FILE).unlink(missing_ok=True)
         refuse_existing(folder, *_MADE)
         if replaces is not None:
             with replaces._open() as old:
@@ -132,12 +145,14 @@ class Authority:
             .sign(key, hashes.SHA256())
         )
         make_folder(folder)
-        write_new(folder / AUTHORITY_FILE, certificate.public_bytes(_PEM))
+        write_new(folder / _UNFINISHED_FILE, b"")
         try:
+            write_new(folder / AUTHORITY_FILE, certificate.public_bytes(_PEM))
             create_ledger(folder)
             authority = cls(folder, clock, unsaved_key=pem)
             authority._begin(pem, replaces)
             _release_key(folder)
+            (folder / _UNFINISHED_FILE).unlink(missing_ok=True)
         except BaseException:
             if replaces is not None and (
                 _key_waits(folder) or (folder / SIGNING_KEY_FILE).exists()
@@ -165,13 +180,15 @@ class Authority:
         with nullcontext() if replaces is None else replaces._open() as replaced:
             with self._open(new=True) as ledger:
                 if replaces is not None and replaced is not None:
-                    ledger.inherit(Seating(replaced).to_hand_on())
+                    ledger.inherit(Seating(replaced).to_hand_on(), replaced)
                     ledger.bar(replaced.marks())
                     replaced.carry(ledger)
                     ledger.may_lack_an_edition = replaced.may_lack_an_edition
                     self._series(ledger).keep_up_with(replaces._series(replaced))
             write_new(self.folder / _WAITING_KEY_FILE, key, secret=True)
             if replaces is not None and replaced is not None:
+                (self.folder / _UNFINISHED_FILE).unlink()
+                sync_folder(self.folder)
                 way = os.path.relpath(self.folder.resolve(), replaces.folder.resolve())
                 replaced.successor = self.identity.name, way
 
@@ -277,22 +294,32 @@ class Authority:
     def delegate(self, folder: Path, *, replace: bool = False) -> None:
         """Make the folder that each copy of the enrolment service starts from. With `replace`, the
         earlier service's key is revoked, and so is every certificate that it signed."""
-        refuse_existing(folder, SERVICE_KEY_FILE, TOKEN_SECRET_FILE, SIGNING_KEY_FILE)
+        # The delegation is written last. Without it, this was cut short or the file was lost.
+        is_unfinished = not os.path.lexists(folder / DELEGATION_FILE)
         with self._open() as ledger:
             ledger.refuse_if_restored("delegate")
-            if ledger.service_key and not replace:
-                raise CertificateError(
-                    "this authority has a service already; copy its folder to run another copy. "
-                    "If its key has leaked, give --replace, which revokes all that it signed"
-                )
-            make_folder(folder)
-            write_new(folder / SERVICE_KEY_FILE, key := new_key(), secret=True)
-            write_new(folder / TOKEN_SECRET_FILE, secrets.token_hex(32).encode(), secret=True)
-            ledger.service_key = short_key(load_key(key).public_key())
+            if not (is_unfinished and service_key_in(folder) == ledger.service_key):
+                self._make_service(ledger, folder, replace, is_unfinished)
         self.write_delegation()
-        for file in (DELEGATION_FILE, EDITION_FILE):
+        for file in (EDITION_FILE, DELEGATION_FILE):
             with suppress(FileNotFoundError):
                 write_over(folder / file, (self.folder / file).read_bytes())
+
+    def _make_service(self, ledger: Ledger, folder: Path, replace: bool, unfinished: bool) -> None:
+        own_files = SERVICE_KEY_FILE, TOKEN_SECRET_FILE
+        if unfinished and {file.name for file in folder.glob("*")} <= set(own_files):
+            for file in own_files:
+                (folder / file).unlink(missing_ok=True)
+        refuse_existing(folder, *own_files, SIGNING_KEY_FILE)
+        if ledger.service_key and not replace:
+            raise CertificateError(
+                "this authority has a service already; copy its folder to run another copy. "
+                "If its key has leaked, give --replace, which revokes all that it signed"
+            )
+        make_folder(folder)
+        write_new(folder / SERVICE_KEY_FILE, key := new_key(), secret=True)
+        write_new(folder / TOKEN_SECRET_FILE, secrets.token_hex(32).encode(), secret=True)
+        ledger.service_key = short_key(load_key(key).public_key())
 
     def write_delegation(self) -> bool:
         """Bring the file for the enrolment service up to date. False if there is no service."""
@@ -303,15 +330,34 @@ class Authority:
             ledger.refuse_if_restored("write the enrolment service's file")
             listed = HubList(ledger.hubs).seat_of
             hubs: dict[str, Warrant | None] = dict.fromkeys(listed)
-            for name, hub in ledger.hub_keys().items():
-                renews = hub and (name in listed or hub.role == "relay")
+            in_force = {name: hub for name, hub in ledger.hub_keys().items() if hub}
+            for name, hub in in_force.items():
+                renews = name in listed or hub.role == "relay"
                 hubs[name] = Warrant.grant(self._key, key, hub) if renews else None
+            hubs_keys = frozenset(hub.alias_key for hub in in_force.values())
+            secret = self._signer.name_secret(key)
+            devices = Devices(
+                ledger.phone_keys(), hubs_keys, ledger.unchecked, secret, ledger.inherited_keys()
+            )
             delegation = Delegation(
                 ledger.next_delegation(), self.certificate, self.revocations(),
                 self.revocations("phone"), Warrant.grant(self._key, key, None), hubs,
+                [mark.to_bytes(MARK_BYTES) for mark in ledger.marks()], ledger.forgotten_until,
+                ledger.earlier_services, ledger.generation,
+                devices.sealed(self._key, whole_key(key)),
             )  # fmt: skip
             write_over(self.folder / DELEGATION_FILE, msgspec.msgpack.encode(delegation))
         return True
+
+    def successor(self) -> "Authority | None":
+        """The one that is replacing this one, if it is at hand."""
+        with self._open() as ledger:
+            return self._successor(ledger)
+
+    def unchecked(self, *names: str) -> list[str]:
+        """Those of which only the enrolment service can tell whether any device has them."""
+        with self._open() as ledger:
+            return [name for name in names if ledger.service_key and not ledger.has_key(name)]
 
     def forget_earlier_lists(self) -> None:
         """For when every phone has been online since the list of hubs last changed."""
@@ -430,6 +476,7 @@ class Authority:
         first: bool,
         days: int = DEVICE_DAYS,
         starts_after: int = 0,
+        generation: int = 0,
     ) -> x509.Certificate:
         """By itself this leaves no row in the ledger, so the device could never be revoked."""
         now, last = self._clock(), self.identity.expires_at
@@ -441,13 +488,12 @@ class Authority:
                 "come by this machine's clock; correct that, or choose another name"
             )
         now = max(now, starts_after + BACKDATE_S + 1)
-        fields = [*subject_of(name), x509.NameAttribute(ROLE_FIELD, role)]
-        if first:
-            fields.append(x509.NameAttribute(FIRST_FIELD, "first"))
+        pseudonym = pseudonym_of(self._signer.name_secret(), name, starts_after + 1)
+        subject = device_subject(name, role, first, 0, generation, pseudonym)
         expires_at = min(now + _lifetime_s(days), last)
         both_ends = [ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH]
         return (
-            _draft(x509.Name(fields), self.identity.name, key, now, expires_at)
+            _draft(subject, self.identity.name, key, now, expires_at)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(_usage(authority=False), critical=True)
             .add_extension(x509.ExtendedKeyUsage(both_ends), critical=False)
@@ -487,6 +533,7 @@ class Authority:
             first=not known and ledger.whole and (role == "fog" or not ledger.service_key),
             days=days,
             starts_after=ledger.revoked_until(name),
+            generation=ledger.generation,
         )
         pem = certificate.public_bytes(_PEM)
         ledger.record(Identity.of(certificate), public, pem)
@@ -534,6 +581,13 @@ class Authority:
         return successor._open()
 
 
+def service_key_in(folder: Path) -> bytes | None:
+    """Its public half, if the folder has one that can be read."""
+    with suppress(OSError, CertificateError):
+        return short_key(load_key((folder / SERVICE_KEY_FILE).read_bytes()).public_key())
+    return None
+
+
 def _key_waits(folder: Path) -> bool:
     return (folder / _WAITING_KEY_FILE).exists() and not os.path.lexists(folder / SIGNING_KEY_FILE)
 
@@ -546,7 +600,7 @@ def _release_key(folder: Path) -> None:
 
 
 def _remove(folder: Path) -> None:
-    for file in _MADE:
+    for file in (*_MADE, _UNFINISHED_FILE):
         (folder / file).unlink(missing_ok=True)
 
 

@@ -8,6 +8,7 @@ successor's lists, so that nodes have those when they drop its own.
 
 import base64
 import hashlib
+import hmac
 import re
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
@@ -96,13 +97,15 @@ class RevocationList(NamedTuple):
     def verify(self, authorities: Roots) -> None:
         root = authorities.get(self.issuer)
         with parsing("the revocation list"):
-            listed = x509.load_der_x509_crl(self.der)
             key = root and (self.warrant.check(root, None) if self.warrant else root.public_key())
-            signed = key and listed.is_signature_valid(check_public_key(key))
+            signed = key and self.is_signed_by(check_public_key(key))
         if not signed:
             raise CertificateError(
                 f"the revocation list from {self.issuer} is not signed by a trusted authority"
             )
+
+    def is_signed_by(self, key: ec.EllipticCurvePublicKey) -> bool:
+        return x509.load_der_x509_crl(self.der).is_signature_valid(key)
 
 
 class Bulletin(NamedTuple):
@@ -169,6 +172,11 @@ class Signer:
         self, key: ec.EllipticCurvePrivateKey, authority: Identity, warrant: Warrant | None = None
     ) -> None:
         self._key, self.authority, self._warrant = key, authority, warrant
+
+    def name_secret(self, service_key: bytes = b"") -> bytes:
+        """For the pseudonyms that this service gives, or else the authority itself."""
+        private = self._key.private_numbers().private_value.to_bytes(32)
+        return hmac.digest(private, b"hivewise names\0" + service_key, "sha256")
 
     def hubs(self, contents: Contents) -> bytes:
         return sign(self._key, _PURPOSE, contents)

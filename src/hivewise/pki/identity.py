@@ -1,6 +1,8 @@
 """Keys, names and certificates."""
 
+import base64
 import hashlib
+import hmac
 import re
 import zlib
 from collections.abc import Collection, Iterable, Iterator, Mapping
@@ -32,8 +34,9 @@ ROLE_FIELD: Final = x509.NameOID.ORGANIZATIONAL_UNIT_NAME
 FIRST_FIELD: Final = x509.NameOID.GENERATION_QUALIFIER
 """Only in the subject of the first certificate that an authority signs for a name."""
 AFTER_FIELD: Final = x509.NameOID.DN_QUALIFIER
-"""Holds a certificate's `after` and `generation`, unless both are 0."""
-_AFTER: Final = re.compile(r"([0-9]{1,10})\.([0-9]{1,7})")
+"""Holds `after`, `generation` and `pseudonym`, in all certificates but a box's."""
+PSEUDONYM_BYTES: Final = 12
+_AFTER: Final = re.compile(r"([0-9]{1,10})\.([0-9]{1,7})\.([A-Za-z0-9+/]{16})")
 _NAME: Final = re.compile(r"[^\s\x00-\x1f\ud800-\udfff]+")
 _TIMES: Final = 10**10
 _NAMES: Final = 10**30
@@ -82,6 +85,8 @@ class Identity(NamedTuple):
     it knew of when it enrolled this key. Any later one shuts it out, whatever the clocks said."""
     generation: int = 0
     """It rises whenever the service or the authority is replaced."""
+    pseudonym: bytes = b""
+    """Its signer's secret word for its name, which changes with each revocation of that name."""
 
     @classmethod
     def of(cls, certificate: x509.Certificate) -> Self:
@@ -117,9 +122,10 @@ class Identity(NamedTuple):
         return (*self.own_marks, self.service) if self.service else self.own_marks
 
     @property
-    def own_marks(self) -> tuple[int, int, int, int]:
+    def own_marks(self) -> tuple[int, ...]:
         dated = dated_mark(self.name, self.after or self.valid_from)
-        return self.serial, key_mark(self.alias_key), name_mark(self.name), dated
+        marks = self.serial, key_mark(self.alias_key), name_mark(self.name), dated
+        return (*marks, key_mark(self.pseudonym)) if self.pseudonym else marks
 
     def untimely(self, unix_s: float) -> Fault | None:
         if unix_s > self.expires_at:
@@ -132,20 +138,33 @@ def _role(subject: x509.Name) -> Role:
     return next((role for role in ROLES if role in written), "phone")
 
 
-def _after(subject: x509.Name) -> tuple[int, int]:
+def names_a_role(pem: bytes) -> bool:
+    return bool(x509.load_pem_x509_certificate(pem).subject.get_attributes_for_oid(ROLE_FIELD))
+
+
+def _after(subject: x509.Name) -> tuple[int, int, bytes]:
     for field in subject.get_attributes_for_oid(AFTER_FIELD):
         if found := _AFTER.fullmatch(str(field.value)):
-            return int(found[1]), int(found[2])
-    return 0, 0
+            return int(found[1]), int(found[2]), base64.b64decode(found[3])
+    return 0, 0, b""
 
 
-def device_subject(name: str, role: Role, first: bool, after: int, generation: int) -> x509.Name:
+def device_subject(
+    name: str, role: Role, first: bool, after: int, generation: int, pseudonym: bytes
+) -> x509.Name:
     fields = [*subject_of(name), x509.NameAttribute(ROLE_FIELD, role)]
     if first:
         fields.append(x509.NameAttribute(FIRST_FIELD, "first"))
-    if role != "fog" and (after or generation):
-        fields.append(x509.NameAttribute(AFTER_FIELD, f"{after}.{generation}"))
+    if role != "fog":
+        text = f"{after}.{generation}.{base64.b64encode(pseudonym).decode()}"
+        fields.append(x509.NameAttribute(AFTER_FIELD, text))
     return x509.Name(fields)
+
+
+def pseudonym_of(secret: bytes, name: str, after: int) -> bytes:
+    """Keepers match it as they do a key, so a name can be revoked whose key nobody has kept.
+    They could not be given a plain hash of the name, which anyone could guess."""
+    return hmac.digest(secret, f"{after} {name}".encode(), "sha256")[:PSEUDONYM_BYTES]
 
 
 def authority_id(name: str) -> bytes:

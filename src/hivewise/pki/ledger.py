@@ -30,6 +30,8 @@ from hivewise.pki.identity import (
     dated_mark,
     key_mark,
     name_mark,
+    names_a_role,
+    pseudonym_of,
     read_identities,
 )
 from hivewise.pki.roles import ROLES, Role
@@ -57,6 +59,8 @@ _TO_FORMAT_2: Final = (
 )
 _FORMAT: Final = 3
 """It has the tables of 2, but an older release would change them and leave the stamp as it was."""
+_LONGEST_LEASE_S: Final = 3 * DAY_S
+_UNCHECKED: Final = 100
 _IN_FORCE: Final = "name = ? AND revoked_at IS NULL"
 _RESTORED: Final = (
     "this authority's folder is a copy, so it may lack boxes and revocations. Give it a hub's "
@@ -214,15 +218,28 @@ class Ledger:
             raise CertificateError("this key was revoked; make a new one")
         if self._has(name_mark(name)):
             raise CertificateError(f"the name {name} is banned; choose another")
+        if role == "fog" and self._may_have_deposits(name):
+            raise CertificateError(
+                f"{name} was enrolled as a phone, and a box cannot withdraw a phone's deposits: "
+                "revoke it, and enrol it with a new key and --role fog"
+            )
         if ROLES.index(role) < ROLES.index(held := self.role_of(name)):
             raise CertificateError(
                 f"{name} has the role {held}, and a new certificate cannot take that away: "
                 "revoke it, and enrol it with a new key"
             )
 
+    def _may_have_deposits(self, name: str) -> bool:
+        """Only boxes keep any. A certificate from before there were roles may be a box's."""
+        query = f"SELECT certificate FROM issued WHERE {_IN_FORCE} ORDER BY rowid DESC"
+        if not (pem := self._one(query, name)) or self.role_of(name) == "fog":
+            return False
+        has_boxes = self.hubs_number and not (self.hubs.of_relays or self.on_first_list)
+        return bool(has_boxes) and name not in HubList(self.hubs).seat_of and names_a_role(pem)
+
     def may_have_been_revoked(self, name: str) -> bool:
         """Since the backup, and so long ago that the hubs have forgotten it."""
-        forgotten = self._get("forgotten_until")
+        forgotten = self.forgotten_until
         lasts = [listed_until(each) for each in self._in_force(name)] if forgotten else []
         return bool(lasts) and max(lasts) <= forgotten
 
@@ -233,7 +250,10 @@ class Ledger:
     # Revocations
 
     def revoke_name(self, name: str, *, ban: bool) -> None:
+        if self.service_key and not self.has_key(name):
+            self._set(unchecked=" ".join([*self.unchecked, name][-_UNCHECKED:]))
         if ban:
+            self._list_pseudonyms(name, of_hubs=False)
             self._add_mark(name_mark(name), True, self._signer.authority.expires_at, self.now)
         elif not self.knows(name) and not self.service_key:
             raise CertificateError(
@@ -244,18 +264,30 @@ class Ledger:
             self.revoke_unknown_keys(name)
         self._revoke(name, self.now)
 
+    @property
+    def unchecked(self) -> list[str]:
+        """The last few revoked names that only the service can know."""
+        return str(self._get("unchecked") or "").split()
+
     def revoke_unknown_keys(self, name: str) -> None:
         """The name may have got a key since the backup, or from the enrolment service. So all that
-        it has had until now goes."""
+        it has had until now goes. Its dates only rise, which is all that the service goes by."""
         starts = max(self.now - BACKDATE_S, self.revoked_until(name) + 1)
         of_hubs = (
             (not self.has_key(name) and not (self.whole and self.service_key))
             or self.role_of(name) != "phone"
             or name in HubList(self.hubs).seat_of
         )
+        self._list_pseudonyms(name, of_hubs=of_hubs)
         self._add_mark(
             dated_mark(name, starts), of_hubs, self._signer.authority.expires_at, self.now
         )
+
+    def _list_pseudonyms(self, name: str, *, of_hubs: bool) -> None:
+        """For each signer that may have given this name a key which the ledger lacks."""
+        for key in [b""] * (not self.whole) + [self.service_key] * bool(self.service_key):
+            word = pseudonym_of(self._signer.name_secret(key), name, self.revoked_until(name) + 1)
+            self._add_mark(key_mark(word), of_hubs, self._signer.authority.expires_at, self.now)
 
     def revoke_key(self, public_key: bytes, claimed_name: str) -> str | None:
         """Returns the name that is left without a key in force, if any."""
@@ -281,7 +313,7 @@ class Ledger:
         return {int(mark) for (mark,) in self._db.execute("SELECT mark FROM revoked")}
 
     def bar(self, marks: Iterable[int]) -> None:
-        """These are never signed. Nodes need not hear of them, so they count as long expired."""
+        """These are never signed. Only the service need hear of them, so they count as expired."""
         for mark in marks:
             self._add_mark(mark, False, 0.0, self.now)
 
@@ -326,7 +358,7 @@ class Ledger:
         for each in certificates:
             self._add_mark(each.serial, each.role != "phone", listed_until(each), at)
         if certificates:
-            until = max(map(listed_until, certificates))
+            until = max(map(key_listed_until, certificates))
             if self.service_key or not self.whole:  # it may have later certificates than these
                 until = self._signer.authority.expires_at
             of_hubs = any(each.role != "phone" for each in certificates)
@@ -401,8 +433,9 @@ class Ledger:
         last = heir._signer.closing(Summary(dropped_until=heir._get("dropped_until")))
         self._set(carried=msgspec.msgpack.encode([*lists, last]), unwritten=1)
 
-    def inherit(self, hubs: Contents) -> None:
-        self._set(inherited=1)
+    def inherit(self, hubs: Contents, old: "Ledger") -> None:
+        self._set(inherited=1, inherited_keys=msgspec.msgpack.encode(old.phone_keys()))
+        self._succeed(old)
         if hubs.number:
             self.keep_hubs(hubs)
 
@@ -446,7 +479,35 @@ class Ledger:
         if old := self.service_key:
             self._add_mark(service_mark(old), True, self._signer.authority.expires_at, self.now)
             self.sign_anew()
+            self._succeed(self)
         self._set(service_key=key)
+
+    def _succeed(self, old: "Ledger") -> None:
+        """The number is the day where it can be, so that even a restored ledger moves on."""
+        keys = [*old.earlier_services, *[old.service_key] * bool(old.service_key)]
+        generation = max(old.generation + 1, int(self.now // DAY_S))
+        self._set(earlier_services=msgspec.msgpack.encode(keys), generation=generation)
+
+    @property
+    def earlier_services(self) -> list[bytes]:
+        packed = self._get("earlier_services")
+        return msgspec.msgpack.decode(packed, type=list[bytes]) if packed else []
+
+    @property
+    def generation(self) -> int:
+        return self._get("generation") or 0
+
+    @property
+    def forgotten_until(self) -> float:
+        return self._get("forgotten_until") or 0.0
+
+    def inherited_keys(self) -> dict[str, bytes]:
+        packed = self._get("inherited_keys")
+        return msgspec.msgpack.decode(packed, type=dict[str, bytes]) if packed else {}
+
+    def phone_keys(self) -> dict[str, bytes]:
+        query = "SELECT name, public_key FROM issued WHERE role = 'phone' AND revoked_at IS NULL"
+        return {name: alias_key(key) for name, key in self._db.execute(query)}
 
     def hub_keys(self) -> dict[str, Identity | None]:
         """The last certificate of each box and relay, or None if that is revoked."""
@@ -471,7 +532,7 @@ class Ledger:
         self.restored, self.may_lack_an_edition = False, bool(bulletins)
         if bulletins:
             ends = [each.summary.dropped_until for b in bulletins for each in b.lists]
-            self._set(has_gap=1, forgotten_until=max([self._get("forgotten_until") or 0, *ends]))
+            self._set(has_gap=1, forgotten_until=max([self.forgotten_until, *ends]))
             self._note_gap()
         marks = set()
         for listed in (each for bulletin in bulletins for each in bulletin.lists):
@@ -528,6 +589,11 @@ class Ledger:
 
     def _set(self, **values: object) -> None:
         self._db.executemany("INSERT OR REPLACE INTO state VALUES (?, ?)", values.items())
+
+
+def key_listed_until(device: Identity) -> float:
+    """Its last deposits may outlast its certificate."""
+    return listed_until(device._replace(expires_at=device.expires_at + _LONGEST_LEASE_S))
 
 
 def listed_until(device: Identity) -> float:

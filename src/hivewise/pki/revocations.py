@@ -18,6 +18,7 @@ from contextlib import suppress
 from functools import reduce
 from itertools import islice
 from operator import itemgetter, xor
+from random import SystemRandom
 from struct import Struct
 from typing import Final
 
@@ -140,8 +141,9 @@ class KnownRevocations:
     def retired_count(self) -> int:
         return sum(len(series.lists) for series in self._series.values() if series.service)
 
-    def orphans(self, most: int) -> list[bytes]:
-        """Some of the lists that no service in force has signed as its own."""
+    def orphans(self, most: int, service_has: int | None = None) -> list[bytes]:
+        """Some of the lists that no service in force has signed as its own. Failing those, any of
+        the lists that are for good, if the service has fewer such keys than this node."""
         lasting = [each.lists for each in self._series.values() if each.for_good]
         found: list[RevocationList] = []
         while self._orphans and len(found) < most:
@@ -151,7 +153,11 @@ class KnownRevocations:
             else:
                 found.append(signed)
         self._orphans[:0] = found  # so that one which the service turns down holds up no other
-        return [each.der for each in found]
+        count = len(lasting[0]) if len(lasting) == 1 else len(set[int]().union(*lasting))
+        if found or service_has is None or service_has >= count:
+            return [each.der for each in found]
+        held = list({der for lists in lasting for der in lists.values()})
+        return SystemRandom().sample(held, min(most, len(held)))
 
     def __len__(self) -> int:
         return sum(len(series.lists) for series in self._series.values())

@@ -52,6 +52,10 @@ def short_key(key: ec.EllipticCurvePublicKey) -> bytes:
     return key.public_bytes(serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint)
 
 
+def whole_key(short: bytes) -> ec.EllipticCurvePublicKey:
+    return ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), short)
+
+
 def service_mark(key: bytes) -> int:
     """Each serial number that this key signs begins with it, so one entry revokes them all."""
     return int.from_bytes(hashlib.sha256(key).digest()[:6]) | 1
@@ -77,4 +81,4 @@ def _text(key: bytes, device: Identity | None) -> bytes:
 @lru_cache(maxsize=8)
 def _checked(root: x509.Certificate, warrant: Warrant, text: bytes) -> ec.EllipticCurvePublicKey:
     check_public_key(root.public_key()).verify(warrant.signature, text, _ECDSA)
-    return ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), warrant.key)
+    return whole_key(warrant.key)

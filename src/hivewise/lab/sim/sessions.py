@@ -116,7 +116,7 @@ class SimSession:
         "role",
         "their_id",
     )
-    signer, generation = b"the service", 0
+    signer, pseudonym, generation = b"the service", b"", 0
 
     def __init__(
         self, wire: Carrier, peer: Station, ids: tuple[int, int], address: Address, dialled: bool

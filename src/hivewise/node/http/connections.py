@@ -195,6 +195,11 @@ class Connection(asyncio.Protocol):
             self._parser.connection_lost(exc)
 
 
+def connection_of(request: web.BaseRequest) -> Connection | None:
+    protocol = request.transport and request.transport.get_protocol()
+    return protocol if isinstance(protocol, Connection) else None
+
+
 class Listener:
     """A new connection is always accepted. If there is no room, the least used is closed."""
 

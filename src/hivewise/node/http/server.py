@@ -26,7 +26,7 @@ from hivewise.node.folder import Folder
 from hivewise.node.http import bodies, openapi, receiving
 from hivewise.node.http.access import BadToken, TooOften
 from hivewise.node.http.calls import CALLS, SHORT_BODY_BYTES, Call
-from hivewise.node.http.connections import Connection, Listener
+from hivewise.node.http.connections import Connection, Listener, connection_of
 from hivewise.node.http.deadline import arrival
 from hivewise.node.http.dispatch import STATUSES, failure_of, from_body, from_query, written
 from hivewise.node.http.origins import allow_origins, checked_origins
@@ -109,7 +109,7 @@ class Server:
                 f"the node at {request.host} runs from another data folder, of which this config's"
                 " may be a copy; this config's node is not running"
             )
-        if (connection := _connection(request)) is None:
+        if (connection := connection_of(request)) is None:
             raise Unavailable("the caller has gone")
         connection.begin_call()
         try:
@@ -216,7 +216,7 @@ class Server:
                 for_owner = self._check_token(request, public=True)
         elif not hmac.compare_digest(_bearer(request), self._metrics_token):
             raise BadToken("/metrics needs the metrics-token from the node's data folder")
-        elif (connection := _connection(request)) is not None:
+        elif (connection := connection_of(request)) is not None:
             connection.begin_call()  # it is no stranger, so it may stay open between scrapes
             connection.end_call()
         with extra("metrics", "/metrics"):  # at the first scrape, since most nodes never have one
@@ -277,14 +277,9 @@ async def _send_in_pieces(request: web.Request, body: memoryview) -> web.StreamR
     return response
 
 
-def _connection(request: web.Request) -> Connection | None:
-    protocol = request.transport and request.transport.get_protocol()
-    return protocol if isinstance(protocol, Connection) else None
-
-
 @web.middleware
 async def _known_to_its_connection(request: web.Request, handler: Handler) -> web.StreamResponse:
-    if (connection := _connection(request)) is not None:
+    if (connection := connection_of(request)) is not None:
         connection.serve(request)
     return await handler(request)
 

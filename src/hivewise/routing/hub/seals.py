@@ -1,8 +1,8 @@
 """Which records are of devices that are shut out (journal/what-keepers-match.md).
 
-A record's seal stands for its device's key, and ends with who signed that device. Matching the key
-takes a step for each revoked key and each zone. So a hub says with its records which revocations it
-has checked them against, and so does a disk, and only the later ones are tried.
+A record's seal has a tag for its device's key, one for its name's pseudonym, and who signed it.
+Matching tags takes a step for each revoked mark and each zone. So a hub says with its records which
+revocations it has checked them against, and so does a disk, and only the later ones are tried.
 
 A record that arrives is tried against the latest revocations at once. The rest of the work is
 *owed*, and is done a slice at a time.
@@ -33,12 +33,14 @@ _REST_S: Final = 0.005
 _CACHED_BYTES: Final = 8 << 20
 _BLOCK: Final = 16
 _TAG: Final = 8
+_TAGS: Final = 2 * _TAG
 _SUMS: Final = 1 << 61
 
 
-def resealed(record: Record, mark: int, signer: bytes) -> Record:
+def resealed(record: Record, mark: int, signer: bytes, pseudonym: bytes = b"") -> Record:
     """As keepers hold it. A device seals with a hash, which would be far slower to match."""
-    return replace(record, seal=_encrypted(_blocks([mark]), record.zone)[:_TAG] + b"/" + signer)
+    tags = _encrypted(_blocks([mark, key_mark(pseudonym or _blocks([mark]))]), record.zone)
+    return replace(record, seal=tags[:_TAG] + tags[_BLOCK : _BLOCK + _TAG] + signer)
 
 
 def _blocks(marks: list[int]) -> bytes:
@@ -46,7 +48,7 @@ def _blocks(marks: list[int]) -> bytes:
 
 
 def _encrypted(blocks: bytes, zone: int) -> bytes:
-    """A seal is half of a block, so it cannot be turned back into its mark."""
+    """A tag is half of a block, so it cannot be turned back into its mark."""
     cipher = Cipher(algorithms.AES(zone.to_bytes(_BLOCK, "big")), modes.ECB())
     return cipher.encryptor().update(blocks)
 
@@ -84,6 +86,11 @@ class Seals:
         """The checksum of the revocations that all the tables have been checked against."""
         return self._sums[min(self._owed.values())] if self._owed else self.checksum
 
+    @property
+    def is_shut_out(self) -> bool:
+        """A box that is revoked will hear of no more erases, so it must keep nothing."""
+        return self._own_mark in self.marks and not self._revocations.spares_boxes(self._own_mark)
+
     def follow(self) -> None:
         """Each second."""
         if (digest := self._revocations.digest()) != self._as_of:
@@ -97,7 +104,7 @@ class Seals:
 
     def is_revoked(self, record: Record, checked_by: int) -> bool:
         """Of one that arrives. It may yet be removed from its table."""
-        if (signer := record.seal[_TAG + 1 :]) and signer not in self._signers:
+        if (signer := record.seal[_TAGS:]) and signer not in self._signers:
             if self._revocations.disowns(signer):
                 return True
             self._signers.add(signer)
@@ -105,7 +112,7 @@ class Seals:
         latest = max(first, count - (AT_ONCE if len(record.seal) > _TAG else AT_ONCE // _HASH))
         if first < latest:
             self._owe([record.zone], first)
-        return latest < count and self._binds(self._mark_of(record, latest), record)
+        return latest < count and self._binds(self._marks_of(record, latest), record)
 
     def _take_marks(self) -> None:
         marks, known = self._revocations.marks(), len(self._in_order)
@@ -133,7 +140,7 @@ class Seals:
             self._counts[checksum] = 0 if at % 8 else at // 8
         return self._counts[checksum]
 
-    def _mark_of(self, record: Record, first: int) -> int | None:
+    def _marks_of(self, record: Record, first: int) -> list[int]:
         is_hashed = len(record.seal) <= _TAG
         key = record.zone, ~first if is_hashed else first
         if (seals := self._cached.get(key)) is None:
@@ -141,8 +148,8 @@ class Seals:
                 self._cached, self._cached_bytes = {}, 0
             seals = self._cached[key] = self._seals(record.zone, first, is_hashed)
             self._cached_bytes += len(seals) + 200
-        at = seals.find(record.seal[:_TAG].ljust(_TAG))
-        return None if at % _BLOCK else self._in_order[first + at // _BLOCK]
+        places = [seals.find(tag) for tag in _tags(record)]
+        return [self._in_order[first + at // _BLOCK] for at in places if at % _BLOCK == 0]
 
     def _seals(self, zone: int, first: int, hashed: bool) -> bytes:
         """A block for each mark from that one on, which starts with its seal."""
@@ -150,10 +157,9 @@ class Seals:
             return b"".join([seal_of(m, zone).ljust(_BLOCK) for m in self._in_order[first:]])
         return _encrypted(self._blocks[first * _BLOCK :], zone)
 
-    def _binds(self, mark: int | None, record: Record) -> bool:
-        if mark is None:
-            return False
-        return record.node.startswith(ALIAS_MARK) or not self._revocations.spares_boxes(mark)
+    def _binds(self, marks: list[int], record: Record) -> bool:
+        is_a_phones = record.node.startswith(ALIAS_MARK)
+        return any(is_a_phones or not self._revocations.spares_boxes(mark) for mark in marks)
 
     # What is owed
 
@@ -177,25 +183,29 @@ class Seals:
     def _clear(self, table: Table, first: int) -> int:
         """Returns the steps that it took."""
         helds, steps = list(table.held.values()), _HASH * len(table.held)
-        tags = {held.record.seal: _tag(held.record) for held in helds}
+        tags = {held.record.seal: array("Q", b"".join(_tags(held.record))) for held in helds}
         found: dict[int, int] = {}
         for hashed in {len(seal) <= _TAG for seal in tags}:
             seals = array("Q", self._seals(table.zone, first, hashed))[::2]
             steps += len(seals) * (_HASH if hashed else 1)
-            if hits := set(tags.values()).intersection(seals):
+            if hits := {tag for both in tags.values() for tag in both}.intersection(seals):
                 found |= {s: self._in_order[at] for at, s in enumerate(seals, first) if s in hits}
-        # A box that is revoked will hear of no more erases.
-        own, revocations = self._own_mark, self._revocations
-        is_shut_out = own in self.marks and not revocations.spares_boxes(own)
-        signers = {seal[_TAG + 1 :] for seal in tags}
+        is_shut_out, revocations = self.is_shut_out, self._revocations
+        signers = {seal[_TAGS:] for seal in tags}
         gone = {each for each in signers if is_shut_out or (each and revocations.disowns(each))}
+        removing = 0
         for held in helds:
             seal = held.record.seal
-            if seal[_TAG + 1 :] in gone or self._binds(found.get(tags[seal]), held.record):
-                steps += _OFFER * (1 + len(held.contexts))
+            marks = [found[tag] for tag in tags[seal] if tag in found]
+            if seal[_TAGS:] in gone or self._binds(marks, held.record):
+                if removing >= SLICE:
+                    self._owe([table.zone], first)
+                    break
+                removing += _OFFER * (1 + len(held.contexts))
                 self._remove(table, held)
-        return steps
+        return steps + removing
 
 
-def _tag(record: Record) -> int:
-    return array("Q", record.seal[:_TAG].ljust(_TAG))[0]
+def _tags(record: Record) -> list[bytes]:
+    seal = record.seal[:_TAGS]
+    return [seal[at : at + _TAG] for at in range(0, len(seal) - _TAG + 1, _TAG)]

@@ -1,0 +1,53 @@
+"""As much of a keeper as finds the records of revoked devices."""
+
+from types import SimpleNamespace
+
+from hivewise.links.agenda import Agenda
+from hivewise.model.aliases import alias
+from hivewise.pki.identity import key_mark
+from hivewise.routing.hub.seals import Seals, resealed
+from hivewise.routing.messages import Record
+from hivewise.routing.records import seal_of
+
+
+class Keeper:
+    def __init__(self, revocations):
+        self.agenda, self.tables, self._ever = Agenda(0.0), {}, {}
+        wire, own = SimpleNamespace(revocations=revocations), SimpleNamespace(alias_key=b"own")
+        self.seals = Seals(SimpleNamespace(wire=wire, agenda=self.agenda, settings=own))
+        self.seals.watch(self.tables, lambda table, held: table.held.pop(held.record.node))
+
+    def deposit(self, device, zone=1, *, as_in_0_7_0=False):
+        """From a hub that knows of no revocation. Returns whether it was taken."""
+        mark = key_mark(device.alias_key)
+        record = Record(zone, _node(device, zone), seal_of(mark, zone), 1)
+        if not as_in_0_7_0:
+            record = resealed(record, mark, device.signer, device.pseudonym)
+        return self._take(record)
+
+    def _take(self, record):
+        self._ever[record.node] = record
+        if self.seals.is_revoked(record, 0):
+            return False
+        table = self.tables.setdefault(record.zone, SimpleNamespace(zone=record.zone, held={}))
+        table.held[record.node] = SimpleNamespace(record=record, contexts=[])
+        return True
+
+    def serves(self, device, zone=1):
+        return zone in self.tables and _node(device, zone) in self.tables[zone].held
+
+    def catch_up(self):
+        self.seals.follow()
+        while len(self.agenda):
+            self.agenda.run(self.agenda.due())
+
+    def refilled(self, revocations):
+        """A new run, to which a fellow gives each device's last deposit."""
+        keeper = Keeper(revocations)
+        for record in self._ever.values():
+            keeper._take(record)
+        return keeper
+
+
+def _node(device, zone):
+    return device.name if device.role == "fog" else alias(device.alias_key, zone)
