@@ -14,6 +14,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has no neighbours."
+      - alert: HivewiseNoBoxUp
+        expr: absent(hivewise_routing_hubs)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No box can be scraped."
+      # Each start resets the `for` of the other rules, so these two look back instead.
+      - alert: HivewiseRestartsOften
+        expr: changes(hivewise_start_timestamp_seconds[30m]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has started {{ $value }} times in half an hour."
+      - alert: HivewiseBoxesOftenDown
+        expr: count_over_time((min(hivewise_routing_hubs_missing) > 0)[10m:10s]) > 36
+        labels: {severity: warning}
+        annotations:
+          summary: "Boxes were down for over 6 of the last 10 minutes."
       - alert: HivewiseBoxesDown
         expr: min(hivewise_routing_hubs_missing) > 0
         for: 5m
@@ -32,6 +49,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} vouches for nothing."
+      - alert: HivewiseBoxesDiffer
+        expr: hivewise_differing_boxes > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} labels answers, since boxes differ in map or calendar."
       - alert: HivewiseZonesStayLabelled
         expr: hivewise_routing_zones_catching_up > 0
         for: 10m

@@ -118,6 +118,18 @@ class Office:
         while (await self.health())["delegation"] != number:
             assert time.monotonic() < give_up_at, "the service does not take the delegation"
 
+    async def order(self, command, *words, ahead_s=0):
+        said = self.run(command, self.ca, *words, ahead_s=ahead_s)
+        await self.tell_service()
+        await self.box_visits()
+        return said
+
+    def box_files(self):
+        (folder := self.new_folder()).mkdir()
+        KeptFile(folder / "hubs").write(self.credentials().hubs.signed)
+        KeptFile(folder / "revocations").write(self.known.save())
+        return folder
+
     async def health(self):
         return await (await self._client.get("/healthz")).json()
 
@@ -281,13 +293,10 @@ class Life:
             return "backed up"
         shutil.rmtree(office.ca)
         shutil.copytree(self.backup, office.ca)
-        (hub := office.new_folder()).mkdir()
-        KeptFile(hub / "hubs").write(office.credentials().hubs.signed)
-        KeptFile(hub / "revocations").write(office.known.save())
         for install in self.installs:  # or nobody would know the keys that the backup lacks
             if not install.identity.service:
                 await self.wake(install)
-        return self._order("recover", office.ca, hub)
+        return self._order("recover", office.ca, office.box_files())
 
     async def lose_register(self):
         """The phones then return to it. Until one does, a reinstall cannot replace it."""

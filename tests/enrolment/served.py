@@ -64,13 +64,13 @@ class ServedTown(Town):
             for file in ("delegation", "edition"):
                 shutil.copy(self.authority.folder / file, folder)
 
-    async def serve(self, copy=0, *options):
+    async def serve(self, copy=0, *options, limit=None):
         command = [sys.executable, "-m", "hivewise", "ca", "serve", self.services[copy], *options]
         command += ["--bind", self.urls[copy].split("//")[1], "--life-s", str(self.life_s)]
         command += [f"--seed={address}" for address in list(self.boxes.values())[:2]]
         command += [f"--copy={url}" for url in self.urls if url != self.urls[copy]]
         with (path := self.folder / f"service-{copy}.log").open("w") as log:
-            process = subprocess.Popen(command, stdout=log, stderr=log)
+            process = subprocess.Popen(command, stdout=log, stderr=log, preexec_fn=limit)
         self.closing.callback(process.wait)
         self.closing.callback(process.kill)
 

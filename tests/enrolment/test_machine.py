@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from tests.enrolment.machine import Life, Office
+from tests.enrolment.machine import Life
 
 LIVES = int(os.environ.get("HIVEWISE_LIVES", 16))
 
@@ -12,6 +12,5 @@ LIVES = int(os.environ.get("HIVEWISE_LIVES", 16))
 @pytest.mark.long
 @pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
 @pytest.mark.parametrize("seed", range(LIVES))
-async def test_whoever_is_revoked_stays_out_and_nobody_else(tmp_path, monkeypatch, seed):
-    async with Office(tmp_path, monkeypatch) as office:
-        await Life(office, seed).live(50)
+async def test_whoever_is_revoked_stays_out_and_nobody_else(city, seed):
+    await Life(city, seed).live(50)

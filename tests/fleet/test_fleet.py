@@ -52,6 +52,20 @@ async def test_any_box_reports_the_others_and_names_the_dead(town):
     assert "2 of 3 are down: b c" in text
 
 
+@pytest.mark.long
+async def test_boxes_whose_calendars_differ_are_not_said_to_vouch(town, box, monkeypatch):
+    node, client = box
+    await client.init()
+
+    async def vouches():
+        return (await http(f"{node.api}/v1/fleet", token=node.token))[1]["boxes"][0]["vouching"]
+
+    await eventually(vouches)
+    monkeypatch.setattr("hivewise.node.editions.following.Following.rivals", lambda _: ["other"])
+    assert not await vouches()
+    assert "hivewise_differing_boxes 1.0" in (await http(f"{node.api}/metrics"))[1]
+
+
 async def test_a_box_counts_its_phones_and_a_phone_cannot_survey(town, box):
     node, _ = box
     phone, client = await town.start("phone", seeds=(node.peer,))

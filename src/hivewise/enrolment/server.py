@@ -125,6 +125,10 @@ class Service:
             ):
                 # A key that came just after a revocation must not count as one from before it.
                 await self._try("take the new files", self._take_files)
+            if form is Visit and asked.orphans:
+                with suppress(sqlite3.Error):
+                    return _reply(await self._durably(lambda: decide(self._issuer, asked)))
+                asked.orphans = []  # a full disk must not keep the news from a box
             return _reply(await self._durably(lambda: decide(self._issuer, asked)))
         except (msgspec.DecodeError, UnicodeDecodeError, OverflowError) as error:
             return _reply(Failure(f"malformed request: {error}"), 400)

@@ -562,7 +562,7 @@ class Authority:
         if (found := ledger.successor) is None or not _holds(self.folder / found[1], found[0]):
             return None
         _release_key(self.folder / found[1])  # its creation may have been cut short
-        return Authority(self.folder / found[1], self._clock)
+        return Authority((self.folder / found[1]).resolve(), self._clock)
 
     def _open_successor(self, ledger: Ledger) -> AbstractContextManager[Ledger | None]:
         if (named := ledger.successor) is None:

@@ -50,9 +50,17 @@ class Reporting:
         if link.open:
             self._versions[link] = release.version
 
-    def _mesh(self) -> Mesh | None:
+    def _hub(self) -> Hub | None:
         role = self._router.role if isinstance(self._router, Peer) else None
-        return role.mesh if isinstance(role, Hub) else None
+        return role if isinstance(role, Hub) else None
+
+    def _mesh(self) -> Mesh | None:
+        return hub.mesh if (hub := self._hub()) else None
+
+    def _vouches(self, mesh: Mesh) -> bool:
+        """As `hivewise status` has it."""
+        is_unsure = (hub := self._hub()) is None or hub.tables.unsure or self._editions.rivals()
+        return mesh.hearing.is_steady(self._agenda.now) and not is_unsure
 
     def _report(self, mesh: Mesh) -> Report:
         return Report(
@@ -60,7 +68,7 @@ class Reporting:
             hivewise.__version__,
             self._editions.held.signed.edition.number,
             mesh.load,
-            mesh.hearing.is_steady(self._agenda.now),
+            self._vouches(mesh),
             int(self._expires_at()),
             dict(Counter(self._versions.values()).most_common(MAX_VERSIONS)),
         )

@@ -1,6 +1,7 @@
 """Prometheus metrics. They are gathered when scraped, so a query pays only for plain counters."""
 
 import re
+import time
 from collections.abc import Iterator
 from itertools import accumulate
 from typing import Final
@@ -19,6 +20,7 @@ from hivewise.node.device import Device
 from hivewise.node.runtime.desk import WAIT_BUCKETS_S, Desk
 
 _QUALITIES: Final = ("vouched", "degraded", "unknown", "failed")
+_STARTED_AT: Final = time.time()
 
 
 class _Metrics(Collector):
@@ -43,6 +45,12 @@ class _Metrics(Collector):
             ("edition", "The number of the edition in force, or 0.", status.edition),
             ("neighbours", "Linked peers.", len(status.neighbours)),
             ("other_maps", "Neighbours whose map differs.", gauges.pop("other_maps", 0)),
+            (
+                "differing_boxes",
+                "Boxes whose other map or calendar makes this node label answers.",
+                len(status.differs_from),
+            ),
+            ("start_timestamp_seconds", "When this process started.", _STARTED_AT),
             ("lag_seconds", "Input's wait for the processor.", device.driver.agenda.lag_s),
             ("contexts", "Contexts that this device publishes.", status.contexts),
             (

@@ -1,0 +1,191 @@
+"""Stories of revocation that the state machine does not tell, or tells only now and then."""
+
+import shutil
+import sqlite3
+import tarfile
+import time
+from pathlib import Path
+
+import pytest
+
+from hivewise.enrolment.register import Register
+from hivewise.pki.authority import Authority
+from hivewise.pki.identity import DAY_S
+from hivewise.pki.keys import new_key
+from hivewise.pki.revocations import KnownRevocations
+from tests.enrolment.keeper import Keeper
+from tests.enrolment.machine import WRONG_BY_S, Install
+from tests.known.issues import should, unless_spared
+from tests.secure.harness import Device
+
+pytestmark = pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
+
+
+async def depositor(city, name="van"):
+    van = Install(name, new_key())
+    assert await city.enrol(van)
+    await city.box_visits()
+    assert city.admits(van) and city.keeper.deposit(van.identity)
+    return van
+
+
+def is_out(city, van):
+    return not (city.admits(van) or city.keeper.serves(van.identity))
+
+
+async def lose_register(city):
+    await city.serve(city.service, (city.service / "enrolled.db").unlink)
+
+
+@pytest.mark.parametrize("ahead_s", sorted(set(WRONG_BY_S)))
+async def test_a_name_is_revoked_by_any_clock_and_with_no_register(city, ahead_s):
+    van = await depositor(city)
+    await lose_register(city)
+    await city.order("revoke", "van", ahead_s=ahead_s)
+    assert is_out(city, van)
+    await depositor(city)
+
+
+@unless_spared("a reinstall cannot replace a key that the service has lost (bug 922)")
+async def test_a_reinstall_replaces_a_key_that_the_register_has_lost(city, struck):
+    old = await depositor(city)
+    if struck:
+        await lose_register(city)
+    await depositor(city)
+    should(is_out(city, old), "the old key is still in")
+
+
+async def test_a_replaced_services_phones_go_and_a_revoked_key_stays_out(city):
+    revoked, other = await depositor(city), await depositor(city, "other")
+    await city.order("revoke", "van")
+    city.run("delegate", city.ca, new := city.new_folder(), "--replace")
+    await city.serve(new, lambda: shutil.rmtree(city.service))
+    await city.box_visits()
+    assert is_out(city, other)
+    assert not await city.enrol(Install("van", revoked.key))
+    before = other.identity.generation
+    assert await city.enrol(other) and city.admits(other) and other.identity.generation > before
+
+
+async def test_a_ban_outlasts_the_authority(city):
+    await city.order("revoke", "van", "--ban")
+    await city.begin_new_authority()
+    city.end_old_authority()
+    assert not await city.enrol(Install("van", new_key()))
+    assert await city.enrol(Install("other", new_key()))
+
+
+async def test_a_reinstall_replaces_a_key_that_never_called_the_service(city):
+    city.sign(old := Install("van", new_key()), city.ca)
+    await city.tell_service()
+    assert city.keeper.deposit(old.identity)
+    await depositor(city)
+    assert is_out(city, old)
+
+
+async def test_a_mistyped_name_is_shown_by_the_service(city):
+    await depositor(city)
+    assert "if the service has such a phone" in await city.order("revoke", "vam", "van")
+    assert "no phone here has them: vam\n" in city.run("show", city.service)
+
+
+async def test_a_phone_that_slept_past_the_authoritys_certificate_is_renewed(city):
+    van, revoked = Install("van", new_key()), Install("gone", new_key())
+    for each in (van, revoked):
+        city.sign(each, city.ca, "--days", "1")
+    await city.order("revoke", "gone")
+    city.now += 30 * DAY_S
+    await city.order("publish")
+    assert await city.renew(van) and city.admits(van)
+    assert not await city.renew(revoked)
+
+
+async def from_0_7_0(city):
+    """Its `van` and `other` each had a token, and `van` had replaced `old` by a reinstall."""
+    with tarfile.open(Path(__file__).parent / "made_by_0_7_0.tar.gz") as archive:
+        archive.extractall(root := city.new_folder(), filter="data")
+    found = {
+        name: Install(name, *((root / name / f"device.{x}").read_bytes() for x in ("key", "pem")))
+        for name in ("box", "old", "van", "other")
+    }
+    city.ca, city.box, city.read_to = root / "ca", found["box"], {}
+    city.now = found["other"].identity.valid_from + DAY_S + 60
+    city.run("recover", city.ca, "--nothing-lost")
+    city.trust(city.ca)
+    city.known = KnownRevocations(city.credentials(), time.time)
+    city.keeper = Keeper(city.known)
+    assert all(city.keeper.deposit(each.identity, as_in_0_7_0=True) for each in found.values())
+    await city.serve(root / "service")
+    await city.box_visits()
+    return found
+
+
+async def test_the_folders_of_0_7_0_go_on_and_its_phones_are_revoked_by_any_clock(city):
+    phones = await from_0_7_0(city)
+    assert [name for name in phones if is_out(city, phones[name])] == ["old"]
+    await city.order("revoke", "van", ahead_s=-7200)
+    assert [name for name in phones if is_out(city, phones[name])] == ["old", "van"]
+    city.now += 40 * DAY_S
+    assert [name for name in phones if await city.renew(phones[name])] == ["box", "other"]
+    assert city.admits(phones["other"]) and phones["other"].identity.pseudonym
+
+
+async def test_a_service_with_a_full_disk_still_tells_hubs_which_keys_are_revoked(
+    city, monkeypatch
+):
+    van = (await from_0_7_0(city))["van"]
+
+    def refuse(*_):
+        raise sqlite3.OperationalError("database or disk is full")
+
+    monkeypatch.setattr(Register, "_write", refuse)
+    await city.order("revoke", "van")
+    assert is_out(city, van)
+    assert "disk is full" in (await city.health())["warnings"][0]
+
+
+@pytest.mark.parametrize("fault", ["restored", "just expired"])
+def test_with_no_service_a_revoked_phones_deposits_go(tmp_path, fault):
+    authority = Authority.create(tmp_path / "ca")
+    box, now = Device(authority, "box", role="fog"), time.time()
+    Device(authority, "van", role="phone")
+    shutil.copytree(authority.folder, tmp_path / "backup")
+    authority.revoke("van")
+    van = Device(authority, "van", role="phone", days=1).credentials().identity
+    known = KnownRevocations(box.credentials(), lambda: now)
+    keeper = Keeper(known)
+    assert keeper.deposit(van)
+    if fault == "restored":
+        authority = Authority(tmp_path / "backup")
+    else:
+        authority, now = Authority(authority.folder, lambda: now), now + 3.9 * DAY_S
+    known.reload(box.credentials(revoked=authority.revoke("van")))
+    keeper.catch_up()
+    assert not keeper.serves(van)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("command", ["create", "delegate", "retire"])
+async def test_a_killed_command_can_be_run_again(city, command):
+    for at in range(24):
+        folder = city.new_folder()
+        if command == "retire":
+            city.sign(Install(f"b{at}", new_key()), city.ca, "--role", "fog")
+        words = {
+            "create": [folder], "delegate": [city.ca, folder, "--replace"],
+            "retire": [city.ca, f"b{at}"],
+        }[command]  # fmt: skip
+        city.kill(at, command, *words)
+        city.run(command, *words, done_if="exists")
+        if command == "create":
+            city.sign(Install("van", new_key()), folder)
+        await (city.serve(folder) if command == "delegate" else city.tell_service())
+        await city.box_visits()
+        assert list(city.credentials().hubs.seat_of) == ["box"]
+
+
+async def test_publishing_names_the_edition_that_each_authoritys_service_needs(city):
+    await city.begin_new_authority()
+    (calendar := city.root / "calendar.toml").write_text('time_zone = "UTC"')
+    said = city.run("publish", city.ca, "--calendar", calendar)
+    assert f"{city.heir / 'edition'} to each copy of the new authority's service" in said

@@ -1,0 +1,46 @@
+"""Changes of role, and what the service may do about hubs."""
+
+import pytest
+
+from hivewise.enrolment.orders import Orders
+from hivewise.node.runtime.kept import read_bulletin
+from hivewise.pki.authority import Authority
+from hivewise.pki.bulletin import FOR_GOOD
+from hivewise.pki.identity import CertificateError, key_mark
+from hivewise.pki.keys import new_key
+from tests.enrolment.machine import Install
+
+
+async def test_a_phone_becomes_a_box_only_with_a_new_key(city):
+    city.sign(Install("van", new_key()), city.ca)
+    with pytest.raises(CertificateError, match="with a new key"):
+        Authority(city.ca).renew("van", role="fog")
+    city.run("revoke", city.ca, "van")
+    city.sign(van := Install("van", new_key()), city.ca, "--role", "fog")
+    assert van.identity.role == "fog"
+
+
+async def test_a_revoked_relays_name_can_be_a_phones(city):
+    city.sign(Install("van", new_key()), city.ca, "--role", "relay")
+    await city.order("revoke", "van")
+    van = Install("van", new_key())
+    assert await city.enrol(van) and city.admits(van)
+
+
+async def test_the_service_cannot_silence_a_box_or_have_it_revoked(city):
+    assert not await city.enrol(Install("rider", city.box.key))
+    box = city.box.identity
+    assert city.keeper.deposit(box)
+    entry = key_mark(box.alias_key), city.now
+    assert city.known.accept(*Orders(city.service).signer.series(False, FOR_GOOD, [entry]))
+    city.keeper.catch_up()
+    assert city.keeper.serves(box) and city.keeper.deposit(box)
+    recovered = read_bulletin(city.box_files(), Authority(city.ca).roots)
+    assert not any(each.serials for each in recovered.lists)
+
+
+async def test_sleeping_relays_do_not_slow_the_boxes_visits(city):
+    for number in range(60):
+        Authority(city.ca).provision(f"r{number}", city.new_folder(), role="relay")
+    await city.order("publish")
+    assert {(await city.renew(city.box)).again_s for _ in range(20)} == {2}
