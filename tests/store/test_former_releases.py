@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import sqlite3
 import tarfile
@@ -25,11 +26,13 @@ from hivewise.node.originals import note_original
 from hivewise.node.store import conversion
 from hivewise.node.store.database import FILE_NAME, Database, StoreDamaged
 from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.spare_journal import SpareJournal
 from hivewise.node.store.store import Receipt, StoreUnwritable
 from hivewise.node.store.trip_table import Trip
 from tests.known.issues import known_issue, should
+from tests.maps.towns import streets
 from tests.store.make_former import MAP, log, trips
-from tests.store.trips import erase, files_limited_to, shown
+from tests.store.trips import add, erase, files_limited_to, replace_store, shown
 
 
 @pytest.fixture
@@ -198,6 +201,41 @@ def test_the_trips_that_grow_most_fit_in_the_stated_room(former, start, stop, da
     assert start().count == 10_030
     stop()
     assert (data / FILE_NAME).stat().st_size < conversion.ROOM * before
+
+
+@pytest.mark.parametrize("former", [1], indirect=True)
+def test_a_store_with_many_roads_fits_in_the_room_that_it_asks_for(
+    former, start, stop, data, monkeypatch
+):
+    city, full = CityMap(streets(20)), shutil.disk_usage(data)._replace(free=0)
+    with closing(sqlite3.connect(data / FILE_NAME)) as connection, connection:
+        sql = "INSERT INTO filed VALUES (NULL, ?, 33, '2026-12-01T08:10', 20)"
+        connection.executemany(sql, zip(city.segments))
+    with monkeypatch.context() as patch, pytest.raises(StoreUnwritable) as refusal:
+        patch.setattr(shutil, "disk_usage", lambda _: full)
+        start(city=city)
+    sizes, end = [], SpareJournal.end
+
+    def measuring(spare):
+        sizes.append((data / FILE_NAME).stat().st_size + 2 * spare.path.stat().st_size)
+        end(spare)
+
+    monkeypatch.setattr(SpareJournal, "end", measuring)
+    add(start(city=city), 20)
+    assert max(sizes) < 1e6 * float(re.search(r"needs ([\d.]+) MB", str(refusal.value))[1])
+
+
+@pytest.mark.parametrize("former", [1], indirect=True)
+def test_a_store_of_format_1_that_is_put_back_shares_nothing(former, start, stop, data):
+    """That release kept no record of what was erased after the copy was made."""
+    with closing(sqlite3.connect(data / FILE_NAME)) as connection:
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    copy = (data / FILE_NAME).read_bytes()
+    assert shown(start())
+    stop()
+    replace_store(data, copy)
+    store = start()
+    assert not shown(store) and store.wishes.lost
 
 
 def test_a_backup_from_before_the_upgrade_shares_nothing(former, start, tmp_path):

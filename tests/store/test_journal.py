@@ -16,6 +16,7 @@ from hivewise.model.context import split
 from hivewise.node.store import database
 from hivewise.node.store import journal as journal_file
 from hivewise.node.store.database import FILE_NAME, stored_ids
+from hivewise.node.store.spare_journal import SpareJournal
 from hivewise.node.store.store import StoreUnwritable
 from tests.store.commits import JOURNAL, PAGE, SPARE, killed_in, torn
 from tests.store.trips import (
@@ -144,15 +145,33 @@ def test_a_commit_with_no_room_for_its_spare_is_refused(store, start, data, monk
     assert (store.count, start().count, len(rows(data))) == (1201, 1201, 1201)
 
 
-def test_a_commit_whose_spare_cannot_be_emptied_is_refused(store, start, data, monkeypatch):
+@pytest.mark.parametrize("call", [(os, "pwrite"), (SpareJournal, "sync")], ids=lambda call: call[1])
+def test_a_commit_whose_spare_cannot_be_spoilt_is_refused_and_undone(
+    store, start, data, monkeypatch, call
+):
     def refuse(*_):
         raise OSError(5, "Input/output error")
 
     with monkeypatch.context() as failing, pytest.raises(StoreUnwritable):
-        failing.setattr(os, "truncate", refuse)
+        failing.setattr(*call, refuse)
         add(store, 55, segment=2)
+    assert len(rows(data)) == 1200
     add(store, 60, segment=2)
     assert (store.count, start().count, len(rows(data))) == (1201, 1201, 1201)
+
+
+def test_a_commit_that_sqlite_makes_and_then_calls_failed_is_undone(
+    store, start, data, monkeypatch
+):
+    def fail_at_the_end(spare, connection, keep=SpareJournal.keep):
+        keep(spare, connection)
+        connection.commit()
+        raise OSError(5, "Input/output error")
+
+    with monkeypatch.context() as failing, pytest.raises(StoreUnwritable):
+        failing.setattr(SpareJournal, "keep", fail_at_the_end)
+        add(store, 55, segment=2)
+    assert (len(rows(data)), store.count, start().count) == (1200, 1200, 1200)
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@ import shutil
 import sqlite3
 import struct
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 from datetime import datetime, timedelta
 from random import Random
 from zoneinfo import ZoneInfo
@@ -227,11 +227,14 @@ def test_many_areas_leave_room_for_an_erase_on_a_full_disk(store, start, data):
     assert start().count == 5
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a full disk has no room for so long a list")
 def test_an_erase_of_very_many_ids_on_a_full_disk_outlasts_a_restart(store, start):
-    with full_disk(), suppress(StoreUnwritable):
-        erase(store, ids=[trip(55).id, *(f"{n:040}" for n in range(1000))])
-    assert start().count == 5
+    store.add([[trip(60 + n / 100, 3, id=f"{n:040}") for n in range(2000)]])
+    with full_disk():
+        erased = erase(store, ids=[trip(55).id, *(f"{n:040}" for n in range(0, 2000, 2))])
+    assert erased.erased == 1001 and erased.pending
+    store = start()
+    assert store.count == 1005 and store.wishes.share
+    assert erase(store, ids=[f"{n:040}" for n in range(1, 2000, 2)]).erased == 1000
 
 
 def test_erasing_everything_needs_no_room(store, start, data):

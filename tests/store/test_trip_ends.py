@@ -157,8 +157,11 @@ def test_a_fleet_may_turn_it_off_and_stored_trips_are_covered_when_it_is_on(phon
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_neither_order_nor_pieces_nor_a_restart_change_what_is_hidden_or_its_hour(phone, seed):
+def test_neither_order_nor_pieces_nor_a_restart_change_what_is_hidden_or_its_hour(
+    phone, seed, monkeypatch
+):
     """The trips cross 09:00, and a leg may be learned before it is known to be part of one."""
+    monkeypatch.setattr("hivewise.node.store.cache.too_like", lambda *_: False)  # nothing waits
     random, store = Random(seed), phone()
     legs = [replace(leg, time=leg.time + timedelta(minutes=38)) for leg in COMMUTES]
     random.shuffle(legs)

@@ -143,8 +143,16 @@ class Cache:
         if self._job and self._job.segment in segments:
             self._job = None
 
-    def is_guarded(self, segment: int) -> bool:
-        return any(context >> SLOT_BITS == segment for context in self._guarded)
+    def guarded(self) -> set[int]:
+        """The roads with a cell that may hold other observations than their rows now give."""
+        withdrawn = self._withdrawn.items()
+        found = {s for s, slots in withdrawn if any(entry.is_guarded for entry in slots.values())}
+        return found.union(context >> SLOT_BITS for context in self._guarded)
+
+    def guarded_of(self, samples: Samples) -> set[int]:
+        """The roads on which those would go into such a cell."""
+        contexts = (sample[0] for _, sample in samples) if self._guarded else ()
+        return {context >> SLOT_BITS for context in self._guarded.intersection(contexts)}
 
     def revise(self, segments: Collection[int], *, withdraw: bool) -> None:
         """Has them learned again, but each context moves only if that makes a whole step."""

@@ -31,7 +31,7 @@ class Entry(msgspec.Struct, Generic[_Cell], frozen=True, array_like=True, gc=Fal
     """The first date, as an ordinal, of one that was learned ahead of its day. Otherwise 0."""
     cell: _Cell
     is_guarded: bool = False
-    """Whether a relearning may move it only by a whole step, as after a new holiday."""
+    """Whether a relearning may move it only by a whole step, as after anything but an erase."""
     erased: tuple[int, ...] = ()
     """The numbers of the latest that were erased, of which some may count in `waiting`."""
 

@@ -54,6 +54,8 @@ from hivewise.node.store.wishes import Wishes
 
 ROOM: Final = 1.6
 """Times the old file's size. With 100,000 trips the new one was 0.9 to 1.3 times as large."""
+_ROAD_BYTES: Final = 4000
+"""A road's row takes a page and more. The first commit describes each anew, with two journals."""
 _LEAST_ROOM_BYTES: Final = 256 << 10
 """An empty store, its journal and the rider's controls."""
 
@@ -111,7 +113,7 @@ def _adds_up(path: Path, how: str) -> bool | None:
 
 
 def _convert(old: Database, found: int) -> None:
-    needed = int(ROOM * old.size()) + _LEAST_ROOM_BYTES
+    needed = int(ROOM * old.size()) + _ROAD_BYTES * _count_roads(old, found) + _LEAST_ROOM_BYTES
     advice = (
         f"converting it from format {found} to {FORMAT} needs {needed / 1e6:,.1f} MB free."
         " Nothing was changed, so the release that wrote it can still open it"
@@ -127,6 +129,14 @@ def _convert(old: Database, found: int) -> None:
             index_again(new)
     except StoreUnwritable as error:
         raise StoreUnwritable(f"{error}; {advice}") from error
+
+
+def _count_roads(old: Database, found: int) -> int:
+    """In every format, the second column of a table of trips is their segment."""
+    tables = ("filed", "recent") if found == 1 else ("trips",)
+    columns = {table: old.select(f"PRAGMA table_info({table})")[1:2] for table in tables}
+    each = (f"SELECT DISTINCT {one[1]} FROM {table}" for table in tables for one in columns[table])
+    return len(old.select(" UNION ".join(each)))
 
 
 def _find_exits(new: Database) -> None:

@@ -13,6 +13,7 @@ import os
 import sqlite3
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from itertools import chain
 from operator import methodcaller
 from pathlib import Path
@@ -326,13 +327,16 @@ class Database:
                     yield
                 else:
                     file = lock.enter_context(readers_kept_out(self.path))
-                    lock.callback(self._spare.end)
+                    lock.push(partial(self._end_spare, file))
                     self._untouched = file, connection.execute("PRAGMA page_size").fetchone()[0]
                     yield
                     self._spare.keep(connection)
         except StoreError:
             if self._connection is not None:
                 self.close()  # the next use starts from what is on the disk
+            if journal.has_content(self._spare.path):
+                with suppress(StoreError):
+                    self.open()  # which undoes a commit that failed only at its very end
             raise
         finally:
             self._untouched = None
@@ -342,6 +346,12 @@ class Database:
         if not on_any_file:
             with suppress(OSError):  # the commit stands, and would only be taken for another's
                 self._as_left = self._identity()
+
+    def _end_spare(self, file: BinaryIO, failure: object, *_: object) -> None:
+        if failure is None:
+            self._spare.end()
+        else:
+            self._spare.abandon(os.pread(file.fileno(), _HEADER_BYTES, 0))
 
     def _wait_for_others(self, wait_s: float) -> None:
         if self._connection is not None:
@@ -371,6 +381,7 @@ class Database:
             if free_pages and connection.execute("PRAGMA quick_check(1)").fetchall() != [("ok",)]:
                 raise StoreDamaged(self.path, "its pages do not add up")
             scrub(file, page_bytes, free_pages)
+            self._spare.blank()
 
     def destroy(self) -> None:
         """Needs no room. The next use finds an empty store.

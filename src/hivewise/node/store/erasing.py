@@ -5,6 +5,7 @@ rows is left. The rows are deleted, the model learns their roads again, and last
 wherever they lay. A restart takes it up at any point.
 """
 
+import zlib
 from bisect import bisect_right
 from collections.abc import Callable
 from contextlib import suppress
@@ -82,6 +83,9 @@ class Eraser:
             _Job(e, erased_roads.roads_of(e, ids, stored.roads), bounds.get(e.given_at))
             for e in controls.wishes.pending
         ]
+        for job in self._jobs:
+            if rows := job.erasure.rows:
+                job.numbers = _unpacked(rows[1]) if rows[0] == stored.state.line else []
 
     @property
     def is_behind(self) -> bool:
@@ -127,6 +131,12 @@ class Eraser:
             self._jobs = [*others, job := _Job(replace(pinned, given_at=given_at), keys)]
             job.is_answered = False
         self._wish(wishes)
+        if controls.unsaved and erasure.ids:
+            with suppress(StoreError):
+                job.numbers = sorted(trip.number for trip in self._find(job, 0, 2**32)[0])
+                rows = stored.state.line, _packed(job.numbers)
+                job.erasure = replace(job.erasure, ids=[], rows=rows)
+                self._wish(controls.wishes)
         unplaced = erased_roads.unplaced(erasure.area, ids, roads) if erasure.area else set()
         return partial(
             self._reply, job, unplaced.difference(keys or ()).union(roads.described(spared))
@@ -306,6 +316,19 @@ class Eraser:
         return _Job(Pinned(), None, fingerprints=erased)
 
 
+def _packed(numbers: list[int]) -> bytes:
+    """A bit for each stored row, at most."""
+    bits = bytearray(max(numbers, default=0) // 8 + 1)
+    for number in numbers:
+        bits[number // 8] |= 1 << number % 8
+    return zlib.compress(bits, 9)
+
+
+def _unpacked(packed: bytes) -> list[int]:
+    used = ((8 * place, byte) for place, byte in enumerate(zlib.decompress(packed)) if byte)
+    return [first + bit for first, byte in used for bit in range(8) if byte >> bit & 1]
+
+
 def _roughly(job: _Job) -> str:
     """SQL for its rows between two numbers, and some others. It trusts no key, so misses none."""
     erasure = job.erasure
@@ -323,7 +346,7 @@ def _matches(job: _Job, trip: Trip, zone: tzinfo) -> bool:
     erasure = job.erasure
     return (
         (job.roads is None or trip.road in job.roads)
-        and job.names.match(trip)
+        and (erasure.rows is not None or job.names.match(trip))
         and _within(trip, erasure.since, erasure.until, zone)
     )
 

@@ -1,6 +1,6 @@
 """A second copy of SQLite's journal, so that no one file has the only copy of a page.
 
-It is synced before a commit touches the store, and emptied before the commit is acknowledged. One
+It is synced before a commit touches the store, and spoilt before the commit is acknowledged. One
 that is found whole takes the journal's place, whatever has become of that. Unlike the journal it
 has a checksum over every byte, so if it is the one that is damaged, the journal is played instead.
 A commit that is too large for memory touches the store before its journal is complete. Its spare is
@@ -76,9 +76,26 @@ class SpareJournal:
             raise
 
     def end(self) -> None:
-        """After a commit, or a failure that SQLite has undone. If it raises, either is undone."""
+        """After a commit. If it raises, the spare is left whole, and undoes that commit."""
         self._mark_of_all = None
-        if not journal.has_content(self._original):
+        if journal.has_content(self._original) or not (size := journal.size(self.path)):
+            return
+        with self.path.open("r+b", buffering=0) as file:
+            last = os.pread(file.fileno(), 1, size - 1)
+            try:
+                os.pwrite(file.fileno(), bytes([last[0] ^ 0xFF]), size - 1)  # spoils its checksum
+                self.sync()
+            except OSError:
+                os.pwrite(file.fileno(), last, size - 1)
+                raise
+            with suppress(OSError):
+                file.truncate(0)
+
+    def abandon(self, header: bytes) -> None:
+        """After a failure. SQLite may report one although the commit is in the store."""
+        self._mark_of_all = None
+        stands = self.undoes(header) and journal.committed(self.path, header) != header
+        if not (stands or journal.has_content(self._original)):
             self._empty()
 
     def restore(self, header: bytes) -> None:
@@ -102,6 +119,11 @@ class SpareJournal:
         if before is None or journal.first_page(self.path) is None:
             return False
         return header == before or last[:4] in header  # format 4 had its mark in another field
+
+    def blank(self) -> None:
+        """After an erase. A power cut could otherwise bring back a spoilt one, with its rows."""
+        self._empty()
+        self.sync()
 
     def _empty(self) -> None:
         if journal.has_content(self.path):

@@ -157,7 +157,8 @@ class Store:
         if state is not None and state.count:
             may_be_another = startup.serial_of(state) < wishes.gap_at
             by_marks = [e for e in wishes.pending if not erased_roads.is_told(e, self.ids)]
-            if any(
+            names_other_rows = any(e.rows and e.rows[0] != state.line for e in wishes.pending)
+            if names_other_rows or any(
                 may_be_another or not (e.has_all_marks or e.roads is not None) for e in by_marks
             ):
                 wishes = replace(wishes, share=False, lost=True)

@@ -191,8 +191,7 @@ class StoredModel:
                     new = legs + self.table.numbered(free)
                 if not (arrivals or retold) and held.trips == self.state.held:
                     return receipts, self.model.learn((), self.model.version)
-                self._cache.revise(self.roads.joined_into(retold), withdraw=False)
-                self._cache.owe(self.roads.filed_under(retold), withdraw=False)
+                self._cache.revise(self.roads.filed_under(retold), withdraw=False)
                 state = _recounted(self.state, self.state.count + len(arrivals))
                 state = replace(state, added_under=state.wishes.serial, held=held.trips)
                 # A later batch of the same commit may have told one of them its mode.
@@ -300,7 +299,7 @@ class StoredModel:
             sql = "SELECT DISTINCT sent_as, generation FROM trips WHERE mode IS NULL"
             untold = [(row[0], row[1]) for row in self._database.select(sql)]
             self.state = replace(self.state, mode=mode)
-            self._cache.owe(self.roads.filed_under(untold), withdraw=True)
+            self._cache.revise(self.roads.filed_under(untold), withdraw=True)
             self.work()
 
     def _set_calendar(self, calendar: Calendar) -> None:
@@ -343,7 +342,7 @@ class StoredModel:
     def _take_ends(self, ends: TripEnds) -> None:
         """Some legs may now be shifted into another hour."""
         moved, self.ends = self.ends.moved(ends), ends
-        self._cache.owe(moved, withdraw=True)
+        self._cache.revise(moved, withdraw=True)
 
     def _follow_ends(self, ends: TripEnds, first_new: float = inf) -> None:
         """The rows from that number on are in the table, but have yet to be learned."""
@@ -481,6 +480,7 @@ class StoredModel:
         segments = self.roads.filed_under(
             key for key, row in rows if is_unsure or row.heirs != ((row.segment, 1.0),)
         )
+        segments |= self._cache.guarded() & self.roads.filed_under(key for key, _ in ways)
         untaken = {way for way in ways if not self.table.has_any(*way)}
         leading = self.roads.drop({k for k, _ in untaken if not self.table.has_any(k)}, untaken)
         self._cache.erase(segments | self.roads.filed_under(leading), numbers)
@@ -548,11 +548,12 @@ class StoredModel:
         as_learned = (replace(t, exit=None) if t.number in given_exits else t for t in earlier)
         before = self._samples(as_learned, only=segment)
         samples, has_changed = gained(before, self._samples([*earlier, *new], only=segment))
-        if has_changed or self._cache.is_guarded(segment):
-            is_quick = self.table.has_fewer(self.roads.filed(segment), _LEARNED_AT_ONCE)
-            if has_changed or is_quick:
-                self._cache.revise([segment], withdraw=is_quick)
+        if has_changed:
+            self._cache.revise([segment], withdraw=self._is_quick(segment))
         return samples
+
+    def _is_quick(self, segment: int) -> bool:
+        return self.table.has_fewer(self.roads.filed(segment), _LEARNED_AT_ONCE)
 
     def _lesson(
         self, state: State, new: Collection[Trip] = (), sent: Mapping[int, Observation] = {},
@@ -568,13 +569,16 @@ class StoredModel:
                     joined[segment].append(trip)
             for segment, trips in joined.items():
                 samples += self._on_joined_road(segment, trips, state, given_exits)
+        # New observations may make up the step for which a guarded cell waits.
+        guarded = list(filter(self._is_quick, self._cache.guarded_of(samples)))
+        self._cache.revise(guarded, withdraw=True)
         self._cache.owe([segment for segment in segments if segment >= SET_ASIDE], withdraw=True)
         publication = self._cache.lesson(samples, self._next_version()).publication
         # Figures are rounded, so some steps change none. Those keep the version.
         shown = self.model.estimates
         if all(estimate == shown.get(c) for c, estimate in publication.estimates.items()):
             publication = replace(publication, version=self.model.version)
-        return Lesson(publication, samples, bool(joined))
+        return Lesson(publication, samples, bool(joined or guarded))
 
     def _write(self, state: State, lesson: Lesson) -> State:
         """Inside a transaction. A few observations are only listed, and a start learns them."""

@@ -66,6 +66,8 @@ class Pinned(Erasure, frozen=True, omit_defaults=True, forbid_unknown_fields=Fal
     """The serial at which a store was found to have missed it. Other copies go by their keys."""
     in_any_source: bool = False
     """Whether its ids are, since the store could not be read to find their sources."""
+    rows: tuple[int, bytes] | None = None
+    """In place of ids for which the disk had no room: a store's line, and the rows with them."""
     map_digest: str = ""
     roads: list[tuple[int, int, int]] | None = None
     """Release 0.6.0 wrote these two: its map, and its roads' keys and checksums."""

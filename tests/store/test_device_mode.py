@@ -1,0 +1,12 @@
+"""The config's `mode` is that of every observation that names none, so it can be corrected."""
+
+from hivewise import embed
+from tests.client.conftest import town as town
+from tests.store.trips import trip
+
+
+async def test_a_corrected_mode_holds_for_stored_trips_and_their_retries(town):
+    for mode, stored in ("car", 3), ("bike", 0):
+        async with embed(town.configure("box", mode=mode)) as node:
+            assert (await node.observe([trip(s) for s in (55, 60, 65)])).stored == stored
+            assert [row.mode for row in await node.shared()] == [mode]
