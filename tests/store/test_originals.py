@@ -72,6 +72,26 @@ def test_where_files_have_no_birth_time_a_copy_is_still_told(file, tmp_path, mon
     assert not is_original(file)
 
 
+def test_where_files_have_no_birth_time_a_write_cut_short_is_no_copy(file, tmp_path, monkeypatch):
+    monkeypatch.setattr(originals, "born_ns", lambda _: 0)
+    note_original(file, "first")
+    backup, written_ns = shutil.copytree(file.parent, tmp_path / "backup"), file.stat().st_ctime_ns
+    while file.stat().st_ctime_ns == written_ns:
+        file.write_bytes(b"old, and more that has no note")
+    assert originals.noted_label(file) == "first"
+    shutil.copytree(backup, file.parent, copy_function=shutil.copyfile, dirs_exist_ok=True)
+    assert originals.noted_label(file) is None
+
+
+def test_a_folder_that_is_numbered_anew_is_the_same_folder(file, monkeypatch):
+    monkeypatch.setattr(originals, "born_ns", lambda _: 1)
+    write(file, b"new")
+    (note,) = file.parent.glob("*.original.*")
+    inode, born_ns, folder, folder_ns = struct.unpack("<QqQq", note.read_bytes())
+    note.write_bytes(struct.pack("<QqQq", inode, born_ns, folder + 1, folder_ns))
+    assert is_original(file)
+
+
 TOUCHES = {
     "chown": lambda path, _: os.chown(path, os.getuid(), os.getgid()),
     "chmod": lambda path, _: path.chmod(path.stat().st_mode | 0o040),

@@ -21,6 +21,8 @@ from hivewise.pki.births import born_ns
 from hivewise.pki.disk import sync_folder
 
 _ROUNDING_S: Final = 3
+_IDENTITY: Final = struct.Struct("<QqQq")
+"""The inode and birth time of a note, and of its folder."""
 
 
 def note_original(path: Path, label: str = "") -> None:
@@ -38,6 +40,8 @@ def note_original(path: Path, label: str = "") -> None:
     with open(os.open(note, os.O_RDWR | os.O_CREAT, 0o600), "r+b", buffering=0) as file:
         if file.read() != (identity := _identity(path, note)):
             file.truncate(os.pwrite(file.fileno(), identity, 0))
+            if not born_ns(note):
+                os.utime(note, ns=(changed_ns := _IDENTITY.unpack(identity)[1], changed_ns))
             os.fsync(file.fileno())
     sync_folder(path.parent)
 
@@ -52,7 +56,7 @@ def remove_notes(path: Path) -> None:
 def noted_label(path: Path) -> str | None:
     """The last that `note_original` was given here. None if any note of the file is a copy."""
     with suppress(OSError):
-        if len(notes := _notes(path)) == 1 and notes[0].read_bytes() == _identity(path, notes[0]):
+        if len(notes := _notes(path)) == 1 and _is_the_one_written(path, notes[0]):
             return notes[0].suffix[1:]
     return None
 
@@ -108,6 +112,19 @@ def _identity(path: Path, note: Path) -> bytes:
     # Inodes are used again, so with no birth time any change to the file has to count as a copy.
     own = _packed(note.stat().st_ino, born_ns(note) or path.stat().st_ctime_ns)
     return own + _packed(note.parent.stat().st_ino, born_ns(note.parent))
+
+
+def _is_the_one_written(path: Path, note: Path) -> bool:
+    if len(noted := note.read_bytes()) != _IDENTITY.size:
+        return False
+    inode, time_ns, folder, folder_ns = _IDENTITY.unpack(noted)
+    found = _IDENTITY.unpack(_identity(path, note))
+    # A kill may have come between a write and its note. A copy that keeps the note's modification
+    # time keeps the file's too, and that is then earlier than its change time.
+    is_cut_short = not born_ns(note) and note.stat().st_mtime_ns == time_ns and is_as_written(path)
+    # An overlay numbers its folders anew at each mount.
+    same_folder = folder_ns == found[3] and bool(folder_ns or folder == found[2])
+    return bool(same_folder and inode == found[0] and (time_ns == found[1] or is_cut_short))
 
 
 def _packed(inode: int, time_ns: int) -> bytes:
