@@ -125,16 +125,21 @@ async def test_a_withdrawn_figure_leaves_a_full_disk_and_the_other_rows_stay(pat
     assert (rows[b"r2"], saved.read(rows[b"r1"], object), file.restored) == (b"other", None, False)
 
 
-async def test_a_phone_that_went_on_with_a_full_disk_does_not_trust_its_file(path, monkeypatch):
-    loaded(path)[0].write({b"o1": b"before"})
+@pytest.mark.parametrize("before", [{}, {b"o1": b"before"}, {b"o1": b"before", b"r1": b"kept"}])
+async def test_a_ledger_goes_on_with_a_full_disk_and_is_then_not_trusted(path, monkeypatch, before):
+    if before:
+        loaded(path)[0].write(before)
     shelf, told = shelving.DiskShelf(path, nullcontext()), asyncio.Event()
     await shelf.open()
-    monkeypatch.setattr(rowfile, "_append", no_room)
-    shelf.write({b"o1": b"after"}, told.set)
-    await told.wait()
-    await shelf.close()
+    with monkeypatch.context() as full:
+        full.setattr(rowfile, "_append", no_room)
+        shelf.write({b"o1": b"after"}, told.set)
+        await asyncio.wait_for(told.wait(), 30)
+        await shelf.close()
     file, rows = loaded(path)
-    assert (rows, file.restored) == ({b"o1": b"before"}, True)
+    assert (rows, file.restored, file.is_behind) == (before, False, True)
+    file.write({})
+    assert not loaded(path)[0].is_behind
 
 
 async def test_the_order_in_which_rows_came_leaves_the_file(path, monkeypatch):

@@ -89,7 +89,7 @@ def test_a_renewal_does_not_extend_an_answer_that_has_been_replaced():
     story.load(["keeper"], ROADS, rate=100, seconds=1)
     story.models["ann"].seconds = 70.0
     (own,) = story.devices["ann"].router.parts.depositing.zones.values()
-    own.unshelved += 1  # its disk hangs, so no record is sent and only renewals tell
+    own.turn.holds += 1  # its disk hangs, so no record is sent and only renewals tell
     story.publish("ann", {ROAD: 0.8})
     story.load(["keeper"], ROADS[1:], rate=100, seconds=1)
     assert story.ask("keeper", ROAD).outcome.answer.estimate.seconds == 70.0

@@ -8,30 +8,47 @@ from itertools import combinations
 from math import inf
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
 from hivewise.routing.greetings import in_ms
-from hivewise.routing.messages import LEVEL, Carry, Deposit, Leased, Record
+from hivewise.routing.messages import LEVEL, Carry, Deposit, Leased
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
-from hivewise.routing.records import HELD_S
+from hivewise.routing.pacing import BATCH_BYTES
+from hivewise.routing.records import HELD_S, has_figures
 from hivewise.routing.rule import POLL_S
 
 _KEPT: Final = 16
+_KEPT_BATCHES: Final = 64
 _PING_S: Final = 0.9
 _DIAL_S: Final = 0.7
 """Between calls to further hubs. The first may lead to all the others that were named."""
 
 
+def _give(link: Neighbour, deposit: Deposit) -> None:
+    """A phone that is a hub must hold no rider's figures."""
+    if link.session.role != "fog":
+        records = [one for one in deposit.records if not has_figures(one[0])]
+        deposit = replace(deposit, records=records)
+    if deposit.records:
+        link.send(deposit)
+
+
 class Deposited:
-    def __init__(self, record: Record, left_ms: int, now: float, to: list[Neighbour]) -> None:
-        self.record, self.sent_at, self.until, self.to = record, now, now + left_ms / 1000, to
+    """One batch."""
+
+    def __init__(self, records: list[Leased], now: float, to: list[Neighbour]) -> None:
+        self.records = {one[0].zone: one for one in records}
+        """Those that no later record has replaced."""
+        self.sent_at, self.to = now, to
 
 
 class Carrying:
     def __init__(self, agenda: Agenda, links: Links) -> None:
         self._agenda, self._links = agenda, links
-        self._deposited: dict[int, Deposited] = {}
+        self._deposited: list[Deposited] = []
         self._apart: dict[Address, dict[Address, float]] = {}
         """For each hub, those that it may be unable to reach, each with when that last showed."""
         self._kept: list[tuple[float, list[Neighbour], bytes]] = []
@@ -39,14 +56,20 @@ class Carrying:
         self._pinged_at: dict[Address, float] = {}
         self._noted_at = self._dialled_at = -inf
 
-    def deposited(self, records: list[Leased], entries: list[Neighbour]) -> None:
+    def deposit(self, batch: Deposit, entries: list[Neighbour]) -> None:
         now = self._agenda.now
-        for record, left_ms in records:
-            self._deposited[record.zone] = Deposited(record, left_ms, now, list(entries))
-        for one, other in combinations(entries if records else [], 2):
+        for link in entries:
+            _give(link, batch)
+        new = Deposited(batch.records, now, list(entries))
+        kept = [old for old in self._deposited if old.records and now < old.sent_at + HELD_S]
+        for old in kept:
+            for zone in old.records.keys() & new.records.keys():
+                del old.records[zone]
+        self._deposited = [*kept[-_KEPT_BATCHES:], new]
+        for one, other in combinations(entries, 2):
             self._note_apart(one.session.address, other.session.address)
-        self._kept = [kept for kept in self._kept if now < kept[0] + HELD_S]
-        for _, given, note in self._kept if records else ():
+        self._kept = [note for note in self._kept if now < note[0] + HELD_S]
+        for _, given, note in self._kept:
             for link in [link for link in entries if link not in given]:
                 given.append(link)
                 link.send(Carry(note))
@@ -90,12 +113,9 @@ class Carrying:
             self._links.dial(address, brief=True)
 
     def _give_records(self, link: Neighbour) -> None:
-        now, records = self._agenda.now, list[Leased]()
-        for one in self._deposited.values():
-            # A phone that is a hub must hold no rider's figures.
-            fit = link.session.role == "fog" or not (one.record.items or one.record.coming)
-            if fit and link not in one.to and now < one.sent_at + HELD_S:
+        for one in reversed(self._deposited):
+            age_ms = in_ms(self._agenda.now - one.sent_at)
+            if link not in one.to and age_ms < in_ms(HELD_S) and link.backlog_bytes < BATCH_BYTES:
                 one.to.append(link)
-                records.append((one.record, in_ms(one.until - now)))
-        if records:
-            link.send(Deposit(LEVEL, records))
+                left = [(record, max(ms - age_ms, 0)) for record, ms in one.records.values()]
+                _give(link, Deposit(LEVEL, left))

@@ -1,11 +1,10 @@
-"""A device's own records: when each is sent, and what has a receipt. Boxes have them too.
+"""A device's own records: what each says, and what has a receipt. Boxes have them too.
 
-A zone is noted on the shelf before anything new is sent for it. So after a crash the device still
-knows every zone from which it may have to withdraw. After a restore it does not, so it withdraws
-from all the zones around those that it knows.
+ledger.py knows what may be out, and pacing.py when to send what. Whatever concerns many zones is
+done a slice at a time, and nothing is sent for a zone until that has reached it.
 """
 
-from bisect import bisect_left
+from collections import deque
 from collections.abc import Callable, Iterable
 from functools import partial
 from hashlib import blake2s
@@ -19,37 +18,37 @@ from hivewise.model.confidence import idle_of
 from hivewise.model.context import SLOT_BITS, Context, split
 from hivewise.model.estimate import Published
 from hivewise.pki.identity import key_mark
-from hivewise.routing import saved
 from hivewise.routing.asking import Expert
 from hivewise.routing.clock import AGREED_S
 from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Item, Leased, Offered, Receipt, Record
+from hivewise.routing.ledger import Ledger
+from hivewise.routing.messages import LEVEL, Deposit, Item, Leased, Offered, Receipt, Record
+from hivewise.routing.neighbours import Links
+from hivewise.routing.pacing import (
+    ADDS,
+    BATCH_BYTES,
+    REFRESH_S,
+    REPLACES,
+    RESEND_S,
+    TAKES_BACK,
+    Pacer,
+    Turn,
+)
 from hivewise.routing.params import GRACE_S, SOONEST_S
-from hivewise.routing.records import HELD_S, LIVE_S, seal_of
+from hivewise.routing.records import LEAST_SHARE, LIVE_S, seal_of, size_of
+from hivewise.routing.revisions import revision_of
 
 _SOONEST_S: Final = 1.0
-_RESEND_S: Final = HELD_S - 1.0
-"""Until then the entry has the record, and gives it to any keeper that returns."""
-_APART_S: Final = 30.0
-"""Between resends on a side that can give no receipt, once its keepers have the record."""
-_REFRESH_S: Final = 55.0
-"""Between renewals of live offers, and of deposits where no keeper's table is whole."""
-_LEAST_SHARE: Final = 0.8
-"""Of the lease, for which a record lasts."""
 _LONGEST_WAIT_S: Final = 3600.0
 """After a refusal, which only an upgrade is likely to end."""
 _HIGHEST: Final = 1 << 61
 """No clock gives a higher number, and to outbid one could leave the wire's range."""
 _TRIES_KEPT: Final = 6
-_BATCH_ITEMS: Final = 1000
-"""Sent at once, so that a long history neither stalls the node nor fills a link."""
+_SHORT_BACKLOG: Final = 256
+"""Up to so many waiting zones are all named in each batch, as a hub of 0.7.0 needs."""
 CONTEXTS_A_TURN = 2000
-"""Zones are reviewed until they have had so many, and then the node serves others for a turn."""
-_MOST_SWEPT: Final = 2500
-"""The zones from which a restored phone withdraws unasked. Each costs its keepers a record."""
-_MOST_SWEPT_LIVE: Final = 500
-"""The same for a device that is asked live, whose other offers lapse within minutes."""
+"""After so many contexts or zones, the node serves others for a turn."""
 
 
 class Own:
@@ -58,260 +57,303 @@ class Own:
     def __init__(self, key: bytes, zone: int) -> None:
         secret = int.from_bytes(blake2s(b"lease %d" % zone, key=key, digest_size=8).digest())
         # Numbers and expiries are on keepers' disks. If they agreed, they would join the aliases.
-        self.shift, self.share = secret >> 24, _LEAST_SHARE + 0.15 * (secret & 0xFFFFFF) / 0xFFFFFF
+        self.shift, self.share = secret >> 24, LEAST_SHARE + 0.15 * (secret & 0xFFFFFF) / 0xFFFFFF
         self.renewal = 0.26 + 0.12 * (secret & 0xFFF) / 0xFFF
         """The share of the lease after which it is renewed, so that records fall out of step."""
-        self.stagger = 1 + (secret & 0xFFF) / 0xFFF
-        """Records that went to strained hubs in one wave are not repeated in another."""
+        self.turn = Turn(zone, self.share, 1 + (secret & 0xFFF) / 0xFFF)
         self.dating = 0, 0
         """The day on which it was last sent, and the digest of the calendar until then."""
         self.contexts: dict[Context, int] = {}
         """Each with a hash of its answer, or 0 if that has changed since the zone's review."""
+        self.has_lost = False
+        """Whether a context has gone since that review."""
         self.offers: dict[Context, Offered] = {}
         """Kept while it is asked live, since it then renews them each minute."""
         self.digest = -1
-        self.number = 0
-        self.unshelved = 0
-        """How many writes must reach the disk before it is sent."""
         self.tries: dict[int, tuple[float, float]] = {}
-        """For each recent record with the present answers: when it was sent, and its lease."""
-        self.sent_at = self.due_at = -inf
-        self.wanted_at = inf
-        """When it is to be sent for its side's sake, whatever receipt comes."""
-        self.shared_until = -inf
-        """When all that has been sent will have lapsed."""
-        self.spread = self.safe = False
-        """Whether the latest record has reached the keepers of one side, and has a receipt."""
-        self.changed = True
-        """Whether no record with the present answers has had a receipt."""
-        self.earlier: saved.Sent | None = None
-        """From the last run, until the hubs' clock can tell how old that is."""
-
-    def is_routine(self) -> bool:
-        """Whether it has a receipt or can get none on this side, and no keeper needs it sooner."""
-        rested = self.due_at >= self.sent_at + _APART_S
-        return self.spread and rested and self.wanted_at >= self.sent_at + _REFRESH_S
+        """For each recent record with the present answers: when it was sent, and the lease."""
 
 
 class Depositing:
-    def __init__(self, host: Host, expert: Expert, shelved: dict[bytes, bytes]) -> None:
-        self._host, self._agenda, self._expert = host, host.agenda, expert
+    def __init__(
+        self, host: Host, expert: Expert, links: Links, shelved: dict[bytes, bytes]
+    ) -> None:
+        self._host, self._agenda, self._expert, self._links = host, host.agenda, expert, links
+        settings = host.settings
+        self._ledger = Ledger(host, shelved)
+        self._pacer = Pacer(host.agenda, settings.kind == "fog")
         self.zones: dict[int, Own] = {}
+        self.zones_version = 0
+        """It changes when hubs should be told the zones again."""
         self.unsettled: set[int] = set()
         """Zones whose answers may be unknown to some side that can vouch."""
-        self.due_at = self.changed_at = -inf
-        """When there is next a record to send, and when one last replaced other answers."""
+        self.changed_at = -inf
+        """When a record last replaced other answers."""
         self.on_change: Callable[[], None] = lambda: None
         self.refused = ""
         self.strained_at = -inf
-        """After the hubs were strained, deposits that are no news are repeated less often."""
-        settings = host.settings
         self.longest_s = 0.0 if settings.live or settings.kind == "fog" else settings.deposit_s
         """The longest lease that this device agrees to. Hubs may set a shorter one."""
-        self._ahead_s, self._news_at = 0.0, -inf
+        self._ahead_s, self._news_at, self._work_at = 0.0, -inf, -inf
+        self._filed_at = host.agenda.now
         self._needy: list[int] = []
         self._terms: tuple[float, list[int]] | None = None
         self._went_by = host.calendar(), host.outdated()
-        self._unswept_until = self._review_at = -inf
-        self._unreviewed: dict[int, None] = {}
-        """Zones that may have changed, the most urgent last. None is sent until it is reviewed."""
+        self._jobs: deque[tuple[Callable[[int], None], list[int]]] = deque()
+        """What is to be done for each of some zones or contexts, the last first."""
+        self._unreviewed: dict[int, float] = {}
+        """Zones that may have changed, and when. The most urgent is last."""
+        self._unsent: set[int] = set()
+        self._unnamed: set[int] = set()
+        """The zones whose changes have yet to be sent, and those of them that no hub knows of."""
         self._news: dict[int, tuple[float, Leased]] = {}
-        """The latest records that had changes, and when each was sent."""
-        self._has_new_side = False
-        for key, data in shelved.items():
-            sent = saved.read(data, saved.Sent) if key[:1] == saved.OWN else None
-            if sent is not None and key == saved.OWN:
-                self._note_unswept(min(sent.at - host.wall(), 0.0) + sent.lease_s)
-            elif sent is not None:
-                own = self._own(saved.zone_in(key))
-                own.number, own.shared_until = sent.number, host.agenda.now + sent.lease_s
-                if not settings.restored:
-                    own.digest, own.dating, own.earlier = sent.digest, sent.dating, sent
-                    own.changed = sent.lease_s > max(self.longest_s, LIVE_S)  # it has turned live
-        if settings.restored or not (settings.newcomer or host.memory or shelved):
-            self._sweep()
-        self._review({*self.zones, *self._file(host.model.estimates)})
-        self.unsettled.update(self.zones)
+        """The records that have lately replaced answers, the earliest first, and when."""
+        self._news_again: list[int] = []
+        self._has_receipt = self._has_fewer = self._is_filing = False
+        known = [zone for zone in self._ledger.entries if zone in host.city.place_of]
+        self._for_each(known, self._take_up)
+        self.follow_map()
 
-    def _sweep(self) -> None:
-        """Its disk has lost some of its past, in which it may have deposited anywhere."""
-        zones, most = self._host.city.zones, _MOST_SWEPT if self.longest_s else _MOST_SWEPT_LIVE
-        known = sorted([bisect_left(zones, zone) for zone in self.zones]) or [0]
-        for place in sorted(range(len(zones)), key=partial(_distance, known))[:most]:
-            self._own(zones[place])
-        for own in self.zones.values():
-            own.shared_until = max(own.shared_until, self._agenda.now + self._most_s(own))
-        if len(zones) > most and self.longest_s:
-            self._note_unswept(self.longest_s)
+    def _take_up(self, zone: int) -> None:
+        """From the last run."""
+        own, row = self._own(zone), self._ledger.entry(zone).row
+        if row is not None and self._ledger.is_sound:
+            own.digest, own.dating = row.digest, row.dating
+            if row.lease_s > max(self.longest_s, LIVE_S):  # it has turned live
+                self._ledger.owe(zone)
+                self._pacer.changed(own.turn, TAKES_BACK)
+        else:
+            self._ledger.assume_out(zone, own.share)
+        own.has_lost = True
+        self._suspect(zone)
 
-    def _note_unswept(self, left_s: float) -> None:
-        self._unswept_until = self._agenda.now + left_s
-        note = encode(saved.Sent(0, left_s, at=self._host.wall())) if left_s > 0 else None
-        self._host.shelf.write({saved.OWN: note}, lambda: None)
+    # Slices
 
-    def _most_s(self, own: Own) -> float:
-        return own.share * max(self.longest_s, LIVE_S)
+    def _for_each(self, some: Iterable[int], action: Callable[[int], None]) -> None:
+        if left := list(some):
+            self._jobs.append((action, left))
+
+    def _work(self) -> None:
+        room, jobs, held = CONTEXTS_A_TURN, self._jobs, list[Turn]()
+        while jobs and room > 0:
+            action, left = jobs[0]
+            one, room = left.pop(), room - 1
+            if not left:
+                jobs.popleft()
+            action(one)
+        room, self._is_filing = (0, self._is_filing) if jobs else (CONTEXTS_A_TURN, False)
+        while self._unreviewed and room > 0:
+            zone, at = self._unreviewed.popitem()
+            room -= self._review(self.zones[zone], at, held)
+        self._ledger.write(partial(self._shelved, held))
+        self._compare_maps()
+        if (jobs or self._unreviewed) and self._work_at <= self._agenda.now:
+            self._work_at = self._agenda.now + SOONEST_S
+            self._agenda.at(self._work_at, self._work_on)
+
+    def _work_on(self) -> None:
+        self._work()
+        if not (self._jobs or self._unreviewed):
+            self.on_change()
+
+    def _shelved(self, held: list[Turn]) -> None:
+        for turn in held:
+            self._pacer.release(turn)
+        self._agenda.at(self._agenda.now, self._tell_role)
+
+    def _tell_role(self) -> None:
+        self.on_change()
 
     # The model's changes
 
     def published(self, contexts: Iterable[Context]) -> None:
-        zones, goes_by = self._file(contexts), (self._host.calendar(), self._host.outdated())
-        if goes_by != self._went_by:
+        if (goes_by := (self._host.calendar(), self._host.outdated())) != self._went_by:
             self._went_by = goes_by
-            self._review(set(self.zones))
-        self._review(zones)
+            self._for_each(self._ledger.entries, self._suspect)
+        self._file_all(contexts)
 
     def follow_map(self) -> None:
         """Roads may have been retired or added."""
-        for own in self.zones.values():
-            own.contexts, own.offers = {}, {}
-        self._review({*self.zones, *self._file(self._host.model.estimates)})
+        self._for_each(self._ledger.to_sweep(), self._sweep)
+        self._for_each(self.zones, self._refile)
+        self._file_all(self._host.model.estimates)
+
+    def _file_all(self, contexts: Iterable[Context]) -> None:
+        self._for_each(contexts, self._file)
+        self._is_filing, self._filed_at = True, self._agenda.now
+        self._work()
 
     def _own(self, zone: int) -> Own:
         if zone not in self.zones:
             self.zones[zone] = Own(self._host.settings.alias_key, zone)
+            self.zones_version += 1
         return self.zones[zone]
 
-    def _file(self, contexts: Iterable[Context]) -> set[int]:
-        estimates, zone_of, zones = self._host.model.estimates, self._host.city.zone_of, set()
-        for context in contexts:
-            zone = zone_of.get(context >> SLOT_BITS)
-            if zone is not None and (context in estimates or zone in self.zones):
-                own = self._own(zone)
+    def _sweep(self, zone: int) -> None:
+        self._ledger.assume_out(zone, self._own(zone).share)
+        self._suspect(zone)
+
+    def _refile(self, zone: int) -> None:
+        zone_of, own = self._host.city.zone_of, self.zones.get(zone)
+        if own is not None:
+            kept = {one: 0 for one in own.contexts if zone_of.get(one >> SLOT_BITS) == zone}
+            own.contexts, own.offers = kept, {}
+            self._suspect(zone)
+
+    def _file(self, context: Context) -> None:
+        zone = self._host.city.zone_of.get(context >> SLOT_BITS)
+        is_offered = context in self._host.model.estimates
+        if zone is not None and (is_offered or zone in self.zones):
+            own = self._own(zone)
+            own.offers.pop(context, None)
+            if is_offered:
                 own.contexts[context] = 0
-                own.offers.pop(context, None)
-                if context not in estimates:
-                    del own.contexts[context]
-                zones.add(zone)
-        return zones
+            elif own.contexts.pop(context, None) is not None:
+                own.has_lost = True
+            self._suspect(zone)
+
+    def _suspect(self, zone: int) -> None:
+        if (own := self.zones.get(zone)) is not None:
+            if self._unreviewed.pop(zone, None) is None:
+                self._pacer.hold(own.turn)
+                self.unsettled.add(zone)
+            self._unreviewed[zone] = self._filed_at
 
     def _coming(self, own: Own) -> list[tuple[float, list[Item]]]:
         """A device that is asked live speaks for itself."""
         coming = self._host.model.coming if self.longest_s else ()
         return [(at, items) for at, model in coming if (items := _items(model, own))]
 
-    def _review(self, zones: set[int]) -> None:
-        for zone in sorted(zones, reverse=True):
-            self._unreviewed[zone] = self._unreviewed.pop(zone, None)
-        self.unsettled |= zones
-        host, room, changed = self._host, CONTEXTS_A_TURN, []
-        notes: dict[bytes, bytes | None] = {}
-        while self._unreviewed and room > 0:
-            zone = self._unreviewed.popitem()[0]
-            own = self.zones[zone]
-            new = [context for context, mark in own.contexts.items() if not mark]
-            room -= len(new) + len(own.contexts) // 64 + 1
-            for context in new:
-                own.contexts[context] = _mark(host.model, context)
-            marks = sum(own.contexts.values()) % (1 << 63)
-            said = encode((host.city.register, marks, self._coming(own), host.outdated()))
-            digest = blake2s(said, key=host.settings.alias_key, digest_size=7).digest()
-            day, calendar = own.dating
-            redated = calendar != digest_until(host.calendar(), day)
-            if int.from_bytes(digest) != own.digest or redated:
-                own.digest, own.tries, own.earlier = int.from_bytes(digest), {}, None
-                own.changed, own.unshelved = True, own.unshelved + 1
-                self._unsettle(zone, own)
-                lease_s = max(own.shared_until - self._agenda.now, self._most_s(own))
-                notes[saved.key_of(saved.OWN, zone)] = encode(saved.Sent(own.number, lease_s))
-                changed.append(own)
-            elif own.safe:
-                self.unsettled.discard(zone)
-            self.due_at = min(self.due_at, own.due_at, own.wanted_at)
-        if changed:
-            host.shelf.write(notes, partial(self._shelved, changed))
-        if self._unreviewed and self._review_at <= self._agenda.now:
-            self._review_at = self._agenda.now + SOONEST_S
-            self._agenda.at(self._review_at, partial(self._review, set[int]()))
+    def _review(self, own: Own, suspected_at: float, held: list[Turn]) -> int:
+        """Returns how much work that was. A record that has changed is `held` for its row."""
+        host, ledger, turn, zone = self._host, self._ledger, own.turn, own.turn.zone
+        new = [context for context, mark in own.contexts.items() if not mark]
+        for context in new:
+            own.contexts[context] = _mark(host.model, context)
+        marks = sum(own.contexts.values()) % (1 << 63)
+        said = encode((host.city.register, marks, self._coming(own), host.outdated()))
+        digest = int.from_bytes(blake2s(said, key=host.settings.alias_key, digest_size=7).digest())
+        day, calendar = own.dating
+        if digest != own.digest or calendar != digest_until(host.calendar(), day):
+            own.digest, turn.changed_at = digest, suspected_at
+            is_out = self._agenda.now < ledger.entry(zone).until
+            self._pacer.changed(turn, (REPLACES, TAKES_BACK)[own.has_lost] if is_out else ADDS)
+            ledger.owe(zone)
+            self._void(own)
+            self._number(own, held)
+            if own.contexts and zone not in self._unsent:
+                self._unsent.add(zone)
+                self._unnamed.add(zone)
+        elif turn.safe:
+            self.unsettled.discard(zone)
+        own.has_lost = False
+        self._pacer.release(turn)
+        return len(new) + len(own.contexts) // 64 + 1
 
-    def _unsettle(self, zone: int, own: Own) -> None:
-        own.spread, own.safe = False, False
-        own.due_at = self.due_at = -inf
-        self.unsettled.add(zone)
+    def _void(self, own: Own) -> None:
+        own.tries = {}  # or a late receipt would take the place of the void row
+        self._ledger.void(own.turn.zone, own.share * max(self.longest_s, LIVE_S))
 
-    def _shelved(self, changed: list[Own]) -> None:
-        for own in changed:
-            own.unshelved -= 1
-        self.due_at = -inf
-        self.on_change()
+    def _number(self, own: Own, held: list[Turn]) -> None:
+        if self._terms is not None:
+            self._ledger.note_number(own.turn.zone, own.shift, self._ahead_s)
+        self._pacer.hold(own.turn)
+        held.append(own.turn)
 
     # Sending
+
+    @property
+    def due_at(self) -> float:
+        """When there is next a record to send."""
+        return (
+            self._agenda.now
+            if self._jobs or self._news_again or not self._terms
+            else self._pacer.due_at()
+        )
 
     def due(self, lease_s: float, homes: list[int], ahead_s: float) -> list[Leased]:
         """The records to send now. With no lease it sends offers, to be asked for through `homes`.
 
         The hubs' common clock is `ahead_s` ahead of this node's.
         """
-        now, terms = self._agenda.now, (lease_s, [] if lease_s else homes)
+        pacer, terms = self._pacer, (lease_s, [] if lease_s else homes)
+        pacer.strained_at, pacer.lasts_long = self.strained_at, lease_s > _LONGEST_WAIT_S
         self._ahead_s = ahead_s
         if terms != self._terms:
-            self._bring_forward(self.zones, _SOONEST_S)
-            for zone, own in self.zones.items():
-                self._recall(zone, own, lease_s)
+            self._bring_forward(self._ledger.entries, _SOONEST_S)
+            if self._terms is None and lease_s:
+                self._for_each(self._ledger.entries, partial(self._recall, lease_s))
             self._terms = terms
-            self._bring_forward(self._needy, _RESEND_S)  # an old receipt is no use to those zones
-        records = self._news_again() if self._has_new_side else []
-        if now < self.due_at:
-            return records
-        room, self.due_at = _BATCH_ITEMS, inf
-        strained = now < self.strained_at + _REFRESH_S
-        sparing = strained and lease_s > _LONGEST_WAIT_S
-        box_spares = strained and self._host.settings.kind == "fog"
-        for zone, own in self.zones.items():
-            if own.unshelved or zone in self._unreviewed:
-                continue
-            routine = box_spares and own.is_routine()
-            if not own.changed and (routine or (sparing and not own.safe)):
-                if routine:  # as late as leaves it the time for a receipt that any record has
-                    until = own.sent_at + _REFRESH_S + (own.share - _LEAST_SHARE) * LIVE_S
-                else:
-                    until = own.sent_at + _REFRESH_S * (own.stagger + own.spread / 2)
-                if now < until:
-                    self.due_at = min(self.due_at, until)
-                    continue
-            if now >= min(own.due_at, own.wanted_at) and room > 0:
-                replaces = own.changed and now < own.shared_until
-                records.append(self._record(zone, own, lease_s, homes))
-                room -= len(own.contexts) + 1
-                self._news.pop(zone, None)
-                if replaces:
-                    self._news[zone], self.changed_at = (now, records[-1]), now
-            self.due_at = min(self.due_at, own.due_at, own.wanted_at)
+            self._bring_forward(self._needy, RESEND_S)  # an old receipt is no use to those zones
+        self._compare_maps()
+        if self._agenda.now > self.changed_at + GRACE_S:
+            self._news = {}
+        room, records, held = BATCH_BYTES, list[Leased](), list[Turn]()
+        while room > 0 and self._news_again:
+            room -= self._tell_again(self._news_again.pop(), records)
+        while room > 0 and not self._jobs and (turn := pacer.take()) is not None:
+            own, entry = self.zones[turn.zone], self._ledger.entry(turn.zone)
+            covers = self._ledger.covers(turn.zone, own.share * (lease_s or LIVE_S), lease_s > 0)
+            if covers and abs(entry.numbered_by - ahead_s) < AGREED_S:
+                records.append(self._record(own, lease_s, homes))
+                size = size_of(records[-1][0])
+                pacer.sent(turn, size)
+                room -= size
+            else:
+                if not covers:
+                    self._void(own)
+                self._number(own, held)
+                room -= BATCH_BYTES // 1000
+        self._ledger.write(partial(self._shelved, held))
         return records
 
-    def _news_again(self) -> list[Leased]:
-        """A receipt comes sooner than a second side is found, which would serve the old answers."""
-        now, self._has_new_side = self._agenda.now, False
-        self._news = {zone: one for zone, one in self._news.items() if now < one[0] + GRACE_S}
-        settled = [one for zone, one in self._news.items() if zone not in self.unsettled]
-        return [(record, max(left_ms - in_ms(now - at), 0)) for at, (record, left_ms) in settled]
+    def _tell_again(self, zone: int, records: list[Leased]) -> int:
+        """Returns the size of what it adds."""
+        if zone in self.unsettled or zone not in self._news:
+            return 0
+        at, (record, left_ms) = self._news[zone]
+        records.append((record, max(left_ms - in_ms(self._agenda.now - at), 0)))
+        return size_of(record)
 
-    def _recall(self, zone: int, own: Own, lease_s: float) -> None:
+    def _compare_maps(self) -> None:
+        if self._ledger.is_unsure and not (self._jobs or self._unreviewed):
+            hubs = [one for one in self._links.all.values() if one.member and not one.foreign]
+            theirs = [one.hello.map.revision for one in hubs if one.hello is not None]
+            has_met = self._has_receipt or (bool(theirs) and not self._ledger.owed)
+            if has_met and max([0, *theirs]) <= revision_of(self._host.city):
+                self._ledger.has_latest_map()
+
+    def _recall(self, lease_s: float, zone: int) -> None:
         """A cold start sends nothing whose receipt still has long to last."""
-        earlier, own.earlier = own.earlier, None
-        if earlier is not None and lease_s and abs(earlier.lease_s - own.share * lease_s) < 0.01:
-            sent_at = earlier.at - self._ahead_s
+        if (own := self.zones.get(zone)) is None:
+            return
+        entry = self._ledger.entry(zone)
+        row, lasts_s = entry.row, own.share * lease_s
+        if row and row.at and row.digest == own.digest and self._ledger.covers(zone, lasts_s, True):
+            sent_at = row.at - self._ahead_s
             due_at = sent_at + own.renewal * lease_s
             if sent_at - AGREED_S <= self._agenda.now < due_at:
-                own.sent_at, own.due_at, own.wanted_at = sent_at, due_at, inf
-                own.shared_until, own.spread, own.safe = sent_at + earlier.lease_s, True, True
-                self.unsettled.discard(zone)
+                own.turn.sent_at, own.turn.wanted_at, entry.until = sent_at, inf, sent_at + lasts_s
+                self._pacer.was_receipted(own.turn, due_at)
+                if zone not in self._unreviewed:
+                    self.unsettled.discard(zone)
 
-    def _record(self, zone: int, own: Own, lease_s: float, homes: list[int]) -> Leased:
-        host, now = self._host, self._agenda.now
-        number = own.number = self._next_number(own)
-        lasts_s = own.share * (lease_s or LIVE_S)
-        if not own.safe:
+    def _record(self, own: Own, lease_s: float, homes: list[int]) -> Leased:
+        host, now, ledger, zone = self._host, self._agenda.now, self._ledger, own.turn.zone
+        entry, lasts_s = ledger.entry(zone), own.share * (lease_s or LIVE_S)
+        number, entry.numbered_by = entry.number, inf
+        if not own.turn.safe:
             self.unsettled.add(zone)  # a renewal has gone unanswered
-        own.tries = dict([*own.tries.items(), (number, (now, lasts_s))][-_TRIES_KEPT:])
-        own.sent_at, own.due_at, own.wanted_at = now, now + _RESEND_S, inf
-        own.spread, own.safe = False, False
-        own.shared_until = max(own.shared_until, now + lasts_s)
-        if self._host.observer is not None:
-            self._host.observer.deposited(zone, number)
+        own.tries = dict([*own.tries.items(), (number, (now, lease_s))][-_TRIES_KEPT:])
+        self._unsent.discard(zone)
+        replaces = zone in ledger.owed and now < entry.until
+        if own.contexts:
+            ledger.note_sent(zone, lasts_s)
+        if host.observer is not None:
+            host.observer.deposited(zone, number)
         node = self._expert.name_in(zone)
-        seal = seal_of(key_mark(self._host.settings.alias_key), zone)
-        after_ms = in_ms(own.shared_until - now - lasts_s)
+        seal = seal_of(key_mark(host.settings.alias_key), zone)
+        after_ms = in_ms(max(entry.until - now - lasts_s, 0.0))
         record = Record(zone, node, seal, number, after_ms=after_ms)
         if own.contexts and lease_s:
             day, calendar = own.dating = host.today(), digest_until(host.calendar(), host.today())
@@ -328,125 +370,124 @@ class Depositing:
                     own.offers[context] = _offered(host.model, context)
             offers = list(own.offers.values())
             record = replace(record, offers=offers, homes=homes, digest=own.digest)
-        return record, in_ms(lasts_s) + after_ms
+        leased = record, in_ms(lasts_s) + after_ms
+        self._news.pop(zone, None)
+        if replaces:
+            self._news[zone], self.changed_at = (now, leased), now
+        return leased
 
-    def _next_number(self, own: Own) -> int:
-        """The clock puts it above the records of a later life than this disk remembers.
-
-        If the hubs' clock has been put back, it leaps at random. Were it to repeat such a record's
-        number, a keeper would give a receipt for it and keep the other.
-        """
-        by_clock = int((self._agenda.now + self._ahead_s) * 1000) + own.shift
-        if by_clock > own.number:
-            return by_clock
-        return own.number + 1 + self._host.random.getrandbits(24)
-
-    def news(self) -> list[int]:
-        """The zones whose latest records take back answers that keepers may be serving."""
-        return [zone for zone, (at, _) in self._news.items() if self._agenda.now < at + GRACE_S]
-
-    def backlog(self) -> list[int]:
-        """The zones whose changes did not fit into the records that were last due."""
-        zones = [(zone, self.zones[zone]) for zone in sorted(self.unsettled)]
-        return [zone for zone, own in zones if own.changed and own.contexts and not own.tries]
+    def batch(self, records: list[Leased]) -> Deposit:
+        """Those that were due, with word of what is still to come and of what is urgent."""
+        more = len(self._unsent) > _SHORT_BACKLOG
+        named, self._unnamed = self._unnamed & self._unsent if more else self._unsent, set()
+        owns = [(one.zone, self.zones.get(one.zone)) for one, _ in records]
+        news = [zone for zone, own in owns if not own or own.turn.safe or own.turn.rank < ADDS]
+        return Deposit(LEVEL, records, sorted(named), news, more)
 
     def send_again(self) -> None:
         """Keepers that have given this device up ask it again once they have its records anew."""
-        self._bring_forward(self.zones, 0.0)
+        self._bring_forward(self._ledger.entries, 0.0)
 
     def entry_changed(self) -> None:
-        self._has_new_side = True
-        self._resend_within(_SOONEST_S)
+        """A receipt comes sooner than a second side is found, which would serve the old answers."""
+        since = self._agenda.now - GRACE_S
+        self._news_again = [zone for zone, one in self._news.items() if one[0] > since]
+        self._unnamed = set(self._unsent)
+        self._pacer.start_over()
+        self._repeat_within(_SOONEST_S)
 
     def hubs_changed(self, needy: list[int]) -> None:
         """Other keepers are in reach. The `needy` zones may have none that has their records."""
-        self._resend_within(_RESEND_S)
+        self._repeat_within(RESEND_S)
         self._needy = needy
-        self._bring_forward(needy, _RESEND_S)
-
-    def _resend_within(self, gap_s: float) -> None:
-        """For the records that have no receipt."""
-        self._news_at = self._agenda.now
-        for own in () if self.refused else self.zones.values():
-            if not own.safe:
-                own.due_at = min(own.due_at, own.sent_at + gap_s)
-                self.due_at = min(self.due_at, own.due_at)
+        self._bring_forward(needy, RESEND_S)
 
     def refresh(self, zones: Iterable[int]) -> None:
         """These may have no keeper in reach that serves them for more than three minutes."""
-        self._bring_forward(zones, _REFRESH_S)
+        self._bring_forward(zones, REFRESH_S)
+
+    def _repeat_within(self, gap_s: float) -> None:
+        self._news_at = self._agenda.now
+        self._hurry(self.zones, self._pacer.repeat_within, gap_s)
 
     def _bring_forward(self, zones: Iterable[int], gap_s: float) -> None:
-        for zone in () if self.refused else zones:
+        self._hurry(zones, self._pacer.want_within, gap_s)
+
+    def _hurry(
+        self, zones: Iterable[int], how: Callable[[Turn, float], None], gap_s: float
+    ) -> None:
+        def hurry(zone: int) -> None:
             if (own := self.zones.get(zone)) is not None:
-                own.wanted_at = min(own.wanted_at, own.sent_at + gap_s)
-                self.due_at = min(self.due_at, own.wanted_at)
+                how(own.turn, gap_s)
+
+        self._for_each(() if self.refused else zones, hurry)
+        if self._jobs:
+            self._work()
 
     # Receipts
 
     def on_receipts(self, receipts: list[Receipt], with_most: bool) -> None:
         """`with_most` is whether their giver hears two thirds of the hubs."""
-        notes: dict[bytes, bytes | None] = {}
         for receipt in receipts:
             own = self.zones.get(receipt.zone)
-            if own is None or receipt.number not in own.tries or receipt.zone in self._unreviewed:
+            if own is None or receipt.number not in own.tries:
                 continue
-            if own.number < receipt.highest < _HIGHEST:
-                own.number = receipt.highest
-                self._unsettle(receipt.zone, own)
+            turn, entry = own.turn, self._ledger.entry(receipt.zone)
+            if entry.number < receipt.highest < _HIGHEST:
+                entry.number, entry.numbered_by = receipt.highest, inf
+                self._pacer.changed(turn, turn.rank)
+                self.unsettled.add(receipt.zone)
             elif receipt.reason not in ("", "outbid"):
-                self.refused, own.due_at = receipt.reason, own.sent_at + _LONGEST_WAIT_S
+                self.refused = receipt.reason
+                self._pacer.was_refused(turn, _LONGEST_WAIT_S)
                 self.unsettled.discard(receipt.zone)
             elif receipt.safe:
-                notes[saved.key_of(saved.OWN, receipt.zone)] = self._settle(receipt, own)
-            elif not receipt.reason and not own.safe:
-                own.spread = True
-                if receipt.number == own.number and not with_most and own.sent_at >= self._news_at:
-                    own.due_at = own.sent_at + _APART_S
-        if notes:
-            self._host.shelf.write(notes, lambda: None)
+                self._settle(own, receipt.number)
+            elif not receipt.reason and not turn.safe:
+                is_latest = receipt.number == entry.number and turn.sent_at >= self._news_at
+                self._pacer.was_spread(turn, is_latest and not with_most)
+        self._ledger.write(lambda: None)
+        self._compare_maps()
+        if self._has_fewer and len(self.unsettled) <= _SHORT_BACKLOG:
+            self._has_fewer, self.zones_version = False, self.zones_version + 1
         if self.due_at == -inf:
-            self._agenda.at(self._agenda.now, self.on_change)  # the next batch need not wait
+            self._agenda.at(self._agenda.now, self._tell_role)  # the next batch need not wait
 
-    def _settle(self, receipt: Receipt, own: Own) -> bytes | None:
-        """Returns what the shelf is to have for its zone."""
-        now, zone, (sent_at, lasts_s) = self._agenda.now, receipt.zone, own.tries[receipt.number]
-        own.tries = {number: one for number, one in own.tries.items() if number > receipt.number}
-        own.spread, own.safe, own.changed, self.refused = True, True, False, ""
-        self.unsettled.discard(zone)
-        lease_s = 0.0 if self._terms is None else self._terms[0]
+    def _settle(self, own: Own, number: int) -> None:
+        turn, zone, (sent_at, lease_s) = own.turn, own.turn.zone, own.tries[number]
+        own.tries = {later: one for later, one in own.tries.items() if later > number}
+        lasts_s, self.refused, self._has_receipt = own.share * (lease_s or LIVE_S), "", True
         if self._host.observer is not None:
             kept_s = lasts_s - min(AGREED_S, lasts_s / 20)
-            self._host.observer.receipted(zone, receipt.number, sent_at + kept_s - now)
-        if not own.contexts:
-            del self.zones[zone]
-            return None
-        wait_s = own.renewal * lease_s or _REFRESH_S
-        if receipt.number == own.number:
-            own.due_at = sent_at + wait_s
-        self.due_at = min(self.due_at, own.due_at)
-        shared_s = own.shared_until - own.sent_at
-        at = sent_at + self._ahead_s if lasts_s == own.share * lease_s else 0.0  # if a deposit
-        return encode(saved.Sent(own.number, shared_s, own.digest, at, own.dating))
+            self._host.observer.receipted(zone, number, sent_at + kept_s - self._agenda.now)
+        renew_at = sent_at + (own.renewal * lease_s or REFRESH_S)
+        self._pacer.was_receipted(turn, turn.due_at if own.tries else renew_at)
+        stands = lease_s > 0 and all(later_s == lease_s for _, later_s in own.tries.values())
+        at = sent_at + self._ahead_s if stands else 0.0
+        self._ledger.note_receipt(zone, own.digest, own.dating, turn.sent_at, lasts_s, at)
+        if zone not in self._unreviewed:
+            self.unsettled.discard(zone)
+            if not own.contexts:
+                self._pacer.hold(turn)
+                self._ledger.forget(zone)
+                del self.zones[zone]
+                self._has_fewer = True
 
     # For the node's status
 
     @property
     def spread(self) -> bool:
-        return all(self.zones[zone].spread for zone in self.unsettled)
+        return all(self.zones[zone].turn.spread for zone in self.unsettled)
 
     def shared_s(self) -> float | None:
         """While a change has no receipt: how much longer what it replaces may be served."""
-        ends = [own.shared_until for own in self.zones.values() if own.changed]
-        ends += [self.zones[zone].shared_until for zone in self._unreviewed]
-        ends += [self._unswept_until] * (self._unswept_until > self._agenda.now)
-        return max(max(ends) - self._agenda.now, 0.0) if ends else None
+        return self._ledger.shared_s(self._is_filing or bool(self._unreviewed))
 
     def warnings(self) -> list[str]:
         found = [f"the hubs refuse this device's answers: {self.refused}"] if self.refused else []
-        if self._agenda.now < self._unswept_until:
+        if self._ledger.has_unswept:
             found.append(
-                "this phone's data was restored or lost, so it cannot withdraw deposits in zones"
+                "this device's data was restored or lost, so it cannot withdraw answers in zones"
                 " that it has forgotten; they lapse by shared_until, or when it is enrolled again"
             )
         return found
@@ -469,7 +510,7 @@ def _items(model: Published, own: Own) -> list[Item]:
 def _mark(model: Published, context: Context) -> int:
     if (estimate := model.estimates.get(context)) is None:
         return 1
-    said = encode((*split(context), model.version_of(context), estimate))
+    said = encode((*split(context), model.version_of(context), estimate, model.day_of(context)))
     return int.from_bytes(blake2s(said, digest_size=6).digest()) + 1
 
 
@@ -477,9 +518,3 @@ def _offered(model: Published, context: Context) -> Offered:
     said, (segment, slot), day = model.estimates[context], split(context), model.day_of(context)
     confidence, exits = round(said.confidence * 1000), tuple([turn.exit for turn in said.turns])
     return Offered(segment, slot, confidence, said.count, idle_of(said), day, exits)
-
-
-def _distance(places: list[int], place: int) -> int:
-    """To the nearest of some sorted places. Zones that are near in the map's order lie near."""
-    after = bisect_left(places, place)
-    return min([abs(other - place) for other in places[max(after - 1, 0) : after + 1]])

@@ -152,12 +152,18 @@ class Observer:
 class Shelf:
     """What a router must keep through a power loss. This one keeps nothing."""
 
+    @property
+    def lacks_own(self) -> bool:
+        """Whether the last run went on without saving some of its `OWN_ROWS`."""
+        return False
+
     def read(self) -> dict[bytes, bytes]:
         """All of it. Call once, at the start."""
         return {}
 
     def write(self, changes: dict[bytes, bytes | None], saved: Callable[[], None]) -> None:
-        """Atomic, and in order. None deletes. `saved` is called once it is durable."""
+        """Atomic, and in order. None deletes. `saved` is called once it is durable, or for
+        `OWN_ROWS` once the disk has refused them."""
         saved()
 
 

@@ -171,6 +171,8 @@ class Deposit(Message, tag=66):
     """The zones whose changes are still to come."""
     news: list[Zone] = []
     """Those whose records take back earlier answers, and so go before others that wait."""
+    more: bool = False
+    """Whether the zones that earlier backlogs named are still to come too, unless they have."""
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
         for record, _ in self.records:

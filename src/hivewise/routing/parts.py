@@ -14,7 +14,7 @@ class Parts:
         self.links = Links(host)
         self.calls, self.visits = Calls(host), Visits(host)
         self.expert = Expert(host)
-        self.depositing = Depositing(host, self.expert, shelved)
+        self.depositing = Depositing(host, self.expert, self.links, shelved)
         self.double_checks = False
         """Whether each ready reply is made anew too, and compared. The simulator turns it on. It
         would cost a real hub all that journal/ready-replies.md gains."""

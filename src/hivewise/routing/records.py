@@ -9,11 +9,15 @@ from zlib import crc32
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import describe_slot
+from hivewise.routing.greetings import encode
 from hivewise.routing.interface import Answer
+from hivewise.routing.messages import Record
 
 LIVE_S: Final = 250.0
 """The lease on the offers of a device that is asked live. A dead one causes labels for this long,
 and with less it would have to renew them more than once a minute."""
+LEAST_SHARE: Final = 0.8
+"""Of the lease, for which a record lasts."""
 _LAST_DAY: Final = date.max.toordinal()
 MOST_HOMES: Final = 8
 HELD_S: Final = 10.0
@@ -25,6 +29,14 @@ def seal_of(mark: int, zone: int) -> bytes:
     seals do not join a phone's records.
     """
     return blake2s(b"%d %d" % (mark, zone), digest_size=8).digest()
+
+
+def size_of(record: Record) -> int:
+    return len(encode(record))
+
+
+def has_figures(record: Record) -> bool:
+    return bool(record.items or record.coming)
 
 
 def register_of(city: CityMap) -> int:

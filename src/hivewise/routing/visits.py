@@ -12,6 +12,8 @@ from hivewise.routing.pressure import NEW, STRAINED, Load, Spacing
 from hivewise.routing.recent import Recent
 
 _REMEMBERED_S: Final = 3 * MAX_DEADLINE_S
+MOST_REMEMBERED = 120_000
+"""In that time. A hub that serves flat out needs longer than any deadline to take so many."""
 _PINGS: Final = 0.01
 _PING_BURST_S: Final = 6.0
 """Sessions for pings may be this share of a hub's capacity, which is about 3% of its processor,
@@ -88,7 +90,7 @@ class Visits:
             else:
                 link.keep_alive()
             return None
-        if self.agenda.now >= self._turn_at:
+        if self.agenda.now >= self._turn_at or len(self._recent.new) >= MOST_REMEMBERED:
             self._turn_at = self.agenda.now + _REMEMBERED_S
             self._recent.turn()
         visit = self._recent.new[request.id] = Visit(self, link, request)

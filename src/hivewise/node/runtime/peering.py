@@ -31,6 +31,7 @@ from hivewise.node.fleet.reporting import Reporting
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.addresses import Names
 from hivewise.node.runtime.desk import Desk
+from hivewise.node.runtime.folders import take_up_folder
 from hivewise.node.runtime.kept import (
     HUBS_FILE,
     REVOCATIONS_FILE,
@@ -47,6 +48,7 @@ from hivewise.pki.identity import CertificateError, date_text
 from hivewise.pki.known_hubs import KnownHubs
 from hivewise.pki.revocations import KnownRevocations
 from hivewise.routing import interface as routing
+from hivewise.routing import ledger
 
 GOODBYE_S: Final = 0.3
 ANSWERING: Final = {"fog": MAX_ANSWERING, "phone": MAX_ANSWERING // 4}
@@ -60,6 +62,8 @@ _CONFIRM_S: Final = 2.0
 """A rider's control waits this long for its receipts, since the app may be frozen just after."""
 _SILENT_CALLER_S: Final = 600.0
 _STATUS_EVENTS: Final = ("other_version", "cloned_key", "large_packets_lost", "refused_by_peer")
+_MEMORY_FILE: Final = "router-memory"
+_SHELF_FILE: Final = "deposits"
 _NO_MAP: Final = CityMap([])
 _NO_MODEL: Final = Snapshot(0, {})
 
@@ -95,8 +99,8 @@ class Peering:
         desk.on_strange_road = self._stay_linked
         editions.on_long_fetch = self._stay_linked
 
-        self._memory_file = MemoryFile(config.data / "router-memory")
-        self._memory = self._memory_file.load()
+        self._memory_file = MemoryFile(config.data / _MEMORY_FILE)
+        self._memory, self._was_elsewhere = b"", False
         self._tickets_file = KeptFile(config.data / "tickets")
         saved = unlock(credentials.key, self._tickets_file.load())
         self._tickets = Tickets(credentials.identity, time.time, saved)
@@ -114,12 +118,10 @@ class Peering:
             self._memory_file, self._tickets_file, self._lists_file, self._hubs_file,
             self._use_file,
         )  # fmt: skip
-        self._shelf = DiskShelf(config.data / "deposits", desk.driver)
+        self._shelf = DiskShelf(config.data / _SHELF_FILE, desk.driver)
         self._withdrawal: asyncio.Task[None] | None = None
         self._give_up = asyncio.Event()
         """Ends the withdrawal."""
-        self._out_until = -inf
-        """While it has no router: when all that keepers may hold of its own will have lapsed."""
 
     def _save_hubs(self) -> None:
         self._hubs_file.save(lambda: self._hubs.current.signed)
@@ -130,7 +132,7 @@ class Peering:
         if self._config.kind == "fog" and role != "fog":
             raise ConfigError(
                 f'kind: "fog" needs a certificate with the role fog, and that of {name} says '
-                f"{role}; get one with `hivewise ca renew CA {name} device.pem --role fog`"
+                f"{role}; enrol a new key with `hivewise ca enrol --role fog`"
             )
         if self._config.kind != "fog" and role == "fog":
             raise ConfigError(
@@ -140,9 +142,12 @@ class Peering:
         if self._config.relay and not self.may_relay:
             _log.warning("running as a plain phone: %s", self._why_not_relay())
         first_run = await claim_first_run(self._config.credentials, self.credentials)
-        self._newcomer = first_run and not self._memory
+        data, folder = self._config.data, self._config.credentials
+        kept = [data / _MEMORY_FILE, data / _SHELF_FILE]
+        self._was_elsewhere = await in_thread(take_up_folder, data, folder, kept)
+        self._memory = self._memory_file.load()
+        self._newcomer = first_run and not (self._memory or self._was_elsewhere)
         await self._open_shelf()
-        self._note_what_is_out()
         # So that an older file in the credentials, later on, undoes nothing.
         self._hubs.on_unsaved()
         if self.may_relay or self._revocations or len(self.credentials.authorities) > 1:
@@ -152,18 +157,20 @@ class Peering:
         if not self._shelf.is_open:
             await self._shelf.open()
 
-    def _note_what_is_out(self) -> None:
-        is_out = self._shelf.has_own and self._config.kind == "phone"
-        self._out_until = clock() + routing.LONGEST_LEASE_S if is_out else -inf
-
     @property
     def must_withdraw(self) -> bool:
         """Whether a suspended node has to join all the same."""
-        return self._driver.router is None and clock() < self._out_until
+        return self._driver.router is None and self._shared_s() is not None
 
     def _shared_s(self) -> float | None:
         if (router := self._driver.router) is None:
-            return self._out_until - clock() if self.must_withdraw else None
+            shelf = self._shelf
+            has_rows = bool(shelf.own) or shelf.has_others
+            # The first router notes that in the rows.
+            lost_past = self._first_joined_at == inf and ledger.has_lost_its_past(
+                self._is_restored() or shelf.lacks_own, self._newcomer, self._memory, has_rows
+            )
+            return ledger.out_s(shelf.own, lost_past, self._config.kind)
         with self._driver:
             return router.status().shared_s
 
@@ -320,7 +327,7 @@ class Peering:
     async def join(self, controls: Controls) -> None:
         """Waits only a moment for names: saved peers and this device's own roads need none.
 
-        A suspended node joins only to withdraw.
+        A suspended node joins only to withdraw, and not as a hub.
         """
         await self._end_withdrawal()
         await self._names.look_up()
@@ -331,7 +338,7 @@ class Peering:
             self.credentials.name,
             config.kind,
             config.capacity or routing.DEFAULT_CAPACITY[config.kind],
-            self.address,
+            None if controls.suspended else self.address,
             self._names.seeds,
             relay and self.may_relay,
             config.lease_ms / 1000,
@@ -342,7 +349,7 @@ class Peering:
             deposit_s=config.deposit_s,
             live=controls.live,
         )
-        self._newcomer = False
+        self._newcomer = self._was_elsewhere = False
         agenda = Agenda(clock())
         self._first_joined_at = min(self._first_joined_at, agenda.now)
         wire = self.wire = SecureWire(
@@ -353,7 +360,7 @@ class Peering:
             revocations=self._revocations,
             tickets=self._tickets,
         )
-        wire.answering = self._is_callable(relay)
+        wire.answering = self._is_callable(relay) and not controls.suspended
         host: routing.Host
         host = self._host = routing.Host(
             settings,
@@ -401,7 +408,8 @@ class Peering:
         A hub's memory has nothing that a restore could falsify.
         """
         is_doubted = bool(self._memory) and self._memory_file.restored
-        return self._shelf.restored or (is_doubted and not self._shelf.has_others)
+        is_doubted &= not self._shelf.has_others
+        return self._shelf.restored or self._was_elsewhere or is_doubted
 
     async def keep_up(self) -> None:
         """May leave, in which case the caller joins again."""
@@ -423,7 +431,7 @@ class Peering:
                 self._check_paths_at = clock() + _CHECK_PATHS_EVERY_S
                 self.wire.check_paths()
         await self._names.look_up()
-        if self.address != self._joined.address:
+        if self._desk.router is not None and self.address != self._joined.address:
             _log.info("the advertised name has a new address; joining again")
             await self.leave()
 
@@ -451,7 +459,7 @@ class Peering:
 
     def _stay_linked(self) -> None:
         """A phone at rest hears nothing, so its app may know of a new road before it does."""
-        if (router := self._desk.router) is not None and clock() > self._wake_again_at:
+        if (router := self._driver.router) is not None and clock() > self._wake_again_at:
             self._wake_again_at = clock() + _WAKE_EVERY_S
             with self._driver:
                 router.notify("woke")
@@ -470,19 +478,18 @@ class Peering:
             with self._driver:
                 router.published(offered)
             self._withdrawal = asyncio.create_task(self._leave_once_withdrawn())
-            await asyncio.wait([self._withdrawal], timeout=_CONFIRM_S + 2 * GOODBYE_S)
+            wait_s = _CONFIRM_S + 2 * GOODBYE_S if self._is_leaf() else None
+            await asyncio.wait([self._withdrawal], timeout=wait_s)
 
     async def _leave_once_withdrawn(self) -> None:
-        """A hub does not stay for that, since it would go on serving. It has deposited nothing."""
-        began = clock()
-        while self._shared_s() and not self._give_up.is_set():
-            if (waited_s := clock() - began) > _CONFIRM_S and not self._is_leaf():
+        """A hub does not stay for that, since it would go on serving. It joins again as none."""
+        began, is_hub = clock(), not self._is_leaf()
+        while self._shared_s() is not None and not self._give_up.is_set():
+            if (waited_s := clock() - began) > _CONFIRM_S and (is_hub or not self._is_leaf()):
                 break
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._give_up.wait(), min(0.02 + waited_s / 10, 1.0))
-        until = clock() + (self._shared_s() or -inf)
         await self._part()
-        self._out_until = min(self._out_until, until)
 
     def _is_leaf(self) -> bool:
         with self._driver:
@@ -503,7 +510,6 @@ class Peering:
             self._tickets.on_unsaved()
             await asyncio.sleep(GOODBYE_S)
             self._driver.detach()
-            self._note_what_is_out()
             self._editions.restart(self._driver.agenda)
             self.wire = self.census = None
             # A router's cycles last until a full collection, which is rare.

@@ -29,6 +29,7 @@ _HEAD: Final = struct.Struct("<II")
 _INDEX: Final = msgpack.Decoder(tuple[str, list[_Entry]])
 _SLACK_BYTES: Final = 1 << 16
 SORT_WITHIN_S: Final = 3600.0
+_BEHIND: Final = "-behind"
 _BLOT: Final = b"\xc1"
 """No MessagePack begins with this byte, so a blotted row is an unreadable one."""
 
@@ -44,16 +45,19 @@ class RowFile:
         self.path = path
         self.restored = False
         """Whether, when it was loaded, it may have lacked a write that was acknowledged."""
+        self.is_behind = False
+        """Whether it has been marked so, and not been written since."""
         self._places: dict[bytes, _Place] = {}
         self._replaced: list[_Place] = []
         self._dropped: Changes = {}
         self._blotted: set[_Place] = set()
-        self._sort_at = inf
+        self._sort_at, self._is_original = inf, False
         self._label, self._end, self._compact_at = "", 0, _SLACK_BYTES
 
     def load(self, outlasts_restore: Callable[[bytes], bool]) -> dict[bytes, bytes]:
         """Call it before any write. Of a restored file, only rows with such keys are kept."""
-        data, noted = b"", noted_label(self.path)
+        data, marked = b"", noted_label(self.path)
+        noted = marked and marked.removesuffix(_BEHIND)
         with suppress(FileNotFoundError):
             data = self.path.read_bytes()
         self._places, self._replaced, self._label, self._end = {}, [], "", 0
@@ -70,6 +74,8 @@ class RowFile:
         }
         is_new = not data and not has_note(self.path)
         self.restored = not is_new and (self._label != noted or len(rows) < len(self._places))
+        self.is_behind = noted != marked or (is_new and self.path.exists())
+        self._is_original = not (is_new or self.restored)
         if self.restored:
             rows = {key: value for key, value in rows.items() if outlasts_restore(key)}
         # The write that makes this file the original must also be the one that deletes them.
@@ -84,12 +90,15 @@ class RowFile:
             (key, None, 0) if value is None else (key, len(value), crc32(value))
             for key, value in changes.items()
         ]
+        if self.restored and self._end and not self._is_original:
+            remove_notes(self.path)  # or a kill in this write could make a copy's note look sound
         with self._editing() as file:
             file.truncate(file.seek(self._end))
             values_at = _append(file, label, entries, filter(None, changes.values()))
         note_original(self.path, label)
         self._enter(label, entries, values_at)
         self._dropped, self._blotted = {}, set()
+        self._is_original, self.is_behind = True, False
         self._sort_at = min(self._sort_at, time.monotonic() + SORT_WITHIN_S)
 
     def blot(self, keys: Iterable[bytes]) -> None:
@@ -102,9 +111,14 @@ class RowFile:
                     file.write(_BLOT * place.size)
             self._blotted |= places
 
-    def disown(self) -> None:
-        """Until the next write, a load takes it for an older copy. It needs no room."""
-        remove_notes(self.path)
+    def mark_behind(self) -> None:
+        """It renames the note, which needs no room. Raises OSError.
+
+        A file with no sound note is a copy, or is empty, and so shows as much already.
+        """
+        self.is_behind = True
+        if self._is_original:
+            note_original(self.path, self._label + _BEHIND)
 
     @property
     def sort_in_s(self) -> float:
@@ -118,7 +132,8 @@ class RowFile:
         is_due = self.sort_in_s <= 0
         if not (self._replaced or is_due):
             return
-        is_noted = noted_label(self.path) == self._label
+        label = self._label + _BEHIND * self.is_behind
+        is_noted = noted_label(self.path) == label
         with self._editing() as file:
             for place in self._replaced:
                 file.seek(place.at)
@@ -127,7 +142,7 @@ class RowFile:
         if is_noted:
             if is_due or self._end > self._compact_at:
                 self._compact()
-            note_original(self.path, self._label)
+            note_original(self.path, label)
 
     def _compact(self) -> None:
         """It sorts the rows, since those that came together may be one phone's."""

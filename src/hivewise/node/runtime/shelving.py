@@ -27,21 +27,25 @@ class DiskShelf(Shelf):
     """Serves one router from `open` to `close`. Writes that wait together share a sync.
 
     One that the disk refuses is tried again, and a keeper confirms nothing until it is saved. But
-    a full disk keeps no erase from its keepers, and no withdrawn figure on the disk.
+    a full disk holds back none of the device's own records, and keeps no withdrawn figure.
     """
 
     def __init__(self, path: Path, driver: Driver) -> None:
         self._file, self._driver = RowFile(path), driver
         self._rows: dict[bytes, bytes] = {}
-        self._own: set[bytes] = set()
+        self.own: dict[bytes, bytes] = {}
+        """The rows of the device's ledger, saved or not."""
         self.has_others = False
         """Whether it has had a keeper's rows since it was opened."""
         self._unsaved: Changes = {}
-        self._waiting: list[Callable[[], None]] = []
+        self._waiting: list[tuple[Callable[[], None], bool]] = []
+        """Each with whether it waits only for rows of the ledger."""
         self._writer: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._closed = asyncio.Event()
         self._closed.set()
+        self._hurry = asyncio.Event()
+        """Ends the wait after a failure."""
         self._failure = ""
 
     @property
@@ -53,9 +57,8 @@ class DiskShelf(Shelf):
         return self._file.restored
 
     @property
-    def has_own(self) -> bool:
-        """Whether keepers may hold records of this device's."""
-        return bool(self._own)
+    def lacks_own(self) -> bool:
+        return self._file.is_behind
 
     async def open(self) -> None:
         await self.close()
@@ -65,14 +68,15 @@ class DiskShelf(Shelf):
             raise ConfigError(f"data: cannot read {self._file.path}: {error.strerror}") from None
         if self.restored:
             _log.warning("%s is a copy or is damaged, so it is not relied on", self._file.path)
-        self._own = set(filter(_is_own, self._rows))
-        self.has_others = len(self._rows) > len(self._own)
+        self.own = {key: row for key, row in self._rows.items() if _is_own(key)}
+        self.has_others = len(self._rows) > len(self.own)
         self._closed.clear()
         self._start_writer()  # a crash may have left something to tidy
 
     async def close(self) -> None:
         """What the disk still refuses is lost, as in a crash. The router is told no more."""
         self._closed.set()
+        self._hurry.set()
         if self._writer is not None:
             await asyncio.shield(self._writer)
         self._rows, self._unsaved, self._waiting = {}, {}, []
@@ -83,10 +87,15 @@ class DiskShelf(Shelf):
 
     def write(self, changes: Changes, saved: Callable[[], None]) -> None:
         self._unsaved |= changes
-        self._waiting.append(saved)
-        self.has_others = self.has_others or not all(map(_is_own, changes))
-        for key in filter(_is_own, changes):
-            (self._own.discard if changes[key] is None else self._own.add)(key)
+        own = {key: row for key, row in changes.items() if _is_own(key)}
+        self._waiting.append((saved, 0 < len(own) == len(changes)))
+        self.has_others |= len(own) < len(changes)
+        for key, row in own.items():
+            self._hurry.set()
+            if row is None:
+                self.own.pop(key, None)
+            else:
+                self.own[key] = row
         self._start_writer()
 
     def warnings(self) -> list[str]:
@@ -98,6 +107,7 @@ class DiskShelf(Shelf):
 
     async def _write_until_current(self) -> None:
         while True:
+            self._hurry.clear()
             try:
                 await self._write_waiting()
                 await in_thread(self._file.tidy)
@@ -111,7 +121,7 @@ class DiskShelf(Shelf):
                 if not self.is_open:
                     return
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(self._closed.wait(), RETRY_S)
+                    await asyncio.wait_for(self._hurry.wait(), RETRY_S)
             else:
                 self._failure = ""
                 if not self._waiting:
@@ -131,18 +141,19 @@ class DiskShelf(Shelf):
             except OSError:
                 self._unsaved = changes | self._unsaved
                 raise
-            self._confirm(count)
+            done, self._waiting = self._waiting[:count], self._waiting[count:]
+            self._confirm([saved for saved, _ in done])
 
     async def _do_without_room(self) -> None:
-        """A phone goes on as if it had saved, and counts as restored if it stops before it has."""
-        if self.has_others:
-            await in_thread(self._file.blot, [key for key in self._unsaved if key[:1] == RECORD])
-        else:
-            await in_thread(self._file.disown)
-            self._confirm(0 if self.has_others else len(self._waiting))
+        """The ledger goes on as if it were saved, and has lost its past if the node stops first."""
+        if any(is_own for _, is_own in self._waiting):
+            with suppress(OSError):  # a disk that takes nothing at all must not stop an erase
+                await in_thread(self._file.mark_behind)
+            waiting, self._waiting = self._waiting, [one for one in self._waiting if not one[1]]
+            self._confirm([saved for saved, is_own in waiting if is_own])
+        await in_thread(self._file.blot, [key for key in self._unsaved if key[:1] == RECORD])
 
-    def _confirm(self, count: int) -> None:
-        waiting, self._waiting = self._waiting[:count], self._waiting[count:]
+    def _confirm(self, waiting: list[Callable[[], None]]) -> None:
         with self._driver:
             for saved in waiting if self.is_open else ():
                 try:

@@ -1,26 +1,54 @@
-"""Changes that a phone has announced to its entry, but that its slow link has yet to bring."""
+"""Changes that a device has announced to its entry, but that the entry does not have yet."""
 
+from collections.abc import Callable, Iterable
 from typing import Final
-
-from hivewise.routing.neighbour import Neighbour
 
 _OVERDUE_S: Final = 5.0
 """The zones' keepers are then told to label, which takes up the rest of the grace."""
 _GIVEN_UP_S: Final = 15.0
 """A phone that has sent no batch for this long has fallen asleep, or gone elsewhere."""
+_ZONES_A_LOOK: Final = 1000
+
+
+class Backlog:
+    def __init__(self, now: float) -> None:
+        self.began_at = self.heard_at = now
+        self.zones: set[int] = set()
+        self.unseen: list[int] = []
+        """The zones that the present round has yet to look at."""
+        self.seats = self.found = 0
+        """The keepers that the last round found, and this one, with a bit for each."""
 
 
 class Backlogs:
-    def __init__(self) -> None:
-        self._all: dict[Neighbour, tuple[float, float, list[int]]] = {}
-        """When each began, when its last batch came, and the zones that are still to come."""
+    def __init__(self, keepers_of: Callable[[int], list[int]]) -> None:
+        self._keepers_of = keepers_of
+        self._all: dict[object, Backlog] = {}
 
-    def note(self, link: Neighbour, zones: list[int], now: float) -> None:
-        began_at = self._all.pop(link, (now, now, zones))[0]
-        if zones:
-            self._all[link] = began_at, now, zones
+    def note(self, sender: object, zones: Iterable[int], come: list[int], now: float) -> None:
+        """Adds the `zones`, and takes out those that have `come`."""
+        one = self._all.pop(sender, None) or Backlog(now)
+        one.zones.difference_update(come)
+        one.zones.update(zones)
+        if one.zones:
+            self._all[sender], one.heard_at = one, now
 
-    def overdue(self, now: float) -> set[int]:
-        self._all = {link: one for link, one in self._all.items() if now < one[1] + _GIVEN_UP_S}
-        late = [zones for began_at, _, zones in self._all.values() if now > began_at + _OVERDUE_S]
-        return {zone for zones in late for zone in zones}
+    def clear(self, sender: object) -> None:
+        if sender in self._all:
+            self._all[sender].zones = set()
+
+    def overdue(self, now: float) -> int:
+        """The keepers who are to label. Each call looks at some of the zones."""
+        self._all = {key: one for key, one in self._all.items() if now < one.heard_at + _GIVEN_UP_S}
+        seats, share = 0, _ZONES_A_LOOK // (len(self._all) or 1) + 1
+        for one in self._all.values():
+            one.unseen = one.unseen or list(one.zones)
+            for zone in one.unseen[-share:]:
+                for seat in self._keepers_of(zone):
+                    one.found |= 1 << seat
+            del one.unseen[-share:]
+            if not one.unseen:
+                one.seats, one.found = one.found, 0
+            if now > one.began_at + _OVERDUE_S:
+                seats |= one.seats | one.found
+        return seats

@@ -152,3 +152,4 @@ class Gathering:
                     round.hubs[place] if lacking else round.heard, seating
                 )
                 one.gathered |= most and are_half(one.saved, self._keepers.listed(zone))
+                self._intake.stir(one)

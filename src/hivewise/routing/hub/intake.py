@@ -2,11 +2,13 @@
 word, and gives the receipt. It keeps nothing afterwards, and no keeper is told who the phone is.
 
 One batch at a time is on its way to each keeper. So a slow keeper is sent less, and not more.
+A tick looks at the records that have news, and at a slice of the rest.
 """
 
 from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import islice
 from math import inf
 from typing import Final
 
@@ -17,19 +19,27 @@ from hivewise.routing.hub.backlogs import Backlogs
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import Store, Stored
+from hivewise.routing.hub.seals import resealed
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Leased, Receipt, Record
+from hivewise.routing.messages import Deposit, Leased, Receipt, Record
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import FOG_WINDOW
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PRESENT_S
 from hivewise.routing.pressure import RoundTrip
-from hivewise.routing.records import HELD_S
+from hivewise.routing.records import HELD_S, size_of
 from hivewise.routing.ring import seats_in
 from hivewise.routing.rule import Hearing, are_half
 
-_BATCH_ITEMS: Final = 300
+_BATCH_BYTES: Final = 24_000
+"""Unless one record alone is larger."""
+MOST_BYTES = 16 << 20
+"""Of records at one entry. Beyond that only news is taken, up to as much again. Devices repeat the
+rest."""
+_PENDING_BYTES: Final = 100
+"""What a record counts for beside its size, since this hub notes much about even the smallest."""
+_SLICE: Final = 400
 _BULK_CHUNKS: Final = WINDOW - 1
 """In flight to a keeper from all hubs together. Where they are few, each link has much to carry."""
 _OVERDUE_S: Final = 5.0
@@ -51,6 +61,7 @@ class Sender:
 
 class Pending:
     def __init__(self, sender: Sender, record: Record, left_s: float, now: float) -> None:
+        self.size, self.is_news = size_of(record), False
         self.sender, self.record, self.key = sender, record, (record.zone, record.node)
         self.began_at, self.until = now, now + left_s
         self.stuck_since = now
@@ -100,8 +111,12 @@ class Intake:
         self._hearing, self._tables, self._ways = hearing, tables, ways
         self._round_trip = RoundTrip(host.random)
         self.pending: dict[tuple[int, str], Pending] = {}
+        self._bytes = 0
+        self._stirred: dict[Pending, None] = {}
+        self._unseen: list[Pending] = []
+        """The records that have news, and those that the present round has yet to look at."""
         self.on_stuck: Callable[[list[Pending]], None] = lambda pending: None
-        self.backlogs, self._poll_at = Backlogs(), -inf
+        self._backlogs, self._poll_at = Backlogs(keepers.of), -inf
         self._slow_at = self._flushed_at = -inf
         self._replied_at: dict[int, float] = {}
         self._sent_twice: dict[int, tuple[Stored, float]] = {}
@@ -112,38 +127,76 @@ class Intake:
 
     # At the entry
 
-    def take(
-        self, records: list[Leased], tell: Callable[[list[Receipt]], None],
-        link: Neighbour | None = None, news: list[int] | None = None,
-    ) -> None:  # fmt: skip
-        sender = Sender(tell, link)
-        for record, left_ms in records:
-            if record.zone in self._host.city.place_of:
-                one = Pending(sender, record, left_ms / 1000, self._agenda.now)
-                if (old := self.pending.get(one.key)) is not None:
-                    earlier = [*old.earlier, (old.record.number, old.have | old.elsewhere)]
-                    one.stuck_since, one.earlier = old.stuck_since, earlier[-_EARLIER:]
-                self.pending[one.key] = one
-                self._owe(one)
-                for seat in (
-                    self._keepers.of(record.zone) if news is None or record.zone in news else ()
-                ):
-                    if seat in self._outboxes and one.key in self._outboxes[seat].since:
-                        self._outboxes[seat].news[one.key] = None
+    def take(self, records: list[Leased], tell: Callable[[list[Receipt]], None]) -> None:
+        self.admit(Deposit(0, records, [], [record.zone for record, _ in records]), tell, None)
+
+    def admit(
+        self, deposit: Deposit, tell: Callable[[list[Receipt]], None], link: Neighbour | None
+    ) -> None:
+        """With no `link` it is this hub's own."""
+        now, sender, places = self._agenda.now, Sender(tell, link), self._host.city.place_of
+        news, taken, shed = set(deposit.news), [], []
+        mark = key_mark(self._host.settings.alias_key) if link is None else sender.mark
+        signer = b"" if link is None else link.session.signer
+        for record, left_ms in [one for one in deposit.records if one[0].zone in places]:
+            one = Pending(sender, resealed(record, mark, signer), left_ms / 1000, now)
+            one.is_news = link is None or record.zone in news
+            if self._bytes < MOST_BYTES * (1 + one.is_news):
+                self._bytes += one.size + _PENDING_BYTES
+                taken.append(one)
+            else:
+                shed.append(record.zone)
+        if not deposit.more:
+            self._backlogs.clear(link)
+        come = [record.zone for record, _ in deposit.records]
+        self._backlogs.note(link, places.keys() & deposit.backlog, come, now)
+        if shed:
+            self._backlogs.note(self, shed, [], now)
+        if link is None:
+            self._take(taken)
+        else:
+            self._agenda.chore(partial(self._take, taken), False)
+
+    def _take(self, taken: list[Pending]) -> None:
+        for one in taken:
+            if (old := self.pending.get(one.key)) is not None:
+                earlier = [*old.earlier, (old.record.number, old.have | old.elsewhere)]
+                one.stuck_since, one.earlier = old.stuck_since, earlier[-_EARLIER:]
+                self._drop(old)
+            self.pending[one.key] = one
+            self._owe(one)
         self._send_all()
+
+    def _drop(self, one: Pending) -> None:
+        del self.pending[one.key]
+        self._stirred.pop(one, None)
+        self._bytes -= one.size + _PENDING_BYTES
+
+    def stir(self, one: Pending) -> None:
+        """It may have its receipt now."""
+        self._stirred[one] = None
+
+    def _to_look_at(self) -> list[Pending]:
+        self._unseen = self._unseen or list(self.pending.values())
+        some = [*self._unseen[:_SLICE], *islice(self._stirred, 3 * _SLICE)]
+        del self._unseen[:_SLICE]
+        for one in some:
+            self._stirred.pop(one, None)
+        return [one for one in dict.fromkeys(some) if self.pending.get(one.key) is one]
 
     def tick(self) -> None:
         now, senders = self._agenda.now, list[Sender]()
-        if any(not self.is_silent(seat) for seat in seats_in(self.overdue())):
+        if any(not self.is_silent(seat) for seat in seats_in(self._kept_waiting())):
             self._slow_at = now
         slow = now < self._slow_at + _OVERDUE_S
-        for one in list(self.pending.values()):
+        looked_at = self._to_look_at()
+        for one in looked_at:
             # Were it given up while it waits its turn for a slow keeper, it would be sent again.
             expired = now > one.began_at + HELD_S * (5 if slow and not one.told_spread else 1)
             receipt = None if expired else self._receipt(one)
             done = receipt is not None and receipt.safe and receipt.number == one.record.number
             if expired or done:
-                del self.pending[one.key]
+                self._drop(one)
             if receipt is not None:
                 senders += [] if one.sender.receipts else [one.sender]
                 one.sender.receipts.append(receipt)
@@ -152,18 +205,19 @@ class Intake:
             sender.tell(receipts)
         if self.pending and now >= self._poll_at:
             self._poll_at = now + EPOCH_S / 2
-            self.on_stuck(list(self.pending.values()))
+            self.on_stuck([one for one in looked_at if one.key in self.pending])
         self._mesh.passed_over = self._hearing.passing(now)
         self._send_all()
 
     def overdue(self) -> int:
         """The keepers that this hub is failing, with a bit for each."""
+        return self._kept_waiting() | self._backlogs.overdue(self._agenda.now)
+
+    def _kept_waiting(self) -> int:
         waited_s, seats = self._agenda.listened_s, 0
         for seat, outbox in self._outboxes.items():
             if outbox.since and waited_s(next(iter(outbox.since.values()))) > _OVERDUE_S:
                 seats |= 1 << seat
-        for zone in self.backlogs.overdue(self._agenda.now):
-            seats |= sum([1 << seat for seat in self._keepers.of(zone)])
         return seats
 
     def has_backlog(self, seat: int) -> bool:
@@ -185,6 +239,8 @@ class Intake:
             if seat not in self._outboxes:
                 self._outboxes[seat] = Outbox()
             self._outboxes[seat].since.setdefault(one.key, self._agenda.now)
+            if one.is_news:
+                self._outboxes[seat].news[one.key] = None
         return bool(lacking)
 
     def _receipt(self, one: Pending) -> Receipt | None:
@@ -252,17 +308,18 @@ class Intake:
         return unheard and seat != self._mesh.seat and not self._mesh.is_strained
 
     def _batch(self, outbox: Outbox) -> Store:
-        now, room, gone, records = self._agenda.now, _BATCH_ITEMS, [], []
+        now, room, gone, records = self._agenda.now, _BATCH_BYTES, [], list[Leased]()
         seals = self._tables.seals
-        for key in outbox.in_turn():
+        for key in islice(outbox.in_turn(), 10 * _SLICE):
             one = self.pending.get(key)
-            if one is None or one.sender.mark in seals.marks:
-                self.pending.pop(key, None)
+            if one is not None and one.sender.mark in seals.marks:
+                self._drop(one)
+            if one is None or key not in self.pending:
                 gone.append(key)
-            elif room <= 0:
+            elif records and one.size > room:
                 break
             else:
-                room -= 1 + len(one.record.items) + len(one.record.offers) // 8
+                room -= one.size
                 records.append((one.record, in_ms(one.until - now)))
         for key in gone:
             outbox.remove(key)
@@ -277,7 +334,7 @@ class Intake:
             return  # it was only slow
         if self._hearing.has_most(now) or now < self._flushed_at + HEARTBEAT_S or mesh.is_strained:
             return
-        for one in self.pending.values():
+        for one in islice(reversed(self.pending.values()), _SLICE):
             for seat in self._keepers.listed(one.record.zone):
                 if one.lacks(seat) and mesh.is_late(seat):
                     owed.setdefault(seat, Outbox()).since[one.key] = now
@@ -293,13 +350,15 @@ class Intake:
         for zone, node, number, whole in stored.held:
             one = self.pending.get((zone, node))
             if one is not None and number > one.record.number:
-                del self.pending[one.key]
+                self._drop(one)
                 one.sender.tell([Receipt(zone, one.record.number, reason="outbid", highest=number)])
             elif one is not None and number == one.record.number:
                 one.have.add(seat)
                 one.saved.update([seat] * stored.saved)
                 one.whole |= whole
             outbox.remove((zone, node))  # if it is still owed, it goes to the back
+            if one is not None and not (seat in one.have and self._is_queued(one)):
+                self.stir(one)
         first = self._sent_twice.pop(seat, None)
         if first is not None and first[0] == stored:  # nothing was lost, so the keeper is slow
             self._round_trip.measured(first[1])
@@ -310,6 +369,12 @@ class Intake:
                 self._sent_twice[seat] = stored, self._agenda.now - outbox.sent_at
             outbox.tries, outbox.due_at = 0, -inf
             self._send(seat, outbox)
+
+    def _is_queued(self, one: Pending) -> bool:
+        for seat in self._keepers.listed(one.record.zone):
+            if seat in self._outboxes and one.key in self._outboxes[seat].since:
+                return True
+        return False
 
     # At a keeper
 

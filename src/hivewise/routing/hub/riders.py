@@ -5,6 +5,8 @@ from functools import partial
 from typing import Final
 from zlib import crc32
 
+from msgspec.structs import replace
+
 from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import MAX_STANDBYS, in_ms
 from hivewise.routing.hub.advice import Advice
@@ -22,7 +24,7 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import FULL_MESH, PRESENT_S, ROSTER_HUBS, TRUST_S
 from hivewise.routing.pressure import STRAINED
-from hivewise.routing.records import seal_of
+from hivewise.routing.records import has_figures, seal_of
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rosters import roster_of
 from hivewise.routing.rule import Hearing
@@ -77,6 +79,8 @@ class Riders:
             view.missing = min(-(-1000 * mesh.missing.bit_count() // count), 999)
         for loss in host.hubs.current.contents.losses:
             view.loss = loss.number if not loss.zones or set(zones) & set(loss.zones) else view.loss
+        # Keepers drop what a replaced signer admitted, so under the next all is deposited again.
+        view.loss += link.session.generation
         self.add_load(view)
         if check_in.advise or self._advice.is_due():
             view.homes = self._advice.homes(link.name, zones)
@@ -118,6 +122,9 @@ class Riders:
             unsure |= epoch.troubled  # a bit for each seat modulo 64
         if self._mesh.directory.seating.count > FULL_MESH and unsure.bit_count() > 32:
             unsure = 0  # they tell nothing now, and every phone in the city would deposit again
+        seats = self._mesh.directory.seating.listed
+        if seats and not (unsure or seats & ~self._mesh.present):
+            return []
         listed, is_present = self._keepers.listed, self._mesh.is_present
         return [
             zone
@@ -132,15 +139,14 @@ class Riders:
             zone = record.zone
             if deposit.level < LEAST_TO_OFFER and (record.items or record.offers):
                 refused.append(Receipt(zone, record.number, reason="upgrade_required"))
+            elif has_figures(record) and self._host.settings.kind != "fog":
+                continue  # a phone of 0.7.0 gives them to every side
             elif record.node == link.public(zone) and record.seal == seal_of(mark, zone):
                 taken.append((record, left_ms))
         if refused:
             _tell(link, refused)
-        backlog = [zone for zone in deposit.backlog if taken and zone in self._host.city.place_of]
-        self._intake.backlogs.note(link, backlog, self._agenda.now)
-        self._agenda.chore(
-            partial(self._intake.take, taken, partial(_tell, link), link, deposit.news), False
-        )
+        if taken:
+            self._intake.admit(replace(deposit, records=taken), partial(_tell, link), link)
 
     def parted(self, link: Neighbour) -> None:
         for zone in self.zones.pop(link, ()) if self._live.phones else ():

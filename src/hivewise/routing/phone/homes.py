@@ -61,8 +61,8 @@ class Home:
         self.view: View | None = None
         self.checked_at = self.viewed_at = -inf
         """When it was last sent a check-in, and when the one was sent that it last answered."""
-        self.told: tuple[list[int], bool] | None = None
-        """The phone's zones, and whether it is live, as this home has them."""
+        self.told: tuple[int, bool] | None = None
+        """The version of the phone's zones, and whether it is live, as this home has them."""
         self.ahead_s = 0.0
         """How far the hubs' common clock is ahead of this phone's."""
 
@@ -284,9 +284,9 @@ class Homes:
     def check_in(self, home: Home, live: bool) -> None:
         now = home.checked_at = self._agenda.now
         check_in = CheckIn(LEVEL, int(now * 1000), None, live, False, self._roster_sum)
-        zones = self._parts.depositing.zones
-        if home.told != (sorted(zones), live):
-            home.told, check_in.zones = (sorted(zones), live), self._parts.depositing.best_known()
+        depositing = self._parts.depositing
+        if home.told != (depositing.zones_version, live):
+            home.told, check_in.zones = (depositing.zones_version, live), depositing.best_known()
         due = now >= self._advised_at + self._advice_s
         if not self.advised or (due and self._wants_advice(home, live)):
             in_vain = now < self._advised_at + 2 * self._advice_s and not live
@@ -323,12 +323,15 @@ class Homes:
             home.link.fault *= _FORGIVING
         if view.steady and old is not None and not old.steady:  # so may the others be by now
             for other in self.all.values():
-                if other.view is not None and not other.view.steady:
+                is_asked = other.checked_at > min(other.viewed_at + 0.002, now - _FRESH_S)
+                if other.view is not None and not (other.view.steady or is_asked):
                     other.checked_at = -inf
         if view.born_ms is not None:
             self._where.born_at = sent_at - view.born_ms / 1000
         if view.roster:
             self._roster_sum = crc32(view.roster)
+            told = set(roster_of(view.roster).hubs)  # boxes may have moved since they were met
+            self._seat_at = {to: seat for to, seat in self._seat_at.items() if (seat, to) in told}
             unheard = sum([1 << seat for seat in view.absent])
             self.search.roster = better_roster(view.roster, self.search.roster, unheard)
         if view.homes and (live or self._may_advise(home)):

@@ -22,6 +22,7 @@ from hivewise.routing.copies.phone import PhoneCopies
 from hivewise.routing.greetings import Members, Sync, encode
 from hivewise.routing.legs import Legs
 from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.pacing import BATCH_BYTES
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.homes import Home, Homes
@@ -47,6 +48,8 @@ QUIET_S: Final = 15.0
 """A link that has been quiet for longer serves only the next check-in. A question goes in the first
 packet of a new one, which a hub that has restarted meanwhile can take too."""
 _TICK_S: Final = 0.5
+_DRAIN_S: Final = 0.03
+"""Between looks at whether its links have room for the next batch."""
 _PAUSE_S: Final = 1.0
 """A timer that is this late shows that the phone was frozen."""
 _THAW_S: Final = 0.1
@@ -107,8 +110,10 @@ class Phone:
             self._drop_quiet_links()
         asked = question, deadline, partial(self._replied, done), self._live
         sent = self.copies.ask(*asked) or self._questions.ask(*asked)
-        if not (was_asking and sent):
+        if not was_asking:
             self._tick()
+        elif not sent:
+            self._soon()  # once for all the questions of a turn, since a tick tries each again
 
     def ask_many(self, legs: Legs) -> None:
         self._questions.ask_many(legs, self._live, not self.copies.is_referred())
@@ -167,22 +172,17 @@ class Phone:
         seats = self.homes.seats(self._live)
         if self.homes.are_strained():
             self._parts.depositing.strained_at = self._agenda.now
+        if any(home.link.backlog_bytes > BATCH_BYTES // 4 for home in sides):
+            return
         records = self._parts.depositing.due(self._lease_s, seats, sides[0].ahead_s)
-        for home in sides if records else ():
-            home.link.send(
-                m.Deposit(
-                    m.LEVEL,
-                    records,
-                    self._parts.depositing.backlog(),
-                    self._parts.depositing.news(),
-                )
-            )
+        if records:
+            batch = self._parts.depositing.batch(records)
+            self.homes.carrying.deposit(batch, [home.link for home in sides])
         if views[0].loss > self._loss:
             self._loss, self._loss_at = views[0].loss, self._agenda.now
             self._parts.depositing.send_again()
-        self.homes.carrying.deposited(records, [home.link for home in sides])
         for home in self.homes.usable() if records and self._live else ():
-            if home.told != (sorted(self._parts.depositing.zones), True):
+            if home.told != (self._parts.depositing.zones_version, True):
                 self.homes.check_in(home, True)  # it must know the new aliases
 
     def _on_receipts(self, link: Neighbour, receipts: m.Receipts) -> None:
@@ -234,6 +234,7 @@ class Phone:
             not self._live and self._agenda.now > self._where.active_until
         )
         now, depositing, homes = self._agenda.now, self._parts.depositing, self.homes
+        quiet_at = min(quiet_at, self._heed_callers())
         if now > max(self._check_in_at + _TRYING_S, self._called_at + GRACE_S):
             self._check_in_at = now + _CHECK_IN_S
         watchful = now <= self._where.active_until or bool(depositing.unsettled) or not self.joined
@@ -256,6 +257,8 @@ class Phone:
                 homes.search.for_a_seed()
             idle = not watchful and self._live and bool(homes.sides())
             next_at = min(next_at, max(depositing.due_at, now + _TICK_S) if idle else now + _TICK_S)
+            if depositing.due_at <= now and homes.sides():
+                next_at = min(next_at, now + _DRAIN_S)
         else:
             homes.search.end()
         if self._lacks_spares():
@@ -266,6 +269,17 @@ class Phone:
         self._remember()
         if self._may_step_up():
             self._step_up()
+
+    def _heed_callers(self) -> float:
+        """One that still has a link calls again by a mere probe. Returns when to look again."""
+        now, links, askers = self._agenda.now, self._parts.links, self.copies.volunteer.askers
+        heard_at = -inf
+        for link in links.all.values() if links.willing else ():
+            if not (link.session.dialled or link in askers):
+                heard_at = max(heard_at, link.heard_at)
+        if heard_at > max(self._viewed_at, self._called_at) + _TOUCH_S:
+            self._called_at = self._check_in_at = now
+        return now + _TOUCH_S / 2 if now < heard_at + _CHECK_IN_S + _TRYING_S else inf
 
     def _lacks_spares(self) -> bool:
         """They wait until its deposits have gone, and are fetched only while its radio is on."""

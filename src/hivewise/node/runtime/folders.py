@@ -1,0 +1,36 @@
+"""Tells whether a node has run on another data folder since it last ran on this one.
+
+That happens when a volume is not mounted at one boot. The folder that then returns is no copy, and
+yet is as far behind as a backup. So each has a name, and the credentials note the last one's.
+"""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+from hivewise.node.originals import remove_notes
+from hivewise.pki.disk import write_over
+
+_FILE: Final = "data-folder"
+
+
+def take_up_folder(data: Path, credentials: Path, kept: list[Path]) -> bool:
+    """Returns whether another was in use. The `kept` files then count as copies."""
+    name, last = _read(data / f"{_FILE}.name"), _read(credentials / _FILE)
+    # A note that cannot be brought up to date would say so at every start.
+    is_behind = last not in (b"", name) and os.access(credentials, os.W_OK)
+    with suppress(OSError):  # either folder may be full
+        for path in kept if is_behind else ():
+            remove_notes(path)
+        if not name:
+            write_over(data / f"{_FILE}.name", name := os.urandom(8).hex().encode())
+        if name != last:
+            write_over(credentials / _FILE, name)
+    return is_behind
+
+
+def _read(path: Path) -> bytes:
+    with suppress(OSError):
+        return path.read_bytes()
+    return b""

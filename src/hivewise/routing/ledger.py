@@ -1,0 +1,212 @@
+"""What a device may have out with the keepers. It believes at least as much to be out as they hold.
+
+- Each zone has a row on the shelf. A record is sent only once the row *covers* it: the row has its
+  number, lasts as long, and has no receipt for anything else. So a crash forgets nothing.
+- A disk that was restored or wiped may lack rows. For a lease from then, every zone of every map
+  counts as out, whatever the device's settings are now. It is *swept*: sent a record unasked.
+- Its map may be older than its past. So it is *unsure* of what lies off that map until it has met
+  hubs that have no newer one. No keeper holds the zones that are off it then.
+"""
+
+from collections.abc import Callable, Mapping
+from math import inf
+from typing import Final
+
+from msgspec.structs import replace
+
+from hivewise.routing import saved
+from hivewise.routing.greetings import encode
+from hivewise.routing.interface import LONGEST_LEASE_S, Host, Kind
+from hivewise.routing.records import LIVE_S
+
+_MOST_GUESSED: Final = 2500
+"""So many zones are swept by a device that has no sign of ever having run, and merely cannot be
+sure. Each costs its keepers a record."""
+_SAME_S: Final = 0.01
+
+
+def has_lost_its_past(restored: bool, newcomer: bool, memory: bytes, has_rows: bool) -> bool:
+    """The `memory` of a release that had no ledger shows nothing: it may have gone back to that."""
+    return restored or not (newcomer or has_rows or saved.read(memory, saved.Memory) is not None)
+
+
+def out_s(rows: Mapping[bytes, bytes], lost_past: bool, kind: Kind) -> float | None:
+    """For a device with no router: how long keepers may go on holding anything of its own."""
+    found = [_longest_s(kind)] * lost_past
+    for key, row in _read(rows).items():
+        if key != saved.OWN or row.digest < 0:
+            found.append(row.lease_s)
+    return max(found) if found else None
+
+
+def _longest_s(kind: Kind) -> float:
+    """A box has never deposited, since a change of kind needs a new key."""
+    return LIVE_S if kind == "fog" else LONGEST_LEASE_S
+
+
+def _read(rows: Mapping[bytes, bytes]) -> dict[bytes, saved.Sent]:
+    read = [(key, saved.read(rows[key], saved.Sent)) for key in rows if key[:1] == saved.OWN]
+    return {key: row for key, row in read if row is not None}
+
+
+class Entry:
+    """What may be out in one zone."""
+
+    def __init__(self, row: saved.Sent | None, now: float) -> None:
+        self.row = row
+        """The last that the shelf was given."""
+        self.number = 0 if row is None else row.number
+        self.numbered_by = inf
+        """How far ahead the hubs' clock was that gave that number, unless it has been used."""
+        self.until = -inf if row is None else now + row.lease_s
+        """When all the answers that were sent will have lapsed."""
+
+
+class Ledger:
+    def __init__(self, host: Host, shelved: dict[bytes, bytes]) -> None:
+        self._host, self._agenda = host, host.agenda
+        settings, now, rows = host.settings, host.agenda.now, _read(shelved)
+        # The row with no zone has the digest of its map, or -1 while a lost past is unswept. It has
+        # how long that past still matters, and the number 1 unless it is only a guess.
+        head = rows.pop(saved.OWN, None)
+        self.entries = {saved.zone_in(key): Entry(row, now) for key, row in rows.items()}
+        self.owed: set[int] = set()
+        """The zones in which no record with the present answers has had a receipt."""
+        self._owed_until = self._lost_until = -inf
+        self._notes: dict[bytes, bytes | None] = {}
+        self._swept: Mapping[int, int] = {}
+        doubted = settings.restored or host.shelf.lacks_own
+        self._sweeps_all = doubted or (head is not None and head.number > 0)
+        self.is_sound = not has_lost_its_past(
+            doubted, settings.newcomer, host.memory, bool(shelved)
+        )
+        """Whether the receipts that it found on the shelf can be trusted."""
+        if not self.is_sound or (head is not None and head.digest < 0):
+            self.is_sound, self._lost_until = False, now + _longest_s(settings.kind)
+            self._note_head(-1)
+        elif head is not None:
+            left_s = head.lease_s + min(head.at - host.wall(), 0.0)
+            self._lost_until = now + left_s if left_s > 0 else -inf
+            self._swept = host.city.place_of if head.digest == self._map() else {}
+            # Keepers drop all that they hold when they take a map that forks from the last.
+            self.is_sound = f"{head.digest:012x}" in host.city.lineage
+        self._noted_map = -1 if head is None else head.digest
+        self.is_unsure = not (self.is_sound and self.entries.keys() <= host.city.place_of.keys())
+        self._all_until = max([self._lost_until, *[one.until for one in self.entries.values()]])
+
+    def entry(self, zone: int) -> Entry:
+        if zone not in self.entries:
+            self.entries[zone] = Entry(None, 0.0)
+        return self.entries[zone]
+
+    # A lost past
+
+    def to_sweep(self) -> list[int]:
+        """The zones that its map has gained. Each must be given to `assume_out`."""
+        city, swept = self._host.city, self._swept
+        if self._agenda.now >= self._lost_until or swept is city.place_of:
+            if not self.is_unsure and self._noted_map != self._map():
+                self._note_head(self._map())
+            return []
+        self._swept, self.is_unsure = city.place_of, True
+        gained = [zone for zone in city.zones if zone not in swept]
+        return gained if self._sweeps_all else gained[:_MOST_GUESSED]
+
+    def assume_out(self, zone: int, share: float) -> None:
+        """Its records there last for that `share` of a lease."""
+        entry, longest_s = self.entry(zone), _longest_s(self._host.settings.kind)
+        entry.until = max(entry.until, self._lost_until - (1 - share) * longest_s)
+
+    def has_latest_map(self) -> None:
+        """Call it once each zone that was to be swept has its row."""
+        self.is_unsure = False
+        for zone in self.entries.keys() - self._host.city.place_of.keys():
+            self.forget(zone)
+        self._note_head(self._map())
+        self.write(lambda: None)
+
+    @property
+    def has_unswept(self) -> bool:
+        is_capped = len(self._host.city.zones) > _MOST_GUESSED and not self._sweeps_all
+        return is_capped and self._agenda.now < self._lost_until
+
+    def _map(self) -> int:
+        return int(self._host.city.digest, 16)
+
+    def _note_head(self, digest: int) -> None:
+        left_s, self._noted_map = max(self._lost_until - self._agenda.now, 0.0), digest
+        head = saved.Sent(int(self._sweeps_all), left_s, digest, self._host.wall())
+        self._notes[saved.OWN] = encode(head)
+
+    # The rows
+
+    def covers(self, zone: int, lasts_s: float, is_deposit: bool) -> bool:
+        """Whether the answers that were last noted there may be sent on these terms."""
+        row = self.entry(zone).row
+        if row is None or row.lease_s < lasts_s - _SAME_S:
+            return False
+        return not row.at or (is_deposit and row.lease_s < lasts_s + _SAME_S)
+
+    def note_number(self, zone: int, shift: int, ahead_s: float) -> None:
+        """For the next record. The hubs' clock puts it above those that this disk never knew of.
+
+        After a loss it leads that clock by half of the time left, in case that has been put back.
+        """
+        entry, now = self.entry(zone), self._agenda.now
+        by_clock = int((max(now, (now + self._lost_until) / 2) + ahead_s) * 1000) + shift
+        if by_clock <= entry.number:  # at random, or an image that is rolled back would repeat it
+            by_clock = entry.number + 1 + self._host.random.getrandbits(10)
+        entry.number, entry.numbered_by = by_clock, ahead_s
+        if entry.row is not None:
+            self._put(zone, replace(entry.row, number=by_clock))
+
+    def void(self, zone: int, lasts_s: float) -> None:
+        """Other answers are about to be sent, or the same on other terms."""
+        entry = self.entry(zone)
+        self._put(zone, saved.Sent(entry.number, max(entry.until - self._agenda.now, lasts_s)))
+
+    def note_receipt(
+        self, zone: int, digest: int, dating: tuple[int, int], sent_at: float, lasts_s: float,
+        deposited_at: float,
+    ) -> None:  # fmt: skip
+        """`deposited_at` is by the hubs' clock, or 0 unless keepers will go on with a deposit."""
+        entry = self.entry(zone)
+        out_for_s = entry.until - sent_at
+        at = deposited_at if out_for_s < lasts_s + _SAME_S else 0.0
+        self._put(zone, saved.Sent(entry.number, out_for_s, digest, at, dating))
+        self.owed.discard(zone)
+
+    def forget(self, zone: int) -> None:
+        del self.entries[zone]
+        self.owed.discard(zone)
+        self._notes[saved.key_of(saved.OWN, zone)] = None
+
+    def _put(self, zone: int, row: saved.Sent) -> None:
+        self.entries[zone].row = row
+        self._notes[saved.key_of(saved.OWN, zone)] = encode(row)
+
+    def write(self, then: Callable[[], None]) -> None:
+        """Gives the shelf all that has been noted, if anything has."""
+        notes, self._notes = self._notes, {}
+        if notes:
+            self._host.shelf.write(notes, then)
+
+    # What is owed
+
+    def owe(self, zone: int) -> None:
+        self._owed_until = max(self._owed_until if self.owed else -inf, self.entry(zone).until)
+        self.owed.add(zone)
+
+    def note_sent(self, zone: int, lasts_s: float) -> None:
+        """Of answers. A withdrawal adds nothing to what is out."""
+        entry = self.entry(zone)
+        entry.until = max(entry.until, self._agenda.now + lasts_s)
+        self._all_until = max(self._all_until, entry.until)
+        if zone in self.owed:
+            self.owe(zone)
+
+    def shared_s(self, in_doubt: bool) -> float | None:
+        """While anything is owed, or may be: how much longer the old answers may be served."""
+        ends = [self._owed_until] * bool(self.owed) + [self._lost_until] * self.has_unswept
+        ends += [self._all_until] * (in_doubt or self.is_unsure)
+        return max(max(ends) - self._agenda.now, 0.0) if ends else None

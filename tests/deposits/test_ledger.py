@@ -1,0 +1,137 @@
+"""A device believes at least as much to be out as keepers hold, and gives figures only to boxes."""
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from hivewise.lab.sim.story import Story, grid_city
+from hivewise.routing.messages import Deposit
+from hivewise.routing.peer import Peer
+from tests.deposits.town import ROAD, SPARE, Town
+
+
+def records(story, hub):
+    tables = story.devices[hub].router.role.tables.all.values()
+    held = [one.record for table in tables for one in table.held.values()]
+    return [record for record in held if record.items or record.offers]
+
+
+def receipts(story, name, within_s=10):
+    story.run_until(lambda: story.status(name).shared_s is None, within_s)
+
+
+@pytest.mark.parametrize("kind", ["phone", "fog"])
+def test_a_restored_device_that_is_asked_live_withdraws_from_far_zones_too(kind):
+    story = Story(Peer, city=grid_city(104))  # 2,704 zones
+    story.boxes(["f0", "f1"])
+    story.add("ann", kind, relay=False, live=True)
+    story.settle()
+    backup = story.backup("ann")
+    story.publish("ann", {story.context(road): 0.8 for road in range(0, 104 * 104, 47)})
+    receipts(story, "ann")
+    assert records(story, "f0")
+    story.models["ann"].estimates.clear()
+    story.restore("ann", backup)
+    receipts(story, "ann")
+    assert not records(story, "f0")
+
+
+def test_a_phone_that_went_back_to_a_release_with_no_ledger_withdraws_what_it_had_deposited():
+    town = Town(1)
+    town.kill("ann")
+    town.devices["ann"].shelf.clear()
+    town.models["ann"].estimates.clear()
+    town.start("ann", memory=msgpack.encode({"of": "0.6.0"}))
+    town.settle()
+    assert town.says()[0] == "bob"
+
+
+def test_zones_that_a_new_register_lacks_need_no_receipt():
+    story = Story(Peer)
+    story.fog("f0")
+    story.phone("ann", {ROAD: 0.8, story.context(255): 0.8}, relay=False)
+    story.settle()
+    for name in "f0", "ann":
+        story.remap(name, grid_city(8))
+    story.publish("ann", {ROAD: 0})
+    receipts(story, "ann")
+    assert not story.status("ann").gauges["zones_without_receipt"]
+
+
+def in_an_outage(on_sent=None):
+    story = Story(Peer)
+    story.on_sent = on_sent
+    story.boxes(boxes := ["f0", "f1"])
+    story.phone("relay")
+    story.phone("ann", {story.context(road): 0.8 for road in range(0, 256, 7)}, dialable=False)
+    story.phone("cat", dialable=False)
+    story.settle()
+    story.load(["ann", "cat"], [ROAD], 2, 8)
+    heal = story.partition(*boxes)
+    story.load(["ann", "cat"], [ROAD], 2, 40)
+    assert story.status("relay").role == "volunteer"
+    return story, heal
+
+
+@pytest.mark.parametrize("back_for_s", [6, 9, 12, 15, 20])
+def test_a_second_outage_gets_its_volunteer_as_soon_as_the_first(back_for_s):
+    story, heal = in_an_outage()
+    heal()
+    story.load(["ann", "cat"], [ROAD], 2, back_for_s)
+    story.partition("f0", "f1")
+    story.load(["ann", "cat"], [ROAD], 2, 15)
+    assert story.ask("cat", ROAD, deadline_ms=2000).node == "ann"
+
+
+def test_a_volunteer_on_a_second_side_is_given_no_figures_and_would_take_none():
+    sent = []
+    story, _ = in_an_outage(lambda by, to, one: isinstance(one, Deposit) and sent.append((to, one)))
+    ann, batch = story.devices["ann"], sent[0][1]
+    later = [(replace(record, number=2 * record.number), ms) for record, ms in batch.records]
+    batch, link = replace(batch, records=later), ann.router.parts.links.all["relay"]
+    assert all(record.items for record, _ in later)
+    story.network.call(ann, lambda _: link.send(batch))  # as a phone of 0.7.0 does
+    story.run(2)
+    assert records(story, "relay") and not any(record.items for record in records(story, "relay"))
+    sent.clear()
+    story.network.call(ann, lambda router: router.role.homes.carrying.deposit(batch, [link]))
+    assert not sent
+
+
+def test_a_phone_looks_for_a_box_at_an_address_where_it_once_met_another():
+    town = Town(5)
+    town.said_for(15)
+    entry = town.devices["cat"].router.role.homes.sides()[0].link.name
+    a, b = [box for box in town.all_boxes[::-1] if box != entry][:2]
+    first, second = town.devices[a].address, town.devices[b].address
+    town.kill(a, b)
+    town.move(a), town.move(b, first), town.move(a, second)
+    town.start(a), town.start(b)
+    town.said_for(15)
+    town.sever([a], [box for box in town.all_boxes if box != a])
+    town.publish(a, {SPARE: 0.9})
+    town.said_for(15)
+    assert (None, "unknown") not in town.said_for(10, context=SPARE)
+
+
+@pytest.mark.parametrize("how", ["crashed", "restored"])
+def test_an_erase_outbids_a_record_that_only_a_box_with_a_fast_clock_has(how):
+    town = Town(3)
+    backup = town.backup("ann")
+    town.kill("f0")
+    town.devices["f0"].wall_ahead_s = 7200
+    heal = town.partition("f0", "ann")
+    town.start("f0")
+    town.publish("ann", {ROAD: 0.9})
+    town.run(40)
+    assert town.status("ann").shared_s and town.says("f0")[0] == "ann"
+    town.kill("ann")
+    heal_box = town.partition("f0")
+    heal()
+    town.models["ann"].publish({ROAD: 0})
+    town.start("ann") if how == "crashed" else town.restore("ann", backup)
+    town.until_receipt("ann")
+    town.kill("ann")
+    heal_box()
+    town.run(20)
+    assert {town.says(box)[0] for box in town.all_boxes} == {"bob"}
