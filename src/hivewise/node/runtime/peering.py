@@ -280,25 +280,28 @@ class Peering:
         """If a new file is unusable, it raises, and the old stays in force. Upkeep tries again."""
         async with self._reloading:
             try:
-                # Checking a city's revocations takes most of a second.
-                loaded = await in_thread(Credentials.load, self._config.credentials)
-                own = self.credentials
-                if (why_not := self._why_not_take(loaded)) is None:
-                    self._switch_to(loaded)
+                try:
+                    loaded = await self._take_credentials()
+                finally:  # a bad credential must not keep a removed token key in force
                     self.on_reload()
-                elif own.identity.issuer in loaded.authorities:  # revocations must not wait for it
-                    self._switch_to(
-                        replace(
-                            loaded, key=own.key, certificate=own.certificate, identity=own.identity
-                        )
-                    )
-                if why_not is not None:
-                    raise CertificateError(why_not)
             except (CertificateError, ConfigError) as error:
                 self._reload_failure = str(error)
                 raise
             self._credentials_stamp, self._reload_failure = loaded.stamp, ""
         _log.info("reloaded: the certificate lasts until %s", date_text(loaded.expires_at))
+
+    async def _take_credentials(self) -> Credentials:
+        # Checking a city's revocations takes most of a second.
+        loaded = await in_thread(Credentials.load, self._config.credentials)
+        if (why_not := self._why_not_take(loaded)) is None:
+            self._switch_to(loaded)
+            return loaded
+        own = self.credentials
+        if own.identity.issuer in loaded.authorities:  # revocations must not wait for it
+            self._switch_to(
+                replace(loaded, key=own.key, certificate=own.certificate, identity=own.identity)
+            )
+        raise CertificateError(why_not)
 
     def _why_not_take(self, loaded: Credentials) -> str | None:
         """Of its certificate."""

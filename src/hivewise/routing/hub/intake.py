@@ -136,10 +136,8 @@ class Intake:
         """With no `link` it is this hub's own."""
         now, sender, places = self._agenda.now, Sender(tell, link), self._host.city.place_of
         news, taken, shed = set(deposit.news), [], []
-        mark = key_mark(self._host.settings.alias_key) if link is None else sender.mark
-        signer = b"" if link is None else link.session.signer
         for record, left_ms in [one for one in deposit.records if one[0].zone in places]:
-            one = Pending(sender, resealed(record, mark, signer), left_ms / 1000, now)
+            one = Pending(sender, self._resealed(record, sender), left_ms / 1000, now)
             one.is_news = link is None or record.zone in news
             if self._bytes < MOST_BYTES * (1 + one.is_news):
                 self._bytes += one.size + _PENDING_BYTES
@@ -156,6 +154,12 @@ class Intake:
             self._take(taken)
         else:
             self._agenda.chore(partial(self._take, taken), False)
+
+    def _resealed(self, record: Record, sender: Sender) -> Record:
+        if sender.link is None:
+            return resealed(record, key_mark(self._host.settings.alias_key), b"")
+        session = sender.link.session
+        return resealed(record, sender.mark, session.signer, session.pseudonym)
 
     def _take(self, taken: list[Pending]) -> None:
         for one in taken:
