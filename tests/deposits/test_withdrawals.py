@@ -139,12 +139,14 @@ def test_a_phone_takes_back_deposits_in_zones_that_its_disk_does_not_remember(ho
 
 
 @pytest.mark.long
-def test_in_a_city_too_large_for_that_she_is_told_how_long_they_may_be_served():
+def test_with_no_sign_of_a_past_in_a_large_city_she_is_told_how_long_they_may_be_served():
     story = Story(Peer, city=grid_city(102))
     story.fog("box")
     story.phone("ann", {ROAD: 0.8}, dialable=False)
     story.settle()
-    story.restore("ann", story.backup("ann"))
+    story.kill("ann")
+    story.devices["ann"].shelf.clear()
+    story.start("ann", memory=b"")
     story.run(30)
     story.start("ann")
     story.run(30)

@@ -122,6 +122,8 @@ class Peering:
         self._withdrawal: asyncio.Task[None] | None = None
         self._give_up = asyncio.Event()
         """Ends the withdrawal."""
+        self._has_withdrawn = False
+        """Whether that left nothing to be served, though receipts may be lacking."""
 
     def _save_hubs(self) -> None:
         self._hubs_file.save(lambda: self._hubs.current.signed)
@@ -132,7 +134,8 @@ class Peering:
         if self._config.kind == "fog" and role != "fog":
             raise ConfigError(
                 f'kind: "fog" needs a certificate with the role fog, and that of {name} says '
-                f"{role}; enrol a new key with `hivewise ca enrol --role fog`"
+                f"{role}; get one with `hivewise ca renew CA {name} device.pem --role fog`, "
+                "or enrol a new key if it has been a phone"
             )
         if self._config.kind != "fog" and role == "fog":
             raise ConfigError(
@@ -170,7 +173,8 @@ class Peering:
             lost_past = self._first_joined_at == inf and ledger.has_lost_its_past(
                 self._is_restored() or shelf.lacks_own, self._newcomer, self._memory, has_rows
             )
-            return ledger.out_s(shelf.own, lost_past, self._config.kind)
+            out_s = ledger.out_s(shelf.own, lost_past, self._config.kind)
+            return None if self._has_withdrawn else out_s
         with self._driver:
             return router.status().shared_s
 
@@ -352,7 +356,7 @@ class Peering:
             deposit_s=config.deposit_s,
             live=controls.live,
         )
-        self._newcomer = self._was_elsewhere = False
+        self._newcomer = self._was_elsewhere = self._has_withdrawn = False
         agenda = Agenda(clock())
         self._first_joined_at = min(self._first_joined_at, agenda.now)
         wire = self.wire = SecureWire(
@@ -487,11 +491,13 @@ class Peering:
     async def _leave_once_withdrawn(self) -> None:
         """A hub does not stay for that, since it would go on serving. It joins again as none."""
         began, is_hub = clock(), not self._is_leaf()
-        while self._shared_s() is not None and not self._give_up.is_set():
+        while self._shared_s() and not self._give_up.is_set():
             if (waited_s := clock() - began) > _CONFIRM_S and (is_hub or not self._is_leaf()):
                 break
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._give_up.wait(), min(0.02 + waited_s / 10, 1.0))
+        is_only_keeper = list(self._hubs.current.seat_of) == [self.credentials.name]
+        self._has_withdrawn = is_only_keeper or not self._shared_s()
         await self._part()
 
     def _is_leaf(self) -> bool:
