@@ -95,7 +95,7 @@ class Depositing:
         self.longest_s = 0.0 if settings.live or settings.kind == "fog" else settings.deposit_s
         """The longest lease that this device agrees to. Hubs may set a shorter one."""
         self._ahead_s, self._news_at, self._work_at = 0.0, -inf, -inf
-        self._filed_at = host.agenda.now
+        self._filed_at, self._voided_at = host.agenda.now, 0.0
         self._needy: list[int] = []
         self._terms: tuple[float, list[int]] | None = None
         self._went_by = host.calendar(), host.outdated()
@@ -387,6 +387,18 @@ class Depositing:
     def send_again(self) -> None:
         """Keepers that have given this device up ask it again once they have its records anew."""
         self._bring_forward(self._ledger.entries, 0.0)
+
+    def voided(self, at: float) -> None:
+        """Deposits from before then, by the hubs' clock, may be gone in spite of their receipts."""
+
+        def send_if_earlier(zone: int) -> None:
+            if (own := self.zones.get(zone)) and own.turn.sent_at + self._ahead_s < at + _SOONEST_S:
+                self._pacer.want_within(own.turn, 0.0)
+
+        if at > self._voided_at:
+            self._voided_at = at
+            self._for_each(self._ledger.entries, send_if_earlier)
+            self._work_on()
 
     def entry_changed(self) -> None:
         """A receipt comes sooner than a second side is found, which would serve the old answers."""

@@ -99,6 +99,8 @@ class View(Message, tag=65):
     """How long its input has lately waited for the processor."""
     loss: Count = 0
     """The number of the latest list that gave up lost deposits in any of the phone's zones."""
+    voided_ms: Count = 0
+    """By the common clock. Deposits from before then may be gone, whatever their receipts say."""
 
 
 class Elsewhere(Message, tag=73):

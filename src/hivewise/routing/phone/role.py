@@ -40,8 +40,8 @@ _STRAINED_TOUCH_S: Final = 4.5
 _LIVE_TOUCH_S: Final = RADIO_IDLE_S - 1.0
 """The same for a phone that is asked live. Its radio stays awake, so no ask waits for paging."""
 _CHECK_IN_S: Final = 60.0
-_NEWS_S: Final = 3600.0
-"""The same for a phone that no hub can need. It only keeps its roster up to date."""
+_NEWS_S: Final = 240.0
+"""The same for a phone that no hub can need. It only keeps its roster and edition up to date."""
 _TRYING_S: Final = 5.0
 """A check-in that finds no hub for this long is given up until the next."""
 QUIET_S: Final = 15.0
@@ -178,6 +178,8 @@ class Phone:
         if records:
             batch = self._parts.depositing.batch(records)
             self.homes.carrying.deposit(batch, [home.link for home in sides])
+        if views[0].voided_ms <= views[0].clock_ms:
+            self._parts.depositing.voided(views[0].voided_ms / 1000)
         if views[0].loss > self._loss:
             self._loss, self._loss_at = views[0].loss, self._agenda.now
             self._parts.depositing.send_again()
