@@ -183,7 +183,9 @@ class Issuer:
             phone = phone._replace(after=max(after, phone.after))
             held, phone = self._sign(phone, key, self.given.phones)
             self._register.keep(known._replace(certificate=held))
-        again_s = max(self._due_in_s(phone), _SOONEST_VISIT_S)
+        # A phone adds up to a tenth, which must not carry it past its certificate's end.
+        half_way_s = (phone.expires_at - self._clock()) / 2
+        again_s = max(min(self._due_in_s(phone), half_way_s), _SOONEST_VISIT_S)
         lists = self.retiring.lists_of(phone.name)
         return News(self._seeds, self._edition, again_s, self._life_s, held, retired=lists)
 
