@@ -13,6 +13,7 @@ from hivewise.model.lines import Line
 from hivewise.model.observation import Observation
 from hivewise.node.ids import AppIds
 from hivewise.node.store.freshness import Freshness
+from tests.known.issues import known_issue, should
 from tests.store.make_misled import MORNINGS, times_of
 from tests.store.trips import erase, shown
 from tests.store.winding import corner, drawn, in_degrees, source_id
@@ -126,6 +127,30 @@ def test_apps_with_the_first_map_may_name_new_roads_after_it_was_built_again(has
     again = build_after(first, first, match_roads(first, first, None, {4: None}))
     ids = AppIds(first, after(again, cut_at(JUNCTIONS | {60}, has_lines)))
     assert ids.is_open(55060) and ids.same == has_lines
+
+
+@pytest.mark.parametrize(
+    "same",
+    ["ids", "junctions", pytest.param(None, marks=known_issue("a map keeps three files' tables"))],
+)
+def test_an_old_files_road_keeps_the_id_that_the_operator_gave_it(same):
+    def file(n):
+        first_id, first_junction = (
+            1000 * (min(n, 1) if same == kind else n) for kind in ("ids", "junctions")
+        )
+        ends = ((i, first_junction + i, first_junction + i + 1) for i in range(20 + n))
+        return CityMap(
+            Segment(first_id + i, a, b, 500 * i + i * i, 200 * (i == 5 and n > 1), 500 + 2 * i, 36)
+            for i, a, b in ends
+        )
+
+    city = file(0)
+    for n in range(1, 6):
+        moved = {5: min(file(n).segments) + 5}
+        city = build_after(city, file(n), match_roads(city, file(n), None, moved))
+    ids = AppIds(file(1), city)
+    assert ids.permanent(1009) == 9
+    should(ids.permanent(1005) == 5, "the apps have lost the road that moved")
 
 
 def just_now(segment):

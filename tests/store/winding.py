@@ -181,7 +181,8 @@ class Life:
             gone = [row for row in self.rows if overlap(row[0], named)]
         else:
             area, has = self.some_area()
-            erasure, inside = Erasure(area=area), list(filter(has, self.open))
+            erasure = Erasure(area=area)
+            inside = [] if self.has_lines else list(filter(has, self.open))
             gone = [r for r in self.rows if has(r[0]) or any(overlap(r[0], s) for s in inside)]
         self.story.append(f"  {erasure}")
         self.rows = [row for row in self.rows if row not in gone]

@@ -5,6 +5,7 @@ old or new, and nothing is translated. If an edition was built from that file, t
 table. Any other file is compared with the edition, once.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 from typing import Final, Self
 
@@ -12,7 +13,7 @@ import msgspec
 
 from hivewise.api.errors import BadRequest
 from hivewise.model.carrying import STAYS, Carry, carry_of
-from hivewise.model.citymap import CityMap, Renaming, Segment, Successor
+from hivewise.model.citymap import CityMap, Renaming, Segment, Successor, junctions
 from hivewise.model.comparing import compare
 from hivewise.model.returning import find_again, junctions_kept
 
@@ -40,6 +41,8 @@ class Table(msgspec.Struct, frozen=True):
         found = compare(own.segments.values(), city, geographic=own.geographic)
         if city.retired and found.carry and len(found.kept) < len(own.segments):
             found.kept.update(_retired_since(own, city, found.kept, found.carry))
+        if len(found.kept) < len(own.segments):
+            found.kept.update(_by_elimination(own, city, found.kept))
         renamed = {id: kept for id, kept in found.kept.items() if id != kept}
         lost = {id: found.successors.get(id, ()) for id in own.segments if id not in found.kept}
         return cls(renamed, lost)
@@ -148,6 +151,39 @@ class AppIds:
         if len(named) < len(heirs):
             text += "; give this node the new map, whose ids name the roads that replace it"
         return RoadNotOpen(text, named)
+
+
+def _by_elimination(own: CityMap, city: CityMap, kept: dict[int, int]) -> dict[int, int]:
+    """For a file that an edition was built from, so long ago that its table has been dropped.
+
+    Each of its roads has a permanent id from then, even one that the operator has since let move
+    far. It is the one that no other has taken, and that has the kind of id which most have kept.
+    """
+    built = [n for n, revision in enumerate(city.revisions) if revision.source == own.digest]
+    later = city.revisions[built[-1] + 1 :] if built else ()
+    table = next((one.renaming.permanent for one in later if one.renaming is not None), None)
+    if table is None:
+        return {}
+
+    def by_id(road: Segment) -> list[int]:
+        now = table.get(road.segment, road.segment)
+        return [now] if now in city.segments else []
+
+    def by_junctions(road: Segment) -> list[int]:
+        meeting = city.meeting().get(road.from_node) or ()
+        return [other.segment for other in meeting if junctions(other) == junctions(road)]
+
+    sample = [road for road in own.sample(_SAMPLE) if road.segment in kept]
+    finders = [
+        find
+        for find in (by_id, by_junctions)
+        if 2 * sum(kept[road.segment] in find(road) for road in sample) > len(sample)
+    ]
+    taken = set(kept.values()).union(*(revision.turnover for revision in later))
+    lost = (road for road in own.segments.values() if road.segment not in kept)
+    found = {road.segment: {id for find in finders for id in find(road)} - taken for road in lost}
+    claims = Counter(id for some in found.values() for id in some)
+    return {was: id for was, some in found.items() for id in some if len(some) == claims[id] == 1}
 
 
 def _retired_since(

@@ -17,10 +17,11 @@ from msgspec.structs import asdict, replace
 
 from hivewise.api.device import Erasure
 from hivewise.model.areas import Area
-from hivewise.model.carrying import apart_m, reach_of, with_its_junctions
-from hivewise.model.citymap import Segment, junctions
+from hivewise.model.carrying import RESURVEY_M, apart_m, reach_of, with_its_junctions
+from hivewise.model.citymap import Segment, junctions, unproject
 from hivewise.node.areas import PlacedArea, landmarks_of, stands
 from hivewise.node.ids import AppIds
+from hivewise.node.store.placing import name_of_frame
 from hivewise.node.store.roads import Described, RoadKey, Roads
 from hivewise.node.store.wishes import Pinned, Place
 
@@ -208,9 +209,16 @@ def _reached(erasure: Pinned, ids: AppIds, roads: Roads) -> set[RoadKey]:
     if erasure.inside is None or not _has_ids(erasure, ids):
         keys.update(*map(roads.filed, on_map))
     keys.update(key for id in on_map for key in roads.filed(id) if roads.now(key) == id)
+    # A long road that runs through it may have been joined from one that lies far off.
+    former = _off_map(roads).items()
+    keys -= {
+        k
+        for k, row in former
+        if k in keys and row and _is_clear_of(area, row, roads.own_id(k, ids), ids)
+    }
     keys |= _in_area(place, ids, roads, True)
     # Coordinates that may be another map's count only if the area means nothing on this one.
-    for key, row in () if on_map else _off_map(roads).items():
+    for key, row in () if on_map else former:
         if (
             row
             and not _is_placed(row, ids)
@@ -243,6 +251,15 @@ def _in_area(place: PlacedArea, ids: AppIds, roads: Roads, verdict: bool | None)
     return found
 
 
+def _is_clear_of(area: Area, row: Described, own_id: int | None, ids: AppIds) -> bool:
+    """Whether its own line passes further outside than a survey could have moved it."""
+    line = row.seen.line or (None if own_id is None else ids.map.lines.get(own_id))
+    if line is None or not ids.city.geographic:
+        return False
+    circle = PlacedArea(area, ids).circle
+    return line.away_m(unproject(*circle.centre)) > circle.radius_m + circle.slack_m + RESURVEY_M
+
+
 def _near_area(place: PlacedArea, ids: AppIds, roads: Roads) -> bool:
     """Whether it may be meant for a road that is in doubt."""
     rows = roads.described()
@@ -256,7 +273,8 @@ def _near_area(place: PlacedArea, ids: AppIds, roads: Roads) -> bool:
 
 
 def _is_placed(row: Described, ids: AppIds) -> bool:
-    return row.is_placed and row.seen.geographic == ids.city.geographic
+    is_carried = row.is_placed and row.seen.geographic == ids.city.geographic
+    return is_carried or row.seen.map == name_of_frame(ids.city)
 
 
 def _off_map(roads: Roads) -> dict[RoadKey, Described | None]:

@@ -122,7 +122,11 @@ class LastMap(msgspec.Struct, frozen=True):
     @classmethod
     def of(cls, city: CityMap, ids: AppIds | None) -> Self:
         marks = city.sample(_LANDMARKS)
-        seen = Sighting(_name(city), city.geographic, marks[0], packed(marks)) if marks else None
+        seen = (
+            Sighting(name_of_frame(city), city.geographic, marks[0], packed(marks))
+            if marks
+            else None
+        )
         return cls(city.lineage, (ids.map if ids else city).digest, len(city.segments), seen, RULES)
 
 
@@ -134,7 +138,7 @@ def is_part(heir: Successor) -> bool:
 def describe(city: CityMap, road: Segment) -> Described:
     others = witnesses(city, road) if road.segment in city.segments else []
     seen = Sighting(
-        _name(city), city.geographic, road, packed(others), city.lines.get(road.segment)
+        name_of_frame(city), city.geographic, road, packed(others), city.lines.get(road.segment)
     )
     return Described(city.geographic, road, seen)
 
@@ -265,7 +269,7 @@ def settled(row: Road, id: int | None, successors: Sequence[Successor], city: Ci
         if described is None:
             described = describe(city, road)
         elif (seen := described.seen).line != city.lines.get(id) or (seen.map, seen.road) != (
-            _name(city),
+            name_of_frame(city),
             road,
         ):
             described = Described(described.geographic, described.road, describe(city, road).seen)
@@ -297,5 +301,5 @@ def _moved(row: Described, carry: Carry | None, city: CityMap) -> Described:
     return replace(row, seen=seen, is_placed=True)
 
 
-def _name(city: CityMap) -> str:
+def name_of_frame(city: CityMap) -> str:
     return f"{city.register}/{city.frame}"
