@@ -52,6 +52,8 @@ UPKEEP_S: Final = 60.0
 """The longest wait between two rounds of upkeep. They come faster while the node is joining."""
 RETRY_S: Final = 2.0
 """Between two tries at what the disk refused, or ten times as long as the last one took."""
+FIRST_LOOK_S: Final = 2.0
+"""A start waits so long for the answers of the coming midnights."""
 CLOCK_CHECK_S: Final = 5.0
 """While trips are held back. A timer does not notice that the device slept."""
 
@@ -98,7 +100,7 @@ class Device:
         """How many have yet to reach the store, and any change of the network's ids."""
         self._trips_turn = asyncio.Lock()
         """Keeps observations and erasures in the order in which they came."""
-        self._store_changed = asyncio.Event()
+        self._store_changed, self._model_changed = asyncio.Event(), asyncio.Event()
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def start(self) -> None:
@@ -110,7 +112,11 @@ class Device:
         self._hooks.published(self.archive.model, self.archive.model.estimates)
         self.archive.on_published = self._published
         self.archive.on_stepped = lambda steps: self._hooks.published(self.archive.model, steps)
+        # Or its first deposits would replace those that have the coming midnights.
+        self._tasks.add(first_look := asyncio.create_task(self._look_ahead()))
+        await asyncio.wait([first_look], timeout=FIRST_LOOK_S)
         await self._join()
+        self._tasks.add(asyncio.create_task(self._keep_ahead(first_look)))
         self._tasks |= {asyncio.create_task(self._keep_up()), asyncio.create_task(self._tend())}
         self.editions.start(self._adopt)
 
@@ -458,6 +464,7 @@ class Device:
 
     def _published(self, publication: Publication) -> None:
         self._tell_router(publication.estimates)
+        self._model_changed.set()
 
     def _doubt(self, days: frozenset[int]) -> None:
         """Also called once a calendar is adopted. Records say by which one they were dated."""
@@ -504,19 +511,35 @@ class Device:
             began = time.monotonic()
             try:
                 await self._change(partial(self._store.tend, self.desk.today))
-                await self._look_ahead()
+                self._model_changed.set()
             except Exception:
                 _log.exception("the store's upkeep failed")
             tended_at = time.monotonic()
             retry_s = max(RETRY_S, 10 * (tended_at - began))
 
+    async def _keep_ahead(self, first_look: asyncio.Task[None]) -> None:
+        """Soon after each change, since the app may run for only seconds. Ever less soon while
+        changes keep coming, since each look may have every zone deposited again."""
+        await first_look
+        rest_s = 1.0
+        while await self._model_changed.wait():
+            self._model_changed.clear()
+            began = time.monotonic()
+            await self._look_ahead()
+            await asyncio.sleep(max(rest_s, 10 * (time.monotonic() - began)))
+            rest_s = min(2 * rest_s, UPKEEP_S) if self._model_changed.is_set() else 1.0
+
     async def _look_ahead(self) -> None:
         """A phone may be asleep at midnight, so its deposits say what will change then."""
         if self.config.kind == "phone" and self.config.today is None:
-            contexts = await self.archive.look_ahead(self.desk.calendar)
-            if contexts and self.desk.router is not None:
-                with self.driver:
-                    self.desk.router.published(contexts)
+            try:
+                contexts = await self.archive.look_ahead(self.desk.calendar)
+            except Exception:
+                return _log.exception("cannot work out the coming midnights")
+            if contexts is None:
+                self._model_changed.set()
+            elif contexts:
+                self._tell_router(contexts)
 
     def _tend_again_s(self, retry_s: float) -> float:
         if self._store.delay or self._store.unsaved:

@@ -22,7 +22,7 @@ from hivewise.node.hooks import Hooks
 from hivewise.node.ids import AppIds
 from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.store import Receipt, Store
-from hivewise.node.threads import Worker
+from hivewise.node.threads import Worker, in_thread
 
 GROUP: Final = 5000
 """A commit takes in further batches until it has this many observations."""
@@ -33,8 +33,6 @@ IMPORT_PUBLISHES_S: Final = 1.0
 """While further batches wait, routing hears of steps only this often: it is a third of the work."""
 NIGHTS_AHEAD: Final = 3
 """As many as a deposit can last."""
-MOST_AHEAD: Final = 10_000
-"""A model with more contexts is not worked out ahead, which would hold up the store for seconds."""
 
 _IN_DOUBT: Final = (
     "on an earlier map its segment's id named another road; say which map's ids the file has, with"
@@ -160,18 +158,20 @@ class Archive:
                 await asyncio.sleep(0)
         self._published_at = time.monotonic()
 
-    async def look_ahead(self, calendar: Calendar) -> set[Context]:
+    async def look_ahead(self, calendar: Calendar) -> set[Context] | None:
         """Works out what the model will say after the next midnights, should the phone sleep on.
 
-        Returns the contexts of which that may have changed.
+        Returns the contexts of which that may have changed, or None if it must be tried again.
         """
         model, state = self.model, (self.model.version, self.store.today, calendar)
-        if state == self._looked_ahead or self.store.is_busy or self._waiting:
+        if state == self._looked_ahead:
             return set()
-        nights = NIGHTS_AHEAD if len(model.estimates) <= MOST_AHEAD else 0
-        days = await self.call(partial(self.store.at_midnights, nights))
+        if self.store.is_busy or self._waiting:
+            return None
+        apart = await self.call(self.store.model_apart)
+        days = await in_thread(apart.at_midnights, NIGHTS_AHEAD)
         if model.version != state[0] or self._arriving or self._unpublished:
-            return set()  # it has moved on meanwhile
+            return None  # it has moved on meanwhile
         before, self._looked_ahead = model.coming, state
         model.coming = [(calendar.unix_s(dt.datetime.combine(d, dt.time())), m) for d, m in days]
         return {context for _, later in [*before, *model.coming] for context in later.estimates}

@@ -174,6 +174,7 @@ def _with_stamp(wishes: Wishes, found: Evidence) -> Wishes:
         serial=max(wishes.serial, stamp.serial),
         suspended=wishes.suspended or stamp.suspended,
         relay=False if stamp.refuses_to_relay else wishes.relay,
+        live=stamp.live or wishes.live,
         erased_at=erased_at,
         trusted_from=erased_at,
         key=stamp.key or wishes.key,

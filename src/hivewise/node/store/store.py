@@ -31,7 +31,7 @@ from hivewise.model.context import (
 )
 from hivewise.model.observation import Observation
 from hivewise.model.offsets import offsets_of
-from hivewise.model.publishing import Publication, Snapshot
+from hivewise.model.publishing import Model, Publication, Snapshot
 from hivewise.model.rounding import REVISION
 from hivewise.node.areas import PlacedArea
 from hivewise.node.ids import AppIds
@@ -244,8 +244,14 @@ class Store:
     def snapshot(self) -> Snapshot:
         return self._stored.model.snapshot()
 
-    def at_midnights(self, nights: int) -> list[tuple[date, Snapshot]]:
-        return self._stored.model.at_midnights(nights)
+    def model_apart(self) -> Model:
+        """A copy that another thread may work with while the store goes on."""
+        model = self._stored.model
+        private = set(filter(model.private, {split(context)[0] for context in model.cells}))
+        copy = Model(model.today, 0, None, private.__contains__, model.secret, model.roads)
+        copy.cells, copy.estimates = dict(model.cells), dict(model.estimates)
+        copy.days, copy.prior = dict(model.days), model.prior
+        return copy
 
     def withheld(self) -> list[Withheld]:
         stored, private, known = self._stored, self._private, Counter[int]()

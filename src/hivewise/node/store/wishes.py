@@ -126,9 +126,10 @@ class Stamp(msgspec.Struct, frozen=True):
     erased_at: int = 0
     refuses_to_relay: bool = False
     key: Key | None = None
+    live: bool = False
 
     @staticmethod
     def of(wishes: Wishes) -> "Stamp":
         withholds = not wishes.share or bool(wishes.areas or wishes.live)
         controls = withholds, wishes.suspended, wishes.erased_at, wishes.relay is False
-        return Stamp(wishes.folder, wishes.serial, *controls, wishes.key)
+        return Stamp(wishes.folder, wishes.serial, *controls, wishes.key, bool(wishes.live))
