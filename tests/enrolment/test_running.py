@@ -1,8 +1,11 @@
 """`hivewise ca serve`, with boxes and phones that look after themselves."""
 
 import asyncio
+import resource
 import shutil
+import socket
 from contextlib import closing
+from functools import partial
 
 import aiohttp
 import msgspec
@@ -191,4 +194,48 @@ async def test_after_a_leak_a_box_renews_itself_and_a_phone_needs_a_new_token(to
     await eventually(lambda: is_shut_out(town), 90)
     town.give_token("van", "van")
     await van.observe(trips(1))
+    await answered(box)
+
+
+async def test_callers_that_go_silent_do_not_stop_the_service(town):
+    await town.serve(0, limit=partial(resource.setrlimit, resource.RLIMIT_NOFILE, (128, 128)))
+    host, port = town.urls[0].removeprefix("http://").split(":")
+    for _ in range(200):
+        caller = town.closing.enter_context(socket.create_connection((host, int(port)), 30))
+        caller.sendall(b"POST /v1/renew HTTP/1.1\r\nHost: enrol\r\nContent-Length: 900\r\n\r\n")
+    async with asyncio.timeout(30):
+        status, _ = await http(f"{town.urls[0]}/v1/enrol", "POST", data=town.application("van"))
+    assert status == 200
+
+
+async def test_a_box_that_lost_the_lists_which_it_had_read_reads_them_again(town):
+    await town.serve()
+    process, box = await town.run("box")
+    await leave_a_deposit(town, box)
+    kill(process)
+    shutil.copy(lists := town.folder / "box/data/revocations", before := town.folder / "before")
+    await http(f"{town.urls[0]}/v1/enrol", "POST", data=town.application("van"))
+
+    async def has_more():
+        return lists.stat().st_size > before.stat().st_size + 100
+
+    for _ in range(2):
+        shutil.copy(before, lists)
+        process, _ = await town.run("box")
+        await eventually(has_more)
+        process.terminate()
+        process.wait()
+
+
+async def test_a_phones_deposits_go_with_its_service_and_return_with_its_new_token(town):
+    service = await town.serve()
+    _, box = await town.run("box")
+    await leave_a_deposit(town, box)
+    kill(service)
+    shutil.rmtree(town.services[0])
+    await town.delegate("--replace")
+    await town.serve()
+    await withdrawn(box)
+    town.give_token("van", "van")
+    await town.run("van")
     await answered(box)
