@@ -139,7 +139,10 @@ class Office:
         if reply.status == 403:
             return None
         news = msgspec.json.decode(await reply.read(), type=News)
+        before = install.certificate and install.identity
         install.certificate = news.certificate or install.certificate
+        if before and before.service and before.signer != install.identity.signer:
+            assert install.identity.generation > before.generation, "it would not deposit again"
         return news
 
     async def enrol(self, install):

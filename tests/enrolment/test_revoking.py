@@ -189,3 +189,14 @@ async def test_publishing_names_the_edition_that_each_authoritys_service_needs(c
     (calendar := city.root / "calendar.toml").write_text('time_zone = "UTC"')
     said = city.run("publish", city.ca, "--calendar", calendar)
     assert f"{city.heir / 'edition'} to each copy of the new authority's service" in said
+
+
+async def test_the_generation_rises_even_if_the_old_authoritys_service_was_replaced_last(city):
+    city.run("create", heir := city.new_folder(), "--replaces", city.ca)
+    van, generations = Install("van", new_key()), []
+    for authority, *more in [(city.ca, "--replace"), (heir,)]:
+        city.run("delegate", authority, folder := city.new_folder(), *more)
+        await city.serve(folder)
+        assert await city.enrol(van)
+        generations.append(van.identity.generation)
+    assert generations[0] < generations[1]

@@ -9,6 +9,7 @@ from hivewise.pki.bulletin import FOR_GOOD
 from hivewise.pki.identity import CertificateError, key_mark
 from hivewise.pki.keys import new_key
 from tests.enrolment.machine import Install
+from tests.known.issues import known_issue, should
 
 
 async def test_a_phone_becomes_a_box_only_with_a_new_key(city):
@@ -44,3 +45,12 @@ async def test_sleeping_relays_do_not_slow_the_boxes_visits(city):
         Authority(city.ca).provision(f"r{number}", city.new_folder(), role="relay")
     await city.order("publish")
     assert {(await city.renew(city.box)).again_s for _ in range(20)} == {2}
+
+
+@known_issue("a box that is cut off goes on vouching once its name has a new key (bug 726)")
+async def test_a_new_key_does_not_count_in_quorums_as_the_old_box_which_may_still_run(city):
+    city.sign(Install("other", new_key()), city.ca, "--role", "fog")
+    old_seat = Authority(city.ca).hubs().seat_of["other"]
+    city.run("revoke", city.ca, "other", "--keep-seat")
+    city.sign(Install("other", new_key()), city.ca, "--role", "fog")
+    should(Authority(city.ca).hubs().seat_of["other"] != old_seat, "both sides count that seat")

@@ -178,7 +178,9 @@ def delegate(
 ) -> None:
     """Make a key for `ca serve`, which can enrol only phones, and renew listed boxes."""
     with errors_reported():
-        ca.Authority(authority).delegate(service, replace=replace)
+        (signer := ca.Authority(authority)).delegate(service, replace=replace)
+        if successor := signer.successor():
+            _tell_service(successor, must=False)
     typer.echo(f"Copy {service} to each machine that will run `hivewise ca serve`.")
     if Orders(service).given.earlier:
         typer.echo("Leave the old service's folder beside it there, so that it learns the phones.")
@@ -262,7 +264,11 @@ def revoke(
         bool, typer.Option("--ban", help="Shut out the names for good, whatever their keys.")
     ] = False,
     keep_seat: Annotated[
-        bool, typer.Option("--keep-seat", help="For a box that you will enrol with a new key.")
+        bool,
+        typer.Option(
+            "--keep-seat",
+            help="For a box that will get a new key. It must be off, or in reach of the others.",
+        ),
     ] = False,
     no_successor: Annotated[
         bool,
@@ -280,6 +286,11 @@ def revoke(
         signer.revoke(*names, keys=keys, ban=ban, keep_seat=keep_seat, no_successor=no_successor)
     if checked := [*[name for name in names if name not in unchecked], *map(str, key)]:
         typer.echo(f"Revoked {' '.join(checked)}.")
+    if keep_seat:
+        typer.echo(
+            "Before its new key runs, see that the old box is off, or says that it is revoked. "
+            "One that is only cut off would go on vouching for answers that are erased."
+        )
     if unchecked:
         typer.echo(
             f"Revoked {' '.join(unchecked)}, if the service has such a phone when it gets that "

@@ -267,7 +267,7 @@ class Authority:
 
         For a device that the ledger has lost, put its request or certificate in `keys`. With
         neither to hand, `ban` shuts out the names themselves, for good and whatever their keys.
-        `keep_seat` is for a box that is about to be enrolled again, with a new key.
+        `keep_seat` is for a box that is off or in reach, and is about to get a new key.
         With no device at all it only signs anew, without what has expired.
 
         An authority that is replacing this one revokes them too. With `no_successor` it is
@@ -300,6 +300,10 @@ class Authority:
             ledger.refuse_if_restored("delegate")
             if not (is_unfinished and service_key_in(folder) == ledger.service_key):
                 self._make_service(ledger, folder, replace, is_unfinished)
+                if (successor := self._successor(ledger)) is not None:
+                    with successor._open() as heir:
+                        heir.succeed(ledger)
+                        heir.bar(ledger.marks())
         self.write_delegation()
         for file in (EDITION_FILE, DELEGATION_FILE):
             with suppress(FileNotFoundError):

@@ -435,7 +435,7 @@ class Ledger:
 
     def inherit(self, hubs: Contents, old: "Ledger") -> None:
         self._set(inherited=1, inherited_keys=msgspec.msgpack.encode(old.phone_keys()))
-        self._succeed(old)
+        self.succeed(old)
         if hubs.number:
             self.keep_hubs(hubs)
 
@@ -479,13 +479,13 @@ class Ledger:
         if old := self.service_key:
             self._add_mark(service_mark(old), True, self._signer.authority.expires_at, self.now)
             self.sign_anew()
-            self._succeed(self)
+            self.succeed(self)
         self._set(service_key=key)
 
-    def _succeed(self, old: "Ledger") -> None:
-        """The number is the day where it can be, so that even a restored ledger moves on."""
-        keys = [*old.earlier_services, *[old.service_key] * bool(old.service_key)]
-        generation = max(old.generation + 1, int(self.now // DAY_S))
+    def succeed(self, old: "Ledger") -> None:
+        """The generation is the day where it can be, so that even a restored ledger moves on."""
+        keys = sorted({*self.earlier_services, *old.earlier_services, old.service_key} - {b""})
+        generation = max(self.generation + 1, old.generation + 1, int(self.now // DAY_S))
         self._set(earlier_services=msgspec.msgpack.encode(keys), generation=generation)
 
     @property

@@ -21,7 +21,8 @@ class Judged:
     def count(self, reply: Reply) -> None:
         if reply.age_ms and not reply.deposited:
             self.repeated += 1
-        if not reply.reason:
+        is_outdated = reply.answer is not None and reply.answer.outdated  # its asker labels that
+        if not (reply.reason or is_outdated):
             self.vouched += 1
         elif reply.answer is not None:
             self.degraded += 1
