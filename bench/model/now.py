@@ -26,7 +26,7 @@ from hivewise.matching.course import finished
 from hivewise.matching.rides import match_ride
 from hivewise.matching.roads import Roads
 from hivewise.model.confidence import NORMAL_90
-from hivewise.model.now import factor_over, with_vehicles
+from hivewise.model.now import factor_over, of_all, with_vehicles
 
 DAY_S = 86_400
 FEWEST = 6
@@ -68,15 +68,16 @@ def typical(passings, by_hour):
 
 def forecasts(passings, usual, aheads_s, vehicles):
     """For each vehicle: when it entered, its log delay, and each forecast of that."""
-    level, waiting, times, levels = None, [], [], [None]
+    level, waiting, times, levels = {}, [], [], [{}]
     for left_at, seconds in sorted((at + seconds, seconds) for at, seconds in passings):
-        level, waiting = with_vehicles(level, waiting + [(left_at, seconds)] * vehicles, left_at)
+        waiting += [(left_at, seconds, None)] * vehicles
+        level, waiting = with_vehicles(level, waiting, left_at)
         times.append(left_at)
         levels.append(level)
 
     def said(at, ahead_s, middle, spread):
         level = levels[bisect_left(times, at - ahead_s)]
-        if (now := level and level.as_of(at - ahead_s)) is None:
+        if (now := of_all(level, at - ahead_s)) is None:
             return 0.0
         ratio = now.seconds / exp(middle)
         return log(factor_over(ratio, spread, now.vehicles, now.age_ms / 1000, ahead_s))

@@ -17,7 +17,7 @@ import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import product
+from itertools import pairwise, product
 from pathlib import Path
 from random import Random
 from statistics import fmean, median
@@ -30,7 +30,7 @@ from bench.model.worlds import offers_at
 from hivewise import Client, Reply, Unavailable
 from hivewise.api.outcomes import reply_to
 from hivewise.api.questions import TRIP_DEADLINE_MS
-from hivewise.api.trips import ask_trip, exits_of
+from hivewise.api.trips import ask_trip
 from hivewise.files.maps import read_map
 from hivewise.files.observations import read_observations
 from hivewise.lab.world import World
@@ -75,7 +75,8 @@ class Oracle:
     def __init__(
         self, offered: dict[Context, list[Estimate]], route: Sequence[Segment] = ()
     ) -> None:
-        self.roads, self.exits = {road.segment: road for road in route}, exits_of(route)
+        self.roads = {road.segment: road for road in route}
+        self.exits = {road.segment: onward.segment for road, onward in pairwise(route)}
         self._experts, self._verdicts = defaultdict(dict), {}
         for context, estimates in offered.items():
             segment, slot = split(context)

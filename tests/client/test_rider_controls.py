@@ -14,7 +14,7 @@ from hivewise import Area, BadRequest, Client, Controls, Observation, embed
 from hivewise.cli.app import app
 from hivewise.model import holdback
 from hivewise.model.estimate import Estimate
-from hivewise.node.runtime.withheld import better_of
+from hivewise.node.runtime.withheld import with_answer
 from hivewise.routing.interface import Answer, Outcome
 from tests.client.town import answered, eventually, http, trips
 from tests.editions.publishing import ask
@@ -96,8 +96,8 @@ def test_the_rider_gets_the_better_answer_and_an_honest_label(found, reason, is_
     def answer(name, confidence):
         return confidence and Answer(name, 1, Estimate(60, 50, 70, confidence, 3, 0.1, 0.1))
 
-    own = Outcome([], answer("ann", 0.5))
-    outcome = better_of(Outcome(["ann"], answer("bob", found), reason), own)
+    own = answer("ann", 0.5)
+    outcome = with_answer(Outcome(["ann"], answer("bob", found), reason), own, None, None)
     assert (outcome.answer.node == "ann", outcome.reason) == (is_own, label)
 
 

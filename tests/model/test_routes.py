@@ -373,3 +373,17 @@ def test_two_riders_of_few_uneven_trips_do_not_outweigh_two_who_agree():
     vans = [commuted([factor * s for s in (45, 140, 330)]) for factor in (1, 0.93)]
     pooled, _, disputed = weigh([steady, box, *vans])
     assert disputed or pooled.seconds < 60
+
+
+@pytest.mark.parametrize("reason", ["unknown", "expert_lost", "timeout", "busy", "catching_up"])
+async def test_a_leg_that_leans_toward_a_lost_hour_is_labelled(reason):
+    async def ask_all(contexts):
+        replies = await knowing({7: 40}).ask_all(contexts)
+        for reply in replies.values():
+            reply.reason = reply.reason and reason
+        return replies
+
+    middle = await ask_trip(ROUTE[:1], at(7, 30), "clear", ask_all, also_at=[at(7, 54)])
+    assert (middle.degraded, middle.vouched_share) == (False, 1)
+    expected = (False, 1) if reason == "unknown" else (True, 0.6)
+    assert (middle.also[0].degraded, middle.also[0].vouched_share) == expected

@@ -169,3 +169,17 @@ def test_a_jam_whose_roads_are_learned_one_by_one_shows_at_midnight():
 def test_withheld_roads_do_not_make_a_jam():
     model = Model.from_history(slow_when(lambda ago: ago % 5 == 2), TODAY, private=bool)
     assert model.estimates[context(0)].stops and not model.estimates[context(0)].jam
+
+
+def test_a_step_is_judged_for_jams_among_all_roads_as_it_would_be_at_midnight():
+    random, model = Random(1), Model(TODAY)
+    driven = slow_when(lambda ago: ago % 5 == 2 or random.random() < 0.15, 30)
+    random.shuffle(driven)
+    seen = set()
+    for start in range(0, len(driven), 20):
+        model.apply(step := model.learn(driven[start : start + 20], 1))
+        stepped = {context for context, cell in step.cells.items() if not cell.waiting}
+        moved = model.review(TODAY + timedelta(1), 2).cells
+        assert not [context for context in stepped & moved.keys() if moved[context].evidence.waits]
+        seen |= {model.cells[context].jam for context in stepped}
+    assert seen == {False, True}

@@ -6,12 +6,13 @@ from random import Random
 import pytest
 
 from bench.model.trip import Oracle
-from hivewise.api.trips import ask_trip, exits_of
+from hivewise.api.trips import ask_trip
 from hivewise.model.choosing import MOST_POOLED, worth_keeping
 from hivewise.model.citymap import Segment
 from hivewise.model.consensus import weigh
 from hivewise.model.context import context_of, slot_of
 from hivewise.model.estimate import MOST_TURNS, Turn
+from hivewise.model.history import EXIT, trips_of
 from hivewise.model.publishing import Model, nowhere
 from tests.model.test_confidence import DAY, TODAY, commuted, trips
 from tests.model.test_routes import at
@@ -92,10 +93,6 @@ def test_a_keeper_that_holds_those_worth_keeping_can_still_answer_for_a_rare_tur
     assert len(kept) <= 2 * MOST_POOLED and weigh(kept, AHEAD) == weigh(experts, AHEAD)
 
 
-def test_a_road_that_a_route_leaves_by_two_ways_is_asked_with_no_exit():
-    assert exits_of([ROADS[n] for n in (2, 3, 2, 50)]) == {3: 2}
-
-
 def test_an_exit_into_a_withheld_road_looks_like_no_exit_at_all():
     ahead, queue = trips(12, 40), trips(12, 100)
     for ways in {LEFT: queue}, {LEFT: queue, AHEAD: ahead}:
@@ -139,3 +136,45 @@ def test_a_turns_figures_move_only_with_every_third_trip_that_takes_it():
 def test_exits_beyond_the_most_count_as_untold():
     said = rider({100 + exit: trips(3, 40) for exit in range(12)})
     assert len(said.turns) == MOST_TURNS and said.count == 24
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_turns_figures_never_move_by_one_trip_however_its_trips_fall(seed):
+    """They come late, several a day, and for longer than the model remembers."""
+    random, model = Random(seed), Model(TODAY)
+    said, behind, moves = None, set(), 0
+    for n in range(200):
+        exit = LEFT if random.random() < 0.2 else AHEAD
+        seconds = (120 if exit == LEFT else 30) * random.lognormvariate(0, 0.15)
+        day = DAY - (200 - n) // (1 + seed % 3) - random.randrange(3) + random.random()
+        model.apply(model.learn([(CONTEXT, day, seconds, True, False, exit)], n))
+        turns = model.estimates[CONTEXT].turns if CONTEXT in model.estimates else ()
+        own = next((turn.own for turn in turns if turn.exit == LEFT), None)
+        if own is not None and own != said:
+            cell = model.cells[CONTEXT]
+            held = set(trips_of(cell.history, EXIT, cell.exits.index(LEFT) + 1))
+            assert len(held ^ behind) >= 3 or own.count != said.count  # as when a change is seen
+            said, behind, moves = own, held, moves + 1
+    assert moves > 4
+
+
+def test_a_turn_that_nobody_has_taken_since_the_road_changed_is_no_longer_named():
+    driven = [
+        (CONTEXT, DAY - ago, (150 if ago < 15 else 50) + ago % 3, True, False, exit)
+        for ago in range(55)
+        for exit in [LEFT if ago > 15 and ago % 5 == 2 else AHEAD]
+    ]
+    said = Model.from_history(driven, TODAY).estimates[CONTEXT]
+    assert [turn.exit for turn in said.turns] == [AHEAD]
+
+
+def test_a_rider_who_takes_to_another_turn_keeps_the_time_of_the_first():
+    driven = [(CONTEXT, DAY - ago, 150 + ago % 3, True, False, LEFT) for ago in range(15)]
+    driven += [(CONTEXT, DAY - ago, 50 + ago % 3, True, False, AHEAD) for ago in range(15, 55)]
+    said = Model.from_history(driven, TODAY).estimates[CONTEXT]
+    assert [turn.own.seconds for turn in said.turns] == pytest.approx([51, 151], rel=0.02)
+
+
+def test_a_turn_that_is_freed_of_anothers_two_stops_shows_only_the_moving_time():
+    said = rider({AHEAD: trips(10, 40, 0.05), LEFT: [170, 190]})
+    assert said.turns[0].own.seconds == said.stops.moving_s and not said.turns[0].own.stops

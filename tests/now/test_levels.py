@@ -2,18 +2,29 @@
 
 import datetime as dt
 import time
+from functools import partial
 from math import exp, log
 from random import Random
+from statistics import fmean
 
 import pytest
 from msgspec.structs import replace
 
 from hivewise import Erasure, Now, Observation, Reply
+from hivewise.api.legs import KnownLegs, times_of
+from hivewise.api.outcomes import now_of, reply_to
+from hivewise.api.present import now_factor
 from hivewise.api.trips import ask_arrival, ask_trip
 from hivewise.lab.sim.story import grid_city
-from hivewise.model.now import LASTS_S, factor_over, with_vehicles
+from hivewise.model.consensus import weigh
+from hivewise.model.context import context_of, slot_of
+from hivewise.model.now import LASTS_S, factor_over, of_all, with_vehicles
+from hivewise.model.publishing import Model
 from hivewise.node.store import timing
 from hivewise.node.store.store import Store
+from hivewise.routing import messages
+from hivewise.routing.interface import Answer, Outcome
+from hivewise.routing.now import Told, newest
 
 NOON = dt.datetime(2027, 1, 4, 12)
 NOON_S = NOON.replace(tzinfo=dt.UTC).timestamp()
@@ -21,10 +32,10 @@ NOON_S = NOON.replace(tzinfo=dt.UTC).timestamp()
 
 def said(times_s, gap_s=10):
     """After each vehicle in turn."""
-    level, waiting, values = None, [], []
+    level, waiting, values = {}, [], []
     for n, seconds in enumerate(times_s):
-        level, waiting = with_vehicles(level, [*waiting, (n * gap_s, seconds)], n * gap_s)
-        values.append(level and level.as_of(n * gap_s))
+        level, waiting = with_vehicles(level, [*waiting, (n * gap_s, seconds, None)], n * gap_s)
+        values.append(of_all(level, n * gap_s))
     return [now and now.seconds for now in values]
 
 
@@ -124,3 +135,66 @@ async def test_a_jam_brings_forward_only_a_departure_that_is_at_hand():
         trip = await ask_arrival(route, end, "clear", all_jammed, present_s=NOON_S)
         leads.append((end - trip.leave_at).total_seconds())
     assert leads[0] > 300 and leads[1] < 130
+
+
+def lights(random, slower=1):
+    return slower * 20 * random.lognormvariate(0, 0.08) + (random.random() < 0.35) * 60, None
+
+
+def junction(random, left=1, straight=1, told=True):
+    exit, seconds = (3, left * 120) if random.random() < 1 / 3 else (2, straight * 20)
+    return seconds * random.lognormvariate(0, 0.05), exit if told else None
+
+
+def factors(usual, present, exit):
+    """What a leg is multiplied by, at moments when a box has timed 12 to 40 vehicles."""
+    random, found = Random(1), []
+    road, slot = grid_city().segments[1], slot_of("weekday", 12, "clear")
+    for count in range(12, 41):
+        past = [
+            (context_of(1, slot), NOON.toordinal() - 1 - n % 20 + n / 200, s, True, False, way)
+            for n in range(120)
+            for s, way in [usual(random)]
+        ]
+        (said,) = Model.from_history(past, NOON.date()).estimates.values()
+        levels, waiting = {}, []
+        for n in range(count):
+            levels, waiting = with_vehicles(levels, [*waiting, (n, *present(random))], n)
+        nows = [replace(levels[way].as_of(count), exit=way) for way in levels if way]
+        told = Told("box", 0, [(1, 0, now) for now in (*nows, of_all(levels, count))])
+        pooled = weigh([said], exit, road)[0]
+        question = messages.Question(1, 0, 1, 0, 1, slot, 8, 0, exit=exit)
+        now = newest([told], question, messages.Reply(1, consensus=pooled), 0)
+        reply = reply_to(1, Outcome([], Answer("box", 1, said), consensus=pooled))
+        times = times_of(road, slot, reply, KnownLegs(), True)
+        found.append(now_factor(times, now and now_of(now), 0))
+    return found
+
+
+@pytest.mark.parametrize(
+    ("usual", "present", "exit", "least", "most"),
+    [
+        (lights, lights, None, 0.97, 1.05),
+        (lights, partial(lights, slower=8), None, 3, 5.5),
+        (junction, junction, 2, 0.99, 1.01),
+        (junction, junction, 3, 0.99, 1.01),
+        (junction, junction, None, 0.97, 1.05),
+        (junction, partial(junction, told=False), 2, 0.99, 1.01),
+        (junction, partial(junction, told=False), 3, 0.99, 1.01),
+        (junction, partial(junction, left=3), 2, 0.99, 1.01),
+        (junction, partial(junction, left=3), 3, 2.5, 3),
+        (junction, partial(junction, left=3, straight=15, told=False), 2, 2, 15),
+    ],
+)
+def test_now_is_compared_with_a_usual_time_of_the_same_kind(usual, present, exit, least, most):
+    assert least < fmean(factors(usual, present, exit)) < most
+
+
+def test_a_box_tells_each_exits_time_unless_that_road_is_withheld(box):
+    left = [replace(one, next_segment=23) for one in vehicles()]
+    ahead = [replace(one, id=None, seconds=50.0, next_segment=8) for one in vehicles(ago_s=60)]
+    box.add([left + ahead])
+    said = {now.exit: now.seconds for _, _, now in box.timed()}
+    assert said == pytest.approx({8: 50, 23: 200, None: 100}, rel=0.05)
+    hidden = box._stored.timing.roads(lambda road: road == 23)
+    assert [now.exit for _, _, now in hidden] == [8, None]

@@ -61,6 +61,10 @@ class Times:
         """The share of it that rests on answers with no label."""
         self.degraded = True
         """Whether any of it is filled in, is of another turn, or rests on a labelled answer."""
+        self.pace_spread = 0.0
+        """The part of its deviation that is the rider's own pace, and so the same on each leg."""
+        self.lost = False
+        """Whether it is filled in, though somebody may have an answer."""
         self.allowance = NO_ALLOWANCE
 
     def is_same(self, other: "Times") -> bool:
@@ -79,6 +83,7 @@ class Times:
         whole, moving = (factor * a, factor * b, factor * c), (factor * x, factor * y, factor * z)
         times = Times(self.source, whole, moving, tuple(waits), factor * self.delay_s)
         times.vouched, times.degraded, times.allowance = self.vouched, self.degraded, allowance
+        times.pace_spread = self.pace_spread
         return times
 
     @property
@@ -104,8 +109,18 @@ def times_of(road: Segment, slot: int, reply: Reply, known: KnownLegs, marks_sto
         if not (reply.degraded or (pooled and pooled.other_turn)):
             times.vouched, times.degraded = 1.0, False
         if pooled:
+            times.pace_spread = max(0.0, pooled.pace_spread)
             times.allowance = allowance_for(road, pooled, times.moving[0], free_s, marks_stops)
         return times
+    times = _filled_in(road, slot, reply, known, marks_stops)
+    times.lost = reply.reason != "unknown"
+    return times
+
+
+def _filled_in(
+    road: Segment, slot: int, reply: Reply, known: KnownLegs, marks_stops: bool
+) -> Times:
+    free_s = unhindered_s(road, slot)
     guess_s = free_s * pace_of(slot)
     if (near := reply.nearby) and (times := _said("nearby", near.consensus or near)):
         other = slot_of(near.days, near.hour, near.weather, mode_of(slot))
@@ -153,8 +168,13 @@ def between(own: Times, other: Times, weight: float) -> Times:
     The hours are blended rank by rank, so each time lies between theirs. A mixture of their trips
     would leap from a quick group to a slow one.
 
-    An answered hour is not blended with a filled one, which comes the whole way to meet it.
+    An answered hour is not blended with a filled one, which comes the whole way to meet it. If
+    that one's answer was only lost, the leg lacks it, and is labelled.
     """
+    if weight and other.lost and own.source == "answer":
+        times = own.scaled(1.0, list(own.waits), own.allowance)
+        times.vouched, times.degraded = (1 - weight) * own.vouched, True
+        return times
     if (own.source == "answer") != (other.source == "answer"):
         weight = 0.0 if own.source == "answer" else 2 * weight
     if not weight or own.is_same(other):
@@ -162,6 +182,7 @@ def between(own: Times, other: Times, weight: float) -> Times:
     whole = _by_ratios(own.whole, other.whole, weight)
     times = Times(own.source, whole, whole)
     times.degraded = own.degraded or other.degraded
+    times.pace_spread = towards(own.pace_spread, other.pace_spread, weight)
     times.allowance = blended(own.allowance, other.allowance, weight)
     if own.source == "answer":
         times.vouched = towards(own.vouched, other.vouched, weight)

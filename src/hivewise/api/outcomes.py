@@ -77,9 +77,9 @@ def _nearby(slot: int, answer: Answer, disputed: bool, pooled: model.Consensus |
 
 
 def _pooled(pooled: model.Consensus) -> Any:
-    seconds, low_s, high_s, experts, stops, _, trips, jam, other_turn = _fields(pooled)
+    seconds, low_s, high_s, experts, stops, _, trips, jam, other_turn, _, pace = _fields(pooled)
     stops = None if stops is None else _stops(stops)
-    return _consensus(seconds, low_s, high_s, experts, stops, trips, jam, other_turn)
+    return _consensus(seconds, low_s, high_s, experts, stops, trips, jam, other_turn, pace)
 
 
 def _stops(stops: model.Stops | None) -> Stops | None:

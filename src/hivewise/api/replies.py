@@ -29,6 +29,7 @@ class Consensus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     At least `trips` observations lie behind it. With `jam`, its stops fall on days when other
     roads are slow too. With `other_turn`, every expert left the road by another way than the route.
+    `pace_spread` is the deviation of log time between riders, where they plainly differ.
     """
 
     seconds: float
@@ -39,6 +40,7 @@ class Consensus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     trips: int = 0
     jam: bool = False
     other_turn: bool = False
+    pace_spread: float = 0.0
 
 
 class Nearby(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

@@ -87,7 +87,8 @@ def _moving(legs: list[Times]) -> Three:
     deviations = [deviation_of(leg.moving) for leg in legs]
     both = list(zip(legs, deviations, strict=True))
     spreads_s = [leg.moving[0] * deviation for leg, deviation in both]
-    cancelled = (1 - CORRELATION) * _products(spreads_s)
+    paces_s = [leg.moving[0] * min(deviation, leg.pace_spread) for leg, deviation in both]
+    cancelled = (1 - CORRELATION) * (_products(spreads_s) - _products(paces_s))
     for source, shared in SHARED_GUESS.items():
         filled_s = [s for leg, s in zip(legs, spreads_s, strict=True) if leg.source == source]
         cancelled -= shared * _products(filled_s)

@@ -2,9 +2,7 @@
 
 import datetime as dt
 import math
-from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from itertools import pairwise
 from typing import Final, TypeAlias
 
 from msgspec.structs import replace
@@ -147,13 +145,6 @@ async def _latest(
                 return replace(trip, leave_at=leaving(enough_s))
             if len(tries) > _MOST_SECANTS or not too_short_s < lead_s < enough_s:
                 lead_s = (too_short_s + enough_s) // 2
-
-
-def exits_of(route: Sequence[Segment]) -> dict[int, int]:
-    """The road that follows each. One that the route leaves by two ways is asked with no exit."""
-    turns = {(road.segment, onward.segment) for road, onward in pairwise(route)}
-    ways = Counter(segment for segment, _ in turns)
-    return {segment: exit for segment, exit in turns if ways[segment] == 1}
 
 
 def dates_of(trip: Trip) -> set[dt.date]:

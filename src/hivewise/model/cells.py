@@ -15,6 +15,7 @@ from hivewise.model.history import (
     extended,
     last_day,
     marks_of,
+    packed,
     stands_for,
     trips_of,
 )
@@ -22,7 +23,7 @@ from hivewise.model.moments import evidence_of, is_a_step
 from hivewise.model.posterior import HALF_LIFE_DAYS, NO_EVIDENCE, STEP, Evidence
 from hivewise.model.recency import WEEK_DAYS, coarse, exact
 from hivewise.model.rounding import rounded
-from hivewise.model.sifting import counted
+from hivewise.model.sifting import counted, counted_apart
 from hivewise.model.walks import may_hold_walks, without_walks
 
 _CARRIED_SPREAD: Final = 0.15
@@ -47,6 +48,11 @@ class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Whether the evidence rests on trips along a road that has since been split or joined."""
     jam: bool = False
     """As `jams.py` last judged."""
+    turns: tuple[bytes, ...] = ()
+    """If its trips went several ways: those that count for each, as of that exit's last step.
+
+    The first is for trips with no exit. A step of the whole may bring an exit a single trip.
+    """
 
 
 EMPTY: Final = Cell()
@@ -85,7 +91,7 @@ def _is_surely_a_step(cell: Cell, now: list[Trip]) -> bool:
 def still_waiting(cell: Cell, newcomers: list[Newcomer]) -> Cell:
     arrivals, exits = _marked(cell, newcomers)
     waiting, history = cell.waiting + len(arrivals), extended(cell.waiting_history, arrivals)
-    return Cell(cell.evidence, cell.history, waiting, history, exits, cell.carried, cell.jam)
+    return msgspec.structs.replace(cell, waiting=waiting, waiting_history=history, exits=exits)
 
 
 def with_none_waiting(cell: Cell) -> Cell:
@@ -98,7 +104,8 @@ def too_like(old: Cell, new: Cell | None) -> bool:
     if new is None or not (old.evidence.count and new.evidence.count):
         return False
     if old.history == new.history or trips_of(old.history) == trips_of(new.history):
-        return False
+        turns = zip(map(trips_of, old.turns), map(trips_of, new.turns), strict=False)
+        return old.history == new.history and any(_held(was, now) != now for was, now in turns)
     return not is_a_step(counted_in(old), counted_in(new))
 
 
@@ -159,7 +166,24 @@ def _learned(
         trips, carried = counted(every), True
     if len(trips) < STEP:
         return EMPTY, trips
-    return Cell(evidence_of(trips), history, 0, b"", exits, carried, cell.jam), trips
+    turns = _turns(cell, history, carried)
+    return Cell(evidence_of(trips), history, 0, b"", exits, carried, cell.jam, turns), trips
+
+
+def _turns(before: Cell, history: bytes, carried: bool) -> tuple[bytes, ...]:
+    places = {marks & EXIT for marks in marks_of(history)}
+    if len(places) == 1:
+        return ()
+    mask = EXIT if carried else EXIT | CARRIED
+    was = dict(enumerate(map(trips_of, before.turns)))
+    if before.history and not was:
+        was[min(marks_of(before.history)) & EXIT] = counted_in(before)
+    now = counted_apart([trips_of(history, mask, place) for place in range(max(places) + 1)])
+    return tuple([packed(_held(was.get(place, []), trips)) for place, trips in enumerate(now)])
+
+
+def _held(was: list[Trip], now: list[Trip]) -> list[Trip]:
+    return now if min(len(was), len(now)) < STEP or is_a_step(was, now) else was
 
 
 def _marked(cell: Cell, newcomers: list[Newcomer]) -> tuple[list[Arrival], tuple[int, ...]]:

@@ -11,15 +11,16 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from hivewise.model.choosing import chosen, turned_into
+from hivewise.model.choosing import MOST_POOLED, chosen, turned_into
 from hivewise.model.citymap import Segment
+from hivewise.model.confidence import entropy_of
 from hivewise.model.estimate import Consensus as Consensus
 from hivewise.model.estimate import Estimate, Figures
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 from hivewise.model.pooling import FEW_POOLED, Opinion, consensus_of, pooled, stopped_share
 from hivewise.model.posterior import STEP, USUAL_SPREAD
 from hivewise.model.sifting import median
-from hivewise.model.stops import delay_square, expected_on, mean_s
+from hivewise.model.stops import delay_square, expected_on, log_mean_s, mean_s
 
 # How far apart two experts must be to contradict each other: both in standard errors of their
 # difference and in log time. One expert alone must be much further off than each of two.
@@ -48,9 +49,29 @@ def weigh(
     """
     opinions, other_turn = heard(estimates, exit)
     consensus, reply, disputed = voted(opinions, road)
-    if other_turn:
-        consensus = replace(consensus, other_turn=True)
+    turns_s = None if exit is None else _by_any_exit(estimates, len(opinions))
+    if other_turn or turns_s:
+        consensus = replace(consensus, other_turn=other_turn, turns_s=turns_s)
     return consensus, 0 if opinions[0].place else reply, disputed
+
+
+def _by_any_exit(estimates: Sequence[Estimate], hearing: int) -> tuple[float, float] | None:
+    """None unless some expert was left out for its turn, or has figures for one."""
+    own = [turn.own for one in estimates for turn in one.turns if turn.own is not None]
+    if not own and hearing == min(len(estimates), MOST_POOLED):
+        return None
+    times_s = [log_mean_s(one.seconds, one.stops) for one in [*estimates, *own]]
+    return min(times_s), max(times_s)
+
+
+def contradicts(others: Consensus, figures: Figures, road: Segment | None) -> bool:
+    """Whether the experts behind a consensus would outvote one who was not heard with them."""
+    count, times_s = max(others.trips, 1), (others.seconds, others.low_s, others.high_s)
+    entropy = entropy_of(figures.variance, count)
+    theirs = Figures(*times_s, 0.0, count, figures.variance, entropy, others.stops)
+    both = [Opinion(figures, 0, False), Opinion(theirs, 1, False)]
+    _note_luck(both, road)
+    return bool(side(both[0], both[1], TWO_AGAINST) and side(both[1], both[0], TWO_AGAINST))
 
 
 def interval(estimate: Estimate, consensus: Consensus | None) -> tuple[float, float]:

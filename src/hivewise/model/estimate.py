@@ -65,6 +65,10 @@ class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     jam: bool = False
     other_turn: bool = False
     """Whether the question named an exit, and every expert is known to have taken another."""
+    turns_s: tuple[float, float] | None = None
+    """If the turn matters here: the least and the most that trips by any exit usually take."""
+    pace_spread: float = 0.0
+    """The deviation of log time between riders, if they plainly differ. The interval has it."""
 
 
 class Published(Protocol):

@@ -69,6 +69,12 @@ def trips_of(history: bytes, mask: int = 0, marks: int = 0) -> list[Trip]:
     return sorted([_trip(key) for key in _keys(history) if key & mask == marks])
 
 
+def packed(trips: list[Trip]) -> bytes:
+    """All of these, with no marks, for `trips_of`."""
+    keys = [day << _DAY_SHIFT | _fixed(value) for day, value in trips]
+    return pack(f"<{len(keys)}Q", *keys)
+
+
 def marks_of(history: bytes) -> set[int]:
     """Each combination of marks that one of its trips has."""
     return set(history[::8].translate(_MARKS))
@@ -107,8 +113,11 @@ def _key(arrival: Arrival) -> int:
     day, value, marks = arrival
     # With Python's own hash, equal trips were drawn a little too often.
     draw = int.from_bytes(blake2s(pack("<dd", day, value), digest_size=2).digest(), "little") >> 2
-    fixed = round((value - _LEAST) / _UNIT)
-    return int(day) << _DAY_SHIFT | draw << _DRAW_SHIFT | fixed << _VALUE_SHIFT | marks
+    return int(day) << _DAY_SHIFT | draw << _DRAW_SHIFT | _fixed(value) | marks
+
+
+def _fixed(value: float) -> int:
+    return round((value - _LEAST) / _UNIT) << _VALUE_SHIFT
 
 
 def _day(key: int) -> int:

@@ -16,25 +16,40 @@ _PLAIN: Final = 3.5  # standard errors
 _SHARED: Final = 0.3  # how much likelier another road is to be slow when this one is
 
 
-def jammed(cells: Mapping[Context, Cell]) -> set[Context]:
-    """Of cells with stops, those whose slow days are slow on the others of the same hour too."""
-    offs = {context: _offs(cell) for context, cell in cells.items()}
-    days: defaultdict[tuple[int, int], list[float]] = defaultdict(lambda: [0.0, 0.0, 0.0])
-    for context, by_day in offs.items():
-        for day, own in by_day.items():
-            sums, mean = days[context & SLOT_MASK, day], sum(own) / len(own)
-            sums[0], sums[1], sums[2] = sums[0] + 1, sums[1] + mean, sums[2] + mean * mean
-    found = set()
-    for context, by_day in offs.items():
+class Days:
+    """One slot's roads with stops. For each day: their number, and how far off they were in all."""
+
+    def __init__(self) -> None:
+        self.sums: dict[int, tuple[int, float, float]] = {}
+
+    def copy(self) -> "Days":
+        copy = Days()
+        copy.sums = dict(self.sums)
+        return copy
+
+    def add(self, cell: Cell, times: int = 1) -> dict[int, list[float]]:
+        """-1 takes it out again. Returns what `is_jam` needs."""
+        offs = _offs(cell)
+        for day, own in offs.items():
+            (roads, total, squares), mean = self.sums.get(day, (0, 0.0, 0.0)), sum(own) / len(own)
+            self.sums[day] = roads + times, total + times * mean, squares + times * mean * mean
+        return offs
+
+    def is_jam(self, offs: dict[int, list[float]]) -> bool:
+        """Whether the slow days of one of the roads are slow on the others too."""
         together = variance = most = 0.0
-        for day, own in by_day.items():
-            (roads, total, squares), mean = days[context & SLOT_MASK, day], sum(own) / len(own)
+        for day, own in offs.items():
+            (roads, total, squares), mean = self.sums[day], sum(own) / len(own)
             together += sum(own) * (total - mean)
             variance += sum(own) ** 2 * max(squares - mean * mean, 0.0)
             most += sum([off * off for off in own]) * (roads - 1)
-        if most and together > max(_PLAIN * sqrt(variance), _SHARED * most):
-            found.add(context)
-    return found
+        return most > 0 and together > max(_PLAIN * sqrt(variance), _SHARED * most)
+
+
+def jammed(cells: Mapping[Context, Cell], slots: dict[int, Days]) -> set[Context]:
+    """Adds cells with stops to their slots' days, and returns those that are jams among them."""
+    offs = {c: slots.setdefault(c & SLOT_MASK, Days()).add(cell) for c, cell in cells.items()}
+    return {context for context, own in offs.items() if slots[context & SLOT_MASK].is_jam(own)}
 
 
 def _offs(cell: Cell) -> dict[int, list[float]]:

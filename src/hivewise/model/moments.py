@@ -15,7 +15,7 @@ from hivewise.model.posterior import (
     Evidence,
     Waits,
 )
-from hivewise.model.sifting import median, slowest_moving
+from hivewise.model.sifting import lone, median, slowest_moving
 
 _KNEE: Final = 2.0  # deviations, beyond which a trip is more likely an incident than the road
 _SLOPE: Final = 0.3  # of its influence beyond the knee. Above 0, so that it still counts
@@ -32,7 +32,12 @@ def evidence_of(trips: list[Trip], fewest_to_split: int = 4) -> Evidence:
     ordered = sorted([value for _, value in trips])
     today, slowest = trips[-1][0], slowest_moving(ordered, fewest_to_split)
     if slowest == ordered[-1]:
-        return _moments(trips, ordered, today)
+        evidence = _moments(trips, ordered, today)
+        if (odd := lone(ordered)) is None:
+            return evidence
+        # It widens the interval, but the median is among the others.
+        middle = (sum(ordered) - odd) / (len(ordered) - 1)
+        return msgspec.structs.replace(evidence, mean=evidence.mean + middle - evidence.median)
     moving = [trip for trip in trips if trip[1] <= slowest]
     evidence = _moments(moving, ordered[: len(moving)], today)
     waits = _waits([trip for trip in trips if trip[1] > slowest], evidence)

@@ -10,6 +10,8 @@ from itertools import pairwise
 from math import exp, fsum, inf, log, prod, sqrt
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.model.choosing import chosen, newest, turned_into
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import DRIFT
@@ -29,7 +31,7 @@ from hivewise.model.posterior import STEP
 from hivewise.model.recency import as_of
 from hivewise.model.rounding import PERIOD_DAYS
 from hivewise.model.sifting import median
-from hivewise.model.stops import expected_on
+from hivewise.model.stops import expected_on, log_delay
 
 CHANGED: Final[tuple[float, ...]] = (3.0, log(1.3))
 """How far the newer together must lie from the older: in standard errors, and in log time."""
@@ -109,7 +111,8 @@ def judge(
             unaware = sum([not change.is_known_to(one) for one in dated])
             is_accepted = change.is_known_to(leader) and 2 * unaware <= len(dated)
             if change.is_proved():
-                consensus, rival, disputed = voted(change.witnesses, road)
+                theirs, rival, disputed = voted(change.witnesses, road)
+                consensus = replace(theirs, turns_s=consensus.turns_s)
                 if not change.witnesses[0].place:
                     reply = rival
                 elif reply and not change.is_known_to(every[reply]):
@@ -141,7 +144,7 @@ def _allow_for_stops(every: list[Opinion], road: Segment | None) -> None:
     """A few trips that all met green lights, or all red, are less sure than they look."""
     moving_s = exp(min([one.moving for one in every]))
     if (stops := stops_seen(every) or expected_on(road, moving_s, 0.0)) is not None:
-        variance = stops.share * (1 - stops.share) * log(1 + stops.wait_s / stops.moving_s) ** 2
+        variance = stops.share * (1 - stops.share) * log_delay(stops) ** 2
         for one in every:
             one.own_doubt = max(one.own_doubt, _LUCK * variance / one.count)
 

@@ -1,17 +1,21 @@
 """How long a road takes at present, from the vehicles that a fog box has just timed.
 
-Each vehicle joins one batch, and a batch gives one rounded *level*. All that is published comes
-from the levels, so comparing successive values shows no more than those. journal/now.md has the
-measurements behind the constants.
+Each vehicle joins one batch, with others that took its exit, and a batch gives one rounded *level*.
+All that is published comes from the levels, so comparing any two values shows no more than those.
+journal/now.md has the measurements behind the constants.
 """
 
+from collections import Counter
+from functools import reduce
 from math import exp, log
 from typing import Annotated, Final
 
 import msgspec
 
+from hivewise.model.estimate import Consensus
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 from hivewise.model.posterior import STEP
+from hivewise.model.stops import log_mean_s
 
 LASTS_S: Final = 900.0
 """A vehicle that left the road longer ago starts nothing, and a road this quiet has no `now`."""
@@ -31,8 +35,8 @@ _FADE_S: Final = 900.0
 _MOST_VEHICLES: Final = 24
 """All earlier levels weigh at most as much as these, so a busy road follows a change too."""
 
-Passing = tuple[float, float]
-"""When a vehicle left the road, and the seconds that it took."""
+Passing = tuple[float, float, int | None]
+"""When a vehicle left the road, the seconds that it took, and any number for its exit."""
 
 
 class Now(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -42,10 +46,12 @@ class Now(msgspec.Struct, frozen=True, array_like=True, gc=False):
     age_ms: Annotated[int, msgspec.Meta(ge=0, le=1 << 40)]
     """Since its last batch."""
     node: str = ""
+    exit: int | None = None
+    """The road that all these vehicles turned into. With none, it is of all the road's."""
 
 
 class Level(msgspec.Struct, frozen=True, gc=False):
-    """One road's batches so far. Times are by any clock that nobody can set."""
+    """The batches so far. Times are by any clock that nobody can set."""
 
     log_s: float
     vehicles: float
@@ -58,29 +64,58 @@ class Level(msgspec.Struct, frozen=True, gc=False):
         return Now(seconds, round(self.vehicles), int(1000 * max(at - self.at, 0.0)))
 
 
+Levels = dict[int | None, Level]
+"""One road's, by exit."""
+
+
 def with_vehicles(
-    level: Level | None, waiting: list[Passing], at: float
-) -> tuple[Level | None, list[Passing]]:
-    """The level once these are in batches, and those of them that are too few for one."""
+    levels: Levels, waiting: list[Passing], at: float
+) -> tuple[Levels, list[Passing]]:
+    """The levels once these are in batches, and those of them that are too few for one."""
     waiting = sorted([one for one in waiting if at < one[0] + LASTS_S], key=lambda one: one[0])
-    if level is not None and at >= level.at + LASTS_S:
-        level = None
-    if len(waiting) < (FIRST_BATCH if level is None else STEP):
-        return level, waiting
-    start = 0
-    for end in range(STEP + len(waiting) % STEP, len(waiting) + 1, STEP):
-        level, start = _with_batch(level, waiting[start:end], at), end
-    return level, []
+    levels = {exit: level for exit, level in levels.items() if at < level.at + LASTS_S}
+    if len(waiting) < (STEP if levels else FIRST_BATCH):
+        return levels, waiting
+    exits = [exit for exit, count in Counter([one[2] for one in waiting]).items() if count >= STEP]
+    if not exits and len(waiting) >= FIRST_BATCH:
+        exits, waiting = [None], [(left_at, seconds, None) for left_at, seconds, _ in waiting]
+    for exit in exits:
+        start, own = 0, [one for one in waiting if one[2] == exit]
+        for end in range(STEP + len(own) % STEP, len(own) + 1, STEP):
+            levels[exit], start = _with_batch(levels.get(exit), own[start:end], at), end
+    return levels, [one for one in waiting if one[2] not in exits]
+
+
+def of_all(levels: Levels, at: float) -> Now | None:
+    """Whichever way the vehicles went."""
+    lasting = [level for level in levels.values() if at < level.at + LASTS_S]
+    return reduce(_joined, lasting).as_of(at) if lasting else None
+
+
+def for_its_turn(now: Now, pooled: Consensus | None) -> Now | None:
+    """A time of all exits tells of one turn only by as much as no mix of turns could explain."""
+    if now.exit is not None or pooled is None or pooled.turns_s is None:
+        return now
+    usual_s = min(max(now.seconds, pooled.turns_s[0]), pooled.turns_s[1])
+    if usual_s == now.seconds or not usual_s > 0:
+        return None
+    seconds = float(f"{log_mean_s(pooled.seconds, pooled.stops) * now.seconds / usual_s:.3g}")
+    is_possible = MIN_SECONDS <= seconds <= MAX_SECONDS
+    return msgspec.structs.replace(now, seconds=seconds) if is_possible else None
 
 
 def _with_batch(before: Level | None, batch: list[Passing], at: float) -> Level:
-    logs = sorted([log(seconds) for _, seconds in batch])
+    logs = sorted([log(seconds) for _, seconds, _ in batch])
     logs[-1] = min(logs[-1], logs[-2] + _LONE)
     # Whole minutes, or its age would say when the last vehicle left.
     left_at = at - max(at - batch[-1][0], 0.0) // 60 * 60
     new = Level(round(sum(logs) / len(logs) / _GRID) * _GRID, len(logs), left_at)
     if before is None or (abs(new.log_s - before.log_s) > _LEAP and left_at > before.at - 60):
         return new
+    return _joined(before, new)
+
+
+def _joined(before: Level, new: Level) -> Level:
     latest = max(new.at, before.at)
     old, added = (one.vehicles * exp((one.at - latest) / _FADE_S) for one in (before, new))
     log_s = (old * before.log_s + added * new.log_s) / (old + added)

@@ -4,7 +4,7 @@ No device shows a lone stop. The pool adds back those that are likely to be hidd
 stops that other experts show and by what the map marks.
 """
 
-from math import e, exp, fsum, inf, log, pi, sqrt
+from math import e, exp, fsum, hypot, inf, log, pi, sqrt
 from typing import Final
 
 from msgspec.structs import astuple
@@ -24,6 +24,7 @@ FEW_POOLED: Final = 6
 """A router that brings no more experts may have picked the most confident, who are steadiest."""
 _NARROWER: Final = 0.98  # than one expert's interval, which allows for the error of its own time
 _OWN_ERROR: Final = 0.16  # the further part of a moving spread that pooling removes
+_SURELY_APART: Final = 2.5  # standard errors of the deviation between experts
 _HELD: Final = log(1.6)
 _TO_JUDGE_TRIPS: Final = 24  # the others need this many to hold one expert's stops down,
 _TO_JUDGE_STOPS: Final = 4.5  # or to expect this many. Two or more then happen 19 times in 20
@@ -31,6 +32,8 @@ _LONE_DELAY_S: Final = 30.0  # the most that stops add to an average trip, on on
 _NEARLY_NONE: Final = 0.25  # of the way between the two groups, within which a time is of one
 _NEARLY_ALL: Final = 0.95  # a share of stops beyond which the wait is just the road's time
 _PRIOR_TRIPS: Final = 4  # what the map's mark is worth
+_MOST_LONGER: Final = 3.0  # times its wait, on the word of riders who show no stops
+_ABOVE_MEDIAN: Final = 1.2  # the median of three trips holds the shorter of two waits
 _ROUNDS: Final = 3  # in which the share of stops and the hidden ones that it implies settle
 
 
@@ -81,7 +84,7 @@ def pooled(opinions: list[Opinion], road: Segment | None) -> Consensus:
         only = quickest.figures
         times_s = only.seconds, only.low_s, only.high_s
         return Consensus(*times_s, 1, only.stops, False, quickest.count, quickest.jam)
-    if (seen := stops_seen(opinions) or prior) is None:
+    if (seen := stops_seen(opinions) or (prior and _as_met(prior, opinions))) is None:
         return _plain(opinions)
     moving = [o for o in opinions if o.stops is not None or stopped_share(o, seen) < _NEARLY_NONE]
     # The vote was on whole times, so the moving ones have yet to be held near each other.
@@ -90,19 +93,23 @@ def pooled(opinions: list[Opinion], road: Segment | None) -> Consensus:
     time, below, above = _middle(moving, times)
     showing = sum([o.stops is not None for o in moving]) / len(moving)
     narrower = 1 - _OWN_ERROR * (1 - 1 / len(moving)) * min(2 * showing, 1.0)
-    spread = min(narrower * (below + above) / (2 * NORMAL_90), 1.0)
+    # A time from fewer trips may hold a stop.
+    sure = [n for n, o in enumerate(moving) if o.count >= COUNTS[2]] or [0]
+    pace = _pace_spread([moving[n] for n in sure], [times[n][0] for n in sure], time)
+    spread = min(hypot(narrower * (below + above) / (2 * NORMAL_90), pace), 1.0)
     if (stops := _stops(opinions, seen, prior, exp(time), spread)) is None:
         return _plain(opinions)
     stops = Stops(*[significant(figure) for figure in astuple(stops)])
     median, low, high = [log(time_s) for time_s in times_with(stops)]
     # Where about half of all trips stop, a mixture's median can lie far from each expert's.
     median = min(max(median, min([o.time for o in opinions])), max([o.time for o in opinions]))
-    return consensus_of(opinions, median, min(low, median), max(high, median), stops)
+    return consensus_of(opinions, median, min(low, median), max(high, median), stops, pace)
 
 
 def consensus_of(
-    opinions: list[Opinion], time: float, low: float, high: float, stops: Stops | None
-) -> Consensus:
+    opinions: list[Opinion], time: float, low: float, high: float, stops: Stops | None,
+    pace: float = 0.0,
+) -> Consensus:  # fmt: skip
     # One that three others come near, in trips or in certainty, has won partly by luck.
     first = opinions[0]
     near = [o for o in opinions[1:] if 2 * o.count >= first.count or o.doubt <= 2 * first.doubt]
@@ -116,6 +123,7 @@ def consensus_of(
         len(near) >= 3,
         sum([o.count for o in opinions]),
         stops is not None and jammed > 0,
+        pace_spread=round(pace, 3),
     )
 
 
@@ -128,17 +136,39 @@ def stopped_share(one: Opinion, seen: Stops) -> float:
 def _plain(opinions: list[Opinion]) -> Consensus:
     times = [(o.time, o.time - o.low, o.high - o.time) for o in opinions]
     time, below, above = _middle(opinions, times)
-    return consensus_of(opinions, time, time - below, time + above, None)
+    pace = _pace_spread(opinions, [o.time for o in opinions], time)
+    below, above = hypot(below, NORMAL_90 * pace), hypot(above, NORMAL_90 * pace)
+    return consensus_of(opinions, time, time - below, time + above, None, pace)
+
+
+def _pace_spread(opinions: list[Opinion], times: list[float], middle: float) -> float:
+    """How far their log times differ by more than chance, and than their intervals allow for."""
+    if len(opinions) == 1:
+        return 0.0
+    weights = _weights(opinions)
+    squares = _mean(weights, [(time - middle) ** 2 for time in times], 0.0, _HELD**2)
+    # A few trips that hold stops have a wider interval than their claimed doubt implies.
+    doubts = [max(o.own_doubt, (o.above / NORMAL_90) ** 2 / o.count) for o in opinions]
+    chance = _mean(weights, doubts, 0.0, inf)
+    freedom = len(opinions) - 1
+    surely = (1 + _SURELY_APART / sqrt(2 * freedom)) ** 2
+    seen = squares * len(opinions) / freedom
+    return sqrt(seen - surely**2 * chance**2 / seen) if seen > surely * chance else 0.0
+
+
+def _weights(opinions: list[Opinion]) -> list[float]:
+    """By certainty and by age. The surest counts as the next does."""
+    least = sorted([o.doubt - DRIFT**2 * o.idle for o in opinions])[1]
+    return [o.fade / max(o.doubt, least + DRIFT**2 * o.idle) for o in opinions]
 
 
 def _middle(
     opinions: list[Opinion], times: list[tuple[float, float, float]]
 ) -> tuple[float, float, float]:
-    """Of their times and reaches, by certainty and by age. The surest counts as the next does."""
+    """Of their times and reaches."""
     if len(opinions) == 1:
         return times[0]
-    least = sorted([o.doubt - DRIFT**2 * o.idle for o in opinions])[1]
-    weights = [o.fade / max(o.doubt, least + DRIFT**2 * o.idle) for o in opinions]
+    weights = _weights(opinions)
     time = _mean(weights, [one[0] for one in times], -inf, inf)
     below, above = [one[1] for one in times], [one[2] for one in times]
     narrower = _NARROWER
@@ -167,6 +197,15 @@ def stops_seen(opinions: list[Opinion]) -> Stops | None:
     moving = fsum([count * log(stops.moving_s) for count, stops in shown]) / trips
     spread = fsum([count * stops.moving_spread for count, stops in shown]) / trips
     return mixed([(count / trips, stops) for count, stops in shown], exp(moving), spread)
+
+
+def _as_met(prior: Stops, opinions: list[Opinion]) -> Stops:
+    """The map cannot know how long the wait is. Riders most of whose few trips waited show it."""
+    slow = [o for o in opinions if stopped_share(o, prior) > 1 - _NEARLY_NONE]
+    waits_s = [prior.wait_s, *[_ABOVE_MEDIAN * (exp(o.time) - prior.moving_s) for o in slow]]
+    longer = min(max(fsum(waits_s) / len(waits_s) / prior.wait_s, 1.0), _MOST_LONGER)
+    wait_s, deviation_s = longer * prior.wait_s, longer * prior.wait_deviation_s
+    return Stops(prior.share, wait_s, deviation_s, prior.moving_s, prior.moving_spread)
 
 
 def _reaches(one: Opinion, seen: Stops) -> tuple[float, float]:
@@ -213,7 +252,7 @@ def _implied(one: Opinion, seen: Stops, moving_s: float, usual: float | None) ->
     Given the road's `usual` share of them, it allows for a lone trip of the other group.
     """
     share = stopped_share(one, seen)
-    unseen = unseen_part(seen)
+    unseen = 1.0 if one.count == COUNTS[0] else unseen_part(seen)
     if share < _NEARLY_NONE:
         share = 0.0 if usual is None else unseen * hidden_share(usual, one.count)
     elif share > 1 - _NEARLY_NONE:

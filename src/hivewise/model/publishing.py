@@ -35,10 +35,10 @@ from hivewise.model.cells import Cell as Cell
 from hivewise.model.cells import too_like as too_like
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NO_PRIOR, Prior, estimate, mode_number, prior_of
-from hivewise.model.context import SLOT_BITS, Context, split
+from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context, split
 from hivewise.model.estimate import Estimate, Figures, Turn
 from hivewise.model.history import CARRIED, TOLD, last_day, trips_of
-from hivewise.model.jams import jammed
+from hivewise.model.jams import Days, jammed
 from hivewise.model.observation import Observation
 from hivewise.model.posterior import STEP, Evidence
 from hivewise.model.rounding import PERIOD_DAYS
@@ -69,6 +69,8 @@ class Publication(msgspec.Struct, frozen=True):
     today: date
     prior: Prior
     private: Callable[[int], bool]
+    slots: dict[int, Days] = {}
+    """For the test for jams, once these cells are in the model."""
 
 
 class Snapshot:
@@ -114,7 +116,7 @@ class Model(Snapshot):
     Walks are told from drives only on the segments that are among `roads`.
     """
 
-    __slots__ = ("_ahead", "cells", "prior", "private", "roads", "today")
+    __slots__ = ("_ahead", "_slots", "cells", "prior", "private", "roads", "today")
 
     def __init__(
         self,
@@ -132,6 +134,7 @@ class Model(Snapshot):
         self.prior = prior
         """The usual variance of the contexts that were published when the day began."""
         self._ahead = self._dated_ahead(self.cells)
+        self._slots: dict[int, Days] = {}
         self.apply(self.review(today, version))
 
     @classmethod
@@ -152,9 +155,8 @@ class Model(Snapshot):
 
     def learn(self, samples: Iterable[Timed], version: int) -> Publication:
         cells = self._with(samples)
-        for context in self._jammed(cells, self.private):
-            if not cells[context].waiting:
-                cells[context] = msgspec.structs.replace(cells[context], jam=True)
+        judged, slots = self.with_jams({c: cell for c, cell in cells.items() if not cell.waiting})
+        cells |= judged
         estimates: dict[Context, Estimate | None] = {}
         for context, cell in cells.items():
             before = self.estimates.get(context)
@@ -167,7 +169,24 @@ class Model(Snapshot):
                 if new or before:
                     estimates[context] = new
         version = version if estimates else self.version
-        return Publication(version, estimates, {**cells}, self.today, self.prior, self.private)
+        return Publication(
+            version, estimates, {**cells}, self.today, self.prior, self.private, slots
+        )
+
+    def with_jams(
+        self, cells: Mapping[Context, Cell | None]
+    ) -> tuple[dict[Context, Cell], dict[int, Days]]:
+        """Of cells that are to replace its own, those with stops, judged among all of its roads.
+
+        Also returns a publication's `slots`.
+        """
+        new = _with_stops(cells, self.private)
+        old = _with_stops({context: self.cells.get(context) for context in cells}, self.private)
+        slots = self._days_of({context & SLOT_MASK for context in (*new, *old)})
+        for context, cell in old.items():
+            slots[context & SLOT_MASK].add(cell, -1)
+        jams = jammed(new, slots)
+        return {c: msgspec.structs.replace(cell, jam=c in jams) for c, cell in new.items()}, slots
 
     def own_estimate(self, context: Context) -> Estimate | None:
         """From every trip, those that wait included, so it must not leave the device.
@@ -206,8 +225,8 @@ class Model(Snapshot):
         """
         private, changed, day = private or self.private, dict(replace or {}), today.toordinal()
         cells, renews = {**self.cells, **changed}, renew_prior or today != self.today
-        if renews:  # a step sees only the roads of its own batch
-            jams = self._jammed(cells, private)
+        if renews:  # a step does not judge again the roads that came before it
+            jams = jammed(_with_stops(cells, private), {})
             for context, cell in cells.items():
                 if cell and cell.jam != (context in jams):
                     changed[context] = msgspec.structs.replace(cell, jam=not cell.jam)
@@ -234,9 +253,16 @@ class Model(Snapshot):
 
     def apply(self, publication: Publication) -> None:
         super().apply(publication)
+        if publication.private is not self.private:
+            self._slots = {}
+        for context, cell in publication.cells.items() if self._slots else ():
+            was, now = self.cells.get(context, EMPTY).evidence, (cell or EMPTY).evidence
+            if (was.waits or now.waits) and was != now:
+                self._slots.pop(context & SLOT_MASK, None)
+        self._slots |= publication.slots
         _update(self.cells, publication.cells)
-        for context, said in publication.estimates.items():
-            if said is None:
+        for context in publication.estimates.keys() | publication.cells.keys():
+            if context not in self.estimates:
                 self.days.pop(context, None)
             elif (cell := self.cells.get(context)) is not None:
                 self.days[context] = day_known(cell)
@@ -285,17 +311,14 @@ class Model(Snapshot):
             arrived[sample[0]].append((day, log(sample[2]), marks, exit))
         return {context: self._cell_with(context, trips) for context, trips in arrived.items()}
 
-    @staticmethod
-    def _jammed(
-        cells: Mapping[Context, Cell | None], private: Callable[[int], bool]
-    ) -> set[Context]:
-        return jammed(
-            {
-                context: cell
-                for context, cell in cells.items()
-                if cell and cell.evidence.waits and not private(context >> SLOT_BITS)
-            }
-        )
+    def _days_of(self, slots: set[int]) -> dict[int, Days]:
+        """Copies. Each slot's are worked out when first needed, and then follow its steps."""
+        if missing := slots - self._slots.keys():
+            self._slots |= {slot: Days() for slot in missing}
+            for context, cell in _with_stops(self.cells, self.private).items():
+                if context & SLOT_MASK in missing:
+                    self._slots[context & SLOT_MASK].add(cell)
+        return {slot: self._slots[slot].copy() for slot in slots}
 
     def _cell_with(self, context: Context, trips: list[Newcomer]) -> Cell:
         """Trips wait while their road is off the map, which alone can tell if they are walks."""
@@ -340,6 +363,16 @@ class Model(Snapshot):
         return msgspec.structs.replace(
             whole, turns=tuple(turns), jam=cell.jam and whole.stops is not None
         )
+
+
+def _with_stops(
+    cells: Mapping[Context, Cell | None], private: Callable[[int], bool]
+) -> dict[Context, Cell]:
+    return {
+        context: cell
+        for context, cell in cells.items()
+        if cell and cell.evidence.waits and not private(context >> SLOT_BITS)
+    }
 
 
 def _figures(said: Estimate) -> Figures:

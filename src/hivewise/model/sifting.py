@@ -7,6 +7,7 @@ from math import exp, log, sqrt
 from typing import Final
 
 from hivewise.model.history import Trip
+from hivewise.model.posterior import STEP
 
 # Page's cumulative sum finds a lasting change. These three are in deviations.
 _ALLOWANCE: Final = 0.6  # that a day may differ by without adding to the sum
@@ -23,9 +24,14 @@ _LONGEST_SPELL: Final = 12  # days. The end of a longer one is found like any ot
 _DAYS_BACK: Final = 6  # that end a spell. Fewer may be a pause in it
 _RANKS_BACK: Final = 2.5  # for a return to the earlier level. Four days against six can reach it
 _ODD: Final = 0.05  # the share of other days that may lie beyond a spell's median
+_LEAP: Final = log(1.4)
+_LEAP_DISTANCES: Final = 6.0  # times the earlier days' median distance, or four deviations
+_BEFORE_A_LEAP: Final = 5  # days. Among twice as many, one may have been as far off
 
 FAR: Final = log(5)  # from the median. Such a trip counts only if others are like it
 ORDINARY_WAIT_S: Final = 600  # at a light or a barrier. Longer ones must recur more often
+_A_LIGHT_S: Final = 125  # three trips no further apart may differ by one wait
+_LONE_RANGES: Final = 3.0  # times the range of the others, beyond the least delay of a stop
 _TWO_WILL_DO: Final = range(5, 13)  # trips, among which two are likelier a ferry than faults
 
 _LEAST_IN_A_GROUP: Final = 2  # as one trip alone would be published as it is
@@ -41,9 +47,49 @@ _GROUP_SQUARES: Final = 0.05  # added to each group's, so that a few close times
 
 def counted(trips: list[Trip]) -> list[Trip]:
     """Of sorted trips, those that are neither out of date nor absurd."""
-    trips = _since_change(trips)
-    low, high = _credible_range(sorted([value for _, value in trips]))
+    return _credible(_since_change(trips))
+
+
+def _credible(trips: list[Trip]) -> list[Trip]:
+    low, high = _credible_range(values := sorted([value for _, value in trips]))
+    if len(trips) == STEP and exp(values[-1]) - exp(values[0]) <= _A_LIGHT_S:
+        return trips  # or else only riders who were lucky at a short road's light would publish
     return [trip for trip in trips if low <= trip[1] <= high]
+
+
+def lone(values: Sequence[float]) -> float | None:
+    """Of a few sorted log times, one that lies far from all the others."""
+    if STEP <= len(values) < 2 * STEP:
+        below, above = values[1] - values[0], values[-1] - values[-2]
+        gap = max(below, above)
+        if gap > min(_LEAST_DELAY + _LONE_RANGES * (values[-1] - values[0] - gap), FAR):
+            return values[0] if below > above else values[-1]
+    return None
+
+
+def counted_apart(by_exit: list[list[Trip]]) -> list[list[Trip]]:
+    """As `counted`, for each. A turn's queue may look absurd or out of date among all trips.
+
+    A lesser turn may have too few trips to show that the road has changed. So it takes the word of
+    the others, unless its later trips are like its earlier ones.
+    """
+    every = sorted([trip for trips in by_exit for trip in trips])
+    current = [_since_change(trips) for trips in by_exit]
+    changes = [now[0][0] for n, now in enumerate(current) if len(now) < len(by_exit[n])]
+    whole, found = _since_change(every), []
+    for trips in current:
+        # All trips together also change when the rider only takes to another turn.
+        for day in sorted({*changes, whole[0][0]}):
+            before, later = [t for t in trips if t[0] < day], [t for t in trips if t[0] >= day]
+            if before and (_is_unlike(before, later) if later else day in changes):
+                trips = later
+        found.append(_credible(trips) if trips else trips)
+    return found
+
+
+def _is_unlike(one: list[Trip], other: list[Trip]) -> bool:
+    was, now = [median(sorted([value for _, value in trips])) for trips in (one, other)]
+    return abs(now - was) > _PLAIN_CHANGE
 
 
 def _since_change(trips: list[Trip]) -> list[Trip]:
@@ -53,7 +99,7 @@ def _since_change(trips: list[Trip]) -> list[Trip]:
     scored by its rank among the earlier ones, so a run of red lights is no likelier to raise the
     alarm than a run of ordinary slow days.
     """
-    if len(trips) < 2 * _FIRST_DAYS:
+    if len(trips) < _BEFORE_A_LEAP + _FEWEST_DAYS:
         return trips
     starts = [n for n, (day, _) in enumerate(trips) if not n or day != trips[n - 1][0]]
     days = [
@@ -63,7 +109,35 @@ def _since_change(trips: list[Trip]) -> list[Trip]:
     earlier = first = 0
     while change := _first_change(days[first:]) or _change_back(days[earlier:first], days[first:]):
         earlier, first = first, first + change
+    # The way back from a short spell is no leap, so the days before that are looked at too.
+    recent = min(first, max(len(days) - _LONGEST_SPELL - _DAYS_BACK - _FEWEST_DAYS, 0))
+    if leap := _leap(days[recent:]):
+        first = max(first, recent + leap)
     return trips[starts[first] :]
+
+
+def _leap(days: Sequence[float]) -> int:
+    """The first of the latest days, if those lie far beyond the earlier ones, or else 0.
+
+    Ranks among a few weeks' days cannot prove that, however far it is. A run of red lights that
+    is taken for a leap ends with the next green ones.
+    """
+    for start in range(
+        max(_BEFORE_A_LEAP, len(days) - _LONGEST_SPELL), len(days) - _FEWEST_DAYS + 1
+    ):
+        if abs(days[start] - days[start - 1]) < _LEAP / 2:
+            continue
+        before, since = days[:start], days[start:]
+        usual = median(sorted(before))
+        gap = median(sorted(since)) - usual
+        if abs(gap) > max(
+            _LEAP, _LEAP_DISTANCES * median(sorted([abs(d - usual) for d in before]))
+        ):
+            far = [(day - usual) / gap > 0.5 for day in days]
+            lasts = all(far[start : start + _FEWEST_DAYS]) and sum(far[start:]) >= len(since) - 1
+            if lasts and far[-1] and sum(far[:start]) <= (start >= 2 * _BEFORE_A_LEAP):
+                return start
+    return 0
 
 
 def _first_change(days: Sequence[float]) -> int:

@@ -49,6 +49,18 @@ def mean_s(stops: Stops) -> float:
     return stops.moving_s + stops.share * stops.wait_s
 
 
+def log_delay(stops: Stops) -> float:
+    """What a stop adds to a trip's log time."""
+    return log(1 + stops.wait_s / stops.moving_s)
+
+
+def log_mean_s(seconds: float, stops: Stops | None) -> float:
+    """The geometric mean of the trips whose median is `seconds`."""
+    if stops is None or not is_sound(stops):
+        return seconds
+    return stops.moving_s * exp(stops.share * log_delay(stops))
+
+
 def delay_square(stops: Stops) -> float:
     """The mean square of the delay over all trips, stopped or not."""
     return stops.share * (stops.wait_s**2 + stops.wait_deviation_s**2)
@@ -80,7 +92,7 @@ def times_with(stops: Stops) -> tuple[float, float, float]:
 
 def unseen_part(stops: Stops) -> float:
     """Of a lone stop. A device leaves one out that is far from the rest, and damps any other."""
-    return min(log(1 + stops.wait_s / stops.moving_s) / FAR, 1.0)
+    return min(log_delay(stops) / FAR, 1.0)
 
 
 def hidden_share(share: float, count: int) -> float:

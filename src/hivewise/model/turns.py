@@ -1,21 +1,22 @@
 """What a device says of the turns that it took at a road's end.
 
 An exit is named once a step's worth of trips took it. It gets figures of its own only if its trips
-plainly differ from a step's worth of others. Otherwise the figures of all trips, less those of one
-exit, would show the one or two that are left. journal/turns.md has the measurements.
+plainly differ from a step's worth of others, by one exit or by all. Otherwise the figures of all
+trips, less those of one exit, would show the one or two that are left. See journal/turns.md.
 """
 
 from collections.abc import Callable
 from math import log, sqrt
 from typing import Final
 
-from hivewise.model.cells import Cell, counted_in, drives
+from msgspec.structs import replace
+
+from hivewise.model.cells import Cell, counted_in, drives, shown
 from hivewise.model.citymap import Segment
-from hivewise.model.history import CARRIED, EXIT, Trip, marks_of, trips_of
+from hivewise.model.history import EXIT, Trip, marks_of, trips_of
 from hivewise.model.moments import evidence_of
 from hivewise.model.posterior import STEP, Evidence
 from hivewise.model.rounding import rounded
-from hivewise.model.sifting import counted
 
 _APART: Final = (2.0, log(1.15))
 """How far a turn's mean lies from the other trips': in standard errors, and in log time."""
@@ -30,28 +31,39 @@ def turns_of(
     named = [(exit, place) for exit, place in named if not private(exit)]
     if len(places) == 1 or not named:
         return [(exit, None) for exit, _ in named]
-    mask = EXIT if cell.carried else EXIT | CARRIED
-    whole = set(drives(road, cell, counted_in(cell)))
-    by_place = {place: trips_of(cell.history, mask, place) for place in places}
-    for place, trips in by_place.items():
-        # A turn's queue may look absurd or out of date among all trips, and yet be its usual time.
-        own = _counted_apart(cell, road, trips)
-        by_place[place] = own if len(own) >= STEP else [trip for trip in trips if trip in whole]
+    by_place = {n: _drives(cell, road, trips_of(trips)) for n, trips in enumerate(cell.turns)}
+    groups = [by_place.pop(place, []) for _, place in named]
+    groups.append([trip for trips in by_place.values() for trip in trips])  # untold, or withheld
     turns: list[tuple[int, Evidence | None]] = []
-    for exit, place in named:
-        own = by_place[place]
-        rest = [trip for other, trips in by_place.items() if other != place for trip in trips]
-        # A step of the context may bring this turn a single trip, so its newest wait for three.
-        if own := own[: len(own) - len(own) % STEP]:
-            differs = len(rest) >= STEP and _differ(own, rest)
-            turns.append((exit, rounded(evidence_of(own)) if differs else None))
+    for (exit, _), own in zip(named, groups, strict=False):
+        others = [trips for trips in groups if trips is not own]
+        rest = [trip for trips in others for trip in trips]
+        if len(own) < STEP:
+            continue
+        if any(len(trips) >= STEP and _differ(own, trips) for trips in (rest, *others)):
+            turns.append((exit, rounded(evidence_of(own))))
+        else:
+            turns.append((exit, _without_stops(cell, road, own, rest)))
     return turns
 
 
-def _counted_apart(cell: Cell, road: Segment | None, trips: list[Trip]) -> list[Trip]:
-    if len(trips) < STEP or len(trips := counted(trips)) < STEP:
-        return []
+def _drives(cell: Cell, road: Segment | None, trips: list[Trip]) -> list[Trip]:
+    if len(trips) < STEP:  # too few to be judged apart
+        whole = drives(road, cell, counted_in(cell)) if trips else []
+        return [trip for trip in trips if trip in whole]
     return drives(road, Cell(evidence_of(trips), cell.history), trips)
+
+
+def _without_stops(
+    cell: Cell, road: Segment | None, own: list[Trip], rest: list[Trip]
+) -> Evidence | None:
+    """The whole's moving trips, if its only stops are the two trips that went another way."""
+    waits = cell.evidence.waits
+    if waits is None or not waits.count == len(rest) < STEP:
+        return None
+    if min([value for _, value in rest]) <= max([value for _, value in own]):
+        return None
+    return shown(replace(cell, evidence=replace(cell.evidence, waits=None)), None)
 
 
 def _differ(one: list[Trip], other: list[Trip]) -> bool:

@@ -4,8 +4,9 @@ from collections.abc import Iterable
 from typing import Final
 
 from hivewise.model.context import SLOTS_A_MODE
-from hivewise.model.now import LASTS_S, Now
+from hivewise.model.now import LASTS_S, Now, for_its_turn
 from hivewise.routing.interface import Timed
+from hivewise.routing.messages import Question, Reply
 from hivewise.routing.params import OPINION_S
 
 STANDS_S: Final = OPINION_S - 1.0
@@ -17,18 +18,21 @@ class Told:
 
     def __init__(self, node: str, asked_at: float, roads: list[Timed]) -> None:
         self.node, self.asked_at, self.roads = node, asked_at, roads
-        self.by_road = {(segment, mode): now for segment, mode, now in roads}
+        self.by_road = {(segment, mode, now.exit): now for segment, mode, now in roads}
 
     def stands(self, now: float) -> bool:
         return self.asked_at <= now < self.asked_at + STANDS_S
 
 
-def newest(words: Iterable[Told], segment: int, slot: int, now: float) -> Now | None:
-    found, least_ms = None, int(1000 * LASTS_S)
-    for told in words:
-        said = told.by_road.get((segment, slot // SLOTS_A_MODE))
-        if said is not None and told.stands(now):
-            age_ms = said.age_ms + int(1000 * (now - told.asked_at))
-            if age_ms < least_ms:
-                found, least_ms = Now(said.seconds, said.vehicles, age_ms, told.node), age_ms
-    return found
+def newest(words: Iterable[Told], question: Question, reply: Reply, now: float) -> Now | None:
+    """Of the vehicles that took the question's turn, if a box has timed enough of those."""
+    segment, mode = question.segment, question.slot // SLOTS_A_MODE
+    found = [
+        Now(said.seconds, said.vehicles, age_ms, told.node, exit)
+        for told in words
+        for exit in {question.exit, None}
+        if (said := told.by_road.get((segment, mode, exit))) is not None and told.stands(now)
+        if (age_ms := said.age_ms + int(1000 * (now - told.asked_at))) < 1000 * LASTS_S
+    ]
+    best = min(found, key=lambda one: (one.exit is None, one.age_ms), default=None)
+    return None if best is None else for_its_turn(best, reply.consensus)

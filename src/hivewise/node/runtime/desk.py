@@ -6,7 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from random import Random
-from typing import Final
+from typing import Final, TypeAlias
 
 from msgspec.structs import replace
 
@@ -25,7 +25,6 @@ from hivewise.model.context import (
     Mode,
     Weather,
     describe_slot,
-    slot_distance,
     slot_of,
     split,
 )
@@ -34,7 +33,7 @@ from hivewise.node.editions.disputes import EVERY_DAY, LATER_DAYS
 from hivewise.node.http.deadline import Deadline, question_margin_s
 from hivewise.node.ids import AppIds, RoadNotOpen
 from hivewise.node.runtime.driver import Driver
-from hivewise.node.runtime.withheld import better_of
+from hivewise.node.runtime.withheld import with_answer, with_nearby
 from hivewise.node.runtime.workload import Workload
 from hivewise.routing.interface import (
     MAX_DEADLINE_S,
@@ -60,6 +59,9 @@ _SLOTS: Final = {
 }
 _wall_clock: Final = time.time
 
+Turns: TypeAlias = Mapping[int, tuple[int, int | None]]
+"""For a caller's name for a road: its id on the map, and the exit to ask about."""
+
 
 class _Asked:
     """The router calls it with the outcome."""
@@ -70,8 +72,9 @@ class _Asked:
         self.began = began
         self.own: Outcome | None = None
         """From trips that are withheld from everyone but the rider who asks."""
-        self.riders_context: Context | None = None
-        """What was asked, if the rider's own knowledge may be added to the outcome."""
+        self.by_rider = False
+        """Whether the rider's own knowledge may be added to the outcome."""
+        self.exit: int | None = None
         self.date: dt.date | None = None
         """None for today."""
         self.context = 0
@@ -82,16 +85,14 @@ class _Asked:
         done, self._done = self._done, None
         if done is not None:
             now = outcome.now
-            if outcome.answer is None and self.own is None and self.riders_context is not None:
-                outcome = self._with_own_nearby(outcome, self.riders_context)
-            if self.own is not None:
-                outcome = better_of(outcome, self.own)
+            if self.by_rider and (self.own is not None or outcome.answer is None):
+                outcome = self._with_own(outcome)
             if self._desk.doubted or self._desk.calendar is not self._calendar:
                 outcome = self._desk.for_its_date(outcome, self.date, self._calendar)
             reply = reply_to(self._query_id, outcome)
             if now is not None and self._is_about_now():
                 reply.now = now_of(now)
-            if not self._desk.is_admitted(reply):
+            if not self._desk.is_admitted(reply.reason is not None):
                 _shut_out(reply)
             self._desk.ended(self.began, reply)
             done(reply)
@@ -100,15 +101,15 @@ class _Asked:
         hour = describe_slot(split(self.context)[1])[1]
         return is_at_hand(self.date, hour, self._calendar.local(_wall_clock()))
 
-    def _with_own_nearby(self, refusal: Outcome, context: Context) -> Outcome:
-        """The nearer of the two stand-ins. The network's wins a tie."""
-        own = self._desk.own_nearby(context) if refusal.reason in _WITH_NEARBY else None
-        if own is None:
-            return refusal
-        slot, found = split(context)[1], refusal.nearby
-        if found is not None and slot_distance(slot, found[0]) <= slot_distance(slot, own[0]):
-            return refusal
-        return replace(refusal, nearby=own, nearby_disputed=False)
+    def _with_own(self, outcome: Outcome) -> Outcome:
+        own, (segment, slot) = self.own, split(self.context)
+        road = self._desk.ids.city.segments.get(segment)
+        if own is not None and own.answer is not None:
+            return with_answer(outcome, own.answer, self.exit, road)
+        near = None if own is None else own.nearby
+        if own is None and outcome.reason in _WITH_NEARBY:
+            near = self._desk.own_nearby(self.context)
+        return outcome if near is None else with_nearby(outcome, near, slot, self.exit, road)
 
 
 def _shut_out(reply: Reply) -> None:
@@ -193,10 +194,10 @@ class Desk:
             self._todays_slots = _SLOTS[self.calendar.days_of(today)]
         return road << SLOT_BITS | self._todays_slots[mode][weather][hour]
 
-    def is_admitted(self, reply: Reply) -> bool:
+    def is_admitted(self, afresh: bool = False) -> bool:
         """The vouched answers of one turn share a look at the certificate."""
         now = self.driver.agenda.now
-        if reply.reason is not None or now != self._admitted_at:
+        if afresh or now != self._admitted_at:
             self._admitted_at = now if self.admitted() else -1.0
         return now == self._admitted_at
 
@@ -238,7 +239,7 @@ class Desk:
         `by_rider` is for the owner's token alone. A hop limit of 0 asks what this node offers.
         """
         router = self.router
-        asked = self._asked(query_id, context, date, by_rider and hop_limit > 0, done)
+        asked = self._asked(query_id, context, date, exit, by_rider and hop_limit > 0, done)
         asked.began -= waited_s
         refusal: RoutingReason
         if router is None:
@@ -253,7 +254,7 @@ class Desk:
         else:
             self._pending[query_id] = asked
             try:
-                left_s = max(left_s - waited_s, 0.0)
+                left_s = self._to_wait_s(max(left_s - waited_s, 0.0))
                 day = self._day if date is None else date.toordinal()
                 router.ask(query_id, context, left_s, hop_limit, asked, explain, exit, day)
             except Exception as error:
@@ -276,10 +277,11 @@ class Desk:
             return
         every, wanted = list[_Asked](), list[Leg]()
         for id, (context, date, exit) in enumerate(legs, first_id):
-            asked = self._asked(id, context, date, by_rider and hop_limit > 0, done)
+            asked = self._asked(id, context, date, exit, by_rider and hop_limit > 0, done)
             self._pending[id] = asked
             every.append(asked)
             wanted.append((context, exit, self._day if date is None else date.toordinal()))
+        left_s = self._to_wait_s(left_s)
         try:
             router.ask_many(first_id, wanted, left_s, hop_limit, lambda n, end: every[n](end))
         except Exception as error:
@@ -288,14 +290,18 @@ class Desk:
                 asked(Outcome([self.name], reason="unavailable"))
 
     def _asked(
-        self, query_id: int, context: Context, date: dt.date | None, by_rider: bool,
-        done: Callable[[Reply], None],
+        self, query_id: int, context: Context, date: dt.date | None, exit: int | None,
+        by_rider: bool, done: Callable[[Reply], None],
     ) -> _Asked:  # fmt: skip
         asked = _Asked(self, query_id, self.driver.agenda.now, done)
-        asked.date, asked.context = date, context
+        asked.date, asked.context, asked.exit = date, context, exit
         if by_rider and self.router is not None:
-            asked.own, asked.riders_context = self.withheld(context), context
+            asked.own, asked.by_rider = self.withheld(context), True
         return asked
+
+    def _to_wait_s(self, left_s: float) -> float:
+        """A device that is shut out says so before its app's own timer ends the wait."""
+        return left_s if self.is_admitted() else left_s / 2
 
     def _make_room(self) -> bool:
         """Ends the oldest question if a fault has made the router forget it."""
@@ -357,7 +363,7 @@ class Batch:
         self,
         contexts: Sequence[Context],
         date_of: Callable[[Context], dt.date | None],
-        exits: Mapping[int, int],
+        turns: Turns,
     ) -> None:
         """As one request to the network. The contexts of one slot have one date."""
         desk, first_id = self._desk, self._desk.new_id() // 2
@@ -365,20 +371,23 @@ class Batch:
         left_s = max(self._deadline.left_s(), _NO_TIME_S)
         self._ends = time.monotonic() + left_s
         legs: list[tuple[Context, dt.date | None, int | None]] = []
+        named: list[Context] = []
         dates: dict[int, dt.date | None] = {}
         for context in contexts:
             segment, slot = context >> SLOT_BITS, context & SLOT_MASK
+            segment, exit = turns.get(segment, (segment, None))
             if slot not in dates:
                 dates[slot] = date_of(context)
             if desk.is_open(segment):
                 self._ids[context] = first_id + len(legs)
-                legs.append((context, dates[slot], exits.get(segment)))
+                legs.append((segment << SLOT_BITS | slot, dates[slot], exit))
+                named.append(context)
             else:
                 query_id = self._ids[context] = desk.new_id()
                 self._replies[context] = Reply(query_id, "refusal", [], "invalid")
 
         def end(reply: Reply) -> None:
-            self._collect(legs[reply.id - first_id][0], reply)
+            self._collect(named[reply.id - first_id], reply)
 
         with desk.driver:
             how = left_s, self._hop_limit, self._explain, end, self._by_rider

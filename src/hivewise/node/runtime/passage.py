@@ -6,7 +6,6 @@ from typing import Final, NamedTuple, Self
 from msgspec.structs import replace
 
 from hivewise.api.replies import Leg, Trip
-from hivewise.api.trips import exits_of
 from hivewise.matching.routes import Planned
 from hivewise.model.citymap import Segment
 from hivewise.node.ids import AppIds
@@ -16,6 +15,8 @@ _WHOLE: Final = 0.95
 """A joined road stands for the route's roads only if they cover so much of it."""
 _NO_ROAD: Final = 1 << 63
 """Ids from here on are on no map, so a leg with one is never asked of the network."""
+_AGAIN: Final = _NO_ROAD + (1 << 32)
+"""Those from here on stand for a road that is driven again."""
 _SOURCES: Final = ("answer", "nearby", "free_flow")
 
 
@@ -50,7 +51,9 @@ class Passage:
             pieces = [piece for leg, road in enumerate(roads) for piece in self._pieces(leg, road)]
             for _, group in groupby(pieces, lambda p: p.road if p.covers < _WHOLE else p):
                 self._add(list(group))
-        self.exits = exits_of(self.roads)
+        self.turns: dict[int, tuple[int, int | None]] = {}
+        """For the id of each of the `roads`: the road to ask about, and its exit."""
+        self._note_turns()
 
     @classmethod
     def along(cls, ids: AppIds, planned: Planned) -> Self:
@@ -65,6 +68,15 @@ class Passage:
                 Segment(_NO_ROAD + len(planned.segments), 0, 0, 0, 0, metres, metres * pace)
             )
         return passage
+
+    def _note_turns(self) -> None:
+        """A road that the route leaves in a second way goes by another id there."""
+        ids = [road.segment for road in self.roads]
+        for place, (id, onward) in enumerate(zip(ids, [*ids[1:], _NO_ROAD], strict=True)):
+            turn = id, onward if onward < _NO_ROAD else None
+            if self.turns.setdefault(id, turn) != turn and id < _NO_ROAD:
+                self.roads[place] = replace(self.roads[place], segment=_AGAIN + place)
+                self.turns[_AGAIN + place] = turn
 
     def _pieces(self, leg: int, road: Segment) -> list[_Piece]:
         ids, id = self._ids, self._route[leg]
@@ -108,7 +120,7 @@ class Passage:
             key=lambda leg: (_SOURCES.index(leg.source), bool(leg.reply.reason)),
         )
         reply = worst.reply
-        if worst.segment >= _NO_ROAD:
+        if _NO_ROAD <= worst.segment < _AGAIN:
             reply = invalid(reply.id, self._ids.why_not_open(id))
         return replace(
             worst,

@@ -2,7 +2,7 @@
 
 import datetime as dt
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, Final
 
@@ -25,7 +25,7 @@ from hivewise.matching.routes import match_line
 from hivewise.model.calendar import Calendar
 from hivewise.model.context import Context
 from hivewise.node.http.deadline import Deadline
-from hivewise.node.runtime.desk import Batch, Desk
+from hivewise.node.runtime.desk import Batch, Desk, Turns
 from hivewise.node.runtime.passage import Passage
 from hivewise.node.runtime.workload import Job
 
@@ -52,7 +52,7 @@ async def _plan(
     roads, tries = passage.roads, 1 + len(when.also_at) if route.time else _ARRIVAL_TRIES
     async with desk.workload.admit(len(roads), tries, ends) as job:
         date_of = partial(when.date_of, calendar)
-        ask = partial(_ask_all, desk, job, route, arrived, by_rider, date_of, passage.exits)
+        ask = partial(_ask_all, desk, job, route, arrived, by_rider, date_of, passage.turns)
         work = partial(ask_trip, also_at=when.also_at) if route.time else partial(ask_arrival)
         try:
             trip = await work(
@@ -110,12 +110,12 @@ async def _ask_once(
 
 async def _ask_all(
     desk: Desk, job: Job, route: Route, arrived: float, by_rider: bool,
-    date_of: Callable[[Context], dt.date], exits: Mapping[int, int], contexts: Sequence[Context],
+    date_of: Callable[[Context], dt.date], turns: Turns, contexts: Sequence[Context],
 ) -> dict[Context, Reply]:  # fmt: skip
     deadline = Deadline(desk.driver, arrived - job.will_ask(len(contexts)), route.allowed_ms)
     batch = Batch(desk, deadline, route.hop_limit, by_rider)
     for start in range(0, len(contexts), CONTEXTS_A_TURN):
-        batch.ask(contexts[start : start + CONTEXTS_A_TURN], date_of, exits)
+        batch.ask(contexts[start : start + CONTEXTS_A_TURN], date_of, turns)
         await job.pause()
     job.working = False
     replies = await batch.replies()

@@ -6,23 +6,46 @@ the app. So routing never holds anything private, and nothing outside shows that
 
 from msgspec.structs import replace
 
-from hivewise.routing.interface import Outcome
+from hivewise.model.choosing import turned_into
+from hivewise.model.citymap import Segment
+from hivewise.model.consensus import contradicts, weigh
+from hivewise.model.context import slot_distance
+from hivewise.routing.interface import Answer, Outcome
 
 
-def better_of(outcome: Outcome, withheld: Outcome) -> Outcome:
+def with_answer(outcome: Outcome, own: Answer, exit: int | None, road: Segment | None) -> Outcome:
     """The rider's own answer keeps the network's reason, as something better may have been missed.
 
-    It never replaces a disputed one, for which several others agree.
+    It never replaces a disputed one, for which several others agree. The consensus is the rider's
+    only where the others know less of this turn, and do not contradict it.
     """
-    own, found = withheld.answer, outcome.answer
-    if own is None:
-        is_bare = found is None and outcome.nearby is None
-        return replace(outcome, nearby=withheld.nearby) if is_bare else outcome
-    confidence, reason = own.estimate.confidence, outcome.reason
-    if reason == "disputed" or (found is not None and found.estimate.confidence >= confidence):
+    found, reason, said = outcome.answer, outcome.reason, own.estimate
+    if reason == "disputed" or (found is not None and found.estimate.confidence >= said.confidence):
         return outcome
-    if reason in (None, "unknown"):
-        vouched_by = outcome.vouched_by or own.node
-        return Outcome(outcome.path, own, steps=outcome.steps, vouched_by=vouched_by)
-    best = max(outcome.best_confidence or 0.0, confidence)
-    return Outcome(outcome.path, own, reason, steps=outcome.steps, best_confidence=best)
+    pooled = weigh([said], exit, road)[0]
+    reason = None if reason == "unknown" else reason
+    if found is not None:
+        theirs = outcome.consensus or weigh([found.estimate], exit, road)[0]
+        figures = said if exit is None else turned_into(said, exit)
+        if theirs.other_turn or pooled.other_turn:
+            pooled = theirs if pooled.other_turn else pooled
+        elif contradicts(theirs, figures or said, road):
+            pooled, reason = theirs, reason or "disputed"
+        elif pooled.trips <= theirs.trips or (figures is None and theirs.turns_s):
+            pooled = theirs
+    mine = Outcome(outcome.path, own, reason, steps=outcome.steps, consensus=pooled)
+    if reason is None:
+        return replace(mine, vouched_by=outcome.vouched_by or own.node)
+    return replace(mine, best_confidence=max(outcome.best_confidence or 0.0, said.confidence))
+
+
+def with_nearby(
+    outcome: Outcome, own: tuple[int, Answer], slot: int, exit: int | None, road: Segment | None
+) -> Outcome:
+    """A refusal gets the nearer of the two stand-ins. The network's wins a tie."""
+    found = outcome.nearby
+    is_nearer = found is None or slot_distance(slot, own[0]) < slot_distance(slot, found[0])
+    if outcome.answer is not None or not is_nearer:
+        return outcome
+    pooled = weigh([own[1].estimate], exit, road)[0]
+    return replace(outcome, nearby=own, consensus=pooled, nearby_disputed=False)

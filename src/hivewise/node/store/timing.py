@@ -9,9 +9,11 @@ from collections.abc import Callable, Iterable, Iterator
 from datetime import timedelta
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.model.calendar import Calendar
 from hivewise.model.context import MODES, Mode
-from hivewise.model.now import LASTS_S, Level, Passing, with_vehicles
+from hivewise.model.now import LASTS_S, Levels, Passing, of_all, with_vehicles
 from hivewise.node.store.freshness import uptime_s
 from hivewise.node.store.trip import RoadKey, Trip, microseconds
 from hivewise.routing.interface import Timed
@@ -32,7 +34,10 @@ class Timing:
     ) -> None:
         self._permanent, self._exit_of = permanent, exit_of
         self._roads: dict[_Key, RoadKey] = {}
-        self._levels: dict[_Key, Level] = {}
+        self._levels: dict[_Key, Levels] = {}
+        """By each exit's place among its road's, which no map changes."""
+        self._exits: dict[_Key, dict[int | None, int]] = {}
+        """The ids of those that are on the map."""
         self._waiting: dict[_Key, list[Passing]] = {}
         self._rows: dict[_Key, tuple[int, float]] = {}
         """The first row that may count on each road, and when its last came."""
@@ -51,12 +56,17 @@ class Timing:
             if (key := self._key(trip, mode)) and not private(key[0]):
                 touched.add(key)
                 self._roads[key] = trip.road
-                self._waiting.setdefault(key, []).append((at - ago_s, trip.seconds))
+                self._waiting.setdefault(key, []).append((at - ago_s, trip.seconds, trip.exit))
                 self._rows[key] = self._rows.get(key, (trip.number, at))[0], at
         for key in touched:
-            level, self._waiting[key] = with_vehicles(self._levels.get(key), self._waiting[key], at)
-            if level is not None:
-                self._levels[key] = level
+            before = self._levels.get(key, {})
+            self._levels[key], self._waiting[key] = with_vehicles(before, self._waiting[key], at)
+            self._exits[key] = self._exits_of(key)
+
+    def _exits_of(self, key: _Key) -> dict[int | None, int]:
+        exits = ((place, self._exit_of(self._roads[key], place)) for place in self._levels[key])
+        ids = ((place, self._permanent(exit)) for place, exit in exits if exit is not None)
+        return {place: id for place, id in ids if id is not None}
 
     def erase(self, trips: Iterable[Trip], mode: Mode | None) -> None:
         """Their roads start afresh. A time worked out again without one vehicle would show it."""
@@ -73,6 +83,7 @@ class Timing:
         self._rows = {now: self._rows[was] for now, was in moved.items()}
         self._waiting = {now: self._waiting[was] for now, was in moved.items()}
         self._levels = {now: self._levels[was] for now, was in moved.items() if was in self._levels}
+        self._exits = {key: self._exits_of(key) for key in self._levels}
 
     def _key(self, trip: Trip, mode: Mode | None) -> _Key | None:
         """None for a road that the network lacks. Its app's id may be another road's there."""
@@ -85,15 +96,19 @@ class Timing:
         for key in keys:
             del self._rows[key], self._waiting[key], self._roads[key]
             self._levels.pop(key, None)
+            self._exits.pop(key, None)
 
     def roads(self, private: Callable[[int], bool]) -> list[Timed]:
         """Any thread may call this."""
-        at = uptime_s()
-        return [
-            (segment, mode, now)
-            for (segment, mode), level in self._levels.copy().items()
-            if (now := level.as_of(at)) is not None and not private(segment)
-        ]
+        at, found = uptime_s(), list[Timed]()
+        for key, levels in self._levels.copy().items():
+            if (whole := of_all(levels, at)) is None or private(key[0]):
+                continue
+            for place, exit in self._exits.get(key, {}).items():
+                if place in levels and (now := levels[place].as_of(at)) and not private(exit):
+                    found.append((*key, replace(now, exit=exit)))
+            found.append((*key, whole))  # last, since a volunteer of 0.7.0 keeps only that
+        return found
 
 
 def _fresh(trips: Iterable[Trip], calendar: Calendar) -> Iterator[tuple[Trip, float]]:

@@ -86,7 +86,7 @@ class Holding:
             reply.age_ms = max(int(now * 1000) - asked_ms, 1)
         reply.keeper = name
         if zone.timed:
-            reply.now = newest(zone.timed, question.segment, question.slot, now)
+            reply.now = newest(zone.timed, question, reply, now)
         if not is_of_its_day(self._host.calendar(), question.slot, question.day):
             label(reply)
         if not zone.vouches or now > zone.watermark + _VOUCH_S or question.witnesses:

@@ -87,7 +87,7 @@ class Timing:
         self, zone: int, question: Question, done: Callable[[Reply], None], reply: Reply
     ) -> None:
         words = self.zones.get(zone, {}).values()
-        reply.now = reply.now or newest(words, question.segment, question.slot, self._agenda.now)
+        reply.now = reply.now or newest(words, question, reply, self._agenda.now)
         done(reply)
 
 
