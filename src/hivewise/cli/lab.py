@@ -132,6 +132,10 @@ def generate(
     with errors_reported():
         if (world / "run.json").exists():
             raise ClusterError(f"{world} holds a run: choose another folder")
+        if map is not None and map.resolve() == (world / "segments.csv").resolve():
+            raise ClusterError(f"{map} would be written over: choose another folder")
+        if (world / "observations.csv").exists() and not (world / "devices.csv").exists():
+            raise ClusterError(f"{world} has observations of its own: choose another folder")
         progress(f"generating {scenario}")
         wanted = scenario, devices, rate, seconds, seed, map
         if parts is not None:

@@ -23,7 +23,8 @@ def faults(run: Run, offers: Offers, scores: Scores, receipts: Receipts) -> dict
     rows = np.flatnonzero(scores.deposited & (scores.offered >= 0))
     lease_s = run.deposit_s[scores.node[rows]]
     sent_s = receipts.last_sent_s(scores.offered[rows], scores.column("replied_s")[rows])
-    too_old[rows] = scores.asked.due_s[rows] > sent_s + lease_s
+    if len(rows) and run.needs("receipts.csv", "whether deposits outlasted their leases"):
+        too_old[rows] = scores.asked.due_s[rows] > sent_s + lease_s
     false_age[rows] = np.abs(scores.age_s[rows] - lease_s) > 0.001
     return {
         "too_old": too_old,

@@ -15,6 +15,7 @@ from hivewise.lab.records import FORMAT, RunInfo, world_digest
 from hivewise.lab.world import Event, Floats, Ints, World, read_world
 from hivewise.model.citymap import Segment
 from hivewise.model.context import DAYS, SLOTS, WEATHERS, describe_slot
+from hivewise.routing.interface import LONGEST_LEASE_S
 
 DEADLINE_S: Final = 0.4
 HOP_LIMIT: Final = 8
@@ -163,11 +164,19 @@ class Run:
 
     @cached_property
     def deposit_s(self) -> Floats:
-        """Each device's lease, or 0 if it is asked live."""
+        """Each device's lease, or 0 if it is asked live. A deposited answer's age is its lease."""
+        if not (self.folder / "nodes.csv").exists():
+            return self._leases_in_replies()
         rows = self.read("nodes.csv", {"device": str}, {"deposit_s": float}).drop_nulls()
         leases_s = np.zeros(len(self.names))
         leases_s[self.devices(rows["device"], "nodes.csv")] = rows["deposit_s"].to_numpy()
         return leases_s
+
+    def _leases_in_replies(self) -> Floats:
+        rows = self.read("replies.csv", {"question": int}, {"deposited": str, "age_ms": float})
+        ages_ms = rows.filter(pl.col("deposited") == "true")["age_ms"].drop_nulls().to_numpy()
+        lease_s = min(ages_ms.max(initial=0) / 1000, LONGEST_LEASE_S)
+        return np.array([lease_s * (d.kind != "fog" and not d.live) for d in self.world.devices])
 
     @cached_property
     def keepers(self) -> tuple[pl.DataFrame, Ints]:
