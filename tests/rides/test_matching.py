@@ -8,6 +8,7 @@ from hivewise.matching.course import finished
 from hivewise.matching.rides import match_ride
 from hivewise.matching.roads import Roads
 from tests.rides.grid import START, ZIGZAG, drive, grid, place, segment, segments
+from tests.rides.test_sent_again import avenue
 
 CITY = grid()
 EAST = [(x, 1) for x in range(8)]
@@ -67,6 +68,26 @@ def test_fixes_that_wander_during_a_long_stop_make_up_no_laps():
     assert seconds == pytest.approx([None, 20, None, 20, 20, 20, None], abs=0.1)
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_five_minutes_are_a_stop_and_four_are_a_wait(seed):
+    corners = [(seed / 10, 1), *EAST[1:3], (2.5, 1), *EAST[3:]]
+    stop, wait = (legs_of(drive(corners, waits={(2.5, 1): s}, error_m=5)) for s in (305, 240))
+    assert (stop[2].seconds, stop[3].stops) == (None, 1)
+    assert (wait[2].seconds, wait[3].stops) == (pytest.approx(260, abs=3), 0)
+
+
+def test_a_break_within_a_gap_in_the_fixes_is_no_travel_time():
+    fixes = drive([(1, 0), (18, 0), (44, 0)], block_s=10, waits={(18, 0): 900})
+    del fixes[171 : 170 + 950]
+    legs = legs_of(fixes, avenue([0, 1500, 3000, 6000, 7500, 9000]))
+    assert [leg.seconds for leg in legs] == pytest.approx([None, 75, None, 75, None], abs=1)
+    assert [leg.stops for leg in legs] == [0, 0, 0, 1, 1]
+
+
+def test_a_queue_that_creeps_for_five_minutes_is_no_stop():
+    assert matched(drive(EAST, block_s=330, every_s=3)) == (segments(EAST), inner(5, 330))
+
+
 def test_fixes_that_come_twice_cost_nothing():
     assert matched(2 * drive(ZIGZAG, every_s=25)) == (segments(ZIGZAG), inner(8))
 
@@ -83,6 +104,19 @@ def test_a_place_that_a_receiver_repeats_in_a_tunnel_is_no_wait():
     fixes[50:90] = [replace(fixes[49], time=fix.time) for fix in fixes[50:90]]
     expected = pytest.approx([None, 20, None, None, None, 20, None], abs=0.1)
     assert matched(fixes) == (segments(EAST), expected)
+
+
+@pytest.mark.parametrize("every_s", [5, 15, 30])
+def test_nor_is_it_where_fixes_are_so_far_apart_that_a_car_could_make_the_leap(every_s):
+    fixes, first, end = drive(EAST, block_s=40, every_s=every_s), 90 // every_s, 180 // every_s
+    frozen = [replace(fixes[first - 1], time=fix.time) for fix in fixes[first:end]]
+    assert matched(fixes[:first] + frozen + fixes[end:]) == matched(fixes[:first] + fixes[end:])
+
+
+@pytest.mark.parametrize("every_s", [5, 15])
+def test_a_place_that_it_repeats_at_a_light_is_a_wait(every_s):
+    fixes = drive([*EAST[:3], (2.5, 1), *EAST[3:]], 40, every_s, waits={(2.5, 1): 90})
+    assert matched(fixes)[1][1:4] == pytest.approx([40, 130, 40], abs=1)
 
 
 @pytest.mark.parametrize("wild", [place((4, 2)), place((7, 1)), place((90, 40)), (0, 0), (0, 90)])

@@ -10,9 +10,9 @@ from typing import Final, NamedTuple, TypeAlias
 from hivewise.matching.course import Point, Run, Steps, follow, spaced
 from hivewise.matching.paths import FASTEST_M_S, REACH_M, SPACING_M
 from hivewise.matching.roads import Road, Roads
+from hivewise.matching.stops import Stop, find_stops, without_frozen
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Mode
-from hivewise.model.holdback import STOP_S
 from hivewise.model.observation import MAX_SECONDS
 from hivewise.model.plausibility import is_possible
 
@@ -22,9 +22,6 @@ If a poor fix lies between the two, the lower limit holds."""
 _GAP_INTERVALS: Final = 3
 _CLOSE_S: Final = 3.0
 """Within a longer gap, a junction is timed only this close to a fix, as at a tunnel's mouth."""
-_STANDING_M_S: Final = 1.0
-_STOP_M: Final = 2 * SPACING_M
-"""A rider has stopped while each minute's middle fix stays so close to the first minute's."""
 _SHARPEST: Final = 0.5  # one plus the cosine of a turn. At sharper ones errors would grow too much
 _SHORTEST_S: Final = 0.01
 _AT_ONCE: Final = 1024
@@ -57,9 +54,11 @@ def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[D
         points += [(roads.x_of(lon), roads.y_of(lat)) for _, lat, lon in some]
         times += [fix[0] for fix in some]
         yield
+    if len(true := (yield from without_frozen(points, times))) < len(points):
+        points, times = [points[n] for n in true], [times[n] for n in true]
     kept = yield from spaced(points)
-    stops = yield from _stops(points, times)
-    for came, left in stops:
+    stops = yield from find_stops(points, times, kept, mode)
+    for came, left in stops:  # the fixes between wander, and would make up laps
         kept[bisect_left(kept, came) : bisect_right(kept, left)] = came, left
     trace, legs = _Trace(points, times, kept, stops), list[Driven]()
     for run in (yield from follow(roads, points, kept, times)):
@@ -67,31 +66,6 @@ def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[D
         comes_back = bool(legs and more) and legs[-1].road == more[0].road
         legs += more[comes_back:]
     return legs
-
-
-def _stops(points: list[Point], times: list[float]) -> Steps[list[tuple[int, int]]]:
-    """The first and last fix of each long stop. Those between wander, and would make up laps."""
-    starts, middles = [0], list[Point]()
-    while (first := starts[-1]) < len(times):
-        starts.append(bisect_left(times, times[first] + 60, first))
-        xs, ys = zip(*points[first : starts[-1]], strict=True)
-        middles.append((median(xs), median(ys)))
-        yield
-    stops, minute = [], 0
-    while minute < len(middles):
-        place, end = middles[minute], minute + 1
-        while end < len(middles) and dist(place, middles[end]) <= _STOP_M:
-            end += 1
-        span = range(starts[minute], starts[end])
-        came, left = (
-            next((n for n in numbers if dist(place, points[n]) <= _STOP_M), span[0])
-            for numbers in (span, span[::-1])
-        )
-        if is_stop := times[left] - times[came] >= STOP_S:
-            stops.append((came, left))
-        minute = end if is_stop else minute + 1
-        yield
-    return stops
 
 
 def off_the_map(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> str:
@@ -104,10 +78,10 @@ def off_the_map(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> str:
 
 class _Trace:
     def __init__(
-        self, points: list[Point], times: list[float], kept: list[int], stops: list[tuple[int, int]]
+        self, points: list[Point], times: list[float], kept: list[int], stops: list[Stop]
     ) -> None:
-        self.stops_s = [(times[came] + times[left]) / 2 for came, left in stops]
-        """The middle of each long stop."""
+        self._came_s = [times[came] for came, _ in stops]
+        self._left_s = [times[left] for _, left in stops]
         self._points, self._times, self._kept = points, times, kept
         some = range(1, len(times), len(times) // _AT_ONCE + 1)
         usual_s = median(times[number] - times[number - 1] for number in some)
@@ -131,7 +105,7 @@ class _Trace:
             close = [start - along + dist(self._points[first], point) for point in points]
         times = [*self._times[first:following], self._times[last]]
         gap_s = self._gap_s if following == last else _GAP_S[0]
-        # With no signal, some receivers repeat their last place, and then leap ahead.
+        # A receiver that had lost its way leaps when it finds it.
         leap_m = dist(self._points[following - 1], self._points[last])
         time_s, is_sure = times[0], leap_m <= SPACING_M + FASTEST_M_S * (times[-1] - times[-2])
         # A standing rider's fixes wander to and fro, so add up the time short of the junction.
@@ -145,14 +119,11 @@ class _Trace:
                 time_s, is_sure = time_s + short_s, is_sure and (is_close or to_s - from_s <= gap_s)
         return time_s, is_sure
 
-    def stood(self, run: Run, start: float, end: float) -> bool:
-        """Whether the rider may have parked between these two places."""
-        first = max(bisect_right(run.anchors, start, key=_along) - 1, 0)
-        anchors = run.anchors[first : bisect_right(run.anchors, end, key=_along) + 1]
-        return any(
-            self._times[later] - self._times[one] >= max(STOP_S, (to_m - from_m) / _STANDING_M_S)
-            for (one, from_m), (later, to_m) in pairwise(anchors)
-        )
+    def stops_before(self, time_s: float) -> int:
+        return bisect_left(self._left_s, time_s)
+
+    def stopped(self, from_s: float, to_s: float) -> bool:
+        return bisect_right(self._came_s, to_s) > self.stops_before(from_s)
 
 
 def _past(road: Road, onward: Road, points: list[Point]) -> list[float]:
@@ -172,10 +143,10 @@ def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
     legs: list[Driven] = []
     if len(run.anchors) < 2:  # one fix may lie on a road by chance
         return legs
-    marks = accumulate((one.end - one.start for one in run.passes), initial=0.0)
+    marks = accumulate(one.end - one.start for one in run.passes)
     enters_s, saw_entry = trace.time_of(run.anchors[0]), False
     following = [*run.passes[1:], None]
-    for one, onward, (start, end) in zip(run.passes, following, pairwise(marks), strict=True):
+    for one, onward, end in zip(run.passes, following, marks, strict=True):
         leaves_s, saw_exit = trace.time_of(run.anchors[-1]), False
         if onward is not None:
             leaves_s, saw_exit = trace.passing(run, end, one.road, onward.road)
@@ -185,9 +156,9 @@ def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
         is_timed = (
             is_whole and saw_entry and saw_exit
             and _SHORTEST_S <= seconds <= MAX_SECONDS and is_possible(road, seconds, mode)
-            and (road.ferry or not trace.stood(run, start, end))
+            and (road.ferry or not trace.stopped(enters_s, leaves_s))
         )  # fmt: skip
-        stops = bisect_right(trace.stops_s, enters_s)
+        stops = trace.stops_before(enters_s)
         legs.append(Driven(road, round(enters_s, 2), seconds if is_timed else None, stops))
         enters_s, saw_entry = leaves_s, saw_exit
         yield

@@ -1,0 +1,173 @@
+"""Where a ride stopped for 5 minutes, and where its receiver only seemed to.
+
+Both come from the fixes alone, so a ride has the same stops on any map.
+"""
+
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Iterator
+from itertools import islice, pairwise
+from math import dist
+from statistics import median
+from typing import Final, TypeAlias
+
+from hivewise.matching.course import Point, Steps
+from hivewise.matching.paths import SPACING_M
+from hivewise.model.context import Mode
+from hivewise.model.holdback import STOP_S
+
+_PLACE_M: Final = 2 * SPACING_M
+"""Two fixes that are so close may be of one place."""
+_SPELLS_S: Final = (60.0, 15.0)
+"""A spell's place is its middle fix. Long ones outvote poor fixes, and short ones time a stop."""
+_NEARBY_M: Final = 150.0
+"""A rider who has parked may go so far and come back. Further, they must go at a walking pace."""
+_ERRAND_M: Final = 500.0
+_WALKING_M_S: Final = 2.0
+_SLOWEST_M_S: Final = 1.0
+_DETOUR: Final = 1.2
+"""The way across a gap in the fixes, over the straight line."""
+_PACE_STEPS: Final = 20
+_MOST_WILD: Final = 3
+"""Fixes in a row."""
+_REPEAT_M: Final = 1.0
+_LEAP: Final = 1.5
+"""Nobody sets off so much faster than they went in any of `_LEAP_STEPS` before and after."""
+_LEAP_STEPS: Final = 5
+_AT_ONCE: Final = 256
+
+Stop: TypeAlias = tuple[int, int]
+"""The numbers of its first and last fix."""
+
+
+def find_stops(
+    points: list[Point], times: list[float], kept: list[int], mode: Mode
+) -> Steps[list[Stop]]:
+    """In order, and apart from each other. `kept` are the numbers of the spaced fixes."""
+    found = yield from _in_gaps(points, times, kept)
+    for spell_s in _SPELLS_S:
+        spells = _Spells(points, times, _NEARBY_M if mode == "walk" else _ERRAND_M)
+        found += yield from spells.stops(spell_s)
+    stops = list[Stop]()
+    for came, left in sorted(found):
+        if stops and came <= stops[-1][1]:
+            stops[-1] = stops[-1][0], max(left, stops[-1][1])
+        else:
+            stops.append((came, left))
+    return stops
+
+
+def _in_gaps(points: list[Point], times: list[float], kept: list[int]) -> Steps[list[Stop]]:
+    """A recorder may pause. The rider has then taken 5 minutes more than their pace explains."""
+    stops = []
+    for place, (one, later) in enumerate(pairwise(kept), 1):
+        if (gap_s := times[later] - times[one]) >= STOP_S:
+            before = kept[max(place - _PACE_STEPS, 0) : place]
+            after = kept[place : place + _PACE_STEPS]
+            speeds = list(_speeds(points, times, [*pairwise(before), *pairwise(after)]))
+            pace_m_s = max(median(speeds or [0]), _SLOWEST_M_S)
+            # A receiver's last fixes in a garage, and its first after a rest, may be far off.
+            edges = before[-_MOST_WILD - 1 :], after[: _MOST_WILD + 1]
+            gap_m = min(dist(points[a], points[b]) for a in edges[0] for b in edges[1])
+            stops += [(one, later)] * (gap_s - _DETOUR * gap_m / pace_m_s >= STOP_S)
+        if gap_s >= STOP_S or not place % _AT_ONCE:
+            yield
+    return stops
+
+
+class _Spells:
+    """Finds where the rider was in one place 5 minutes apart, and at most walked about between."""
+
+    def __init__(self, points: list[Point], times: list[float], reach_m: float) -> None:
+        self._points, self._times, self._reach_m = points, times, reach_m
+        self._starts, self._places = [0], list[Point]()
+
+    def stops(self, spell_s: float) -> Steps[list[Stop]]:
+        times, starts = self._times, self._starts
+        while (first := starts[-1]) < len(times):
+            starts.append(bisect_left(times, times[first] + spell_s, first))
+            self._places.append(_middle(self._points[first : starts[-1]]))
+            yield
+        stops, spell = [], 0
+        while spell < len(self._places):
+            last = yield from self._last_in_the_place_of(spell)
+            came, left = self._edges(spell, last) if last > spell else (0, 0)
+            if is_stop := times[left] - times[came] >= STOP_S:
+                stops.append(self._narrowed(spell, last, range(came, left + 1)))
+            spell = last + 1 if is_stop else spell + 1
+            yield
+        return stops
+
+    def _last_in_the_place_of(self, first: int) -> Steps[int]:
+        places, last, way_m = self._places, first, 0.0
+        for spell in range(first + 1, len(places)):
+            away_m = dist(places[first], places[spell])
+            way_m += dist(places[spell - 1], places[spell])
+            since_s = self._times[self._starts[spell]] - self._times[self._starts[first]]
+            if away_m > (self._reach_m if way_m <= _WALKING_M_S * since_s else _NEARBY_M):
+                break
+            last = spell if away_m <= _PLACE_M else last
+            if not spell % _AT_ONCE:
+                yield
+        return last
+
+    def _edges(self, first: int, last: int) -> Stop:
+        """The rider may have been there for part of the spell before, and of the one after."""
+        starts, place = self._starts, self._places[first]
+        within = range(starts[first], starts[last + 1])
+        around = range(starts[max(first - 1, 0)], starts[min(last + 2, len(starts) - 1)])
+
+        def is_there(fix: int) -> bool:
+            return dist(place, self._points[fix]) <= (_PLACE_M if fix in within else SPACING_M / 2)
+
+        return _outermost(around, is_there) or (0, 0)
+
+    def _narrowed(self, first: int, last: int, fixes: range) -> Stop:
+        """The first spell's place may be on the way there, as far back as the road before."""
+        places = self._places[first : last + 1]
+        spot = _middle([place for place in places if dist(places[0], place) <= _PLACE_M])
+        close = _outermost(fixes, lambda fix: dist(spot, self._points[fix]) <= SPACING_M)
+        return close if close and close[0] < close[1] else (fixes[0], fixes[-1])
+
+
+def _middle(points: list[Point]) -> Point:
+    xs, ys = zip(*points, strict=True)
+    return median(xs), median(ys)
+
+
+def _outermost(fixes: range, fits: Callable[[int], bool]) -> Stop | None:
+    first = next(filter(fits, fixes), None)
+    return None if first is None else (first, next(filter(fits, reversed(fixes))))
+
+
+def without_frozen(points: list[Point], times: list[float]) -> Steps[list[int]]:
+    """The numbers of the true fixes.
+
+    With no signal, some receivers repeat their last place, and then leap ahead. That is a gap.
+    """
+    true = [0]
+    for fix in range(1, len(points)):
+        if dist(points[first := true[-1]], points[fix]) >= _REPEAT_M:
+            if repeats := range(first + 1, fix):
+                true += () if _leaps(points, times, first, fix) else repeats
+            true.append(fix)
+        if not fix % _AT_ONCE:
+            yield
+    return [*true, *range(true[-1] + 1, len(points))]
+
+
+def _leaps(points: list[Point], times: list[float], first: int, fix: int) -> bool:
+    """Whether the rider cannot have stood at the first until just before the other."""
+    leap_m = min(dist(points[first], point) for point in points[fix : fix + _MOST_WILD + 1])
+    if leap_m <= SPACING_M:
+        return False
+    sides = range(first, -1, -1)[:_AT_ONCE], range(fix, len(points))[:_AT_ONCE]
+    moving = ((s for s in _speeds(points, times, pairwise(n)) if s >= _SLOWEST_M_S) for n in sides)
+    speeds = [speed for some in moving for speed in islice(some, _LEAP_STEPS)]
+    fastest_m_s = max(speeds, default=_SLOWEST_M_S)
+    return leap_m > SPACING_M + _LEAP * fastest_m_s * (times[fix] - times[fix - 1])
+
+
+def _speeds(
+    points: list[Point], times: list[float], steps: Iterable[tuple[int, int]]
+) -> Iterator[float]:
+    return (dist(points[a], points[b]) / abs(times[b] - times[a]) for a, b in steps)
