@@ -32,7 +32,7 @@ class Grid:
     def log(self, rows, spread_s):
         draw = random.Random(1)
         roads = draw.sample(list(self.segments), rows)
-        return [(MORNING_S + draw.randint(0, spread_s), road, 20.0, 0) for road in roads]
+        return [(MORNING_S + draw.randint(0, spread_s), road, 20.0, 0, 0, False) for road in roads]
 
 
 @pytest.mark.parametrize("spread_s", [0, 2])

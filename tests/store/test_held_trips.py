@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from hivewise.model.calendar import Calendar
 from hivewise.node.store.freshness import Freshness
+from tests.known.issues import should, unless_spared
 from tests.store.commutes import STREET, drive, roads_of
 from tests.store.trips import MORNING, OTHER_ROAD, ROAD, TODAY, add, erase, files_of, shown, trip
 
@@ -217,15 +218,17 @@ def under_way(legs):
     return [replace(leg, ongoing=True) for leg in legs]
 
 
-def test_a_jam_on_a_daily_route_shows_nothing_until_the_trip_is_over(start, set_clock):
+@unless_spared("a jam shows a trip whose legs come as they end, without `ongoing` (47)")
+def test_a_jam_on_a_daily_route_shows_nothing_until_the_trip_is_over(start, set_clock, struck):
     set_clock(jammed := MORNING.replace(tzinfo=UTC).timestamp() + 450)
     store = start(city=STREET, freshness=Freshness(UTC))
     store.add([drive(range(10, 40), MORNING - timedelta(7 * n)) for n in range(1, 6)])
     before = shown(store)
-    store.add([under_way(drive(range(10, 25), MORNING, 31))])
+    legs = drive(range(10, 25), MORNING, 31)
+    store.add([legs if struck else under_way(legs)])
     set_clock(jammed + 3000)
     store.tend(TODAY)
-    assert shown(store) == before
+    should(shown(store) == before, "the roads before the jam are withdrawn")
     store.add([under_way(drive([25], MORNING + timedelta(seconds=465), 2985))])
     set_clock(jammed + 3450)
     store.add([drive(range(26, 40), MORNING + timedelta(seconds=3450))])
@@ -246,6 +249,38 @@ def test_an_ongoing_journey_outlasts_a_restart_and_comes_out_once_it_ends(start,
     for later_s, held in ((299, 15), (1200, 0)):
         set_clock(now + later_s)
         store.tend(TODAY)
+        assert store.held_back == held
+
+
+@pytest.mark.parametrize("after_s", [0, 360])
+@pytest.mark.parametrize("label", ["journey", "source"])
+def test_another_journey_neither_ends_an_ongoing_one_nor_waits_for_it(
+    commuter, set_clock, label, after_s
+):
+    store = commuter(ARRIVED)
+    store.add([[replace(leg, **{label: "car"}) for leg in under_way(drive(range(20), MORNING))]])
+    stroll = drive(range(50, 53), MORNING + timedelta(seconds=600 + after_s), 200)
+    store.add([[replace(leg, **{label: "watch"}) for leg in stroll]])
+    wait(store, set_clock, 1200)
+    assert store.held_back == 20
+
+
+def test_a_journey_in_whole_minutes_is_over_though_its_last_leg_is_short(commuter, set_clock):
+    store, legs = commuter(ARRIVED + 1200), drive(range(41, 55), MORNING, 100)
+    legs = [replace(leg, time=leg.time.replace(second=0), journey="errand") for leg in legs]
+    store.add([[*legs[:-1], replace(legs[-1], seconds=10)]])
+    wait(store, set_clock, 1.5)
+    assert not store.held_back
+
+
+def test_an_ongoing_journey_ends_though_the_clock_was_set_back_on_the_way(commuter, set_clock):
+    store = commuter(ARRIVED)
+    store.add([under_way(drive(range(LEGS), MORNING, LEG_S))])
+    set_clock(ARRIVED - 1800, by_hand=True)
+    wait(store, set_clock, 30)
+    store.add([drive([LEGS], MORNING + timedelta(minutes=10))])
+    for later_s, held in ((299, LEGS + 1), (901, 0)):
+        wait(store, set_clock, later_s)
         assert store.held_back == held
 
 

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.ends import Ends, driven
 from hivewise.model.journeys import with_exits
 from hivewise.node.store.freshness import Freshness
@@ -46,6 +47,21 @@ def test_a_place_where_the_rider_stood_is_an_end_whatever_the_name(journey, lost
     there = ride(journey, route=range(5, 30))
     on = ride(journey, lost, there[-1].time + timedelta(minutes=12), range(30, 55))
     assert {5, 29, on[0].segment, 54} <= hidden(there + on)
+
+
+@pytest.mark.parametrize("in_minutes", [False, True])
+@pytest.mark.parametrize("way", [1, -1])
+def test_legs_with_no_name_are_a_journey_though_its_short_links_are_left_out(way, in_minutes):
+    city = CityMap(Segment(n, 2 * n, 2 * n + 1, 210.0 * n, 0.0, 200.0, 30.0) for n in range(60))
+    legs = [replace(leg, seconds=29) for leg in drive(ROUTE[::way], MORNING)]
+    legs = [replace(leg, time=leg.time.replace(second=0)) for leg in legs] if in_minutes else legs
+    roads = Ends(b"s", city).plus(map(driven, legs)).hidden
+    assert {5, 54} <= roads and not roads & set(range(12, 48))
+
+
+def test_two_legs_after_a_long_stop_are_the_end_of_a_named_journey():
+    on = ride("errands", leaves=MORNING + timedelta(minutes=50), route=[30, 31])
+    assert {30, 31} <= hidden(ride("errands", route=range(5, 30)) + on)
 
 
 def test_a_journey_ends_where_the_app_says_though_the_next_begins_at_once():

@@ -13,7 +13,7 @@ from hivewise.model.citymap import CityMap, project
 from hivewise.model.ends import Ends, driven
 from hivewise.node.store.freshness import Freshness
 from tests.store.commutes import STREET, drive, roads_of
-from tests.store.trips import erase, shown
+from tests.store.trips import erase, settled, shown
 
 ROUTE = range(10, 40)
 MORNING = datetime(2020, 1, 6, 8, 15)
@@ -137,6 +137,38 @@ def test_the_hour_changes_at_a_secret_place_on_each_day():
         assert hours == sorted(hours)
         errors_s.append(abs(30 * (hours.index(9) - 30)))
     assert max(errors_s) <= 600 and sum(error <= 120 for error in errors_s) < 0.3 * 300
+
+
+def into_the_rain(leaves):
+    legs = drive(range(60), leaves)
+    return [replace(leg, weather="clear") for leg in legs[:30]] + legs[30:]
+
+
+def test_the_weather_changes_at_a_secret_place_on_each_day():
+    errors_s = []
+    for day in range(300):
+        legs = into_the_rain(MORNING + timedelta(day))
+        ends = Ends(b"s", STREET).plus(map(driven, legs))
+        weathers = [ends.shifted(leg).weather for leg in legs]
+        assert weathers == sorted(weathers)
+        errors_s.append(abs(30 * (weathers.index("rain") - 30)))
+    assert max(errors_s) <= 600 and sum(error <= 120 for error in errors_s) < 0.3 * 300
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_neither_order_nor_a_restart_changes_where_the_weather_does(phone, seed, monkeypatch):
+    monkeypatch.setattr("hivewise.node.store.cache.too_like", lambda *_: False)  # nothing waits
+    store, legs = phone(), [leg for morning in MORNINGS for leg in into_the_rain(morning)]
+    Random(seed).shuffle(legs)
+    for first in range(0, len(legs), 40):
+        store.add([legs[first : first + 40]])
+    whole = Ends(store.wishes.secret, STREET).plus(map(driven, legs))
+    expected = Counter(whole.shifted(leg).context for leg in legs)
+    assert expected != Counter(leg.context for leg in legs)
+    for _ in ("running", "restarted"):
+        cells = settled(store)._stored.model.cells.items()
+        assert {c: cell.evidence.count + cell.waiting for c, cell in cells} == expected
+        store = phone()
 
 
 def test_a_store_withholds_them_and_says_so(phone):

@@ -1,12 +1,14 @@
-"""What a phone hides of its trips: the roads at their ends, and where the hour changed.
+"""What a phone hides of its trips: the roads at their ends, and where hour or weather changed.
 
 From each end of a trip, roads are hidden until a secret draw stops it. Each road has one draw, so
 trips that share their first roads stop at the same one, and driving it often shows no more. The
 hidden roads have no shape from which a centre could be worked out, as a circle's would. A stop is
-likelier further out, where more junctions could be the end.
+likelier further out, where more junctions could be the end. A private area is a circle, so each
+place where a trip crosses its edge is hidden as an end is.
 
 A trip that changes its hour on some road was there at the top of the hour. So its times are moved
-by a secret shift before their hours are chosen.
+by a secret shift before their hours are chosen. Anyone may know when the rain began, too, so a leg
+takes the weather that its trip had at the moved time. With two shifts a reader could average them.
 
 Both follow from the legs, their roads and the device's secret, so they come out the same after a
 restart and in any order of upload.
@@ -14,18 +16,20 @@ restart and in any order of upload.
 
 import struct
 from array import array
+from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from copy import copy
 from datetime import UTC, datetime, timedelta, tzinfo
 from functools import lru_cache
-from itertools import chain
-from typing import Final, NamedTuple, Self
+from itertools import chain, pairwise
+from typing import Final, NamedTuple, Self, TypeAlias
 from zlib import crc32
 
 from msgspec.structs import replace
 
 from hivewise.model.citymap import junctions
+from hivewise.model.context import WEATHERS
 from hivewise.model.holdback import FEWEST_LEGS, HOUR_S, secret_share
 from hivewise.model.journeys import UNNAMED, find_journeys, journey_of
 from hivewise.model.loose_legs import Given, LooseLegs, Streets, away_m
@@ -43,25 +47,36 @@ _NEAR_HOURS: Final = range(-2, 3)
 _SHIFT_CHANGES_S: Final = 1800.0
 """After midnight. No shift takes a leg at half past to another hour, so the change never shows."""
 _DAY_S: Final = 86_400
-_LEG: Final = struct.Struct("<dqdq")
+_LEG: Final = struct.Struct("<dqdqB?")
 _SECOND: Final = timedelta(seconds=1)
 _LAST_DAY: Final = (datetime.max - datetime.min).days
 
 
+_Weathers: TypeAlias = dict[tuple[float, int], int]
+"""By a leg's start and its own weather, the other weather that the shift gives it."""
+
+
 class _End(NamedTuple):
-    junction: int
+    junction: int | None
+    """None at the edge of a private area."""
     may_be_home: bool
     hidden: tuple[Driven, ...]
     hidden_at_home: tuple[Driven, ...]
+    is_further_on: bool = False
+    """A ride ends within a road, which it leaves untimed."""
 
     def on_any_day(self) -> "_End":
         """Without its times, so that the ends of a daily trip are equal."""
-        hidden = (tuple((0.0, leg[1], 0.0, UNNAMED) for leg in legs) for legs in self[2:])
-        return _End(self.junction, self.may_be_home, *hidden)
+        anywhere, at_home = (
+            tuple((0.0, leg[1], 0.0, UNNAMED, 0, False) for leg in legs)
+            for legs in (self.hidden, self.hidden_at_home)
+        )
+        return _End(self.junction, self.may_be_home, anywhere, at_home, self.is_further_on)
 
 
 def driven(o: Observation, zone: tzinfo = UTC) -> Driven:
-    return winter_s(o.time, zone), o.segment, o.seconds, journey_of(o.source, o.journey)
+    journey, weather = journey_of(o.source, o.journey), WEATHERS.index(o.weather)
+    return winter_s(o.time, zone), o.segment, o.seconds, journey, weather, o.paused
 
 
 def winter_s(time: datetime, zone: tzinfo) -> float:
@@ -80,7 +95,14 @@ def _summer_s(time: datetime, zone: tzinfo) -> float:
 class Ends:
     """It never changes: `plus` returns another, which the caller keeps once its legs are stored."""
 
-    def __init__(self, secret: bytes, city: Streets, zone: tzinfo = UTC) -> None:
+    def __init__(
+        self,
+        secret: bytes,
+        city: Streets,
+        zone: tzinfo = UTC,
+        is_private: Callable[[int], bool] | None = None,
+    ) -> None:
+        """`is_private` tells the segments in private areas, if there are any."""
         self.hours: frozenset[int] = frozenset()
         """Each hour, from the year 1, in which a leg of a trip began at a time of its own."""
         self.hidden: frozenset[int] = frozenset()
@@ -90,19 +112,28 @@ class Ends:
         self.digest = 0
         """Equal for two that shift the same observations alike, and 0 for one that shifts none."""
         self._secret, self._city, self.zone = secret, city, zone
+        self._is_private, self._every_road = is_private, frozenset[int]()
+        self._weathers: dict[int, _Weathers] = {}
         self._legs: dict[int, bytes] = {}
         self._ends: dict[int, set[_End]] = {}
         self._hours_with = Counter[_End]()
 
+    def with_areas(self, is_private: Callable[[int], bool] | None) -> "Ends":
+        return Ends(self._secret, self._city, self.zone, is_private).plus(self._legs_in(self._legs))
+
     def plus(self, legs: Iterable[Driven]) -> Self:
         """A leg that it has already changes nothing. A set that stays equal stays the same one."""
         arrived: defaultdict[int, bytearray] = defaultdict(bytearray)
+        roads = set[int]()
         for leg in legs:
             arrived[_hour(leg)] += _LEG.pack(*leg)
+            roads.add(leg[1])
         if not arrived:
             return self
         after = copy(self)
         after._legs = self._legs | {h: self._legs.get(h, b"") + new for h, new in arrived.items()}
+        if not roads <= self._every_road:
+            after._every_road = self._every_road | roads
         changed = after._near(arrived)
         pieces = after._pieces(after._near(changed))
         trips = [piece for piece in pieces if len(piece.legs) >= FEWEST_LEGS]
@@ -112,26 +143,51 @@ class Ends:
         timed = {hour for first, last in spans for hour in range(first, last + 1)} & changed
         if timed != changed & self.hours:
             after.hours = (self.hours - changed) | timed
-            listed = array("q", sorted(after.hours)).tobytes()
-            after.digest = crc32(self._secret + listed) if listed else 0
+        weathers = {h: some for h, some in self._weathers_of(trips).items() if h in changed}
+        if weathers != {h: self._weathers[h] for h in changed & self._weathers.keys()}:
+            kept = {h: some for h, some in self._weathers.items() if h not in changed}
+            after._weathers = kept | weathers
+        if after.hours is not self.hours or after._weathers is not self._weathers:
+            after.digest = after._digest()
         ends = {hour: set[_End]() for hour in changed}
-        for hour, end in self._ends_of(pieces):
+        for hour, end in chain(self._ends_of(pieces), self._edges_of(trips)):
             if hour in changed:
                 ends[hour].add(end.on_any_day())
-        if ends := {h: some for h, some in ends.items() if some != self._ends.get(h, set())}:
-            after._replace_ends(ends)
+        ends = {h: some for h, some in ends.items() if some != self._ends.get(h, set())}
+        if (ends and after._replace_ends(ends)) or after._every_road is not self._every_road:
+            hidden = after._hidden_roads()
+            after.hidden = self.hidden if hidden == self.hidden else hidden
         return after
 
-    def _replace_ends(self, ends: dict[int, set[_End]]) -> None:
+    def _digest(self) -> int:
+        listed = array("q", sorted(self.hours)).tobytes()
+        if weathers := sorted(one for some in self._weathers.values() for one in some.items()):
+            listed += repr(weathers).encode()
+        return crc32(self._secret + listed) if listed else 0
+
+    def _replace_ends(self, ends: dict[int, set[_End]]) -> bool:
+        """Returns whether any has come or gone, other than on one more day or one fewer."""
         counts, was = self._hours_with.copy(), self._hours_with
         counts.update(new := [end for some in ends.values() for end in some])
         counts.subtract(old := [end for hour in ends for end in self._ends.get(hour, ())])
         for end in (gone := {end for end in old if not counts[end]}):
             del counts[end]
         self._ends, self._hours_with = self._ends | ends, counts
-        if gone or any(end not in was for end in new):
-            hidden = frozenset(leg[1] for leg in _withheld(counts))
-            self.hidden = self.hidden if hidden == self.hidden else hidden
+        return bool(gone) or any(end not in was for end in new)
+
+    def _hidden_roads(self) -> frozenset[int]:
+        """The road of a stop may have no leg. Other trips would show it alone among hidden ones."""
+        ends = self._hours_with
+        at = {end.junction for end in ends}
+        beside = {end.junction for end in ends if end.is_further_on}
+        stopped_on = (
+            id
+            for id in self._every_road
+            if at.issuperset(own := junctions(road := self._city.segments[id]))
+            or not beside.isdisjoint(own)
+            if road.length_m / 2 <= HOME_REACH_M
+        )
+        return frozenset(chain(stopped_on, (leg[1] for leg in _withheld(ends))))
 
     def withheld_legs(self) -> set[Driven]:
         """Those for whose sake the roads are hidden."""
@@ -147,23 +203,43 @@ class Ends:
         return self._shift_s((o.wall_time - datetime.min) / _SECOND)
 
     def moved(self, after: Self) -> set[int]:
-        """The segments of those of its legs to which another gives a different hour."""
-        return {
-            segment
-            for hour in (() if after.hours is self.hours else self.hours ^ after.hours)
-            for starts_s, segment, *_ in _LEG.iter_unpack(self._legs.get(hour, b""))
-            for wall_s in [self._wall_s(starts_s)]
+        """The segments of those of its legs to which another gives a different hour or weather."""
+        moved = {
+            leg[1]
+            for leg in self._legs_in(() if after.hours is self.hours else self.hours ^ after.hours)
+            for wall_s in [self._wall_s(leg[0])]
             if (wall_s + self._shift_s(wall_s)) // HOUR_S != wall_s // HOUR_S
         }
+        if after._weathers is not self._weathers:
+            for leg in self._legs_in(self._weathers.keys() | after._weathers.keys()):
+                if self._weather(leg) != after._weather(leg):
+                    moved.add(leg[1])
+        return moved
 
     def shifted(self, o: Observation) -> Observation:
         """As the model should learn it. One from an hour with no trip is as it was."""
+        if self._weathers and (now := WEATHERS[self._weather(driven(o, self.zone))]) != o.weather:
+            o = replace(o, weather=now)
         if not self.hours or MOST_SHIFT_S <= 60 * o.time.minute < HOUR_S - MOST_SHIFT_S:
             return o
         time = o.time + self.shift_s(o) * _SECOND
         if time.hour == o.time.hour or _hour(driven(o, self.zone)) not in self.hours:
             return o
         return replace(o, time=time)
+
+    def _weather(self, leg: Driven) -> int:
+        return self._weathers.get(_hour(leg), {}).get((leg[0], leg[4]), leg[4])
+
+    def _weathers_of(self, trips: Iterable[Piece]) -> dict[int, _Weathers]:
+        found: defaultdict[int, _Weathers] = defaultdict(dict)
+        for legs in (trip.legs for trip in trips if trip.is_timed):
+            if len({leg[4] for leg in legs}) > 1:
+                starts_s = [leg[0] for leg in legs]
+                for leg in legs:
+                    moved_s = leg[0] + self._shift_s(self._wall_s(leg[0]))
+                    if (then := legs[max(bisect_right(starts_s, moved_s) - 1, 0)][4]) != leg[4]:
+                        found[_hour(leg)][leg[0], leg[4]] = then
+        return found
 
     def _near(self, hours: Iterable[int]) -> set[int]:
         return {hour + step for hour in hours for step in _NEAR_HOURS if hour + step in self._legs}
@@ -180,14 +256,15 @@ class Ends:
         return find_journeys(self._legs_in(hours), self._city)
 
     def _legs_in(self, hours: Iterable[int]) -> Iterator[Driven]:
-        return chain.from_iterable(_LEG.iter_unpack(self._legs[hour]) for hour in hours)
+        return chain.from_iterable(_LEG.iter_unpack(self._legs.get(hour, b"")) for hour in hours)
 
     def _ends_of(self, pieces: Sequence[Piece]) -> Iterator[tuple[int, _End]]:
         """With the hour of each. Two legs that join are a trip too, if they have lost a third."""
         for piece in pieces:
             for leg in piece.legs if len(piece.legs) < FEWEST_LEGS else ():
-                if leg[3] < UNNAMED:  # so short a ride is all ends
-                    yield _hour(leg), _End(piece.origin, False, (leg,), (leg,))
+                if (is_ride := leg[3] < UNNAMED) or piece.is_part:  # so short a one is all ends
+                    for junction in piece.origin, piece.destination:
+                        yield _hour(leg), _End(junction, False, (leg,), (leg,), is_ride)
         if not (joined := [piece for piece in pieces if len(piece.legs) > 1]):
             return
         short = (piece for piece in pieces if len(piece.legs) < FEWEST_LEGS)
@@ -207,12 +284,23 @@ class Ends:
                 at_home = comes_home or either_way
                 yield last, self._end(piece.destination, at_home, legs[::-1], later)
 
+    def _edges_of(self, trips: Iterable[Piece]) -> Iterator[tuple[int, _End]]:
+        """Where they enter or leave a private area, with the hour of each. Any may hold a home."""
+        if self._is_private is None:
+            return
+        for legs in (way for trip in trips for way in (trip.legs, trip.legs[::-1])):
+            inside = (self._is_private(leg[1]) for leg in legs)
+            for place, (is_in, stays_in) in enumerate(pairwise(inside)):
+                if is_in and not stays_in:
+                    hidden = tuple(self._hidden(legs[place:], HOME_REACH_M))[1:]
+                    yield _hour(legs[place]), _End(None, False, hidden, hidden)
+
     def _end(
         self, junction: int, may_be_home: bool, legs: Sequence[Driven], cut_off: list[Driven]
     ) -> _End:
         """The legs lead away from the end."""
-        hidden = ((*cut_off, *self._hidden(legs, reach_m)) for reach_m in (REACH_M, HOME_REACH_M))
-        return _End(junction, may_be_home, *hidden)
+        anywhere, at_home = ((*cut_off, *self._hidden(legs, m)) for m in (REACH_M, HOME_REACH_M))
+        return _End(junction, may_be_home, anywhere, at_home, legs[0][3] < UNNAMED)
 
     def _hidden(self, legs: Sequence[Driven], reach_m: float) -> Iterator[Driven]:
         """The first leg, and those up to a stop that is spread evenly over a disc."""

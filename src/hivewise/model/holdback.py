@@ -5,12 +5,14 @@ the order and spacing of steps say nothing about any leg. Most of the wait is dr
 whole trip: separate draws could be averaged. The rest is drawn for each zone, so that two of a
 phone's aliases do not move at the same moment.
 
+A journey that the app says is going on waits apart, for its own last leg. No other can end it.
+
 There are two clocks, both in seconds. Legs carry the app's times, which only say what belongs
 together and how old it was on arrival. Waits run on `now`, a clock that nobody can set.
 """
 
 from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Iterator, Mapping
 from hashlib import blake2b
 from math import inf
 from typing import Final, NamedTuple
@@ -27,7 +29,9 @@ LATEST_S: Final = 1200.0
 STOP_S: Final = SOONEST_S
 """A stop this long ends a trip. It can be no longer, as the first steps may be due by then."""
 LONGEST_TRIP_S: Final = 7200.0
-"""Or a vehicle that never stops would never publish."""
+"""A longer one takes no more legs, or a vehicle that never stops would never publish."""
+FRESH_S: Final = LATEST_S + LONGEST_TRIP_S
+"""No more is expected of a trip that ended longer ago, unless the app says so."""
 ONGOING_S: Final = 7200.0
 """A journey that was to go on is over if no leg begins for this long. Its app may have died."""
 LONGEST_JOURNEY_S: Final = 86_400.0
@@ -45,6 +49,7 @@ class Leg(msgspec.Struct, frozen=True, array_like=True, gc=False):
     zone: int
     starts_at: float
     ends_at: float
+    """Or later, if the rider is known to have been on the same journey until then."""
     hour_at: float | None = None
     """When its hour began. None where that hour is not the clock's."""
     shift_s: float = 0
@@ -53,6 +58,8 @@ class Leg(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Whether the rider has always driven on from its road, so that more is likely to come."""
     ongoing: bool = False
     """Whether the app says that more of the journey follows."""
+    journey: int = 0
+    """The caller's name for that journey."""
 
 
 class HeldTrip(msgspec.Struct, frozen=True, array_like=True):
@@ -61,12 +68,14 @@ class HeldTrip(msgspec.Struct, frozen=True, array_like=True):
     size: int
     starts_at: float
     last: Leg
+    """The one that began last, with the end of the whole trip."""
     waits_from: float
     """Its end, or its arrival if that came first."""
     not_before: float
     """Until then the app may still be sending more of it."""
     has_ended: bool = False
     """Whether the wait is over for some of it."""
+    held_since: float = 0
 
 
 class Released(NamedTuple):
@@ -96,20 +105,19 @@ class HoldBack:
         """The keys of the trips that must not yet show in any way."""
         return set(_keys(trip for trip in self.trips if not trip.has_ended))
 
-    def add(self, legs: Iterable[Leg], now: float, app_now: float | None = None) -> None:
-        """`app_now` is the present on the app's clock. Without it, the legs have just ended."""
-        arrived = [
-            HeldTrip(
-                {leg.zone: [leg.key]},
-                1,
-                leg.starts_at,
-                leg,
-                now if app_now is None else now - max(app_now - leg.ends_at, 0),
-                now + (STOP_S if leg.goes_on else NEXT_PIECE_S),
-            )
-            for leg in legs
-        ]
-        trips = [_joined(parts) for parts in _in_trips([*self._on_clock(now), *arrived])]
+    def add(self, legs: Iterable[Leg], now: float, app_now: float | None = None) -> set[int]:
+        """Returns the keys of those whose trips ended long ago, which it does not hold.
+
+        `app_now` is the present on the app's clock. Without it, the legs have just ended.
+        """
+        arrived = [_arrived(leg, now, app_now) for leg in legs]
+        trips, old, new = [], set[int](), set(_keys(arrived))
+        for trip in _in_trips([*self._on_clock(now), *arrived], now):
+            is_long_over = trip.waits_from < now - FRESH_S and not trip.last.ongoing
+            if is_long_over and new.issuperset(keys := _keys([trip])):
+                old.update(keys)
+            else:
+                trips.append(trip)
         # Trips ahead of the clock show that it is wrong. Only the latest of them can be fresh.
         stale_before = max((trip.last.ends_at for trip in trips), default=0) - LATEST_S
         self.trips = tuple(
@@ -118,15 +126,16 @@ class HoldBack:
             else trip
             for trip in trips
         )
+        return old
 
     def is_ongoing(self) -> bool:
         return any(trip.last.ongoing for trip in self.trips)
 
-    def end(self, last_starts: Container[float], now: float) -> None:
-        """The app now says that nothing follows the legs that began at these times."""
+    def end(self, last_starts: Mapping[int, float], now: float) -> None:
+        """The app now says that these journeys have no leg that began after these times."""
         self.trips = tuple(
             replace(trip, last=replace(trip.last, ongoing=False), waits_from=now)
-            if trip.last.ongoing and trip.last.starts_at in last_starts
+            if trip.last.ongoing and trip.last.starts_at <= last_starts.get(trip.last.journey, -inf)
             else trip
             for trip in self.trips
         )
@@ -172,9 +181,14 @@ class HoldBack:
     def _blurred(self, trip: HeldTrip) -> HeldTrip:
         """With no erased leg's times or zone, and due when it was."""
         last = trip.last
-        starts_at, ends_at = trip.starts_at // STOP_S * STOP_S, -(-last.ends_at // STOP_S) * STOP_S
-        last = Leg(-1, -1, ends_at, ends_at, goes_on=last.goes_on, ongoing=last.ongoing)
-        blurred = replace(trip, starts_at=starts_at, last=last)
+        span = last.starts_at // STOP_S * STOP_S, -(-last.ends_at // STOP_S) * STOP_S
+        last = Leg(-1, -1, *span, None, 0, last.goes_on, last.ongoing, last.journey * last.ongoing)
+        blurred = replace(
+            trip,
+            starts_at=trip.starts_at // STOP_S * STOP_S,
+            last=last,
+            held_since=trip.held_since // STOP_S * STOP_S,
+        )
         return replace(
             blurred, waits_from=trip.waits_from + self._over_at(trip) - self._over_at(blurred)
         )
@@ -193,23 +207,20 @@ class HoldBack:
     def _on_clock(self, now: float) -> list[HeldTrip]:
         """That clock starts again with the machine, and then so does a wait that it is behind."""
         return [
-            replace(trip, waits_from=min(trip.waits_from, now), not_before=now)
+            replace(trip, waits_from=min(trip.waits_from, now), not_before=now, held_since=0)
             if now < trip.waits_from or now + STOP_S < trip.not_before
             else trip
             for trip in self.trips
         ]
 
 
-def _joined(parts: list[HeldTrip]) -> HeldTrip:
-    if len(parts) == 1:
-        return parts[0]
-    keys: defaultdict[int, list[int]] = defaultdict(list)
-    for part in parts:
-        for zone, some in part.keys.items():
-            keys[zone] += some
-    last = max(parts, key=lambda part: _lateness(part.last))
-    size, waits_from = sum(p.size for p in parts), max(p.waits_from for p in parts)
-    return HeldTrip(dict(keys), size, parts[0].starts_at, last.last, waits_from, last.not_before)
+def _arrived(leg: Leg, now: float, app_now: float | None) -> HeldTrip:
+    age_s = 0 if app_now is None else max(app_now - leg.ends_at, 0)
+    patience_s = 0.0 if age_s > FRESH_S else STOP_S if leg.goes_on else NEXT_PIECE_S
+    not_before = now + (STOP_S if leg.ongoing else patience_s)
+    return HeldTrip(
+        {leg.zone: [leg.key]}, 1, leg.starts_at, leg, now - age_s, not_before, held_since=now
+    )
 
 
 def _keys(trips: Iterable[HeldTrip]) -> list[int]:
@@ -228,22 +239,67 @@ def _wait_s(trip: HeldTrip, share: float) -> float:
     return min(max(wait_s, TRIP_WAIT_S - past_s), HOUR_S - past_s)
 
 
-def _in_trips(parts: list[HeldTrip]) -> list[list[HeldTrip]]:
-    groups: list[list[HeldTrip]] = []
-    last = Leg(-1, -1, -inf, -inf)
+def _in_trips(parts: list[HeldTrip], now: float) -> list[HeldTrip]:
+    """First each journey by itself. Those that are over then join whatever their names."""
+    by_journey: defaultdict[int, list[HeldTrip]] = defaultdict(list)
+    for part in parts:
+        by_journey[part.last.journey].append(part)
+    journeys = [one for some in by_journey.values() for one in _chained(some, now)]
+    over = [one for one in journeys if not one.last.ongoing]
+    return [*_chained(over, now), *(one for one in journeys if one.last.ongoing)]
+
+
+def _chained(parts: list[HeldTrip], now: float) -> Iterator[HeldTrip]:
+    chain: _Chain | None = None
     for part in sorted(parts, key=lambda part: part.starts_at):
-        stop_s = ONGOING_S if last.ongoing else STOP_S
-        longest_s = LONGEST_JOURNEY_S if last.ongoing else LONGEST_TRIP_S
-        follows = part.starts_at < last.ends_at + stop_s
-        if follows and part.last.ends_at - groups[-1][0].starts_at <= longest_s:
-            groups[-1].append(part)
-            last = max(last, part.last, key=_lateness)
+        if chain and chain.leads_to(part, now):
+            chain.add(part)
         else:
-            groups.append([part])
-            last = part.last
-    return groups
+            yield from [chain.whole()] if chain else ()
+            chain = _Chain(part)
+    yield from [chain.whole()] if chain else ()
 
 
-def _lateness(leg: Leg) -> tuple[float, bool]:
-    """Legs that all carry the time of departure end together. The last is not ongoing."""
-    return leg.ends_at, not leg.ongoing
+class _Chain:
+    """The parts of one trip, which are added in the order in which they began."""
+
+    def __init__(self, first: HeldTrip) -> None:
+        self._parts, self._final = [first], first
+        self._ends_at, self._held_since = first.last.ends_at, first.held_since
+
+    def leads_to(self, part: HeldTrip, now: float) -> bool:
+        stop_s, longest_s = STOP_S, LONGEST_TRIP_S
+        if self._final.last.ongoing:
+            stop_s, longest_s = ONGOING_S, LONGEST_JOURNEY_S
+        # Cutting an upload would let its first part out as it arrives, which is when it ended.
+        is_one_upload = now - self._held_since < STOP_S
+        has_room = is_one_upload or part.last.ends_at - self._parts[0].starts_at <= longest_s
+        return has_room and part.starts_at < self._ends_at + stop_s
+
+    def add(self, part: HeldTrip) -> None:
+        self._parts.append(part)
+        self._final = max(self._final, part, key=_lateness)
+        self._ends_at = max(self._ends_at, part.last.ends_at)
+        self._held_since = min(self._held_since, part.held_since)
+
+    def whole(self) -> HeldTrip:
+        if len(parts := self._parts) == 1:
+            return parts[0]
+        keys: defaultdict[int, list[int]] = defaultdict(list)
+        for part in parts:
+            for zone, some in part.keys.items():
+                keys[zone] += some
+        return HeldTrip(
+            dict(keys),
+            sum(part.size for part in parts),
+            parts[0].starts_at,
+            replace(self._final.last, ends_at=self._ends_at),
+            max(part.waits_from for part in parts),
+            self._final.not_before,
+            held_since=self._held_since,
+        )
+
+
+def _lateness(part: HeldTrip) -> tuple[float, bool, bool, float]:
+    """Of legs that carry the same minute, or the time of departure, the last leads nowhere."""
+    return part.last.starts_at, not part.last.ongoing, not part.last.goes_on, part.not_before

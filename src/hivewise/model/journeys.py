@@ -1,14 +1,14 @@
 """Puts a device's legs together into journeys, and finds the turn at the end of each leg.
 
 A journey ends where the app says that it does, or where the rider may have stood for 5 minutes. A
-gap in its legs is no end, as long as the rider can have been on the way throughout.
+stop shows as a gap in time, or as a `paused` leg that lasted so long. A gap in its legs is no end,
+as long as the rider seems to have been on the way throughout.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime, timedelta
-from itertools import pairwise
-from math import inf
+from itertools import groupby, pairwise
 from typing import Final
 from zlib import crc32
 
@@ -18,13 +18,15 @@ from hivewise.model.citymap import junctions
 from hivewise.model.holdback import FEWEST_LEGS, STOP_S
 from hivewise.model.loose_legs import FASTEST_M_S, Streets, between_m
 from hivewise.model.observation import Observation
-from hivewise.model.pieces import LONGEST_LEG_S, MOST_AT_ONCE, Driven, Piece, find_pieces
+from hivewise.model.pieces import LONGEST_LEG_S, MINUTE_S, MOST_AT_ONCE, Driven, Piece, find_pieces
 
 UNNAMED: Final = 0
 _CRAWL_M_S: Final = 1.0
 """The app says that a named journey went on, so its gaps may have been crossed this slowly."""
-_MINUTE_S: Final = 60.0
-"""Some apps give whole minutes, so a leg may seem to begin this long before the last one ended."""
+_WIDEST_HOLE_M: Final = 1500.0
+"""The most that is hidden round a stop. A wider gap in a route cannot point to one within it."""
+_LINK_M: Final = 60.0
+"""An app may leave out roads as short as this, such as those across a junction."""
 _MINUTE: Final = timedelta(minutes=1)
 _SEAMLESS_S: Final = 2.0
 """With no name, only a leg that begins as another ends is surely the same vehicle's."""
@@ -40,47 +42,111 @@ def journey_of(source: str | None, journey: str | None, is_ride: bool = False) -
 
 
 def find_journeys(legs: Iterable[Driven], city: Streets) -> list[Piece]:
-    """Every leg is in one of these. Of those under `FEWEST_LEGS` legs, only rides have ends."""
+    """From stop to stop. Every leg is in one of these."""
     by_name: defaultdict[int, list[Driven]] = defaultdict(list)
     for leg in legs:
         by_name[leg[3]].append(leg)
     found, unnamed = [], by_name.pop(UNNAMED, [])
     for named in by_name.values():
-        for journey in _across_gaps(find_pieces(named, city.segments), city, _CRAWL_M_S, 1):
-            if len({leg[1] for leg in journey.legs}) >= FEWEST_LEGS:
-                found.append(journey)
+        parts = _across_gaps(find_pieces(named, city.segments), city, _kept_moving)
+        full = [part for part in parts if len({leg[1] for leg in part.legs}) >= FEWEST_LEGS]
+        for part in parts:
+            part.is_part = any(_is_across_a_stop(part, other) for other in full)
+            if part.is_part or part in full:
+                found.append(part)
             else:  # a log that gives each leg a name of its own must still have its ends hidden
-                unnamed += journey.legs
-    return found + _across_gaps(find_pieces(unnamed, city.segments), city, inf, 2)
+                unnamed += part.legs
+    linked = _across_gaps(find_pieces(unnamed, city.segments), city, _skipped_a_link)
+    found += _across_gaps(linked, city, _had_no_time_to_stop, fewest_legs=2)
+    return [part for journey in found for part in _between_pauses(journey, city)]
+
+
+def _is_across_a_stop(one: Piece, other: Piece) -> bool:
+    last, first = min(one.legs[-1], other.legs[-1]), max(one.legs[0], other.legs[0])
+    return last[2] + STOP_S <= first[0] - last[0] < LONGEST_LEG_S
+
+
+def _between_pauses(journey: Piece, city: Streets) -> Iterator[Piece]:
+    """The stop may be anywhere on its road, so the journey ends at both of its junctions."""
+    legs = journey.legs
+    stops = [n for n, leg in enumerate(legs) if leg[5] and leg[2] >= STOP_S]
+    if not stops or len(legs) < FEWEST_LEGS:
+        yield journey
+        return
+
+    def junction(leg: Driven, towards: Driven, otherwise: int) -> int:
+        own = junctions(city.segments[leg[1]])
+        return min(set(own) & set(junctions(city.segments[towards[1]])), default=own[otherwise])
+
+    for first, end in pairwise(sorted({0, *stops, *(n + 1 for n in stops), len(legs)})):
+        part = Piece(
+            junction(legs[first], legs[first - 1], 0) if first else journey.origin,
+            junction(legs[end - 1], legs[end], 1) if end < len(legs) else journey.destination,
+        )
+        part.legs, part.is_part = legs[first:end], True
+        yield part
 
 
 def _across_gaps(
-    pieces: list[Piece], city: Streets, slowest_m_s: float, fewest_legs: int
+    pieces: list[Piece],
+    city: Streets,
+    went_on: Callable[[Driven, Driven, Streets], bool],
+    fewest_legs: int = 1,
 ) -> list[Piece]:
     """Joins those that have enough legs, and whose times tell which way they went."""
-    apart: list[Piece] = []
-    joined: list[Piece] = []
+    apart, timed, joined = list[Piece](), list[Piece](), list[Piece]()
     for piece in sorted(pieces, key=lambda piece: piece.legs[0]):
-        if len(piece.legs) < fewest_legs or not (piece.is_timed or len(piece.legs) == 1):
-            apart.append(piece)
-            continue
-        for earlier in joined[-MOST_AT_ONCE:]:
-            if _went_on(earlier.legs[-1], piece.legs[0], city, slowest_m_s):
-                earlier.legs += piece.legs
-                earlier.destination = piece.destination
-                break
-        else:
-            joined.append(piece)
+        may_join = len(piece.legs) >= fewest_legs and (piece.is_timed or len(piece.legs) == 1)
+        (timed if may_join else apart).append(piece)
+    for _, group in groupby(timed, lambda piece: piece.legs[0][0]):
+        together = list(group)
+        if joined and 1 < len(together) <= MOST_AT_ONCE:  # in one minute, the nearest came first
+            together.sort(key=lambda piece: between_m(city, joined[-1].legs[-1], piece.legs[0]))
+        for piece in together:
+            for earlier in joined[-MOST_AT_ONCE:]:
+                leg, later = earlier.legs[-1], piece.legs[0]
+                is_next = leg[0] < later[0] or (leg[0] == later[0] and earlier.is_timed)
+                if is_next and went_on(leg, later, city) and _can_follow(leg, later, city):
+                    earlier.legs += piece.legs
+                    earlier.destination = piece.destination
+                    break
+            else:
+                joined.append(piece)
     return apart + joined
 
 
-def _went_on(leg: Driven, later: Driven, city: Streets, slowest_m_s: float) -> bool:
-    apart_s = later[0] - leg[0]
-    gap_s = apart_s - leg[2]
-    if gap_s < -_MINUTE_S or not 0 < apart_s < LONGEST_LEG_S:
+def _gap_s(leg: Driven, later: Driven) -> float:
+    return later[0] - leg[0] - leg[2]
+
+
+def _doubt_s(leg: Driven, later: Driven) -> float:
+    return _SEAMLESS_S if leg[0] % MINUTE_S or later[0] % MINUTE_S else MINUTE_S
+
+
+def _can_follow(leg: Driven, later: Driven, city: Streets) -> bool:
+    if (apart_s := later[0] - leg[0]) >= LONGEST_LEG_S or _gap_s(leg, later) < -MINUTE_S:
         return False
-    gap_m = max(between_m(city, leg, later), 0)
-    return gap_m <= FASTEST_M_S * apart_s and gap_s - gap_m / slowest_m_s < STOP_S
+    return between_m(city, leg, later) <= FASTEST_M_S * (apart_s or _doubt_s(leg, later))
+
+
+def _had_no_time_to_stop(leg: Driven, later: Driven, _: Streets) -> bool:
+    return _gap_s(leg, later) < STOP_S
+
+
+def _skipped_a_link(leg: Driven, later: Driven, city: Streets) -> bool:
+    return (
+        -_doubt_s(leg, later) <= _gap_s(leg, later) < STOP_S
+        and city.segments[leg[1]].segment != city.segments[later[1]].segment
+        and between_m(city, leg, later) <= _LINK_M
+    )
+
+
+def _kept_moving(leg: Driven, later: Driven, city: Streets) -> bool:
+    """An app may leave out the road of a stop, so a narrow gap is judged by the rider's pace."""
+    gap_m, pace_m_s = max(between_m(city, leg, later), 0), 0.0
+    if gap_m <= _WIDEST_HOLE_M:
+        pace_m_s = min(city.segments[one[1]].length_m / one[2] for one in (leg, later))
+    return _gap_s(leg, later) - gap_m / max(pace_m_s, _CRAWL_M_S) < STOP_S
 
 
 def with_exits(batch: Sequence[Observation], city: Streets) -> list[Observation]:
@@ -123,7 +189,7 @@ def _following_by_minutes(
             minute = (times[place] - datetime.min) // _MINUTE
             start = road.from_node, minute
             leaving[start] = None if start in leaving else place
-            endings.append((place, road.to_node, minute + int(batch[place].seconds // _MINUTE_S)))
+            endings.append((place, road.to_node, minute + int(batch[place].seconds // MINUTE_S)))
     following: dict[int, int] = {}
     for place, junction, minute in endings:
         found = {leaving.get((junction, minute), place), leaving.get((junction, minute + 1), place)}

@@ -18,18 +18,23 @@ MOST_AT_ONCE: Final = 8
 """Pieces that may wait at one junction. It bounds the work for a leg."""
 LONGEST_LEG_S: Final = 3600.0
 """A longer one ends its piece. So what a leg is to its piece depends on nearby hours alone."""
+MINUTE_S: Final = 60.0
+"""Some apps give whole minutes, so a leg may seem to begin this long before the last one ended."""
 
-Driven: TypeAlias = tuple[float, int, float, int]
-"""When a leg began, in seconds on the city's clock, its segment, its seconds and its journey."""
+Driven: TypeAlias = tuple[float, int, float, int, int, bool]
+"""When a leg began, in seconds on the city's clock, its segment, its seconds, its journey, its
+weather's place in `WEATHERS`, and whether it is `paused`."""
 
 
 class Piece:
-    __slots__ = ("destination", "legs", "origin")
+    __slots__ = ("destination", "is_part", "legs", "origin")
 
     def __init__(self, origin: int, destination: int) -> None:
         self.legs: list[Driven] = []
         self.origin, self.destination = origin, destination
         """Junctions."""
+        self.is_part = False
+        """Whether only a stop parts it from more of a journey. It then has ends, however short."""
 
     @property
     def is_timed(self) -> bool:
@@ -38,7 +43,7 @@ class Piece:
 
     def waits(self, junction: int, now_s: float) -> bool:
         """Until its clock has moved, nothing says which way it is going, so it waits at both."""
-        starts_s, _, seconds, _ = self.legs[-1]
+        starts_s, _, seconds = self.legs[-1][:3]
         if (apart_s := now_s - starts_s) >= seconds + STOP_S or apart_s >= LONGEST_LEG_S:
             return False
         return junction == self.destination or (

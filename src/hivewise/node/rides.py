@@ -24,6 +24,7 @@ from hivewise.model.observation import Observation
 from hivewise.node.device import Device
 from hivewise.node.ride_names import Digests, digests_of
 from hivewise.node.runtime.atlas import drawn_map
+from hivewise.node.store.freshness import Ridden
 from hivewise.node.store.ride_legs import StoredLeg, leg_id
 from hivewise.node.threads import in_thread
 
@@ -93,7 +94,7 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
             others = await archive.call(partial(store.legs_of_rides_around, *period))
             await in_thread(_refuse_overlap, new, others, zone)
         added = 0
-        if sent := _ended(sorted(new + again, key=known.entered_s)):
+        if sent := sorted(new + again, key=known.entered_s):
             if (receipt := await device.observe(sent, ids)).conflict:
                 raise _names_another(journey)
             added = receipt.stored
@@ -161,11 +162,6 @@ def _named(
     return new, again
 
 
-def _ended(legs: list[Observation]) -> list[Observation]:
-    last = set({leg.source: place for place, leg in enumerate(legs)}.values())
-    return [replace(leg, ongoing=place not in last) for place, leg in enumerate(legs)]
-
-
 def _as_stored(legs: list[RideLeg], known: _Timeline) -> list[RideLeg]:
     """The stored legs take the places of those that were matched to their times."""
     kept = [
@@ -204,7 +200,7 @@ def _matched(
     found = yield from match_ride(roads, ride.fixes, mode)
     if not found:
         raise BadRequest(f"{off_the_map(roads, ride.fixes, mode)}; nothing was stored")
-    legs, timed = list[RideLeg](), list[Observation]()
+    legs, timed, ends_s = list[RideLeg](), list[Observation](), max(ride.fixes)[0]
     for number, (road, enters_s, seconds, stops) in enumerate(found):
         time = dt.datetime.fromtimestamp(enters_s, zone)
         # Only an offset tells the hour that autumn repeats from the first.
@@ -212,9 +208,10 @@ def _matched(
         offset = dt.timezone(time.utcoffset() or dt.timedelta()) if has_offset else None
         legs.append(RideLeg(road.segment, time := time.replace(tzinfo=offset), seconds))
         if seconds is not None:  # so it was left by a junction, and another leg follows
-            timed.append(Observation(
+            timed.append(Ridden(
                 road.segment, time, ride.weather, seconds, mode=ride.mode, source=_source(stops),
                 journey=journey, next_segment=found[number + 1].road.segment,
+                to_last_fix_s=ends_s - enters_s,
             ))  # fmt: skip
         yield
     return legs, timed

@@ -8,20 +8,29 @@ from itertools import pairwise
 from math import inf
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.model.citymap import CityMap
 from hivewise.model.ends import driven
-from hivewise.model.holdback import FEWEST_LEGS, LATEST_S, LONGEST_TRIP_S, HoldBack, Leg
+from hivewise.model.holdback import FEWEST_LEGS, FRESH_S, LATEST_S, HoldBack, Leg
+from hivewise.model.journeys import journey_of
 from hivewise.model.observation import MAX_SECONDS, Observation
-from hivewise.model.pieces import LONGEST_LEG_S, Driven, find_pieces
+from hivewise.model.pieces import MINUTE_S, Driven, find_pieces
 from hivewise.node.store.trip_ends import TripEnds
 from hivewise.node.store.trip_table import Numbered
 
 _DAY_S: Final = 86_400
-_FRESH_S: Final = LATEST_S + LONGEST_TRIP_S
-"""An older leg cannot be part of a trip that must still wait."""
+_LONGEST_STOP_S: Final = _DAY_S / 2
+"""After a longer one, an app is taken to have used a journey's name again."""
 _DRIFT_S: Final = 1.0
 _LARGE_STEP_S: Final = 60.0
 """A step of the clock that may make one trip look like two."""
+
+
+class Ridden(Observation, frozen=True, gc=False):
+    """A leg of a ride. The ride may have gone on long after the last leg that could be timed."""
+
+    to_last_fix_s: float = 0
 
 
 def uptime_s() -> float:
@@ -58,7 +67,7 @@ class Freshness:
             if settings:
                 settings[-1] = settings[-1][0], now
             settings.append((ahead_s, inf))
-        while settings[0][1] < now - _FRESH_S:
+        while settings[0][1] < now - FRESH_S:
             settings.popleft()
         recent = [ahead_s, *(earlier_s for earlier_s, _ in settings)]
         return min(recent), max(recent)
@@ -66,75 +75,97 @@ class Freshness:
     def hold(
         self, new: Sequence[Numbered], held: HoldBack, city: CityMap, ends: TripEnds
     ) -> list[Numbered]:
-        """Returns those that are plainly old, and gives the others to `held`."""
+        """Returns those whose journeys are plainly old, and gives the others to `held`."""
         least_s, most_s = self.watch_clock()
-        now, old, legs = uptime_s(), [], []
+        now, legs = uptime_s(), dict[int, Leg]()
         # The app may have timed the trip before the clock was set forward.
         app_now, latest_now = now + least_s, now + most_s
         # Most of an import is far older than this, which spares it the slower test.
         recent = datetime.fromtimestamp(app_now - MAX_SECONDS - _DAY_S, self.zone)
         recent = recent.replace(tzinfo=None)
-        lasts_s = _untimed_trips([driven(o) for _, o in new if o.wall_time > recent], city)
-        followed = _followed([(n, o) for n, o in new if o.journey and o.wall_time > recent])
-        for number, o in new:
-            span = None
-            if self._time_lapse or o.wall_time > recent:
-                seconds = lasts_s.get(driven(o), o.seconds)
-                span = self._span(o.time, seconds, app_now, latest_now)
-            if span is None:
-                old.append((number, o))
-                continue
-            leg = number, city.zone_of.get(o.segment, -1), *span
-            ongoing = o.ongoing or number in followed
-            if self._time_lapse:
-                legs.append(Leg(*leg, ongoing=ongoing))
-            else:
-                hour_at = span[0] - 60 * o.time.minute - o.time.second
-                shift_s = ends.found.shift_s(o)
-                legs.append(Leg(*leg, hour_at, shift_s, ends.passes_through(o.segment), ongoing))
+        late = [
+            (number, o)
+            for number, o in new
+            if self._time_lapse or o.wall_time > recent or isinstance(o, Ridden)
+        ]
+        lasts_s = _roughly_timed([driven(o) for _, o in late if o.wall_time > recent], city)
+        for number, o in late:
+            seconds = o.to_last_fix_s if isinstance(o, Ridden) else lasts_s.get(driven(o))
+            if span := self._span(o.time, seconds or o.seconds, latest_now):
+                legs[number] = self._leg(number, o, span, city, ends)
+        legs |= _until_the_next(legs[n] for n, o in late if o.journey and n in legs)
+        old = set[int]()
         if legs:
-            held.add(legs, now, None if self._time_lapse else app_now)
-            if most_s - least_s > _LARGE_STEP_S:
+            old = held.add(legs.values(), now, None if self._time_lapse else app_now)
+            if most_s - least_s > _LARGE_STEP_S and len(old) < len(legs):
                 held.wait_together()
-        return old
+        return [(number, o) for number, o in new if number in old or number not in legs]
+
+    def _leg(
+        self, number: int, o: Observation, span: tuple[float, float], city: CityMap, ends: TripEnds
+    ) -> Leg:
+        zone = city.zone_of.get(o.segment, -1)
+        leg = Leg(number, zone, *span, ongoing=o.ongoing, journey=_journey(o))
+        if self._time_lapse:
+            return leg
+        hour_at = span[0] - 60 * o.time.minute - o.time.second
+        goes_on = ends.passes_through(o.segment) and not isinstance(o, Ridden)
+        return replace(leg, hour_at=hour_at, shift_s=ends.found.shift_s(o), goes_on=goes_on)
 
     def end_journeys(self, sent: Iterable[Observation], held: HoldBack) -> None:
-        """An app ends a journey after the fact by sending its last leg again, as not ongoing."""
+        """An app ends a journey after the fact by sending its last leg again, as not ongoing.
+
+        If the clock was set back on the way, the last leg may seem to begin before the others.
+        """
         if held.is_ongoing():
-            times = (o.time for o in sent if not o.ongoing)
-            starts = {time.replace(tzinfo=time.tzinfo or self.zone).timestamp() for time in times}
-            held.end(starts, uptime_s())
+            set_back_s = self.watch_clock()[1] - self._settings[-1][0]
+            starts = (
+                (_journey(o), self._readings(o.time)[1] + set_back_s) for o in sent if not o.ongoing
+            )
+            held.end(dict(sorted(starts)), uptime_s())
+
+    def _readings(self, time: datetime) -> list[float]:
+        """In Unix seconds. The two differ in the hour that autumn repeats."""
+        zone = time.tzinfo or self.zone
+        return sorted(time.replace(tzinfo=zone, fold=n).timestamp() for n in (0, 1))
 
     def _span(
-        self, time: datetime, seconds: float, app_now: float, latest_now: float
+        self, time: datetime, seconds: float, latest_now: float
     ) -> tuple[float, float] | None:
-        """From when to when a leg may have been driven, if it may be fresh."""
-        zone = time.tzinfo or self.zone
-        first, second = sorted(time.replace(tzinfo=zone, fold=n).timestamp() for n in (0, 1))
+        """From when to when a leg may have been driven, unless it is a replay."""
+        first, second = self._readings(time)
         if self._time_lapse:
             return (first, first + seconds) if time.date() == self._fixed_today else None
-        # The hour that autumn repeats has two readings. The leg spans both, once the later can be.
+        # The leg spans both readings, once the later can be.
         ends_at = (second if second <= latest_now + LATEST_S else first) + seconds
         replayed = self._fixed_today is not None and first > latest_now + _DAY_S
-        return None if replayed or ends_at < app_now - _FRESH_S else (first, ends_at)
+        return None if replayed else (first, ends_at)
 
 
-def _followed(named: Sequence[Numbered]) -> set[int]:
-    """The numbers of the legs that came with a later one of their journey, whatever the gap."""
-    legs = sorted((leg[3], leg[0], number) for number, o in named for leg in [driven(o)])
+def _journey(o: Observation) -> int:
+    """Legs with no name are told apart by the app that sent them."""
+    return journey_of(o.source, o.journey or "")
+
+
+def _until_the_next(named: Iterable[Leg]) -> dict[int, Leg]:
+    """A leg that came with a later one of its journey lasts until that, across a gap or a stop."""
+    legs = sorted(named, key=lambda leg: (leg.journey, leg.starts_at))
     return {
-        number
-        for (journey, starts_s, number), (its, later_s, _) in pairwise(legs)
-        if its == journey and later_s - starts_s < LONGEST_LEG_S
+        leg.key: replace(leg, ends_at=later.starts_at)
+        for leg, later in pairwise(legs)
+        if leg.journey == later.journey and 0 < later.starts_at - leg.ends_at < _LONGEST_STOP_S
     }
 
 
-def _untimed_trips(legs: list[Driven], city: CityMap) -> dict[Driven, float]:
-    """For each leg of a trip that gives only its time of departure, how long the trip lasted."""
-    return {
-        leg: lasts_s
-        for trip in find_pieces(legs, city.segments)
-        if len(trip.legs) >= FEWEST_LEGS and not trip.is_timed
-        for lasts_s in [sum(leg[2] for leg in trip.legs)]
-        for leg in trip.legs
-    }
+def _roughly_timed(legs: list[Driven], city: CityMap) -> dict[Driven, float]:
+    """For each leg of a trip in whole minutes, or with only its time of departure: how long after
+    its time the trip ended, at the least. The legs' seconds tell more than their times do."""
+    found = dict[Driven, float]()
+    for trip in find_pieces(legs, city.segments):
+        is_exact = trip.is_timed and any(leg[0] % MINUTE_S for leg in trip.legs)
+        if len(trip.legs) >= FEWEST_LEGS and not is_exact:
+            ends_s, doubt_s = -inf, MINUTE_S if trip.is_timed else inf
+            for leg in trip.legs:
+                ends_s = min(max(ends_s, leg[0]), leg[0] + doubt_s) + leg[2]
+            found |= {leg: ends_s - leg[0] for leg in trip.legs}
+    return found

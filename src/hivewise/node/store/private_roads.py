@@ -48,6 +48,11 @@ class PrivateRoads:
             if row and roads.now(key) is None and self._reach(row.seen.road):
                 self._inside.update(roads.counts_for(key))
 
+    @property
+    def inside(self) -> frozenset[int]:
+        """The roads that may reach into an area."""
+        return frozenset(self._inside)
+
     def _reach(self, road: Segment) -> bool:
         return any(place.may_reach(road) for place in self._areas)
 

@@ -69,8 +69,10 @@ class StoredModel:
         private: Callable[[int], bool],
         freshness: Freshness | None,
         ids: AppIds | None = None,
+        in_areas: frozenset[int] = frozenset(),
     ) -> None:
-        """`private` is what the rider withholds. The ends of journeys are added to it here.
+        """`private` is what the rider withholds. The ends of journeys are added to it here, and
+        the ways on from `in_areas`, which are the roads in private areas.
 
         The model is loaded as it was left. The day, the map and the calendar then change as they
         would in a running node.
@@ -78,7 +80,7 @@ class StoredModel:
         self.state, self.city, self.ids = state, city, ids
         self.on_published: Callable[[Publication], None] = lambda _: None
         self._database, self._secret = database, state.wishes.secret
-        self._private, self._freshness = private, freshness
+        self._private, self._in_areas, self._freshness = private, in_areas, freshness
         self._saved: State | None = None
         self._withholding: tuple[object, object, Callable[[int], bool]] = None, None, private
         self.roads = Roads(database, city)
@@ -237,8 +239,16 @@ class StoredModel:
     def hidden_ends(self) -> frozenset[int]:
         return self.ends.hidden if self._freshness and self._freshness.hide_ends else frozenset()
 
-    def review(self, today: date, private: Callable[[int], bool], *, shares: bool) -> None:
+    def review(
+        self,
+        today: date,
+        private: Callable[[int], bool],
+        in_areas: frozenset[int] = frozenset(),
+        *,
+        shares: bool,
+    ) -> None:
         """For a new day or other private segments. It writes nothing: see `save`."""
+        self._in_areas, self.ends = in_areas, self.ends.with_areas(in_areas)
         self._private, state = private, self.state.with_pause(shares)
         self.state = replace(state, paused=None) if shares else state
         self._review(today, renew_prior=shares and state.lost_prior)
@@ -268,11 +278,15 @@ class StoredModel:
         return replace(state, set_backs=found)
 
     def follow(
-        self, city: CityMap, private: Callable[[int], bool], ids: AppIds | None = None
+        self,
+        city: CityMap,
+        private: Callable[[int], bool],
+        ids: AppIds | None = None,
+        in_areas: frozenset[int] = frozenset(),
     ) -> None:
         """Takes a new map, and what the rider withholds on it. If it raises, nothing changed."""
         redrawn = self._follow(city, ids)
-        self._private = private
+        self._private, self._in_areas, self.ends = private, in_areas, self.ends.with_areas(in_areas)
         with suppress(StoreError):  # those roads are withdrawn until `work` can read them
             self._work_and_review(redrawn)
 
@@ -332,7 +346,7 @@ class StoredModel:
     def _find_ends(self, state: State, calendar: Calendar | None = None) -> TripEnds:
         """A journey that is held back has none yet, or hiding them would show where it is."""
         zone = calendar.clock if calendar else self.table.zone
-        ends = TripEnds(self._secret, self.roads, zone, state.cut_loose)
+        ends = TripEnds(self._secret, self.roads, zone, state.cut_loose, self._in_areas)
         if self._freshness is None:
             return ends
         unended = HoldBack(self._secret, state.held).unended()
@@ -496,7 +510,7 @@ class StoredModel:
         self.timing = Timing(self.roads.now, self.roads.exit_of)
         self._cache.drop_all()
         self.roads.forget_all()
-        self.ends = TripEnds(self._secret, self.roads, self.table.zone)
+        self.ends = TripEnds(self._secret, self.roads, self.table.zone, (), self._in_areas)
         self.state = replace(self.state, count=0, log=LogEnd(), held=(), cut_loose=(), set_backs=())
         self._publish()
         self.renew_prior()

@@ -4,10 +4,10 @@ Trips are found on the roads as they were when driven, so no later map cuts one 
 does, and the legs that it leaves at an end are noted by number, and withheld until they go too.
 """
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from copy import copy
 from datetime import tzinfo
-from functools import cached_property
+from functools import cache, cached_property
 from hashlib import blake2b
 from typing import Self
 
@@ -53,22 +53,37 @@ class _AsDriven:
         for id, trip in sound:
             starts_s = winter_s(time_of(trip.time, trip.clock, trip.zone), self._zone)
             journey = journey_of(trip.source or None, trip.journey or None, is_of_ride(trip))
-            yield trip.number, (starts_s, id, trip.seconds, journey)
+            yield (
+                trip.number,
+                (starts_s, id, trip.seconds, journey, trip.weather, bool(trip.paused)),
+            )
 
     def on_map(self, ids: Iterable[int]) -> frozenset[int]:
         return frozenset(s for id in ids for s in self._roads.counts_for(self._keys[id]))
+
+    def among(self, segments: frozenset[int]) -> Callable[[int], bool] | None:
+        """Tells whether a road counts for any of these, which are the present map's."""
+        return cache(lambda id: not segments.isdisjoint(self.on_map([id]))) if segments else None
 
 
 class TripEnds:
     """`Ends` by the present map's ids. Like that it never changes, so a new map needs another."""
 
     def __init__(
-        self, secret: bytes, roads: Roads, zone: tzinfo, kept: Collection[int] = ()
+        self,
+        secret: bytes,
+        roads: Roads,
+        zone: tzinfo,
+        kept: Collection[int] = (),
+        private: frozenset[int] = frozenset(),
     ) -> None:
-        """`kept` are the numbers of legs that were at an end until an erase cut their trip."""
+        """`kept` are the numbers of legs that were at an end until an erase cut their trip.
+
+        `private` are the segments in the rider's private areas.
+        """
         self._streets, self._kept = _AsDriven(roads, zone), frozenset(kept)
-        self._kept_roads = frozenset[int]()
-        self.found = Ends(secret, self._streets, zone)
+        self._kept_roads, self._private = frozenset[int](), private
+        self.found = Ends(secret, self._streets, zone, self._streets.among(private))
         self.hidden = frozenset[int]()
         """The segments to withhold."""
 
@@ -92,12 +107,21 @@ class TripEnds:
             after.hidden = self._streets.on_map(found.hidden | after._kept_roads)
         return after
 
+    def with_areas(self, private: frozenset[int]) -> Self:
+        """It reads no trip from the disk, since a control must take effect whatever that says."""
+        if private == self._private:
+            return self
+        after = copy(self)
+        after._private, after.found = private, self.found.with_areas(self._streets.among(private))
+        after.hidden = self._streets.on_map(after.found.hidden | self._kept_roads)
+        return after
+
     def passes_through(self, segment: int) -> bool:
         """Whether trips have used this road, and it is not among those at their ends."""
         return segment in self._used and segment not in self.hidden
 
     def moved(self, after: Self) -> frozenset[int]:
-        """The segments of those of its legs to which another gives a different hour."""
+        """The segments of those of its legs to which another gives a different hour or weather."""
         return self._streets.on_map(self.found.moved(after.found))
 
     def cut_loose(self, after: Self, left: Iterable[Iterable[Trip]]) -> tuple[int, ...]:
