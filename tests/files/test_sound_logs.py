@@ -7,6 +7,7 @@ import pytest
 from hivewise.files.maps import COLUMNS, read_map
 from hivewise.files.observations import read_rows
 from hivewise.files.table import FileError
+from hivewise.model.citymap import CityMap, Segment
 
 HEAD = "segment,time,weather,seconds"
 ROWS = [f"1,2027-01-04T08:{n:02}:00,clear,{60 + n}" for n in range(30)]
@@ -333,7 +334,25 @@ def test_a_map_s_row_with_the_cells_x_and_y_is_no_header(tmp_path, segment):
     assert len(read_map(path).segments) == 2
 
 
-@pytest.mark.parametrize("mark", ["//", "--", "%"])
-def test_an_id_may_start_with_a_mark_that_makes_a_comment_in_other_formats(tmp_path, mark):
-    found, errors = read(tmp_path, [f"id,{HEAD}", f"{mark}t3,{ROWS[0]}"])
-    assert ([o.id for o in found], errors) == ([f"{mark}t3"], [])
+@pytest.mark.parametrize("mark", ["//", "--", "%", ";", "// "])
+def test_another_formats_comment_mark_needs_the_users_word(tmp_path, mark):
+    lines = [f"id,{HEAD}", f"{mark}t3,{ROWS[0]}", f'"{mark}t4",{ROWS[1]}']
+    found, errors = read(tmp_path, lines)
+    assert ([o.id for o in found], [error.line for error in errors]) == ([f"{mark}t4"], [2])
+    assert len(read_as_advised(tmp_path, lines)[0]) == 2
+
+
+@pytest.mark.parametrize("id", ["//9kQz+bX0aLr2TtYw8CFg==", "--9kQz_bX0aLr2TtYw8CFg"])
+def test_a_random_id_may_start_with_such_a_mark(tmp_path, id):
+    found, errors = read(tmp_path, [f"id,{HEAD}", f"{id},{ROWS[0]}"])
+    assert ([o.id for o in found], errors) == ([id], [])
+
+
+@pytest.mark.parametrize(
+    ("end", "is_read"), [("18", False), ("186", True), ("18\n", True), ("30", True)]
+)
+def test_a_last_time_that_seems_to_have_lost_a_digit_is_named(tmp_path, end, is_read):
+    (path := tmp_path / "log.csv").write_text(f"{HEAD}\n1,2027-01-04T08:10,clear,{end}")
+    city, errors = CityMap([Segment(1, 1, 2, 0, 0, 500, 36)]), []
+    assert len(list(read_rows(path, city, UTC, errors.append))) == is_read
+    assert ["half written" in error.cause for error in errors] == [True] * (not is_read)

@@ -56,6 +56,20 @@ def by_ends(city):
         ({"highway": "footway", "bicycle": "yes"}, SLOW, SLOW),
         ({"highway": "cycleway", "foot": "no", "oneway": "yes"}, "bike", ""),
         ({"route": "ferry", "motor_vehicle": "no"}, SLOW, SLOW),
+        ({"route": "ferry", "foot": "yes"}, SLOW, SLOW),
+        ({"route": "ferry", "foot": "yes", "motorcar": "yes"}, ALL, ALL),
+        ({"oneway": "yes", "cycleway__left": "opposite_lane"}, ALL, SLOW),
+        ({"oneway": "yes", "cycleway__left": "lane", "cycleway__left__oneway": "-1"}, ALL, SLOW),
+        ({"oneway": "yes", "bus__backward": "yes"}, ALL, "bus walk"),
+        ({"oneway": "yes", "bus": "yes"}, ALL, "walk"),
+        ({"motor_vehicle__backward": "no"}, ALL, SLOW),
+        ({"motor_vehicle": "agricultural;forestry"}, SLOW, SLOW),
+        ({"highway": "pedestrian", "bicycle": "destination"}, SLOW, SLOW),
+        ({"highway": "bridleway", "bicycle": "yes"}, "bike", "bike"),
+        ({"highway": "road"}, ALL, ALL),
+        ({"highway": "track", "motor_vehicle": "yes"}, ALL, ALL),
+        ({"highway": "path", "oneway__bicycle": "yes"}, SLOW, "walk"),
+        ({"highway": "trunk", "motorroad": "yes"}, "car bus", "car bus"),
     ],
 )
 def test_tags_say_who_may_go_each_way(tags, along, against):
@@ -259,3 +273,25 @@ def test_a_built_map_has_every_line_and_exports_it():
     (west,) = [f for f in features if f["properties"]["segment"] == by_ends(city)[203, 202].segment]
     (start, _), (end, _) = west["geometry"]["coordinates"]
     assert (len(features), west["properties"]["osm_ways"], start > end) == (80, [-2], True)
+
+
+@pytest.mark.parametrize("pack", [bytes, gzip.compress, bz2.compress])
+def test_a_download_that_the_server_cut_short_is_refused(pack):
+    remark = "<remark> runtime error: Query timed out. </remark></osm>"
+    Path("cut").write_bytes(pack(xml_of(*grid(2)).replace("</osm>", remark).encode()))
+    with pytest.raises(FileError, match="Query timed out"):
+        read_extract(Path("cut"))
+
+
+def test_a_download_whose_points_have_no_ids_is_refused():
+    text = re.sub(r'ref="(\d+)"', r'lat="51.0\1" lon="12"', xml_of(*grid(2)))
+    Path("geom.osm").write_text(text)
+    with pytest.raises(FileError, match="no ids"):
+        read_extract(Path("geom.osm"))
+
+
+@pytest.mark.parametrize("mark", ["action='delete'", 'visible="false"'])
+def test_a_way_that_was_deleted_in_an_editor_is_left_out(mark):
+    text = xml_of(ROW | {3: (0, 500)}, {7: way(1, 2), 8: way(1, 3)})
+    Path("edited.osm").write_text(text.replace('<way id="8"', f'<way id="8" {mark}'))
+    assert by_ends(read_extract(Path("edited.osm"))).keys() == {(1, 2), (2, 1)}

@@ -107,3 +107,19 @@ def test_the_operator_overrules_a_verdict():
     Path("mine.csv").write_text(f"key,same_as\n{closed['key']},{added['new_ids']}\n")
     run("map build 2.osm --out 3.map --after 1.map --review mine.csv")
     assert len(MapFile(Path("3.map")).lines[int(closed["old_id"])].nodes()) == 4
+
+
+@pytest.mark.parametrize(
+    "now",
+    [
+        {2: way(204, 203, 202, 201, oneway="yes")},
+        {60: way(201, 202, 203, 204, highway="pedestrian")},
+    ],
+    ids=["turned round", "pedestrian"],
+)
+def test_a_street_keeps_its_ids_when_cars_lose_it_and_the_review_says_so(now):
+    others = {id: each for id, each in WAYS.items() if id != 2}
+    before = others | {2: way(201, 202, 203, 204, oneway="yes")}
+    old, new, verdicts = updated((NODES, before), (NODES, others | now))
+    assert verdicts[202, 203] == "modes"
+    assert {id for id, line in old.lines.items() if line.ways() in ([2], [-2])} <= set(new.segments)

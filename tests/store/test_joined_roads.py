@@ -121,12 +121,12 @@ def test_both_directions_of_a_loop_return_under_their_ids():
     assert after(first, town, first).segments.keys() == first.segments.keys()
 
 
-@pytest.mark.parametrize("has_lines", [False, True])
-def test_apps_with_the_first_map_may_name_new_roads_after_it_was_built_again(has_lines):
-    first = cut_at(JUNCTIONS, has_lines)
+@pytest.mark.parametrize("is_csv", [False, True])
+def test_apps_with_the_first_map_may_name_new_roads_after_it_was_built_again(is_csv):
+    (first := cut_at(JUNCTIONS)).is_csv = is_csv
     again = build_after(first, first, match_roads(first, first, None, {4: None}))
-    ids = AppIds(first, after(again, cut_at(JUNCTIONS | {60}, has_lines)))
-    assert ids.is_open(55060) and ids.same == has_lines
+    ids = AppIds(first, after(again, cut_at(JUNCTIONS | {60})))
+    assert ids.is_open(55060) and ids.is_open(4) == is_csv != ids.same
 
 
 @pytest.mark.parametrize(

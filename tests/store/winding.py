@@ -121,7 +121,7 @@ class Life:
             self.open ^= {(a, b), (a, cut := random.randrange(a + 1, b)), (cut, b)}
         elif kind == "join" and b == c and len(self.open) > 16:
             self.open ^= {(a, b), (c, d), (a, d)}
-        elif kind == "move" and b == c and 1 < b - a < 15:
+        elif kind == "move" and b == c and 1 < b - a < 15 and d - c < 15:  # or it is in doubt
             self.open ^= {(a, b), (c, d), (a, b - 1), (b - 1, d)}
         elif kind == "survey":
             self.surveyed = complex(random.uniform(-1, 1), random.uniform(-1, 1))

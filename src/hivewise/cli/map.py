@@ -130,8 +130,8 @@ def _reviewed(
     verdicts = write_review(path, old, new, found, decided)
     doubts, kept = verdicts.pop("doubt", 0), len(found.kept) - verdicts["reopened"]
     counts = [
-        f"{kept - verdicts['redrawn']:,} unchanged",
-        *(f"{n:,} {v}" for v, n in verdicts.items()),
+        f"{kept - verdicts['redrawn'] - verdicts['modes']:,} unchanged",
+        *(f"{n:,} {v.replace('modes', 'with other modes')}" for v, n in verdicts.items()),
     ]
     typer.echo(f"Roads: {', '.join(counts)}, {doubts:,} in doubt. See {path}.")
     remedy = f"fill in same_as there and add --review {path}, or say --same ids or --same junctions"

@@ -125,7 +125,7 @@ def observe(
         bool, typer.Option("--ragged", help="Rows may leave out or add empty last cells.")
     ] = False,
     hash_rows: Annotated[
-        bool, typer.Option("--hash-rows", help="A whole row that starts like #12 is no comment.")
+        bool, typer.Option("--hash-rows", help="A row that starts like #1 or //1 is no comment.")
     ] = False,
     ignore_column: Annotated[
         list[str] | None,

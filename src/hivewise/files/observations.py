@@ -3,6 +3,7 @@
 import json
 import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from datetime import datetime, tzinfo
 from decimal import Decimal
 from heapq import heappop, heappush, heappushpop
@@ -35,6 +36,8 @@ _TRUE: Final = ("true", "t", "yes", "y", "1", "1.0")
 _FALSE: Final = ("false", "f", "no", "n", "0", "0.0")
 _WEATHERS: Final[dict[str, Weather]] = {weather: weather for weather in WEATHERS}
 _MODES: Final[dict[str, Mode]] = {mode: mode for mode in MODES}
+_RARELY_FASTER: Final = 0.7
+"""Times a road's free-flow time."""
 _JSON_SUFFIXES: Final = (".jsonl", ".ndjson", ".json")
 _OBJECT: Final = msgspec.json.Decoder(dict[str, Any], float_hook=Decimal)  # keeps a long id exact
 
@@ -86,13 +89,20 @@ def read_rows(
     def refuse(error: FileError) -> None:
         on_error(_with_remedy(error))
 
+    def seems_cut(column: str, cells: list[str]) -> bool:
+        """A whole number that has lost a digit is at most a tenth of itself."""
+        with suppress(ValueError):
+            if column == "seconds" and city and (road := city.segments.get(integer(cells[0], ""))):
+                return int(cells[3]) < _RARELY_FASTER * road.free_flow_s
+        return False
+
     if path.name.lower().removesuffix(".gz").endswith(_JSON_SUFFIXES):
         rows = _json_rows(path, optional, refuse, decimal)
     else:
         rows = read_table(
             path, COLUMNS, optional, refuse, measures=["seconds"], decimal=decimal,
             may_be_cut={*COLUMNS, *optional} - {"weather", "mode", "paused", "ongoing"},
-            ragged=ragged, hash_rows=hash_rows,
+            seems_cut=seems_cut, ragged=ragged, hash_rows=hash_rows,
         )  # fmt: skip
     seen = _EqualRows()
     try:

@@ -24,6 +24,7 @@ class Rows:
         """On which the present row begins."""
         self.is_unended = False
         """Whether the file ends in the present row's last cell, with no line break or quote."""
+        self.starts_quoted = False
 
     def __iter__(self) -> Iterator[list[str]]:
         # Unless it is strict, a quote left open silently swallows every row after it.
@@ -45,6 +46,8 @@ class Rows:
         for line in self._text:
             self._read += 1
             self.is_unended = line[-1] not in '\r\n" '
+            if self._read == self.line:
+                self.starts_quoted = line.lstrip().startswith('"')
             # A comment is never parsed in earnest, since its quotes mean nothing.
             may_be = line[0] in "# " and self._read == self.line and line.lstrip().startswith("#")
             if may_be and self._is_comment(self._cells_after_hash(line.lstrip())):

@@ -25,6 +25,10 @@ _MAX_LINE_CHARS: Final = 1 << 20
 _BLOCK: Final = 4096
 _MARK: Final = re.compile(r'[\s"\ufeff]*((?:[^\w\s"\ufeff]|_)*)')
 """Any punctuation at the start of a line may comment it out."""
+_OTHER_MARKS: Final = ("//", "--", "/*", "%", ";")
+_BASE64: Final = re.compile(r"(?=.*[a-z])(?=.*[A-Z])([A-Za-z0-9+/]{11,}|[A-Za-z0-9_-]{11,})=*")
+_MAY_BE_COMMENT: Final = "{!r} may start a comment or be a cell; delete or quote it"
+_HASH_ROWS: Final = ", or read all such rows with --hash-rows"
 _SPREADSHEET_ERROR: Final = re.compile(r"#N/A|#[A-Z/0]+[!?]")
 _TEXT_COLUMN: Final = re.compile(r"|(note|comment|remark|description)s?|name|mode")
 _DIGITS: Final = re.compile(r"\W*\d[\d\W]*([eE][-+]?\d+)?")
@@ -95,6 +99,7 @@ def read_table(
     measures: Collection[str] | None = None,
     decimal: DecimalMark | None = None,
     may_be_cut: Collection[str] = (),
+    seems_cut: Callable[[str, list[str]], bool] = lambda column, cells: False,
     ragged: bool = False,
     hash_rows: bool = True,
 ) -> Iterator[tuple[int, list[str]]]:
@@ -103,8 +108,9 @@ def read_table(
     An absent optional column reads as empty. A row of the wrong shape goes to `on_error`.
     `measures` names the columns that may hold fractions, which is all of them by default.
     `may_be_cut` names those that would still be valid if a running writer had left them short.
+    `seems_cut` judges a last row that ends, with no line break, in that column.
     `ragged` is the user's word that a row of another width differs only in its empty last cells.
-    Without `hash_rows`, a whole row that starts with # is refused, as it may be commented out.
+    Without `hash_rows`, a whole row that starts as a comment does is refused.
     """
     with open_lines(path) as text:
         above, delimiter, found, mark = _find_header(path, text, required)
@@ -147,8 +153,12 @@ def read_table(
             try:
                 if rows.is_unended and _ends_with_a_block(path):
                     header.check_uncut(row, may_be_cut)
+                if not (hash_rows or rows.starts_quoted):
+                    header.check_unmarked(row)
                 whole = [*(row if fits else header.padded(row, ragged)), ""]
                 cells = [whole[column].strip() for column in header.columns]
+                if rows.is_unended and fits and seems_cut(header.names[-1], cells):
+                    header.check_uncut(row, may_be_cut)
                 for index in unsettled:
                     cells[index] = with_decimal_point(cells[index], names[index], decimal)
             except ValueError as error:
@@ -182,12 +192,18 @@ class _Header:
             return False  # the header of a joined file
         is_spaced = row[0].startswith("# ")
         if self.names[0] not in self._required and looks_whole(row, self.columns[0], self.needed):
-            cause = f"{row[0][:40]!r} may start a comment or be a cell; delete or quote it"
             if is_spaced:
-                raise ValueError(cause)
+                raise ValueError(_MAY_BE_COMMENT.format(row[0][:40]))
             if not (hash_rows or _SPREADSHEET_ERROR.fullmatch(row[0].strip())):
-                raise ValueError(f"{cause}, or read all such rows with --hash-rows")
+                raise ValueError(_MAY_BE_COMMENT.format(row[0][:40]) + _HASH_ROWS)
         return is_spaced or not "".join(row[1:]).strip()
+
+    def check_unmarked(self, row: list[str]) -> None:
+        """Other formats' marks comment a row out too. Random ids in base64 may start with some."""
+        first = row[0].strip()
+        is_marked = self.names[0] not in self._required and first.startswith(_OTHER_MARKS)
+        if is_marked and not _BASE64.fullmatch(first):
+            raise ValueError(_MAY_BE_COMMENT.format(first[:40]) + _HASH_ROWS)
 
     def padded(self, row: list[str], ragged: bool) -> list[str]:
         """A row of another width, with a cell for each column."""

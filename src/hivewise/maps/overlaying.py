@@ -35,6 +35,9 @@ class _Road(NamedTuple):
     length_m: float
     kinds: frozenset[str]
     ways: frozenset[int]
+    """Unsigned, since a mapper reverses a way to turn a one-way street round."""
+    edges: frozenset[tuple[int, int]]
+    """Its pairs of nodes. A way may get a new id, and another kind, with none of them changed."""
     points: list[Point]
 
     @property
@@ -127,7 +130,8 @@ def _roads(city: CityMap, ids: set[int]) -> dict[int, _Road]:
     roads = {}
     for id in sorted(ids):
         road, line = city.segments[id], city.lines[id]
-        roads[id] = _Road(id, road.length_m, _kinds(road), frozenset(line.ways()), line.points())
+        names = frozenset(map(abs, line.ways())), frozenset(pairwise(line.nodes()))
+        roads[id] = _Road(id, road.length_m, _kinds(road), *names, line.points())
     return roads
 
 
@@ -194,7 +198,7 @@ class _Grid:
             off_m = hypot(x * north - y * east, max(-on_m, on_m - length_m, 0))
             if not road.ways.isdisjoint(other.ways):
                 off_m *= _NEAR_M / RESURVEY_M
-            elif road.kinds.isdisjoint(other.kinds):
+            elif road.kinds.isdisjoint(other.kinds) and road.edges.isdisjoint(other.edges):
                 continue
             if off_m < least_m:
                 best, least_m = other.id, off_m

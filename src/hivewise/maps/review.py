@@ -13,7 +13,17 @@ from hivewise.model.citymap import CityMap, Segment, unproject
 from hivewise.model.comparing import Comparison
 
 _NONE: Final = "none"
-_VERDICTS: Final = ("doubt", "closed", "split", "joined", "resized", "redrawn", "reopened", "added")
+_VERDICTS: Final = (
+    "doubt",
+    "closed",
+    "split",
+    "joined",
+    "resized",
+    "modes",
+    "redrawn",
+    "reopened",
+    "added",
+)
 
 
 def write_review(
@@ -46,7 +56,9 @@ def _rows(
         if id in found.kept:
             now = source.segments[found.kept[id]]
             moved_m = apart_m(source, found.carry(road), now) if found.carry else 0
-            if id in decided or max(moved_m, abs(road.length_m - now.length_m)) > ROUNDING_M:
+            if road.modes != now.modes:
+                yield "modes", road, [now.segment]
+            elif id in decided or max(moved_m, abs(road.length_m - now.length_m)) > ROUNDING_M:
                 yield "redrawn", road, [now.segment]
         elif heirs := found.successors.get(id):
             whole = "joined" if inherited[heirs[0].segment] > 1 else "resized"

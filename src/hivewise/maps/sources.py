@@ -35,7 +35,8 @@ def open_map(source: Path, decimal: DecimalMark | None = None, ragged: bool = Fa
         return MapFile(source)
     if signed_in(source) is None:
         _refuse_extract(source)
-        return read_map(source, decimal, ragged)
+        (city := read_map(source, decimal, ragged)).is_csv = True
+        return city
     return _unpacked(source)
 
 

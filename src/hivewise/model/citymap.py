@@ -189,6 +189,8 @@ class CityMap:
 
     edition = 0
     """The number of the edition that it was published in, or 0."""
+    is_csv = False
+    """Whether it was given as a CSV, whose ids are its own, and not as a built map."""
     published: tuple[tuple[int, int], ...] = ()
     """For the latest revisions that were published: the first edition with each, and its index."""
 

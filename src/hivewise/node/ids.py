@@ -62,7 +62,9 @@ class AppIds:
         # The first map has its file's digest, and a later one may be built from that file again.
         # Only a CSV's apps can have the file's own ids, which that one's table then translates.
         renaming = (
-            Renaming({}, {}) if self._is_earlier and own.lines else city.renaming_of(own.digest)
+            Renaming({}, {})
+            if self._is_earlier and not own.is_csv
+            else city.renaming_of(own.digest)
         )
         self.same = city.digest in own.lineage if renaming is None else not renaming.permanent
         """Whether the apps use permanent ids. They may then name roads that their map lacks."""

@@ -10,7 +10,8 @@ from typing import Any, Final, NamedTuple, TypeAlias
 import osmium
 
 from hivewise.files.table import FileError
-from hivewise.maps.osm.tags import Use, keys_for, kinds_for, use_of
+from hivewise.maps.osm.markup import markup_of
+from hivewise.maps.osm.tags import Use, keys_read, kinds_for, use_of
 from hivewise.maps.sources import extract_format
 from hivewise.model.citymap import MAX_LATITUDE
 from hivewise.model.context import Mode
@@ -22,6 +23,10 @@ _Node: TypeAlias = tuple[int, int, int]
 
 _STOPS: Final = ("highway", "traffic_signals"), ("railway", "level_crossing")
 _FACING: Final = {"forward": 1, "backward": -1}
+_NO_IDS: Final = (
+    "its ways' points have no ids, so nothing shows where they meet. From Overpass, ask for"
+    " `out geom` and not `out tags geom`"
+)
 _HISTORY: Final = (
     "it holds changes or several versions of the map. Give an extract of one date, such as"
     " `osmium time-filter` makes"
@@ -79,9 +84,14 @@ def read_ways(path: Path, modes: frozenset[Mode], progress: Progress) -> Extract
     # With a relative name such as http:x, libosmium would run curl.
     file = osmium.io.File(str(path.absolute()), format)
     try:
-        extract = _read(file, modes, progress, by_nodes=not _ways_have_places(file))
-    except _SeveralVersions:
-        raise FileError(path, None, _HISTORY) from None
+        by_nodes, (deleted, remark) = not _ways_have_places(file), markup_of(path, format)
+        if "error" in remark:
+            raise _Refused(
+                f"the server cut this download short ({remark[:200]}); download it again"
+            )
+        extract = _read(file, modes, progress, by_nodes, deleted)
+    except _Refused as error:
+        raise FileError(path, None, str(error)) from None
     except (RuntimeError, ValueError, osmium.InvalidLocationError) as error:
         cause = f"it is damaged, cut short or no OpenStreetMap extract ({error})"
         raise FileError(path, None, cause) from None
@@ -92,36 +102,46 @@ def read_ways(path: Path, modes: frozenset[Mode], progress: Progress) -> Extract
     return extract
 
 
-class _SeveralVersions(Exception):
+class _Refused(Exception):
     pass
 
 
 def _read(
-    file: osmium.io.File, modes: frozenset[Mode], progress: Progress, by_nodes: bool
+    file: osmium.io.File,
+    modes: frozenset[Mode],
+    progress: Progress,
+    by_nodes: bool,
+    deleted: set[tuple[str, int]],
 ) -> Extract:
     """Nodes are read in a pass of their own, since Overpass may write them after their ways."""
     extract = Extract()
     places = osmium.NodeLocationsForWays(osmium.index.create_map("flex_mem"))
     places.ignore_errors()
     for node in _objects(file, osmium.osm.NODE, places, osmium.filter.TagFilter(*_STOPS)):
+        if ("node", node.id) in deleted:
+            continue
         if node.tags.get("railway") == "level_crossing":
             extract.crossings.add(node.id)
         if node.tags.get("highway") == "traffic_signals":
             extract.signals[node.id] = _FACING.get(node.tags.get("traffic_signals:direction"), 0)
     versions: dict[int, int] = {}
     drawn: dict[int, _Node] | None = None
-    keys, usable = keys_for(modes), osmium.filter.TagFilter(*kinds_for(modes))
+    keys, usable = keys_read(), osmium.filter.TagFilter(*kinds_for(modes))
     for way in _objects(file, osmium.osm.WAY, usable, *[places] * by_nodes):
+        if ("way", way.id) in deleted:
+            continue
         if (id := way.id) in versions:  # as where two extracts that overlap were put together
             if versions[id] != way.version:
-                raise _SeveralVersions
+                raise _Refused(_HISTORY)
             continue
         versions[id] = way.version
         if not len(versions) % 10_000:
             progress(f"{len(versions):,} ways read")
-        if (use := use_of(tuple(map(way.tags.get, keys)), modes)) is None:
+        if (use := use_of(tuple((k, v) for k, v in way.tags if k in keys), modes)) is None:
             continue
         nodes = [(node.ref, node.x, node.y) for node in way.nodes]
+        if sum(not node[0] for node in nodes) > 1:
+            raise _Refused(_NO_IDS)
         if min(nodes, default=(0,))[0] < 0:
             drawn = _drawn(file) if drawn is None else drawn
             nodes = [drawn.get(node[0], node) for node in nodes]
@@ -142,7 +162,7 @@ def _objects(file: osmium.io.File, kind: Any, *steps: Any) -> Iterator[Any]:
     threads = osmium.io.ThreadPool(2)  # more only fill the memory, since Python is the slow part
     with osmium.io.Reader(file, kind, threads) as reader:
         if reader.header().has_multiple_object_versions:
-            raise _SeveralVersions
+            raise _Refused(_HISTORY)
         yield from osmium.OsmFileIterator(reader, *steps)
 
 

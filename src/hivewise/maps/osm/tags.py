@@ -16,11 +16,12 @@ _KINDS: Final[dict[str, tuple[float, tuple[str, ...]]]] = {
     "secondary": (50, MODES),
     "tertiary": (40, MODES),
     **{f"{kind}_link": (40, MODES) for kind in ("trunk", "primary", "secondary", "tertiary")},
-    **dict.fromkeys(("unclassified", "residential"), (30, MODES)),
+    **dict.fromkeys(("unclassified", "residential", "road"), (30, MODES)),
     "living_street": (10, MODES),
     **dict.fromkeys(("busway", "bus_guideway"), (50, ("bus",))),
     **dict.fromkeys(("service", "track", "cycleway", "path"), (20, _SLOW)),
     **dict.fromkeys(("footway", "pedestrian"), (20, ("walk",))),
+    "bridleway": (20, ()),
     "steps": (3, ("walk",)),
     "ferry": (10, MODES),
 }
@@ -34,13 +35,19 @@ _ACCESS: Final[dict[Mode, tuple[str, ...]]] = {
 """The first that a way has decides."""
 _INVITED: Final = {"bus": ("bus", "psv"), "bike": ("bicycle",), "walk": ("foot",)}
 """These can also open a kind of way that is not meant for the mode."""
-_CONTRAFLOW: Final[dict[Mode, tuple[str, ...]]] = {
-    "bus": ("oneway:bus", "oneway:psv", "busway"),
-    "bike": ("oneway:bicycle", "cycleway"),
+_INVITED_ON_TRACKS: Final = ("motorcar", "motor_vehicle")
+_OPEN: Final = frozenset(("yes", "designated", "official", "permissive", "destination"))
+_SHUT: Final = frozenset(("no", "private", "agricultural", "forestry", "emergency", "military"))
+_LANES: Final[dict[Mode, tuple[str, ...]]] = {
+    "bus": ("busway", "busway:left", "busway:right", "busway:both"),
+    "bike": ("cycleway", "cycleway:left", "cycleway:right", "cycleway:both"),
 }
+_SIDES: Final = ("forward", "backward")
+_AGAINST: Final = {"forward": ("-1", "reverse"), "backward": ("yes", "true", "1")}
+"""The values of `oneway` that shut each direction."""
 _FOR_ALL: Final = (
     *("highway", "route", "area", "service", "oneway", "junction", "bridge", "duration"),
-    *("maxspeed", "maxspeed:forward", "maxspeed:backward"),
+    *("maxspeed", "maxspeed:forward", "maxspeed:backward", "motorroad"),
 )
 _UNITS: Final = {None: 1, "mph": 1.609344, "knots": 1.852}
 
@@ -59,41 +66,51 @@ class Use(NamedTuple):
 
 
 def kinds_for(wanted: frozenset[Mode]) -> list[tuple[str, str]]:
-    """The tags of which a usable way has one. No other tag opens a kind of way to cars."""
-    kinds = [kind for kind, (_, modes) in _KINDS.items() if wanted != {"car"} or "car" in modes]
+    """The tags of which a usable way has one."""
+    driven = [kind for kind, (_, modes) in _KINDS.items() if "car" in modes or kind == "track"]
+    kinds = driven if wanted == {"car"} else _KINDS
     return [("route" if kind == "ferry" else "highway", kind) for kind in kinds]
 
 
-def keys_for(wanted: frozenset[Mode]) -> list[str]:
-    own = (key for mode in wanted for key in _ACCESS[mode] + _CONTRAFLOW.get(mode, ()))
-    return sorted({*_FOR_ALL, *own})
+def keys_read() -> frozenset[str]:
+    access = {key for keys in _ACCESS.values() for key in keys}
+    lanes = {key for keys in _LANES.values() for key in keys}
+    return frozenset(_FOR_ALL).union(
+        access,
+        lanes,
+        (f"{key}:{side}" for key in access for side in _SIDES),
+        (f"oneway:{key}" for key in access),
+        (f"{key}:oneway" for key in lanes),
+    )
 
 
 @lru_cache(maxsize=1 << 14)
-def use_of(values: tuple[str | None, ...], wanted: frozenset[Mode]) -> Use | None:
-    """`values` are of `keys_for(wanted)`. None for a way that no wanted mode may use."""
-    tags = {key: value for key, value in zip(keys_for(wanted), values, strict=True) if value}
+def use_of(pairs: tuple[tuple[str, str], ...], wanted: frozenset[Mode]) -> Use | None:
+    """From a way's tags. None for a way that no wanted mode may use."""
+    tags = {key: value for key, value in pairs if value}
     kind = "ferry" if tags.get("route") == "ferry" else tags.get("highway", "")
     is_yard = kind == "service" and tags.get("service") in ("driveway", "parking_aisle")
     if kind not in _KINDS or tags.get("area") == "yes":
         return None
     usual_kmh, usual_modes = _KINDS[kind]
-    modes = tuple(
-        mode
-        for mode in MODES
-        if mode in wanted and _may_use(mode, tags, mode in usual_modes and not is_yard)
+    if is_yard:
+        usual_modes = ()
+    elif tags.get("motorroad") == "yes":
+        usual_modes = tuple(mode for mode in usual_modes if mode in _MOTORS)
+    elif kind == "ferry" and not _OPEN.isdisjoint(map(tags.get, ("foot", "bicycle"))):
+        usual_modes = MODES if _OPEN.intersection(map(tags.get, _ACCESS["car"])) else _SLOW
+    forward, backward = (
+        tuple(m for m in MODES if m in wanted and _may_go(m, side, tags, m in usual_modes))
+        for side in _SIDES
     )
-    if not modes:
+    if not (modes := forward + backward):
         return None
-    is_implied = kind == "motorway" or tags.get("junction") in ("roundabout", "circular")
-    oneway = tags.get("oneway", "yes" if is_implied else "no")
-    exempt = tuple(mode for mode in modes if _goes_both_ways(mode, tags))
     along, against = (
         _kmh(tags.get(f"maxspeed:{side}") or tags.get("maxspeed", "")) or usual_kmh
         for side in ("forward", "backward")
     )
     return Use(
-        (exempt if oneway == "-1" else modes, exempt if oneway in ("yes", "true", "1") else modes),
+        (forward, backward),
         (along, against),
         "car" in modes,
         kind == "ferry",
@@ -102,18 +119,33 @@ def use_of(values: tuple[str | None, ...], wanted: frozenset[Mode]) -> Use | Non
     )
 
 
-def _may_use(mode: Mode, tags: dict[str, str], is_usual: bool) -> bool:
-    key = next((key for key in _ACCESS[mode] if key in tags), "")
-    if key in _INVITED.get(mode, ()) and tags[key] in ("yes", "designated", "permissive"):
-        return True
-    return is_usual and tags.get(key) not in ("no", "private")
+def _may_go(mode: Mode, side: str, tags: dict[str, str], is_usual: bool) -> bool:
+    """The most specific tag decides, and one for a direction comes before that for both."""
+    invited = _INVITED.get(mode, ()) + _INVITED_ON_TRACKS * (tags.get("highway") == "track")
+    for key in _ACCESS[mode]:
+        if told := tags.get(f"{key}:{side}") or tags.get(key):
+            if _SHUT.issuperset(values := {value.strip() for value in told.split(";")}):
+                return False
+            if key in invited and values & _OPEN:
+                return f"{key}:{side}" in tags or not _is_against(mode, side, tags)
+            break
+    return is_usual and not _is_against(mode, side, tags)
 
 
-def _goes_both_ways(mode: Mode, tags: dict[str, str]) -> bool:
-    return mode == "walk" or any(
-        tags.get(key, "").startswith("no" if key.startswith("oneway") else "opposite")
-        for key in _CONTRAFLOW.get(mode, ())
+def _is_against(mode: Mode, side: str, tags: dict[str, str]) -> bool:
+    """Whether the way is one-way for the mode, in the other direction."""
+    for key in _ACCESS[mode]:
+        if own := tags.get(f"oneway:{key}"):
+            return own in _AGAINST[side]
+    has_contraflow = mode == "walk" or any(
+        tags.get(key, "").startswith("opposite") or tags.get(f"{key}:oneway") in ("no", "-1")
+        for key in _LANES.get(mode, ())
     )
+    is_implied = tags.get("highway") == "motorway" or tags.get("junction") in (
+        "roundabout",
+        "circular",
+    )
+    return not has_contraflow and tags.get("oneway", "yes" * is_implied) in _AGAINST[side]
 
 
 def _kmh(limit: str) -> float:

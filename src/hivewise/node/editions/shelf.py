@@ -98,6 +98,11 @@ class Shelf:
 
     def own_map(self, config: Config) -> CityMap:
         """The config's `map`, as a copy that nobody will write over. Raises `FileError`."""
+        own = self._own_map(config)
+        own.is_csv = not is_built(config.map)
+        return own
+
+    def _own_map(self, config: Config) -> CityMap:
         source = _source_of(config)
         note = KeptFile(self._path(f"{source}.name"))
         if (saved := note.load()) and (found := self.find(_decode(saved, type=MapName))):
@@ -118,7 +123,7 @@ class Shelf:
         return built
 
     def table(self, own: CityMap, city: CityMap) -> Table:
-        file = KeptFile(self._path(f"{key_of(name_of(city))}-{own.digest}-{city.digest}.ids"))
+        file = KeptFile(self._path(f"{key_of(name_of(city))}-{own.digest}-{city.digest}-2.ids"))
         if saved := file.load():
             return _decode(saved, type=Table)
         table = Table.between(self._to_read_whole(own) or own, self._to_read_whole(city) or city)
