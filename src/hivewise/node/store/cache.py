@@ -310,13 +310,16 @@ class Cache:
     def publication(self, version: int, redrawn: Collection[int] = ()) -> Publication:
         """Of what has changed but for lessons. The caller applies it at once."""
         model, cells, self._unpublished = self.model, self._unpublished, {}
+        # A road is learned again by itself, but only the others can show that it has jams.
+        judged, slots = model.with_jams(cells)
+        cells |= judged
         others = {c: model.cells[c] for c in chain(*self._contexts(redrawn).values())}
         fresh = self._empty_model().review(model.today, 0, replace=others | cells).estimates
         changed = {
             c: fresh.get(c) for c in others | cells if fresh.get(c) != model.estimates.get(c)
         }
         version = version if changed else model.version
-        return replace(model.learn((), version), version=version, estimates=changed, cells=cells)
+        return Publication(version, changed, cells, model.today, model.prior, model.private, slots)
 
     def _empty_model(self) -> Model:
         model = self.model
