@@ -1,6 +1,6 @@
 # 108. A log's half-written last line was stored
 
-**Status:** limit
+**Status:** partly fixed
 
 **Found by:** the independent test of the clients, second pass
 
@@ -23,5 +23,8 @@ a finished file with no last line break, as many editors save it, and that must 
 lacks a cell is refused as any short row is, and the rule of 4,096 bytes stays. A line that is cut anywhere else within its last cell is
 stored, even where the fix above caught it. It has the bytes of a finished file, so no reader can tell.
 
-**Test.** `tests/files/test_sound_logs.py::test_a_last_line_that_ends_with_a_block_of_the_disk_is_named`, and
-`tests/files/test_observation_files.py::test_a_last_line_needs_no_line_break_but_all_of_its_cells`.
+**By the map.** A whole number that loses a digit is at most a tenth of itself. So an unended last `seconds` under 0.7 times its road's
+free-flow time is named. That catches every such cut of a time up to seven times free flow. Refusing every unended line was not chosen,
+since it would refuse a row of each file that is saved without one.
+
+**Test.** `tests/files/test_sound_logs.py::test_a_last_time_that_seems_to_have_lost_a_digit_is_named`. The test after it is expected to fail.

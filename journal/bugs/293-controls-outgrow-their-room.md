@@ -1,6 +1,6 @@
 # 293. On a full disk, controls outgrew the room kept for them
 
-**Status:** limit
+**Status:** partly fixed
 
 **Found by:** the independent test of the clients and the store, as a lead
 
@@ -13,13 +13,10 @@ erase of 1,000 long ids. The call failed, and a restart then shared nothing and 
 
 **Cost.** Up to 32 KB more in each of two files, on a device with long controls.
 
-**What is left.** More than that, asked for while the disk is full, still cannot be saved. The call says so, and the
-controls hold until a restart.
+**Since then.** If the disk refuses a list of ids, the numbers of their rows are saved in its place, as compressed bits. By arithmetic, any list
+then fits in a store of up to 160,000 rows. Another line of the store cannot use those numbers, so it stops sharing.
 
-**What failed.** No reserve covers every list of ids, so a larger one was not chosen. A reserve of one bit for each
-stored trip would cover the store that is in place, but no copy that takes its place. It was not tried.
+**What is left.** Very many scattered rows of a larger store, or over 28 KB of journeys, segments or areas, still cannot be saved on a full disk.
+The call fails with the cause, and a restart shares nothing.
 
-**Why it is a limit.** No fixed reserve holds a list of any length. The call fails with the cause, and a restart shares nothing.
-
-**Test.** `tests/store/test_rider_control.py::test_many_areas_leave_room_for_an_erase_on_a_full_disk`. The test after it
-is expected to fail.
+**Test.** `tests/store/test_rider_control.py::test_an_erase_of_very_many_ids_on_a_full_disk_outlasts_a_restart`. The test after it is expected to fail.

@@ -1,6 +1,6 @@
 # 544. A row that `//`, `--`, `%` or `;` comments out is stored, if its first cell is text
 
-**Status:** limit
+**Status:** partly fixed
 
 **Found by:** the independent test of the last fixes to reading files
 
@@ -9,14 +9,10 @@
 
 **Cause.** Only `#` starts a comment, and an id or a note may be any text.
 
-**Fix.** None. Comment rows out with `# `.
-
-**Cost.** None.
-
 **What failed.** Nothing was built. The rule for `#` asks whether the cell would look like its neighbours without the mark. For these marks it
 would refuse sound rows: one id in 4,096 starts with `//` in base64, and with `--` in its form for URLs.
 
-**Since [rows are judged by themselves](../csv-rows.md).** `//t4` is a sound id, and nothing in the row says otherwise. To refuse it
-would drop sound rows from every large log with base64 ids. The manual says that only `#` starts a comment.
+**Fix.** A whole row that starts with `//`, `--`, `/*`, `%` or `;` is refused, as one with `#` is, unless its first cell is quoted or
+looks like random base64. `--hash-rows` reads them all. So `//` or `--` before an id that is itself base64 still passes.
 
-**Test.** `tests/files/test_sound_logs.py::test_an_id_may_start_with_a_mark_that_makes_a_comment_in_other_formats`.
+**Test.** `tests/files/test_sound_logs.py::test_another_formats_comment_mark_needs_the_users_word`, and the test after it.

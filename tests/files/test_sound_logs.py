@@ -8,6 +8,7 @@ from hivewise.files.maps import COLUMNS, read_map
 from hivewise.files.observations import read_rows
 from hivewise.files.table import FileError
 from hivewise.model.citymap import CityMap, Segment
+from tests.known.issues import known_issue, should
 
 HEAD = "segment,time,weather,seconds"
 ROWS = [f"1,2027-01-04T08:{n:02}:00,clear,{60 + n}" for n in range(30)]
@@ -356,3 +357,10 @@ def test_a_last_time_that_seems_to_have_lost_a_digit_is_named(tmp_path, end, is_
     city, errors = CityMap([Segment(1, 1, 2, 0, 0, 500, 36)]), []
     assert len(list(read_rows(path, city, UTC, errors.append))) == is_read
     assert ["half written" in error.cause for error in errors] == [True] * (not is_read)
+
+
+@known_issue("a time that is cut, but still likely, has the bytes of a finished file (108)")
+def test_a_jams_time_that_has_lost_a_digit_is_not_stored(tmp_path):
+    (path := tmp_path / "log.csv").write_text(f"{HEAD}\n1,2027-01-04T08:10,clear,486"[:-1])
+    city = CityMap([Segment(1, 1, 2, 0, 0, 500, 36)])
+    should(not list(read_rows(path, city, UTC, lambda _: None)), "48 s is stored for 486")

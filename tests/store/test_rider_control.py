@@ -237,6 +237,14 @@ def test_an_erase_of_very_many_ids_on_a_full_disk_outlasts_a_restart(store, star
     assert erase(store, ids=[f"{n:040}" for n in range(1, 2000, 2)]).erased == 1000
 
 
+@pytest.mark.xfail(strict=True, reason="known issue: a full disk has no room for so long a list")
+def test_an_erase_of_very_many_journeys_on_a_full_disk_outlasts_a_restart(store, start):
+    store.add([[replace(trip(70), journey="clinic")]])
+    with full_disk(), suppress(StoreUnwritable):
+        erase(store, journeys=["clinic", *(f"{n:040}" for n in range(1000))])
+    assert start().count == 6
+
+
 def test_erasing_everything_needs_no_room(store, start, data):
     with files_limited_to(0):
         assert erase(store) == Erased(6)
