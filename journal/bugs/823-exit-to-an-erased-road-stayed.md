@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/store/test_winding.py`
+**Test.** `tests/store/test_joined_roads.py::test_no_exit_shows_an_erased_road_that_was_named_under_two_surveys`

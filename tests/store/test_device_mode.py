@@ -1,6 +1,8 @@
 """The config's `mode` is that of every observation that names none, so it can be corrected."""
 
-from hivewise import embed
+import pytest
+
+from hivewise import BadRequest, embed
 from tests.client.conftest import town as town
 from tests.store.trips import trip
 
@@ -10,3 +12,9 @@ async def test_a_corrected_mode_holds_for_stored_trips_and_their_retries(town):
         async with embed(town.configure("box", mode=mode)) as node:
             assert (await node.observe([trip(s) for s in (55, 60, 65)])).stored == stored
             assert [row.mode for row in await node.shared()] == [mode]
+
+
+async def test_a_time_that_is_impossible_in_that_mode_is_refused(town):
+    _, node = await town.start("box", mode="walk")
+    with pytest.raises(BadRequest, match="for mode walk"):
+        await node.observe([trip(6)])

@@ -153,6 +153,15 @@ def test_an_old_files_road_keeps_the_id_that_the_operator_gave_it(same):
     should(ids.permanent(1005) == 5, "the apps have lost the road that moved")
 
 
+def test_no_exit_shows_an_erased_road_that_was_named_under_two_surveys(start):
+    store = start(city=(first := cut_at(JUNCTIONS)))
+    store.add([on((0, 4), 50, next_segment=4011)])
+    store.set_map(after(first, cut_at(JUNCTIONS, moved=1)))
+    store.add([on((4, 11), 70, 900)])
+    erase(store, segments=[4011])
+    assert store._stored.roads.segments() == {4}
+
+
 def just_now(segment):
     times = (datetime.now(UTC) - timedelta(seconds=400 + 10 * n) for n in range(8))
     return [[Observation(segment, time, "clear", 300) for time in times]]

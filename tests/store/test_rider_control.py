@@ -5,7 +5,7 @@ import shutil
 import sqlite3
 import struct
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from datetime import datetime, timedelta
 from random import Random
 from zoneinfo import ZoneInfo

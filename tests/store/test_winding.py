@@ -11,6 +11,6 @@ def test_a_short_life(tmp_path, seed):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seed", range(108, 120))
+@pytest.mark.parametrize("seed", range(100, 112))
 def test_a_long_life(tmp_path, seed):
     play(tmp_path, seed, steps=80)
