@@ -127,7 +127,15 @@ class Store:
         state = replace(startup.obeying(state, wishes), line=state.line or new_line())
         state = state.with_pause(private.shares).with_rides_key()
         self._stored = stored = StoredModel(
-            self._database, state, ids.city, today, calendar, private, self._freshness, ids
+            self._database,
+            state,
+            ids.city,
+            today,
+            calendar,
+            private,
+            self._freshness,
+            ids,
+            private.inside,
         )
         stored.set_mode(self._mode)
         stored.adopt(on_disk)
@@ -405,7 +413,9 @@ class Store:
     def set_map(self, city: CityMap, ids: AppIds | None = None) -> None:
         """If it raises, the last map is still in force."""
         ids = ids or AppIds(city, city)
-        self._stored.follow(city, self._withholding(ids), ids)
+        self._stored.follow(
+            city, self._withholding(ids), ids, PrivateRoads(ids, self.wishes).inside
+        )
         self.ids = ids
         self._review(self.today)
         self._stored.save()
@@ -501,6 +511,7 @@ class Store:
         self._stored.review(
             today,
             lambda s: doomed is None or s in doomed or private(s),
+            private.inside,
             shares=private.shares and doomed == set(),
         )
 
