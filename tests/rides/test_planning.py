@@ -12,11 +12,14 @@ from hivewise import BadRequest, Reply
 from hivewise.api.questions import Route
 from hivewise.api.trips import ask_arrival, ask_trip
 from hivewise.api.when import When
+from hivewise.matching.course import finished
+from hivewise.matching.roads import Roads
+from hivewise.matching.routes import match_line
 from hivewise.model.calendar import USUAL
 from hivewise.model.citymap import Segment
 from hivewise.model.context import context_of, describe_slot, slot_of, split
 from tests.client.town import MONDAY, http
-from tests.rides.grid import START, ZIGZAG, drive, place, segments
+from tests.rides.grid import START, ZIGZAG, drive, grid, place, segments
 
 LINE = [place(corner) for corner in ZIGZAG]
 SHAPE = {"type": "LineString", "coordinates": LINE}
@@ -63,6 +66,13 @@ async def test_a_line_counts_only_its_part_of_a_road_and_all_that_is_off_the_map
     inside, beyond = await trip((5, 1), (7, 1)), await trip((5, 1), (7, 1), (8.5, 1))
     assert beyond.off_map_m == pytest.approx(300, abs=2) and len(beyond.legs) == 2
     assert beyond.seconds > inside.seconds + 22
+
+
+@pytest.mark.parametrize("blocks", [0.3, 0.5, 1, 3])
+def test_a_line_keeps_its_way_into_a_side_street_and_back(blocks):
+    line = [list(place(corner)) for corner in [(0, 0), (2, 0), (2, blocks), (2, 0), (5, 0)]]
+    planned = finished(match_line(Roads(grid(), "car"), line))
+    assert sum(planned.shares) == pytest.approx(5 + 2 * blocks, abs=0.02)
 
 
 async def test_a_full_time_is_put_on_the_citys_clock(box):

@@ -27,6 +27,11 @@ _HEAVIEST_M: Final = 150.0
 _POOR: Final = 12.0
 """In weights, the most that one fix can cost."""
 _MOST_STAYS: Final = 3
+_ON_A_ROAD_M: Final = 3.0
+_ON_ROADS: Final = 5
+"""After so many points in a row so close to roads, a planned line is a routing engine's, and no
+receiver's. Its points are then meant: they weigh more, and none is passed over as a poor fix."""
+_PLANNED_WEIGHT_M: Final = 60.0
 FASTEST_M_S: Final = 70.0
 _TURN_ROUND_M: Final = 100.0
 _OFF_MAP_M: Final = 200.0
@@ -65,6 +70,7 @@ class Paths:
         self._x = self._y = self._weight = 0.0
         self._fix = self._searched = self._pushed = 0
         self._best = inf
+        self._on_roads = _ON_ROADS
         self._next: list[State] = []
         self._targets: dict[Road, list[State]] = {}
         self._queue: list[tuple[float, int, State]] = []
@@ -89,6 +95,11 @@ class Paths:
         spots = self._roads.near(x, y, REACH_M)
         if len(spots) > _MOST_STREETS:
             spots = sorted(spots, key=_off)[:_MOST_STREETS]
+        is_on = not self._times and any(spot.off <= _ON_A_ROAD_M for spot in spots)
+        if fix:  # the first may be a door
+            self._on_roads = self._on_roads + 1 if is_on else 0
+        if is_on and self._on_roads >= _ON_ROADS:
+            self._weight = max(self._weight, _PLANNED_WEIGHT_M)
         for spot in spots:
             road, back = spot.road, spot.road.back
             self._aim(road, State(landing, road, spot.at, spot.x, spot.y, fix, before))
@@ -135,7 +146,9 @@ class Paths:
     def _set_out(self, state: State, road: Road) -> None:
         can_come = self._can_come(state)
         has_moved_up = can_come and self._move_on(state, road)
-        if state.stays < _MOST_STAYS and not has_moved_up:
+        is_meant = self._on_roads >= _ON_ROADS
+        must_come = is_meant and distance(state.x - self._x, state.y - self._y) > REACH_M
+        if state.stays < _MOST_STAYS and not has_moved_up and not must_come:
             cost = state.cost + self._price(state)
             stay = State(cost, road, state.at, state.x, state.y, state.fix, state.before)
             stay.stays, stay.since = state.stays + 1, self._fix if can_come else state.since
