@@ -4,6 +4,7 @@ import asyncio
 import datetime as dt
 import logging
 import struct
+from zoneinfo import ZoneInfo
 
 import pytest
 from msgspec.structs import asdict, astuple, replace
@@ -53,12 +54,35 @@ async def test_a_ride_is_stored_once_in_whatever_form_it_comes_again(box):
     assert (await client.status()).observations == 8
 
 
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("minutes", [-2, 58, 118], ids=["into it", "across", "out of it"])
+async def test_times_with_no_offset_go_on_through_the_hour_that_autumn_repeats(box, minutes, order):
+    start = dt.datetime(2026, 10, 25, tzinfo=dt.UTC) + dt.timedelta(minutes=minutes)
+    fixes, zone = drive(ZIGZAG, every_s=2, start=start), ZoneInfo("Europe/Copenhagen")
+    fixes = [replace(fix, time=fix.time.astimezone(zone).replace(tzinfo=None)) for fix in fixes]
+    legs = (await box[1].ride(fixes[::order])).legs
+    assert [leg.segment for leg in legs] == ROUTE
+    assert [leg.seconds for leg in legs[1:-1]] == pytest.approx([20] * 8, abs=0.1)
+    if minutes == 58:
+        with pytest.raises(BadRequest, match="the clocks went back"):
+            await box[1].ride(fixes[::2] + fixes[1::2])
+
+
 async def test_an_id_names_one_ride(box):
     _, client = box
     assert (await client.ride(FIXES, id="é" * 64)).journey == "é" * 64
     with pytest.raises(Conflict, match="names a different ride"):
         await client.ride(drive(ZIGZAG, block_s=30), id="é" * 64)
     assert (await client.status()).observations == 8
+
+
+async def test_nor_does_it_name_an_export_that_leaves_out_an_early_stop(box):
+    _, client = box
+    fixes = drive([*ZIGZAG[:3], (2, 0.5), *ZIGZAG[3:]], waits={(2, 0.5): 360})
+    stored = (await client.ride(fixes, id="r1")).stored
+    with pytest.raises(Conflict, match="names a different ride"):
+        await client.ride(fixes[410:], id="r1")
+    assert (await client.status()).observations == stored
 
 
 async def test_a_wrong_ride_is_refused_with_its_cause(box):
