@@ -38,6 +38,17 @@ def test_a_leg_that_begins_too_soon_or_too_late_is_another_vehicles(minute):
     assert with_exits(rows, CITY) == rows
 
 
+def test_in_a_log_of_many_cars_a_slow_leg_gets_its_exit_as_a_quick_one_does():
+    random, route, rows = Random(1), segments(ZIGZAG), []
+    for _ in range(40):
+        time = dt.datetime(2027, 1, 4, 8) + dt.timedelta(seconds=random.randrange(3000))
+        for segment in route:
+            rows.append(Observation(segment, time, "clear", random.choice([20, 80])))
+            time += dt.timedelta(seconds=rows[-1].seconds)
+    found = {(o.segment, o.next_segment) for o in with_exits(rows, CITY)}
+    assert found == set(zip(route, [*route[1:], None], strict=True))
+
+
 def test_a_leg_that_either_of_two_may_follow_gets_no_exit():
     start = dt.datetime(2027, 1, 4, 8, 10)
     ways = ([(0, 1), (1, 1), (2, 1)], [(0, 1), (1, 1), (1, 2)])

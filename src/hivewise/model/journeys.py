@@ -5,16 +5,18 @@ stop shows as a gap in time, or as a `paused` leg that lasted so long. A gap in 
 as long as the rider seems to have been on the way throughout.
 """
 
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime, timedelta
 from itertools import groupby, pairwise
+from math import inf, nextafter
 from typing import Final
 from zlib import crc32
 
 from msgspec.structs import replace
 
-from hivewise.model.citymap import junctions
+from hivewise.model.citymap import Segment, junctions
 from hivewise.model.holdback import FEWEST_LEGS, STOP_S
 from hivewise.model.loose_legs import FASTEST_M_S, Streets, between_m
 from hivewise.model.observation import Observation
@@ -156,19 +158,58 @@ def with_exits(batch: Sequence[Observation], city: Streets) -> list[Observation]
         by_journey[o.source, o.journey, o.mode].append(place)
     filled, times = list(batch), [o.wall_time for o in batch]
     for places in by_journey.values():
-        for place, after in pairwise(sorted(places, key=times.__getitem__)):
-            o, apart_s = batch[place], (times[after] - times[place]).total_seconds()
-            if o.journey is None:
-                follows = apart_s > 0 and abs(apart_s - o.seconds) <= _SEAMLESS_S
-            else:
-                follows = apart_s - o.seconds < STOP_S
-            if follows and o.next_segment is None and _meet(city, o, batch[after]):
-                filled[place] = replace(o, next_segment=batch[after].segment)
-        if batch[places[0]].journey is None and all(_is_whole_minute(times[n]) for n in places):
-            for place, after in _following_by_minutes(batch, places, times, city):
-                if batch[place].next_segment is None:
-                    filled[place] = replace(batch[place], next_segment=batch[after].segment)
+        ways = [_following_by_name]
+        if batch[places[0]].journey is None:
+            in_minutes = all(_is_whole_minute(times[place]) for place in places)
+            ways = [_following_by_seconds, *[_following_by_minutes] * in_minutes]
+        for place, after in (pair for way in ways for pair in way(batch, places, times, city)):
+            if batch[place].next_segment is None:
+                filled[place] = replace(batch[place], next_segment=batch[after].segment)
     return filled
+
+
+def _following_by_name(
+    batch: Sequence[Observation], places: list[int], times: list[datetime], city: Streets
+) -> Iterator[tuple[int, int]]:
+    for place, after in pairwise(sorted(places, key=times.__getitem__)):
+        gap_s = (times[after] - times[place]).total_seconds() - batch[place].seconds
+        if gap_s < STOP_S and _meet(city, batch[place], batch[after]):
+            yield place, after
+
+
+def _following_by_seconds(
+    batch: Sequence[Observation], places: list[int], times: list[datetime], city: Streets
+) -> Iterator[tuple[int, int]]:
+    """The next leg begins at its junction as it ends, and no other road's does.
+
+    Other vehicles' rows may come between the two, and the more so the slower the leg was.
+    """
+    legs = [
+        ((times[place] - datetime.min).total_seconds(), place, road)
+        for place in sorted(places, key=times.__getitem__)
+        if (road := city.segments.get(batch[place].segment))
+    ]
+    touching: defaultdict[int, list[tuple[float, int, Segment]]] = defaultdict(list)
+    for leg in legs:
+        for junction in junctions(leg[2]):
+            touching[junction].append(leg)
+    choices = []
+    for starts_s, place, road in legs:
+        ends_s = starts_s + batch[place].seconds
+        ahead, around = dict[int, int](), dict[int, int]()
+        for there in (touching[junction] for junction in junctions(road)):
+            first = bisect_left(there, (max(ends_s - _SEAMLESS_S, nextafter(starts_s, inf)),))
+            for at_s, after, onward in there[first : first + MOST_AT_ONCE]:
+                if at_s > ends_s + _SEAMLESS_S:
+                    break
+                if onward.segment != road.segment:
+                    (ahead if onward.from_node == road.to_node else around)[onward.segment] = after
+        choices.append((place, set(ahead.values()), set(around.values())))
+    # A map may give a street once for both directions, so a leg that follows no other may do.
+    taken = {after for _, straight, _ in choices for after in straight}
+    for place, straight, others in choices:
+        if len(found := straight or others - taken) == 1:
+            yield place, found.pop()
 
 
 def _is_whole_minute(time: datetime) -> bool:
