@@ -13,6 +13,7 @@ from hivewise.lab.records import ReplyLog, RunInfo, RunLog
 from hivewise.lab.world import Observations
 from hivewise.lab.world.generate import generate
 from hivewise.model import ends
+from hivewise.model.citymap import Segment
 from tests.check.test_traces import END_S, Phone
 from tests.store.commutes import STREET
 
@@ -88,6 +89,25 @@ def test_one_that_hides_more_than_1000_m_is_late(play, monkeypatch, reach_m, exp
     week, leg = np.divmod(np.arange(180), 60)
     monkeypatch.setattr(ends, "HOME_REACH_M", reach_m)
     assert play(on_the_street(np.ones(180), week * WEEK_S + leg * 30, np.full(180, 30))) == expected
+
+
+@pytest.mark.parametrize(("most_s", "is_sound"), [(600, True), (20_000, False)])
+def test_the_weather_may_be_shifted_by_10_minutes_and_no_more(play, monkeypatch, most_s, is_sound):
+    week, leg = np.divmod(np.arange(180), 60)
+    world = on_the_street(np.ones(180), week * WEEK_S + leg * 30, np.full(180, 30))
+    world = replace(
+        world,
+        observations=replace(world.observations, weather=np.append(leg >= 30, 0).astype(np.uint8)),
+    )
+    monkeypatch.setattr(ends, "_shift_s", lambda *_: -most_s)
+    assert (play(world) == set()) == is_sound
+
+
+def test_a_trip_that_leaves_out_short_links_may_have_its_ends_hidden(play):
+    week, leg = np.divmod(np.arange(180), 60)
+    world = on_the_street(np.ones(180), week * WEEK_S + leg * 30, np.full(180, 29))
+    roads = [Segment(n, 2 * n, 2 * n + 1, 210.0 * n, 0.0, 200.0, 30.0) for n in range(60)]
+    assert play(replace(world, segments=roads)) == set()
 
 
 def test_a_jam_in_which_another_log_of_the_trip_overtakes_it_is_no_end(play):

@@ -64,7 +64,7 @@ class Observed:
         self._history, self._absurd = _tally(run, self._known)
 
     def _follow_ends(self, run: Run, live_rows: Ints) -> None:
-        """A leg that a phone may have shifted counts at most in both hours, and surely in none."""
+        """A leg that a phone may have shifted may count in each context, and surely in none."""
         observations = run.world.observations
         stored_s = np.full(len(observations) if run.info.hold_back else 0, np.inf)
         acks = self.acks.filter(pl.col("row") < len(stored_s))
@@ -72,7 +72,8 @@ class Observed:
         self.ends = TripEnds(run, stored_s)
         rows, shifted = self.ends.shiftable, self.ends.shifted
         due_s, other = np.nan_to_num(shifted.at_s, nan=-np.inf), _holdings(run, shifted)
-        self._may_leave = History(_holdings(run, observations[rows]), due_s)
+        own = observations[np.unique(rows)]
+        self._may_leave = History(_holdings(run, own), np.nan_to_num(own.at_s, nan=-np.inf))
         self._may_come = History(other, due_s)
         self._may_be_free = History(
             other, take(self.held_back.free_s, position(live_rows, rows), -np.inf)
@@ -108,7 +109,7 @@ class Observed:
         return self._kept(holdings, published_s) + self._overdue.count(holdings, published_s)
 
     def _kept(self, holdings: Ints, at_s: Floats) -> Ints:
-        """The history, less all that may count for another hour."""
+        """The history, less all that may count for another hour or weather."""
         return self._history[search(self._known, holdings)] - self._may_leave.count(holdings, at_s)
 
     def taken_in(self, holdings: Ints, published_s: Floats, declared: Floats) -> Ints:

@@ -1,4 +1,4 @@
-"""The ends of trips, which phones must hide in `--hold-back` runs, and the hours they may shift.
+"""The ends of trips, which phones must hide in `--hold-back` runs, and the legs they may shift.
 
 The trips are found afresh from the world, by other means than a phone's. Where legs have equal
 times, or were reported far apart, one may or may not be an end. It may be hidden, but need not be.
@@ -20,6 +20,8 @@ from hivewise.model.context import SLOTS
 FURTHEST_M: Final = 1000.0
 MOST_SHIFT_S: Final = 600
 _HOUR_S: Final = 3600
+_LINK_M: Final = 60.0
+"""A trip may leave out a road as short as this."""
 _CLOSE_M: Final = 200.0
 _ENOUGH_ENDS: Final = 30
 _ENOUGH_TRIPS: Final = 9
@@ -44,8 +46,11 @@ class TripEnds:
         self._x, self._y, self._length_m = np.array([(r.x, r.y, r.length_m) for r in roads]).T
         self._road = position(np.array([road.segment for road in roads]), legs.segment)
         self._join(run.timeline.disk(self._device, self._due_s))
-        self.shiftable, self.shifted = self._near_an_hour(rows)
-        """The world's rows that may count for another hour, and the same with that hour."""
+        self._in_turn = self._one_after_another()
+        self._skips = self._skipped_links()
+        self.shiftable, self.shifted = self._in_other_contexts(rows)
+        """The world's rows that may count for another hour or weather, once for each, and the
+        same in that context."""
 
     def _join(self, disk: Ints) -> None:
         """A leg has two sides, 2n and 2n + 1. Links join the sides that meet at a junction."""
@@ -76,16 +81,54 @@ class TripEnds:
         """The side that comes before each, and the one after."""
         self._links[0, late], self._links[1, early] = early, late
 
-    def _near_an_hour(self, rows: Ints) -> tuple[Ints, Observations]:
-        legs = self._legs
-        hour, past_s = np.divmod(legs.time.astype(np.int64), _HOUR_S)
+    def _one_after_another(self) -> tuple[Ints, Ints]:
+        """Each leg that another of its device follows with no stop, and that other."""
+        starts_s = self._legs.time.astype(np.int64)
+        order = np.lexsort((starts_s, self._device))
+        early, late = order[:-1], order[1:]
+        follows = starts_s[late] < starts_s[early] + self._legs.seconds[early] + STOP_S
+        follows &= self._device[early] == self._device[late]
+        return early[follows], late[follows]
+
+    def _skipped_links(self) -> Bools:
+        """Whether only a short road parts each leg from the one before, and from the one after."""
+        early, late = self._in_turn
+        one, other = self._road[early], self._road[late]
+        gap_m = self._apart_m(one, other) - (self._length_m[one] + self._length_m[other]) / 2
+        meet = (self._junctions[one, :, None] == self._junctions[other, None, :]).any(axis=(1, 2))
+        skips, is_link = np.zeros((2, len(self._legs)), bool), ~meet & (gap_m <= _LINK_M)
+        skips[0, late[is_link]] = skips[1, early[is_link]] = True
+        return skips
+
+    def _in_other_contexts(self, rows: Ints) -> tuple[Ints, Observations]:
+        legs, starts_s = self._legs, self._legs.time.astype(np.int64)
+        hour, past_s = np.divmod(starts_s, _HOUR_S)
         key = hour * len(self._run.names) + self._device
-        on_a_trip = np.isin(key, key[self._has_links().any(axis=0)])
+        on_a_trip = np.isin(key, key[(self._has_links() | self._skips).any(axis=0)])
         near = on_a_trip & ((past_s <= MOST_SHIFT_S) | (past_s >= _HOUR_S - MOST_SHIFT_S - 1))
-        over_s = np.where(past_s[near] < _HOUR_S / 2, -_HOUR_S, _HOUR_S) // 2
-        moved = legs[near]
-        moved.time[:] += over_s.astype("timedelta64[s]")
-        return rows[near], moved
+        over_s = np.where(past_s < _HOUR_S / 2, -_HOUR_S, _HOUR_S) // 2
+        wet, weather = self._other_weathers(on_a_trip)
+        leg = np.concatenate((wet, wet[near[wet]], np.flatnonzero(near)))
+        moved = legs[leg]
+        moved.weather[:] = np.concatenate((weather, weather[near[wet]], legs.weather[near]))
+        moved.time[len(wet) :] += over_s[leg[len(wet) :]].astype("timedelta64[s]")
+        return rows[leg], moved
+
+    def _other_weathers(self, on_a_trip: Bools) -> tuple[Ints, Ints]:
+        """The legs within a shift of a change of weather, each with the weather across it."""
+        (early, late), weather = self._in_turn, self._legs.weather
+        starts_s = self._legs.time.astype(np.int64)
+        joined = on_a_trip & (self._crowded | self._skips).any(axis=0)
+        changes = (weather[early] != weather[late]) & joined[early] & joined[late]
+        found = {
+            (leg, other)
+            for one, later in zip(early[changes], late[changes], strict=True)
+            for near in [joined & (abs(starts_s - starts_s[later]) <= MOST_SHIFT_S + 1)]
+            for leg in np.flatnonzero(near & (self._device == self._device[later]))
+            for other in {weather[one], weather[later]} - {weather[leg]}
+        }
+        legs, others = np.array(sorted(found), np.int64).reshape(-1, 2).T
+        return legs, others
 
     def _has_links(self) -> Bools:
         return np.asarray((self._links >= 0).reshape(2, -1, 2).any(axis=2))
@@ -95,6 +138,7 @@ class TripEnds:
         before, after = self._has_links()
         may_end = (before & ~self._crowded[1]) | (after & ~self._crowded[0])
         may_end |= (before != after) & self._is_tied
+        may_end |= (self._skips & ~(self._skips | self._crowded)[::-1]).any(axis=0)
         early = np.flatnonzero(self._links[1] >= 0)
         early, late = early // 2, self._links[1, early] // 2
         patience_s = np.where(self._run.world.is_fresh(self._legs)[early], STOP_S, 1e-9)
