@@ -4,6 +4,7 @@ from typing import Any
 
 from spec.explore import Verdict, explore
 from spec.lists import Lists, Rosters, Successions
+from spec.pasts import Pasts
 from spec.receipts import Clocks, Races, Tables
 from spec.shipped import WINDOW_S, Without, load
 from spec.sides import Sides
@@ -21,6 +22,10 @@ def tables(*lists: str, hubs: int, faults: tuple[str, ...] = _DISKS, **more: Any
     return {"lists": keepers, "hubs": hubs, "faults": faults, "periods": periods, **more}
 
 
+def pasts(*lists: str, begins: str = "whole", faults: tuple[str, ...] = ("wipe",)) -> Size:
+    return {"lists": lists, "begins": begins, "faults": faults}
+
+
 def witnesses(witness: str) -> Size:
     return {"witness": witness, "hubs": 9, "periods": {"window": 20, "ACTIVE_S": 10}}
 
@@ -32,6 +37,10 @@ SWAPPED = tables("012", "013", hubs=6, faults=("new list",))
 KEEPER, RELAY, ASKER = map(witnesses, ("keeper", "relay", "asker"))
 FEW_RESET, MOST_RESET = {"keepers": 3, "reset": 1}, {"keepers": 3, "reset": 2}
 
+NEW = pasts("012", begins="new", faults=("wipe", "reinstall"))
+GROWN, EDITION = pasts("0", "01", "12", begins="new"), pasts("012", begins="edition")
+MOVED, LOST = pasts("01", "12", "23"), pasts("012", "012")
+REINSTALLED = pasts("01", "02", faults=("reinstall",))
 DEAF = {"deaf": True}
 
 SIZES: dict[type, list[Size]] = {
@@ -47,9 +56,10 @@ SIZES: dict[type, list[Size]] = {
         {"boxes": 4, "changes": 2},
     ],
     Tables: [TWO, THREE, SWAPPED],
+    Pasts: [GROWN, NEW, EDITION, MOVED, LOST, REINSTALLED],
     Races: [{}, DEAF],
     Sides: [{}],
-    Clocks: [FEW_RESET, MOST_RESET, {"keepers": 4, "reset": 1}],
+    Clocks: [FEW_RESET, MOST_RESET, {"keepers": 4, "reset": 1}, {"keepers": 2, "reset": 1}],
     Witnesses: [RELAY, KEEPER, ASKER],
 }
 """The quick one comes first."""

@@ -4,10 +4,16 @@ from spec.checks import (
     AND_BACK,
     ASKER,
     DEAF,
+    EDITION,
     FEW_RESET,
+    GROWN,
     KEEPER,
     LEASE,
+    LOST,
     MOST_RESET,
+    MOVED,
+    NEW,
+    REINSTALLED,
     RELAY,
     SIZES,
     SWAPPED,
@@ -19,6 +25,7 @@ from spec.checks import (
 )
 from spec.explore import Verdict
 from spec.lists import Lists, Rosters, Successions
+from spec.pasts import Pasts
 from spec.receipts import Clocks, Races, Tables
 from spec.shipped import Without
 from spec.sides import Sides
@@ -88,7 +95,32 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
         Races, Without("self.kept_at) + SETTLE_S", "self.kept_at)"), {},
     ),
     "and so does a disk": (Races, Without("if asked_at >= since:", "if True:"), {}),
-    "most wall clocks must agree": (Clocks, Without(" - len(against))", ")"), FEW_RESET),
+    "blank disks must be over half": (Pasts, Without("> len(keepers) // 2", "> 0"), NEW),
+    "they do not add up with sound ones": (Pasts, Without(step="two kinds"), NEW),
+    "a wiped disk is not blank": (Pasts, Without(step="wipe"), GROWN),
+    "it is only for later lists": (Pasts, Without("if intact_from <= number", ""), GROWN),
+    "every list since a beginning counts": (
+        Pasts, Without("for at, keepers in lists)", "for at, keepers in lists[-1:])"), MOVED,
+    ),
+    "a former keeper holds its table": (Pasts, Without(step="hold"), MOVED),
+    "a handover needs over half of the former keepers": (
+        Pasts, Without("[1])) > most", "[1])) >= most"), MOVED,
+    ),
+    "and of the keepers since": (
+        Pasts, Without("if not _are_most(sound | self._blank_by(number), keepers)", "if False"),
+        MOVED,
+    ),
+    "a box that is installed again is told so": (Pasts, Without(step="met"), REINSTALLED),
+    "a zone is not new for being new to a wiped disk": (Pasts, Without(step="edition"), EDITION),
+    "a loss does not cover later wipes": (Pasts, Without(step="earlier quorum"), LOST),
+    "a loss drops the deposits that may be withdrawn": (Pasts, Without(step="unproved"), LOST),
+    "most wall clocks must agree": (
+        Clocks, Without("if agreed and 2 * (len(guesses) - len(against)) > keepers", "if True"),
+        FEW_RESET,
+    ),
+    "clocks that do not leave a doubt": (
+        Clocks, Without("voters[-1][0] - voters[0][0]", "0.0"), FEW_RESET,
+    ),
     "an earlier era wins": (
         Clocks, Without("(-era, ahead_s) > (-self.era, self.ahead_s)", "ahead_s > self.ahead_s"),
         MOST_RESET,

@@ -285,8 +285,8 @@ class Races:
 class Clocks:
     """Keepers stop, start and meet in any groups, and some of their wall clocks are reset.
 
-    The claim: a keeper that dates its disk does so rightly, if most clocks were not reset. And
-    whatever was reset, one that has just met a keeper that never stopped has the right time.
+    The claim: a keeper that dates its disk does so rightly or within its doubt, unless most clocks
+    were reset. And whatever was reset, one that has just met a keeper that never stopped is right.
     """
 
     modules = (RULE, CLOCK)
@@ -296,6 +296,7 @@ class Clocks:
         error_s: float = 0.0
         era: int = 1
         known: bool = True
+        doubt_s: float = 0.0
         stopped: bool = False
 
     def __init__(self, rule: Rule, keepers: int, reset: int) -> None:
@@ -308,28 +309,28 @@ class Clocks:
         keepers = s[0]
         for n, keeper in enumerate(keepers):
             for error_s in (0.0, self.HOUR_S, -self.HOUR_S) if n < self.reset else [keeper.error_s]:
-                started = self.Keeper(error_s, keeper.era, False, True)
+                started = self.Keeper(error_s, keeper.era, False, keeper.doubt_s, True)
                 after = (*keepers[:n], started, *keepers[n + 1 :])
                 yield f"{n} restarts, out by {error_s}", (after, ())
         for group in self.groups:
             met = [
                 self._meet(n, group, keepers) if n in group else k for n, k in enumerate(keepers)
             ]
-            if all(keeper.era <= 3 for keeper in met):
+            if all(keeper.era <= 3 and keeper.doubt_s <= 2 * self.HOUR_S for keeper in met):
                 yield f"{group} meet", (tuple(met), group)
 
     def _meet(self, n: int, group: tuple[int, ...], keepers: tuple) -> Keeper:
-        clock = self.rule.Clock(keepers[n].error_s, keepers[n].era, 0.0)
+        clock = self.rule.Clock(keepers[n].error_s, keepers[n].era, keepers[n].doubt_s, 0.0)
         clock.known = keepers[n].known
         for other in group:
             if other != n:
-                clock.hear(other, *keepers[other][:3], 0.0)
-        clock.guess(len(keepers) - 1)
-        return self.Keeper(clock.ahead_s, clock.era, clock.known, keepers[n].stopped)
+                clock.hear(other, *keepers[other][:4], 0.0)
+        clock.guess(len(keepers), 2 * clock.voices > len(keepers))
+        return self.Keeper(clock.ahead_s, clock.era, clock.known, clock.doubt_s, keepers[n].stopped)
 
     def broken(self, s: tuple) -> bool:
         keepers, group = s
-        if 2 * self.reset < len(keepers):
-            return any(keeper.known and keeper.error_s for keeper in keepers)
+        if 2 * self.reset <= len(keepers):
+            return any(k.known and not -k.doubt_s <= k.error_s <= 0 for k in keepers)
         met = [keepers[n] for n in group]
         return not all(k.stopped for k in met) and any(k.error_s for k in met)

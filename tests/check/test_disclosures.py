@@ -35,9 +35,9 @@ FIELDS = {
     "Members": "members signed_list served",
     "CheckIn": "level stamp zones live advise roster former",
     "View": "level stamp seat lease_ms clock_ms list_number kept most_ms steady born_ms absent "
-    "needy homes roster gap_ms missing load wait_ms loss",
+    "needy homes roster gap_ms missing load wait_ms loss voided_ms",
     "Elsewhere": "roster",
-    "Deposit": "level records backlog news",
+    "Deposit": "level records backlog news more",
     "Record": "zone node seal number items offers homes digest coming day calendar outdated "
     "after_ms",
     "Item": "segment slot version estimate day",
@@ -55,9 +55,10 @@ FIELDS = {
     "Attempt": "span_ms list_number number first_entry claims_phones",
     "Reply": "id load held_ms answer reason keeper reached age_ms deposited consensus best "
     "edition nearby steps gap_ms digest items now expert",
-    "Consensus": "seconds low_s high_s experts stops crowded trips jam other_turn",
+    "Consensus": "seconds low_s high_s experts stops crowded trips jam other_turn turns_s "
+    "pace_spread",
     "Step": "node chose expected why",
-    "Now": "seconds vehicles age_ms node",
+    "Now": "seconds vehicles age_ms node exit",
     "Ask": "id left_ms segment slot query digest claim",
     "Claim": "query zone attempt",
     "Ping": "id left_ms claim also",
@@ -72,7 +73,7 @@ FIELDS = {
     "Referral": "keeper zones volunteers",
     "Unheld": "id left_ms question asker known",
     "Heartbeat": "heard_ms load steady digest epochs network_age_ms at_least phones linked "
-    "spares_bridges founding",
+    "spares_bridges founding list_number revocations",
     "Epoch": "number age_ms hubs oldest_list newest_list owed troubled other_maps passed_over "
     "first_list",
     "Piece": "first hubs echoed",
@@ -82,10 +83,11 @@ FIELDS = {
     "Post": "to seats body way",
     "Store": "records checked_by",
     "Stored": "held saved",
-    "Pull": "stamp run cursor unsure clock succession handing_over only_clock",
-    "Changes": "stamp run cursor clock succession heads more list_number sound whole watermark_ms",
+    "Pull": "stamp run cursor unsure clock succession handing_over only_clock saves_by first_disk",
+    "Changes": "stamp run cursor clock succession heads more is_reading list_number sound former "
+    "whole blank watermark_ms intact_from loss lapsed_by disk",
     "Fetch": "stamp wanted",
-    "Fetched": "stamp run records checked_by",
+    "Fetched": "stamp run records checked_by leases_ms",
     "HasNow": "zones",
     "AskNow": "stamp zones",
     "NowIs": "stamp zone roads earlier_ms",

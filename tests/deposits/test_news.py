@@ -78,9 +78,19 @@ def test_a_model_gives_an_exact_day_only_for_knowledge_that_is_new(times, day):
     assert Model.from_history(trips, TODAY).snapshot().day_of(ROAD) == day
 
 
-def test_a_keepers_disk_has_the_exact_day_only_of_what_may_be_news():
-    story = crowd([VETERAN, newcomer(62), newcomer(120)])
-    story.run(70)
+@pytest.mark.parametrize(("last_s", "dated"), [(70, []), (120, [62, 120])])
+def test_a_keepers_disk_has_exact_days_only_in_a_row_that_may_hold_news(last_s, dated):
+    story = crowd([VETERAN, newcomer(62), newcomer(last_s)])
     rows = [row for key, row in story.devices["f0"].shelf.items() if key[:1] == saved.RECORD]
     items = [item for row in rows for item in saved.read(row, saved.Shelved).record.items]
-    assert [item.estimate.seconds for item in items if item.day == DAY] == [120]
+    assert sorted(item.estimate.seconds for item in items if item.day == DAY) == dated
+
+
+def test_a_newer_day_is_sent_though_the_figures_stand():
+    story = crowd([VETERAN] * 5 + [newcomer(120, 20)] * 3)
+    assert story.ask("asker", ROAD).vouched
+    for name in "p5", "p6", "p7":
+        story.models[name].day = DAY
+        story.network.call(story.devices[name], lambda router: router.published([ROAD]))
+    story.run(5)
+    assert story.ask("asker", ROAD).outcome.reason == "disputed"

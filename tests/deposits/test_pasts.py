@@ -10,16 +10,9 @@ from hivewise.pki.identity import key_mark
 from hivewise.routing.hub import seals
 from hivewise.routing.messages import Deposit
 from hivewise.routing.peer import Peer
-from tests.deposits.town import ROAD, Town
+from tests.deposits.operator import LABELS_S, declare_lost
+from tests.deposits.town import LEASE_S, ROAD, Town
 from tests.sim.town import listen
-
-LABELS_S = 135
-
-
-def declare_lost(town, via, *zones):
-    authority = town.network.authority
-    authority._issue(authority.current.contents.losing(zones, authority.current.number + 1))
-    town.hand_list(via)
 
 
 def stuck_zones(town, box):
@@ -53,15 +46,17 @@ def test_boxes_that_come_from_a_release_without_deposits_vouch_though_they_resta
     assert town.says("f0") == ("ann", None)
 
 
-def test_a_new_register_begins_afresh_but_an_earlier_one_has_lost_its_deposits():
-    town, reasons = Town(4), []
+@pytest.mark.parametrize(("lease_s", "reason"), [(0, None), (LEASE_S, "catching_up")])
+def test_a_new_register_is_a_loss_unless_there_were_no_deposits(lease_s, reason):
+    town = Town(4, lease_s)
     town.run(10)
-    for city in grid_city(17), None:
-        for name in town.devices:
-            town.remap(name, city)
-        town.run(LABELS_S)
-        reasons.append(town.says("f0"))
-    assert reasons == [("ann", None), ("ann", "catching_up")]
+    for name in town.devices:
+        town.remap(name, grid_city(17))
+    town.run(LABELS_S)
+    assert town.says("f0") == ("ann", reason)
+    declare_lost(town, "f0")
+    town.run(5)
+    assert town.says("f0") == ("ann", None)
 
 
 @pytest.mark.long

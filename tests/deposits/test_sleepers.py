@@ -83,8 +83,10 @@ def test_a_deposit_lapses_with_its_lease_unless_its_phone_runs():
     town.run(40)
     assert town.says() == ("ann", None)
     town.run(60)
-    assert town.says() == ("bob", None)
+    assert town.says() == ("bob", "expert_lost")  # it was given hers a minute ago
     assert town.status("f0").gauges["records_kept"] == 1
+    town.run(130)
+    assert town.says() == ("bob", None)
 
 
 def test_three_riders_outvote_a_lone_surer_sleeper():

@@ -185,6 +185,7 @@ def test_a_box_knows_of_the_zones_that_a_list_which_it_never_saw_took_from_it():
         _, between, last = (
             seen_by(seat, Seating(HubList(one)), -1 << FIRST_LISTED) for one in lists
         )
-        assert set(last.kept_since(last.own_zones(), 1)) == set(between.own_zones())
+        kept = {zone for zone in last.own_zones() if last.has_kept(zone, 1)}
+        assert kept == set(between.own_zones())
         lost += len(last.own_zones()) - len(between.own_zones())
     assert lost

@@ -6,6 +6,7 @@ from hivewise.lab.sim.story import Story
 from hivewise.model.citymap import CityMap
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
+from tests.deposits.operator import declare_lost
 from tests.sim.town import any_seed, larger_city, named, road, town
 
 pytestmark = any_seed
@@ -33,7 +34,11 @@ def test_phones_with_another_map_than_the_boxes_do_not_keep_answers_labelled(see
 
     for name in named(story, first):
         story.remap(name, larger)
-    story.run(296 + 2 * GRACE_S)
+    story.run(296 + GRACE_S)
+    if first == "f":  # the boxes have dropped the old map's deposits
+        assert story.ask("f0", road("p1")).outcome.reason == "catching_up"
+        declare_lost(story, "f0")
+    story.run(GRACE_S)
     story.publish("f1", {road(name): 0.5 for name in phones})
     story.run(1)
     assert all(one.vouched for one in story.load(["f0"], [*map(road, phones)], 20, 2))

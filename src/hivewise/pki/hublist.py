@@ -18,7 +18,6 @@ MAX_SEATS: Final = 32_768
 _DAY_S: Final = 86_400
 IN_USE_S: Final = 31 * _DAY_S
 """How long a node may go on with a list that has been replaced."""
-_LOSSES_KEPT: Final = 16
 SERVED_DAYS: Final = 32
 Served: TypeAlias = tuple[tuple[int, int], ...]
 """Days on which a hub last served a phone by a list that has since been replaced, each with the
@@ -45,6 +44,21 @@ class Loss(msgspec.Struct, frozen=True, array_like=True):
     """With none, it is of every zone."""
 
 
+class Former(msgspec.Struct, frozen=True, array_like=True):
+    """What a seat's entry no longer tells. Keepers need it to know who kept a zone earlier."""
+
+    until: int
+    """The number of the first list without it."""
+    seat: int
+    sector: str
+    flips: tuple[int, ...] = ()
+    """If the entry was struck, the numbers of the lists at which that box came and went."""
+
+
+def _flips(entry: Entry) -> tuple[int, ...]:
+    return tuple(filter(None, (entry.added, *entry.gaps, entry.removed)))
+
+
 class Contents(msgspec.Struct, frozen=True, array_like=True):
     """What is signed."""
 
@@ -56,6 +70,9 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
     of_relays: bool | None = None
     """Whether the hubs are all phones, or all boxes. A list from before 0.6.0 does not say."""
     losses: tuple[Loss, ...] = ()
+    formers: tuple[Former, ...] = ()
+    told_from: int = 0
+    """The members and sectors of every list from this number on can be worked out."""
 
     def adding(self, names: Iterable[str], number: int) -> "Contents":
         """Each takes the lowest free seat. A name that has one keeps it, even if it was retired."""
@@ -73,36 +90,66 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
                 seats.append(Entry(name, number))
         return replace(self, number=number, seats=tuple(seats))
 
-    def placing(self, sectors: Mapping[str, str]) -> "Contents":
-        """Puts these boxes in these sectors."""
-        seats = [
-            replace(e, sector=sectors[e.name]) if e and e.name in sectors else e for e in self.seats
-        ]
-        return replace(self, seats=tuple(seats))
+    def placing(self, sectors: Mapping[str, str], number: int = 0) -> "Contents":
+        """Puts these boxes in these sectors, from the list with that number, or the next."""
+        seats, formers = list(self.seats), []
+        for seat, entry in enumerate(self.seats):
+            if entry and sectors.get(entry.name, entry.sector) != entry.sector:
+                seats[seat] = replace(entry, sector=sectors[entry.name])
+                formers.append(Former(number or self.number + 1, seat, entry.sector))
+        return self._with(seats, formers)
 
     def losing(self, zones: Iterable[int], number: int) -> "Contents":
-        loss = Loss(number, tuple(sorted(set(zones))))
-        return replace(self, number=number, losses=(*self.losses, loss)[-_LOSSES_KEPT:])
+        """Each zone stays in its latest loss, since a phone may sleep through any number."""
+        lost, losses = set(zones), []
+        for loss in self.losses if lost else ():
+            rest = tuple(zone for zone in loss.zones if zone not in lost)
+            if rest or not loss.zones:
+                losses.append(Loss(loss.number, rest))
+        return replace(self, number=number, losses=(*losses, Loss(number, tuple(sorted(lost)))))
 
     def retiring(self, name: str, number: int, switched_off: bool = False) -> "Contents":
         """A box that may still run, cut off with an old list, must count as missing from those
-        lists. One that the operator knows to be off for good is struck from them too."""
-        seats = list(self.seats)
+        lists. One that the operator knows to be off for good is struck from their quorums."""
+        seats, formers = list(self.seats), []
         for seat, entry in enumerate(seats):
             if entry and entry.name == name:
-                removed = entry.removed or number
-                seats[seat] = None if switched_off else replace(entry, removed=removed)
-        return replace(self, number=number, seats=tuple(seats))
+                retired = replace(entry, removed=entry.removed or number)
+                seats[seat] = None if switched_off else retired
+                formers += [Former(number, seat, entry.sector, _flips(retired))] * switched_off
+        return replace(self, number=number)._with(seats, formers)
 
     def forgetting(self, oldest: int) -> "Contents":
         """Frees the seats of boxes that were only on lists which nobody uses any more."""
-        seats = [None if entry and 0 < entry.removed <= oldest else entry for entry in self.seats]
-        return replace(self, oldest=max(self.oldest, oldest), seats=tuple(seats))
+        seats, formers = list(self.seats), []
+        for seat, entry in enumerate(self.seats):
+            if entry and 0 < entry.removed <= oldest:
+                seats[seat] = None
+                formers.append(Former(entry.removed, seat, entry.sector, _flips(entry)))
+        return replace(self, oldest=max(self.oldest, oldest))._with(seats, formers)
+
+    def _with(self, seats: list[Entry | None], formers: list[Former]) -> "Contents":
+        formers = sorted([*self.formers, *formers], key=lambda one: one.until)
+        old = [one.until for one in formers if one.until < self.number - IN_USE_S]
+        kept, told_from = tuple(formers[len(old) :]), max([self.told_from, *old])
+        return replace(self, seats=tuple(seats), formers=kept, told_from=told_from)
 
     def oldest_at(self, unix_s: float) -> int:
         """What `oldest` has become by then. A number is no earlier than the time of its signing."""
         changes = (at for e in self.seats if e for at in (e.added, *e.gaps, e.removed))
         return max([self.oldest, *(at for at in changes if at <= unix_s - IN_USE_S)])
+
+
+def _versions(seats: list[tuple[int, tuple[int, ...]]], first: int) -> dict[int, int]:
+    """The members of that list and at each later change, from when each seat came and went."""
+    flips, members, versions = {first: 0}, 0, {}
+    for seat, numbers in seats:
+        for number in numbers:
+            at = max(number, first)
+            flips[at] = flips.get(at, 0) ^ 1 << seat
+    for number in sorted(flips):
+        members = versions[number] = members ^ flips[number]
+    return versions
 
 
 class HubList:
@@ -115,18 +162,10 @@ class HubList:
         entries = [(seat, entry) for seat, entry in enumerate(contents.seats) if entry]
         self.names = {seat: entry.name for seat, entry in entries if not entry.removed}
         self.seat_of = {name: seat for seat, name in self.names.items()}
-        flips: dict[int, int] = {contents.oldest: 0}
-        for seat, entry in entries:
-            for number in filter(None, (entry.added, *entry.gaps, entry.removed)):
-                at = max(number, contents.oldest)
-                flips[at] = flips.get(at, 0) ^ 1 << seat
-        members = 0
-        self.versions: list[tuple[int, int]] = []
+        self._flips = [(seat, _flips(entry)) for seat, entry in entries]
+        self.versions = list(_versions(self._flips, contents.oldest).items())
         """Each number at which the members changed, with who they then were, oldest first."""
-        for number in sorted(flips):
-            members ^= flips[number]
-            self.versions.append((number, members))
-        self.members = members
+        self.members = self.versions[-1][1]
         self.in_use = self.since(0)
         """The members of each list that a node may still hold, this one included."""
 
@@ -134,6 +173,21 @@ class HubList:
         """The members of the list with that number, and of each later one."""
         first = max(sum(at <= number for at, _ in self.versions) - 1, 0)
         return [hubs for hubs in dict.fromkeys(hubs for _, hubs in self.versions[first:]) if hubs]
+
+    def history(self, number: int) -> list[tuple[int, int, dict[int, str]]]:
+        """That list and each later change as they were signed, in use or not: the number, the
+        members, and the sectors that have changed since. Empty if it no longer tells.
+        """
+        formers = self.contents.formers
+        if number < self.contents.told_from:
+            return []
+        versions = _versions([*self._flips, *[(one.seat, one.flips) for one in formers]], number)
+        later = [one for one in reversed(formers) if one.until > number]
+        found, members = [], 0
+        for at in sorted({*versions, *[one.until for one in later]}):
+            if members := versions.get(at, members):
+                found.append((at, members, {f.seat: f.sector for f in later if f.until > at}))
+        return found
 
     def aged(self, unix_s: float, served: Served = ()) -> "HubList":
         """Without the lists that have gone out of use since it was signed."""

@@ -80,7 +80,7 @@ class Seating:
             named = {box: sector_name(sector) for box, sector in sectors.items()}
         except ValueError as error:
             raise CertificateError(str(error)) from None
-        self._sign(self._ledger.hubs.placing(named))
+        self._sign(self._ledger.hubs.placing(named, self._number))
 
     def declare_lost(self, zones: Sequence[int]) -> None:
         if not _members(self._ledger.hubs):

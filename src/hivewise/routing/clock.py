@@ -2,7 +2,8 @@
 
 Leases travel as durations, so only disks need it. It runs on each hub's steady clock, and passes
 from keeper to keeper. Wall clocks, which may be wrong or reset, count only when no neighbour
-has it. Most of the fellows must then agree. That begins a new *era*, and an earlier era wins.
+has it. That begins a new *era*, and an earlier era wins. Unless most of a zone's keepers then
+agree, records are kept by the earliest of the clocks, and served by the latest.
 """
 
 from typing import Final
@@ -12,27 +13,47 @@ AGREED_S: Final = 5.0
 
 
 class Clock:
-    def __init__(self, reading: float, era: int, now: float) -> None:
-        """`reading` is a guess from the wall clock. `era` is from the disk, or 0 on a new one."""
+    def __init__(self, reading: float, era: int, doubt_s: float, now: float) -> None:
+        """`reading` is a guess from the wall clock. The rest is from the disk, or 0 if new."""
         self.ahead_s, self.era, self.known = reading - now, era, False
+        self.doubt_s = doubt_s
+        """How much time it may have lost at the beginnings of all its eras."""
         self._guesses: dict[int, tuple[float, int]] = {-1: (self.ahead_s, era)}
+        self._first_era = max(int(reading), 1)
+        """So that boxes which have all been wiped do not overrule those that never stopped."""
 
-    def hear(self, seat: int, reading: float, era: int, known: bool, now: float) -> None:
+    @property
+    def voices(self) -> int:
+        return len(self._guesses)
+
+    def hear(
+        self, seat: int, reading: float, era: int, known: bool, doubt_s: float, now: float
+    ) -> None:
         """A reading can only be late, so within an era the later is the truer."""
         ahead_s = reading - now
         if not known:
             self._guesses[seat] = ahead_s, era
+            self.doubt_s = self.doubt_s if self.known else max(self.doubt_s, doubt_s)
         elif not self.known or (-era, ahead_s) > (-self.era, self.ahead_s):
-            self.ahead_s, self.era, self.known = ahead_s, era, True
+            self.ahead_s, self.era, self.known, self.doubt_s = ahead_s, era, True, doubt_s
 
-    def guess(self, fellows: int) -> None:
-        """Call once those of the fellows that are in reach have had the time to be heard."""
+    def guess(self, keepers: int, must: bool) -> None:
+        """Call once the fellows in reach have had the time to be heard. A zone has so many
+        `keepers`. If it `must`, it waits for no majority.
+        """
         if self.known:
             return
         guesses = list(self._guesses.values())
         voters = sorted([one for one in guesses if one[1]] or guesses)
         middle_s = voters[len(voters) // 2][0]
         against = [era for ahead_s, era in voters if era and abs(ahead_s - middle_s) > AGREED_S]
-        if 2 * (len(guesses) - len(against)) > fellows + 1 or len(guesses) > fellows:
-            self.ahead_s, self.known = middle_s, True
-            self.era = max([era for _, era in guesses]) + 1
+        agreed = 2 * len(against) < len(voters)
+        if agreed and 2 * (len(guesses) - len(against)) > keepers:
+            self.ahead_s = middle_s
+        elif must:
+            self.ahead_s = voters[0][0]
+            self.doubt_s += voters[-1][0] - voters[0][0]
+        else:
+            return
+        last = max([era for _, era in guesses])
+        self.era, self.known = last + 1 if last else self._first_era, True

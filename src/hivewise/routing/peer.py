@@ -34,9 +34,10 @@ from hivewise.routing.greetings import (
     Sync,
     encode,
 )
+from hivewise.routing.hub.disk import keepers_rows
 from hivewise.routing.hub.membership.directory import is_sane
 from hivewise.routing.hub.messages import ON_LINKS, PROTOCOL
-from hivewise.routing.hub.role import Hub
+from hivewise.routing.hub.role import Hub, retired_seat
 from hivewise.routing.interface import (
     AlreadyInitialised,
     Event,
@@ -66,7 +67,9 @@ def _recall(host: Host) -> saved.Memory:
     memory = saved.read(host.memory, saved.Memory)
     if memory is None:  # what another release wrote still shows that the network has a past
         return saved.Memory(not host.settings.newcomer, initialised=bool(host.memory))
-    return replace(memory, doubtful=True, doubted_by=None) if host.settings.restored else memory
+    if host.settings.restored:  # its network may have been founded since
+        return replace(memory, doubtful=True, doubted_by=None, founding=False)
+    return memory
 
 
 class Peer:
@@ -85,8 +88,22 @@ class Peer:
         self._be_phone(_recall(host))
         host.hubs.on_change = self._list_changed
         self._take_listed_seat()
+        self._part_with_tables()
 
     # Roles
+
+    def _part_with_tables(self) -> None:
+        """Of a hub that was taken off the list while it was down."""
+        host, rows = self._host, keepers_rows(self._shelved)
+        hubs, seat = host.hubs.current, retired_seat(host)
+        if not hubs.number or host.settings.name in hubs.seat_of or rows in ([], [saved.HEADER]):
+            return
+        if seat is not None:
+            self._be_hub(seat, [])
+        if isinstance(self.role, Phone):
+            gone = [key for key in rows if key != saved.HEADER]
+            host.shelf.write(dict.fromkeys(gone), lambda: None)
+            self._shelved = {saved.HEADER: b""}
 
     def _become(self, role: Phone | Hub) -> None:
         parts, links = self.parts, self.parts.links

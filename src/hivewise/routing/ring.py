@@ -101,10 +101,11 @@ class Seating:
         )
         """For drawing rosters."""
         self.places = [place_of(seat) for seat in self.order]
-        self._circle = sorted(self.holders, key=place_of)
+        former = [one.seat + FIRST_LISTED for one in hubs.contents.formers]
+        self._circle = sorted({*self.holders, *former}, key=place_of)
 
     def nearest(self, place: int, members: int) -> Iterator[int]:
-        """The members of a list in use, going outward from a place on the ring."""
+        """The members of this list or an earlier one, going outward from a place on the ring."""
         circle = self._circle
         after = bisect_left(circle, place, key=place_of)
         before = after - 1
@@ -117,13 +118,13 @@ class Seating:
             if members >> seat & 1:
                 yield seat
 
-    def keepers(self, place: int, members: int) -> list[int]:
+    def keepers(self, place: int, members: int, moved: dict[int, str] | None = None) -> list[int]:
         """Of the zone at that place, by the list with these members: the nearest hub of each
-        sector, and then the next of each.
+        sector, and then the next of each. `moved` has the sectors in which that list differs.
         """
         hubs, ranked, sectors = members.bit_count(), [], list[str]()
         for rank, seat in enumerate(islice(self.nearest(place, members), candidates_among(hubs))):
-            sector = self.sector_of[seat]
+            sector = moved[seat] if moved and seat in moved else self.sector_of[seat]
             ranked.append((sectors.count(sector) if sector else 0, rank, seat))
             sectors.append(sector)
         return [seat for _, _, seat in sorted(ranked)[: keepers_among(hubs)]]
@@ -131,6 +132,13 @@ class Seating:
     def lists_since(self, number: int) -> list[int]:
         """The members of that list and of each later one. The newest is first."""
         return [members << FIRST_LISTED for members in reversed(self._hubs.since(number))]
+
+    def history(self, number: int) -> list[tuple[int, int, dict[int, str]]]:
+        """See `HubList.history`."""
+        return [
+            (at, members << FIRST_LISTED, {s + FIRST_LISTED: one for s, one in moved.items()})
+            for at, members, moved in self._hubs.history(number)
+        ]
 
     def neighbours(self, seat: int) -> int:
         """Each hub is a neighbour of its own neighbours, so no link is wanted at one end only."""

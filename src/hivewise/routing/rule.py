@@ -8,6 +8,12 @@ what came before the spell: from a whole fellow, or from more than half of the k
 A keeper that is heard, and yet takes nothing in, is *passed over*: word of that ends its spell.
 Sides that only a phone joins count as one, if each speaks of the same moment.
 
+**Only a table that has been whole is *sound*,** and counts as such a disk. Any other is at most
+*blank*: its disk has all that it ever confirmed. Blank tables make one whole if they are over half
+of the keepers by each list since a *beginning*, before which no receipt counts. The two kinds do
+not add up, since a box that is installed again cannot tell that it is not new. Only in a handover
+do they: over half of some earlier list's keepers must then have been sound to its end.
+
 **A running device with no receipt** keeps giving its change to every side that it can find. So a
 keeper that has been *steady* for `TRUST_S` has the offers of all who were on its side. It vouches
 if each *witness* was on its side too: the hubs that relayed the question, and those that the asker
@@ -209,17 +215,35 @@ class Hearing:
         return (self.has_listened(now) and not waiting) if lacking else self.has_most(now)
 
 
-class Standing:
-    """What a keeper may say of its table of one zone. Only `sound` outlasts a restart."""
+def _are_most(seats: set[int], keepers: list[int]) -> bool:
+    return len(seats.intersection(keepers)) > len(keepers) // 2
 
-    __slots__ = ("_disks", "_disks_since", "_whole_in", "kept_at", "sound")
+
+class Standing:
+    """What a keeper may say of its table of one zone. Only its soundness outlasts a restart."""
+
+    __slots__ = (
+        "_blanks", "_disks", "_disks_since", "_formers", "_lease_s", "_whole_in", "kept_at",
+        "missed_at", "sound", "sound_until",
+    )  # fmt: skip
 
     def __init__(self, now: float, sound: bool) -> None:
         self.kept_at = now
+        self.missed_at = -inf
+        """When some entry last dropped this zone's records."""
         self.sound = sound
         """Whether it has been whole, and has since kept the zone and lost nothing that it saved."""
+        self.sound_until = 0
+        """The number of the list that took the zone away, if the table was sound until then."""
         self._whole_in = Spell(-inf, -inf)
-        self._disks, self._disks_since = 0, -inf
+        self._disks, self._disks_since, self._lease_s = 0, -inf, 0.0
+        self._blanks: dict[int, int] = {}
+        self._formers: dict[int, int] = {}
+
+    def after_leaving(self, number: int, now: float) -> "Standing":
+        after = Standing(now, False)
+        after.sound_until = max(self.sound_until, number if self.sound else 0)
+        return after
 
     @property
     def watermark(self) -> float:
@@ -235,22 +259,64 @@ class Standing:
         """It has all that a fellow held when it was asked. `disk` is that fellow's bit, if its
         table is sound on this list. The list has so many `keepers` for the zone.
         """
-        since = self._awaited_since(hearing)
-        if since > self._disks_since:
-            self._disks, self._disks_since = 0, since
+        since = self._count_since(hearing)
         if asked_at >= since:
             self._disks |= disk
         if watermark >= since or 2 * self._disks.bit_count() > keepers:
             self.make_whole(hearing)
 
+    def merged_blank(self, hearing: Hearing, asked_at: float, seat: int, intact_from: int) -> None:
+        """The same of a hub that has all that it confirmed under lists from that number on."""
+        if self._count_since(hearing) <= asked_at:
+            self._blanks[seat] = intact_from
+
+    def merged_former(self, hearing: Hearing, seat: int, sound_until: int) -> None:
+        """The same of a former keeper. It has confirmed nothing under its lists since."""
+        self._count_since(hearing)
+        self._formers[seat] = sound_until
+
+    def has_heard_most(self, keepers: list[int]) -> bool:
+        return _are_most({*self._blanks, *seats_in(self._disks)}, keepers)
+
+    def _blank_by(self, number: int) -> set[int]:
+        return {seat for seat, intact_from in self._blanks.items() if intact_from <= number}
+
+    def begin(self, hearing: Hearing, lists: list[tuple[int, list[int]]]) -> None:
+        """`lists` has the number and the keepers of each list since a beginning."""
+        self._count_since(hearing)
+        if lists and all(_are_most(self._blank_by(at), keepers) for at, keepers in lists):
+            self.make_whole(hearing)
+
+    def inherit(self, hearing: Hearing, lists: list[tuple[int, list[int]]]) -> None:
+        """`lists` is as in `begin`, since the sound tables that it has merged were last whole."""
+        self._count_since(hearing)
+        sound = set(seats_in(self._disks))
+        for place in range(len(lists) - 1, 0, -1):
+            number, keepers = lists[place]
+            if not _are_most(sound | self._blank_by(number), keepers):
+                return
+            sound |= {seat for seat, until in self._formers.items() if until >= number}
+            most = max([len(earlier) for _, earlier in lists[:place]])
+            if 2 * len(sound.intersection(lists[place - 1][1])) > most:
+                return self.make_whole(hearing)
+
     def review(self, hearing: Hearing, lease_s: float, now: float) -> None:
         """A table needs no fellow if every earlier receipt has lapsed, or there never was one."""
-        since = self._awaited_since(hearing)
+        since = self._count_since(hearing)
+        lease_s = self._lease_s = max(self._lease_s, lease_s)
         if now >= since + lease_s or since <= hearing.born_at + SETTLE_S + EPOCH_S:
             self.make_whole(hearing)
 
+    def _count_since(self, hearing: Hearing) -> float:
+        since = self._awaited_since(hearing)
+        if since > self._disks_since:
+            self._disks, self._disks_since = 0, since
+            self._blanks, self._formers, self._lease_s = {}, {}, 0.0
+        return since
+
     def make_whole(self, hearing: Hearing) -> None:
         self._whole_in, self.sound = hearing.spell, True
+        self._blanks, self._formers = {}, {}
 
     def _awaited_since(self, hearing: Hearing) -> float:
         return max(hearing.spell.began_at, self.kept_at) + SETTLE_S
@@ -260,7 +326,7 @@ class Standing:
         return now < max(self.watermark, told_at) + SERVE_S
 
     def vouches(self, hearing: Hearing, now: float) -> bool:
-        seasoned = not _matters(self.kept_at, hearing.born_at, now)
+        seasoned = not _matters(max(self.kept_at, self.missed_at), hearing.born_at, now)
         return self.is_whole(now) and seasoned and hearing.is_steady(now)
 
 

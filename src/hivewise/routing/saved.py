@@ -12,10 +12,11 @@ from hivewise.routing.messages import Part, Record, Seat
 T = TypeVar("T")
 
 # A key on the shelf is one of these, then a zone, and for a record its node.
+ANNALS: Final = b"a"
 HEADER: Final = b"h"
 OWN: Final = OWN_ROWS
 RECORD: Final = b"r"
-SOUND: Final = b"s"
+STANDING: Final = b"s"
 
 
 class Memory(Part, frozen=True):
@@ -46,12 +47,34 @@ class Header(Part, frozen=True):
     era: int
     ahead_s: float
     """How far the hubs' common clock was ahead of this box's wall clock."""
+    shift_s: float = 0.0
+    """How far that clock has since moved against the one by which the records are dated."""
+    read_at: float = 0.0
+    """A reading of the common clock that has passed."""
+    lineage: tuple[str, ...] = ()
+    """Of the latest map that the box has had."""
+    doubt_s: float = 0.0
+    """Of the common clock's doubt, the part that the records allow for."""
+
+
+class Kept(Part, frozen=True):
+    """How a table stands. 0.7.0 wrote only `keepers`, and only of a sound one."""
+
+    keepers: int
+    """As in `Table`."""
+    sound: bool = True
+    sound_until: int = 0
+    whole_list: int = 0
+    owed: bool = True
+    revision: int = 0
 
 
 class Shelved(Part, frozen=True):
     record: Record
     until: float
     """By the hubs' common clock."""
+    lease_s: float | None = None
+    """As in `Held`. 0.7.0 did not say."""
 
 
 class Sent(Part, frozen=True):

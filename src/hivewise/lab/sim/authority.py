@@ -40,6 +40,6 @@ class Authority:
         self._issue(self.current.contents.retiring(name, self.current.number + 1, switched_off))
 
     def _issue(self, contents: Contents) -> None:
-        contents = contents.placing(self.sectors)
+        contents = contents.placing(self.sectors, contents.number)
         signed = msgpack.encode(contents) + _SIGNATURE
         self.current = self._issued[signed] = HubList(contents, signed)

@@ -233,7 +233,7 @@ class Consulting:
             if offer.answer is not None and (fresh or self._stands(table, offer)):
                 voices.append(Voice(offer.answer, offer.day, offer, fresh))
         voices.sort(key=_rank)
-        best = max(best, table.best_sifted(context))
+        best = max(best, table.best_withheld(context))
         for offer in unheard:  # its last answer may have been better than its record yet says
             best = max(best, offer.confidence, confidence_of(offer.answer))
         for leader in voices:
@@ -327,13 +327,13 @@ class Consulting:
         row, answers = table.rows.get(context), [voice.answer for voice in voices]
         if row is not None and len(row.verdicts) > _MOST_EXITS:
             row.changed()
-        if row is not None and row.weighed != answers:
-            row.weighed, row.verdicts = answers, {}
+        if row is not None and (row.weighed != answers or row.judged_on != table.today):
+            row.weighed, row.verdicts, row.judged_on = answers, {}, table.today
         verdict = None if row is None else row.verdicts.get(exit)
         if verdict is None:
             road = self._host.city.segments.get(context >> SLOT_BITS)
             days = [voice.day for voice in voices]
-            verdict = judge([answer.estimate for answer in answers], days, exit, road)
+            verdict = judge([answer.estimate for answer in answers], days, exit, road, table.today)
             if row is not None:
                 row.verdicts[exit] = verdict
         return verdict

@@ -11,14 +11,15 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.volunteers import volunteers_for
 from hivewise.routing.interface import Host
 from hivewise.routing.params import FULL_MESH, LIVE_KEEPERS
-from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, candidates_among, place_of
+from hivewise.routing.ring import VOLUNTEERS, candidates_among, place_of
 
 
 class Keepers:
     def __init__(self, host: Host, mesh: Mesh) -> None:
         self._host, self._mesh = host, mesh
         self._listed: dict[int, list[int]] = {}
-        self._seating = mesh.ring.seating
+        self._seating = self._told_by = mesh.ring.seating
+        self._histories: dict[int, list[tuple[int, int, dict[int, str]]]] = {}
 
     def listed(self, zone: int) -> list[int]:
         """By the list alone, so every hub that has it names the same, in the same order."""
@@ -70,13 +71,37 @@ class Keepers:
             found.reverse()
         return found
 
-    def kept_since(self, zones: list[int], number: int) -> list[int]:
-        """Those of these zones that this hub has kept by every list since that one.
+    # By earlier lists. It may not have seen them all, but its own list tells of each.
 
-        It may not have seen them all, but its own list tells who was on each.
+    def _history(self, number: int) -> list[tuple[int, int, dict[int, str]]]:
+        seating = self._mesh.ring.seating
+        if seating is not self._told_by:
+            self._histories, self._told_by = {}, seating
+        if number not in self._histories:
+            self._histories[number] = seating.history(number)
+        return self._histories[number]
+
+    def since(self, zone: int, number: int) -> list[tuple[int, list[int]]]:
+        """Its keepers by that list, and at each later change, with the list's number. Empty if
+        that is not known.
         """
-        ring, own = self._mesh.ring, self._mesh.seat
-        seating = ring.seating
-        for members in seating.lists_since(number):
-            zones = [zone for zone in zones if own in seating.keepers(ring.place_of[zone], members)]
-        return zones if own >= FIRST_LISTED else []
+        ring, found = self._mesh.ring, list[tuple[int, list[int]]]()
+        for at, members, moved in self._history(number) if zone in ring.place_of else ():
+            seats = sorted(ring.seating.keepers(ring.place_of[zone], members, moved))
+            if not found or seats != found[-1][1]:
+                found.append((at, seats))
+        return found
+
+    def work_since(self, number: int) -> int:
+        return 1 + len(self._history(number))
+
+    def kept_until(self, zone: int, number: int) -> int:
+        """The first later list that took it from this hub, or 0, as if that one did not give it."""
+        lists = self.since(zone, number)
+        without = [at for at, seats in lists if self._mesh.seat not in seats]
+        return without[0] if without and without[0] != lists[0][0] else 0
+
+    def has_kept(self, zone: int, number: int) -> bool:
+        """Whether this hub has kept it by every list since that one."""
+        lists = self.since(zone, number)
+        return bool(lists) and all(self._mesh.seat in seats for _, seats in lists)

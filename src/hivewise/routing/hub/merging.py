@@ -2,20 +2,23 @@
 whole. A pull names only what has changed since the last, and a keeper fetches only what it lacks.
 """
 
-from bisect import bisect_left
-from itertools import accumulate
 from math import inf
 from typing import Final
 
+from hivewise.links.stream import WINDOW
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
-from hivewise.routing.hub.messages import Changes, Fetch, Fetched, Pull
+from hivewise.routing.hub.messages import Changes, ClockReading, Fetch, Fetched, Pull
+from hivewise.routing.hub.slices import SLICE
+from hivewise.routing.hub.table import Table, is_cut, size_of
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
+from hivewise.routing.neighbours import FOG_WINDOW
 from hivewise.routing.params import GRACE_S
-from hivewise.routing.ring import FIRST_LISTED
+from hivewise.routing.revisions import revision_of
+from hivewise.routing.ring import FIRST_LISTED, keepers_among
 from hivewise.routing.rule import Hearing
 
 _PULL_S: Final = 4.0
@@ -24,11 +27,14 @@ _UNSURE_PULL_S: Final = 1.0
 _LAGGING_S: Final = 0.08
 """A keeper so far behind turns new callers away, and would drop most pages that it asked for."""
 _PAGE: Final = 400
-_PAGE_ITEMS: Final = 10_000
-"""Its records may all be fetched in one message, and a link refuses one of over 8 MB."""
+_PAGE_ITEMS: Final = 2 * SLICE
+"""Its records may all be fetched in one message, and filed in one turn."""
+_LAST_READING: Final = 1 << 50
 _BACKLOG_BYTES: Final = 100_000
 _GUESS_AFTER_S: Final = 2.0
 """By then a fellow that knows the common clock would have told it."""
+_PATIENCE_S: Final = 4.0
+"""Clocks that disagree wait no longer for a majority, since receipts are due."""
 
 
 class Fellow:
@@ -38,19 +44,21 @@ class Fellow:
         self.fetching: Changes | None = None
         self.guest_until = -inf
         """Until when to pull from it, though it shares no zone with this hub."""
+        self.is_behind = False
+        """Whether it has more than a page to pull from this hub."""
 
 
 class Merging:
     def __init__(
         self, host: Host, mesh: Mesh, keepers: Keepers, hearing: Hearing, tables: Tables, ways: Ways
     ) -> None:
-        self._agenda, self._mesh, self._keepers = host.agenda, mesh, keepers
+        self._host, self._agenda, self._mesh, self._keepers = host, host.agenda, mesh, keepers
         self._hearing, self._tables, self._ways = hearing, tables, ways
         self._run = host.random.getrandbits(48) + 1
         self._fellows: dict[int, Fellow] = {}
         self._started_at = self._gained_at = self._fetch_at = host.agenda.now
         self._succession = hearing.lists.told()
-        self._fetch_s = _UNSURE_PULL_S
+        self._fetch_s, self._needed_at = _UNSURE_PULL_S, inf
         tables.on_gain = self._start_over
 
     def _start_over(self) -> None:
@@ -66,14 +74,14 @@ class Merging:
         now, tables = self._agenda.now, self._tables
         if not tables.clock.known:
             self._find_clock()
-        hopeful = bool(tables.unsure) and self._hearing.spell.lasts(now)
+        hopeful = bool(tables.unsure or tables.leaving) and self._hearing.spell.lasts(now)
         gap_s = _UNSURE_PULL_S if hopeful or not tables.clock.known else _PULL_S
         if (succession := self._hearing.lists.told()) != self._succession:
             self._succession, gap_s = succession, 0.0  # other hubs' receipts may wait for that
         elif self._agenda.lag_s > _LAGGING_S:
             gap_s = 2 * _PULL_S
         guests = [seat for seat, fellow in self._fellows.items() if now < fellow.guest_until]
-        for seat in {*tables.fellows, *guests}:
+        for seat in {*tables.fellows, *tables.others, *guests} - {self._mesh.seat}:
             fellow = self._fellow(seat)
             wait_s = gap_s if fellow.fetching is None else _PULL_S
             if now >= fellow.pulled_at + wait_s and self._mesh.is_present(seat):
@@ -84,24 +92,35 @@ class Merging:
         steady = [link.seat for link in self._mesh.peers if link.steady and link.usable]
         for seat in [seat for seat in steady if seat >= FIRST_LISTED][:2]:
             self._ways.post(seat, Pull(0, 0, 0, [], self._clock(), self._succession, False, True))
-        if self._agenda.now >= self._started_at + (GRACE_S / 2 if steady else _GUESS_AFTER_S):
-            self._tables.clock.guess(len(self._tables.fellows))
+        now, tables, hearing = self._agenda.now, self._tables, self._hearing
+        if now >= self._started_at + (GRACE_S / 2 if steady else _GUESS_AFTER_S):
+            voices, everyone = tables.clock.voices, len(tables.fellows) + 1
+            keepers = min(keepers_among(self._mesh.directory.seating.count) or everyone, everyone)
+            # After a loss, the fellows whose clocks it has waited for may be gone.
+            is_lost = tables.past.has_news_of_loss() and hearing.spell.lasts(now)
+            needed = 2 * voices > keepers or hearing.has_most(now) or is_lost
+            self._needed_at = min(self._needed_at, now) if needed and not steady else inf
+            tables.clock.guess(keepers, voices >= everyone or now >= self._needed_at + _PATIENCE_S)
 
     def _pull(self, seat: int, fellow: Fellow) -> None:
         now, tables = self._agenda.now, self._tables
         fellow.pulled_at, unsure = now, [table.zone for table in tables.unsure]
         stamp = int(now * 1000)
         pull = Pull(stamp, fellow.run, fellow.cursor, unsure, self._clock(), self._succession)
-        pull.handing_over = tables.handing_over
+        pull.handing_over, pull.first_disk = bool(tables.leaving), tables.past.first_disk_of(seat)
+        if tables.is_loaded and tables.saving and not tables.writing.stuck:
+            pull.saves_by = self._mesh.directory.seating.number, revision_of(self._host.city)
         self._ways.post(seat, pull)
 
-    def _clock(self) -> tuple[int, int, bool]:
+    def _clock(self) -> ClockReading:
         clock = self._tables.clock
-        return int((self._agenda.now + clock.ahead_s) * 1000), clock.era, clock.known
+        reading_ms = min(int((self._agenda.now + clock.ahead_s) * 1000), _LAST_READING)
+        return reading_ms, clock.era, clock.known, in_ms(clock.doubt_s)
 
-    def _hear_clock(self, seat: int, clock: tuple[int, int, bool]) -> None:
-        if clock[2] or seat in self._tables.fellows:
-            self._tables.clock.hear(seat, clock[0] / 1000, clock[1], clock[2], self._agenda.now)
+    def _hear_clock(self, seat: int, clock: ClockReading) -> None:
+        (reading_ms, era, known, doubt_ms), now = clock, self._agenda.now
+        if known or seat in self._tables.fellows or seat in self._tables.others:
+            self._tables.clock.hear(seat, reading_ms / 1000, era, known, doubt_ms / 1000, now)
 
     def on_pull(self, seat: int, pull: Pull) -> None:
         now, tables = self._agenda.now, self._tables
@@ -112,31 +131,63 @@ class Merging:
             return
         if pull.handing_over:
             self._fellow(seat).guest_until = now + 2 * _PULL_S
-        page = tables.changes(pull.cursor if pull.run == self._run else 0, _PAGE)
-        sizes = list(accumulate([len(h.record.items) + len(h.record.offers) for h in page]))
-        page = page[: bisect_left(sizes, _PAGE_ITEMS) + 1]
-        changes = Changes(pull.stamp, self._run, tables.cursor, self._clock(), self._succession)
-        changes.heads = [(h.record.zone, h.record.node, h.record.number) for h in page]
-        if len(page) == _PAGE or len(page) < len(sizes):
-            changes.cursor, changes.more = page[-1].logged, True
-        elif pull.unsure:
-            asked = [table for zone in pull.unsure if (table := tables.kept(zone)) is not None]
-            changes.list_number = self._mesh.directory.seating.number
-            changes.sound = [table.zone for table in asked if tables.is_sound(table)]
-            changes.whole = [table.zone for table in asked if table.standing.is_whole(now)]
-            changes.watermark_ms = in_ms(now - self._hearing.spell.heard_at)
+        tables.past.hear_of_own_disk(pull.first_disk)
+        cursor = pull.cursor if pull.run == self._run else 0
+        tables.handover.pulled(seat, cursor, pull.unsure, pull.saves_by)
+        is_reading = tables.load()
+        changes, annals = self._page(pull.stamp, cursor), tables.past.annals
+        changes.loss, changes.lapsed_by = annals.loss or 0, annals.lapsed_by or 0
+        changes.is_reading, changes.disk = is_reading, annals.disk
+        if pull.unsure and not (changes.more or changes.is_reading):
+            self._say_how_tables_stand(changes, pull.unsure)
+        fellow, link = self._fellow(seat), self._ways.link_to(seat)
+        if link is not None and link.window < WINDOW and (changes.more or fellow.is_behind):
+            link.window = WINDOW - 1 if changes.more else FOG_WINDOW  # it asks one hub at a time
+        fellow.is_behind = changes.more
         self._ways.post(seat, changes)
 
+    def _page(self, stamp: int, cursor: int) -> Changes:
+        log, room = self._tables.filing.log, _PAGE_ITEMS
+        changes = Changes(stamp, self._run, log.cursor, self._clock(), self._succession)
+        for held in log.since(cursor):
+            if room <= 0 or len(changes.heads) == _PAGE:
+                changes.cursor, changes.more = cursor, True
+                break
+            one, cursor = held.record, held.logged
+            changes.heads.append((one.zone, one.node, one.number, is_cut(one) or not one.items))
+            room -= size_of(one)
+        return changes
+
+    def _say_how_tables_stand(self, changes: Changes, zones: list[int]) -> None:
+        now, tables = self._agenda.now, self._tables
+        changes.list_number = self._mesh.directory.seating.number
+        changes.watermark_ms = in_ms(now - self._hearing.spell.heard_at)
+        held = [tables.all[zone] for zone in zones if zone in tables.all]
+        changes.sound = [(t.zone, t.keepers, t.whole_list) for t in held if tables.is_sound(t)]
+        changes.whole = [table.zone for table in held if table.standing.is_whole(now)]
+        formers = [table for table in held if table.standing.sound_until]
+        changes.former = [(t.zone, t.standing.sound_until, t.whole_list) for t in formers]
+        if tables.is_loaded and (intact_from := tables.past.intact_from) is not None:
+            changes.intact_from = intact_from
+            changes.blank = [zone for zone in zones if tables.past.is_blank(tables.all.get(zone))]
+
     def on_changes(self, seat: int, changes: Changes) -> None:
+        tables = self._tables
         self._hear_clock(seat, changes.clock)
         self._hearing.lists.hear(changes.succession)
         if not changes.run or changes.stamp / 1000 < self._gained_at - 0.001:
             return
+        tables.past.hear_of_deposits(changes.lapsed_by)
+        tables.past.meet(seat, changes.disk)
+        if changes.more or changes.is_reading:
+            tables.filled_at = self._agenda.now
+        # It would fetch what is on its own disk, or what one of the two has yet to give up.
+        if tables.load() or changes.loss != tables.past.annals.loss:
+            return
         wanted = []
-        for zone, node, number in changes.heads:
-            table = self._tables.kept(zone)
-            held = None if table is None else table.held.get(node)
-            if table is not None and (held is None or held.record.number < number):
+        for zone, node, number, has_no_figures in changes.heads:
+            table = self._table_for(zone, node)
+            if table and tables.filing.wants(table.held.get(node), number, has_no_figures):
                 wanted.append((zone, node))
         if not wanted:
             self._merged(seat, changes)
@@ -145,21 +196,31 @@ class Merging:
             self._fetch_s = min(2 * self._fetch_s, 2 * _PULL_S)  # a slow fellow is still sending
             self._ways.post(seat, Fetch(changes.stamp, wanted))
 
+    def _table_for(self, zone: int, node: str) -> Table | None:
+        """One that it is handing over takes only what replaces a record there."""
+        table = self._tables.all.get(zone)
+        return table if table and (self._tables.kept(zone) or node in table.held) else None
+
     def on_fetch(self, seat: int, fetch: Fetch) -> None:
-        now, records, link = self._agenda.now, [], self._ways.link_to(seat)
+        now, link = self._agenda.now, self._ways.link_to(seat)
         if link is not None and link.backlog_bytes > _BACKLOG_BYTES:
             return  # the last are still on their way
+        fetched = Fetched(fetch.stamp, self._run, [], self._tables.checked_by)
         for zone, node in fetch.wanted:
             table = self._tables.all.get(zone)
             held = None if table is None else table.held.get(node)
             if held is not None and held.until > now:
-                records.append((held.record, in_ms(held.until - now)))
-        self._ways.post(seat, Fetched(fetch.stamp, self._run, records, self._tables.checked_by))
+                fetched.records.append((held.record, in_ms(held.until - now)))
+                fetched.leases_ms.append(in_ms(held.lease_s))
+        self._ways.post(seat, fetched)
 
     def on_fetched(self, seat: int, fetched: Fetched) -> None:
-        for record, left_ms in fetched.records:
-            if (table := self._tables.kept(record.zone)) is not None:
-                self._tables.take(table, record, left_ms / 1000, fetched.checked_by)
+        take = self._tables.filing.take
+        if fetched.stamp / 1000 < self._tables.gave_up_at - 0.001:
+            return
+        for (record, left_ms), lease_ms in zip(fetched.records, fetched.leases_ms, strict=False):
+            if (table := self._table_for(record.zone, record.node)) is not None:
+                take(table, record, left_ms / 1000, fetched.checked_by, lease_ms / 1000)
         changes = self._fellow(seat).fetching
         if changes is not None and (changes.stamp, changes.run) == (fetched.stamp, fetched.run):
             self._fetch_at, self._fetch_s = -inf, _UNSURE_PULL_S
@@ -171,10 +232,19 @@ class Merging:
         fellow.run, fellow.cursor, fellow.fetching = changes.run, changes.cursor, None
         if changes.more:
             self._pull(seat, fellow)
-        same_list = changes.list_number == self._mesh.directory.seating.number
-        sound, whole = set(changes.sound if same_list else ()), set(changes.whole)
-        for zone in sound | whole:
-            if (table := self._tables.kept(zone)) is not None:
-                watermark = asked_at - changes.watermark_ms / 1000 if zone in whole else -inf
-                disk = 1 << seat if zone in sound and seat in self._keepers.listed(zone) else 0
-                table.standing.merged(self._hearing, asked_at, watermark, disk, table.keepers)
+        kept, hearing = self._tables.kept, self._hearing
+        for table in filter(None, map(kept, changes.whole)):
+            watermark = asked_at - changes.watermark_ms / 1000
+            table.standing.merged(hearing, asked_at, watermark, 0, table.keepers)
+        if changes.list_number != self._mesh.directory.seating.number:
+            return
+        for zone, keepers, whole_list in changes.sound:
+            if (sound := kept(zone)) is not None and seat in self._keepers.listed(zone):
+                sound.count_from(whole_list, keepers)
+                sound.standing.merged(hearing, asked_at, -inf, 1 << seat, sound.keepers)
+        for zone, until, whole_list in changes.former:
+            if (heir := kept(zone)) is not None:
+                heir.count_from(whole_list, 0)
+                heir.standing.merged_former(hearing, seat, until)
+        for table in filter(None, map(kept, changes.blank)):
+            table.standing.merged_blank(hearing, asked_at, seat, changes.intact_from)

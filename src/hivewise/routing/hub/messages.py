@@ -15,8 +15,8 @@ PROTOCOL: Final = 2
 MAX_POST_HOPS: Final = 16
 
 Seats: TypeAlias = Annotated[list[Seat], Meta(max_length=MAX_POST_HOPS)]
-ClockReading: TypeAlias = tuple[Reading, Count, bool]
-"""The common clock, its era, and whether it is more than a guess."""
+ClockReading: TypeAlias = tuple[Reading, Count, bool, Milliseconds]
+"""The common clock, its era, whether it is more than a guess, and the doubt about it."""
 Settled: TypeAlias = tuple[Count, dict[Seat, Count]]
 """What `rule.Succession` knows."""
 
@@ -86,6 +86,10 @@ class Pull(Message, tag=101):
     handing_over: bool = False
     """Whether the sender has tables that it no longer keeps, and should be pulled from."""
     only_clock: bool = False
+    saves_by: tuple[Count, Count] | None = None
+    """The sender's list and its map's revision, unless what it takes does not reach its disk."""
+    first_disk: Count = 0
+    """The one that the receiver had when the sender first met it."""
 
 
 class Changes(Message, tag=102):
@@ -94,14 +98,26 @@ class Changes(Message, tag=102):
     cursor: Count
     clock: ClockReading
     succession: Settled
-    heads: list[tuple[Zone, str, Count]] = []
+    heads: list[tuple[Zone, str, Count, bool]] = []
+    """Each record's zone, node and number, and whether the sender lacks any figures of it."""
     more: bool = False
+    is_reading: bool = False
+    """Whether the sender has yet to read some of its disk."""
     list_number: Count = 0
-    sound: list[Zone] = []
+    sound: list[tuple[Zone, Count, Count]] = []
+    """Each with its table's `keepers` and `whole_list`."""
+    former: list[tuple[Zone, Count, Count]] = []
+    """Each with its `sound_until` and `whole_list`."""
     whole: list[Zone] = []
-    """Both of the `unsure` zones."""
+    blank: list[Zone] = []
+    """All four are of the `unsure` zones."""
     watermark_ms: Milliseconds = 0
     """The age of those that are whole."""
+    intact_from: Count = 0
+    loss: Count = 0
+    lapsed_by: Count = 0
+    disk: Count = 0
+    """These four are as in the sender's `Annals`."""
 
 
 class Fetch(Message, tag=103):
@@ -114,6 +130,8 @@ class Fetched(Message, tag=104):
     run: Count
     records: list[Leased]
     checked_by: Count
+    leases_ms: list[Milliseconds] = []
+    """The lease that each was sent under."""
 
 
 class HasNow(Message, tag=110):
@@ -184,15 +202,33 @@ class Annals(Message):
     """On a keeper's disk."""
 
     registers: list[str]
-    """All that it has had. The rest is of the last."""
+    """Only 0.7.0 wrote any."""
     intact: bool
-    """Whether the disk has every record that this box ever saved, and still keeps."""
+    """Whether the disk has all that this box confirmed under lists from `intact_from` on, unless
+    it has handed that over."""
     first_list: Count
-    """The list under which the network first took a deposit. With 0 it cannot tell."""
+    """The list under which the network first took a record. With 0 it cannot tell."""
     quorum_list: Count = 0
     """The last under which it had a quorum, with this disk."""
     succession: Settled = (0, {})
     checked_by: Count = 0
+    intact_from: Count = 0
+    disk: Count = 0
+    """A random name for it."""
+    first_disks: dict[str, Count] = {}
+    """Those of the boxes that it has merged. One that is installed again learns so from this."""
+    mapped_list: Count = 0
+    """The last under which it knew that no zone beyond its map had had a receipt."""
+    newest_map: Count = 0
+    """The latest revision that it has heard of."""
+    loss: Count | None = None
+    """The number of the latest loss that it has come through."""
+    lapsed_by: Count | None = None
+    """When all the deposits that it has heard of will have lapsed, by the common clock, or 0."""
+    deposit_s: float | None = None
+    """The lease that the box last ran with."""
+    voided_at: Count = 0
+    """By the common clock. Deposits from before then may be gone, whatever their receipts say."""
 
 
 ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, Passed, Carried, Post

@@ -1,118 +1,256 @@
-"""What a keeper's disk remembers of the network's past, and the two ways in which a table can do
-without a past: its disk is as old as the first deposit, or the operator has given the rest up.
+"""What a keeper's disk remembers of the network's past, and what follows for a table that no whole
+fellow can fill. "I know of no receipt" never counts as "there was none".
+
+| A table's beginning is          | If                                                           |
+| ------------------------------- | ------------------------------------------------------------ |
+| the network's first record      | a quorum remembers under which list that came                |
+| the operator's word of a loss   | it has dropped the deposits whose withdrawal may be lost     |
+
+A zone that an edition adds starts sound on a disk that was whole while no hub had that edition.
 """
 
+from math import inf
 from typing import Final
 
 from msgspec.structs import replace
 
 from hivewise.routing import saved
 from hivewise.routing.greetings import encode
+from hivewise.routing.hub.disk import Disk, keepers_rows
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import Annals
 from hivewise.routing.hub.table import Table
-from hivewise.routing.hub.writing import Writing
-from hivewise.routing.interface import Host
+from hivewise.routing.interface import LONGEST_LEASE_S, Host
 from hivewise.routing.params import PRESENT_S
 from hivewise.routing.records import LIVE_S
+from hivewise.routing.revisions import revision_of
+from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rule import SETTLE_S, Hearing, Spell
 
-ANNALS: Final = b"a"
-"""Their key on the shelf."""
-_NO_DEPOSIT: Final = 1 << 40
+_NO_RECORD: Final = 1 << 40
 """Later than any list."""
+_PROVING_S: Final = 3.0
+"""A hub that returns to news of a loss has this long to find that its tables can be made whole."""
+_LOOKED_UP: Final = 1000
+"""In one review, a zone's keepers by an earlier list are worked out so many times."""
 
 
-def _recall(host: Host, shelved: dict[bytes, bytes]) -> Annals:
-    settings, register = host.settings, host.city.register
-    annals = None if settings.restored else saved.read(shelved.get(ANNALS, b""), Annals)
-    if annals is not None and annals.registers[-1:] == [register]:
+def _recall(host: Host, shelved: dict[bytes, bytes], had_other_map: bool) -> Annals:
+    settings = host.settings
+    annals = None if settings.restored else saved.read(shelved.get(saved.ANNALS, b""), Annals)
+    if annals is not None and not had_other_map:
         return annals
+    # What an earlier release wrote cannot be read. It took no deposits, so none is lost.
+    upgraded = bool(host.memory) and saved.read(host.memory, saved.Memory) is None
     if annals is None:
-        # What an earlier release wrote cannot be read. It took no deposits, so none is lost.
-        upgraded = bool(host.memory) and saved.read(host.memory, saved.Memory) is None
-        used = settings.restored or any(key[:1] != saved.OWN for key in shelved)
-        earlier, intact = [], (settings.newcomer or upgraded) and not used
-    else:
-        earlier = annals.registers
-        intact = annals.first_list > 0 and register not in earlier
-    registers = [*[one for one in earlier if one != register], register]
-    return Annals(registers, intact and settings.kind == "fog", _NO_DEPOSIT if intact else 0)
+        is_new = (settings.newcomer or upgraded) and not (
+            settings.restored or keepers_rows(shelved)
+        )
+    elif annals.lapsed_by is None:
+        is_new = annals.first_list == _NO_RECORD
+    else:  # the other map's deposits are lost, if there were any
+        is_new = annals.first_list > 0 and not annals.lapsed_by
+    fresh = Annals([], is_new and settings.kind == "fog", _NO_RECORD if is_new else 0)
+    fresh.lapsed_by = 0 if annals is None else annals.lapsed_by or 0
+    fresh.deposit_s = 0.0 if upgraded else None
+    return fresh
 
 
 class Past:
     def __init__(
-        self, host: Host, mesh: Mesh, keepers: Keepers, hearing: Hearing, writing: Writing,
+        self, host: Host, mesh: Mesh, keepers: Keepers, hearing: Hearing, disk: Disk,
         shelved: dict[bytes, bytes],
     ) -> None:  # fmt: skip
-        self._host, self._mesh, self._keepers = host, mesh, keepers
-        self._hearing, self._writing = hearing, writing
-        self.annals, self._on_disk = _recall(host, shelved), Annals([], False, 0)
-        hearing.lists.hear(self.annals.succession)
-        mesh.first_list = self.annals.first_list
+        self._host, self._agenda, self._mesh, self._keepers = host, host.agenda, mesh, keepers
+        self._hearing, self._disk = hearing, disk
+        self.deposit_s = host.settings.deposit_s if host.settings.kind == "fog" else 0.0
+        annals = self.annals = _recall(host, shelved, disk.had_other_map)
+        self._on_disk = Annals([], False, 0)
+        self._list_number = -1
+        self._lost_at: dict[int | None, int] = {}
+        if annals.loss is None:
+            losses = self._losses().values()
+            annals.loss = max([0, *[at for at in losses if at <= (annals.quorum_list or at)]])
+        annals.disk = annals.disk or host.random.getrandbits(48) + 1
+        hearing.lists.hear(annals.succession)
+        mesh.first_list = annals.first_list
         for epoch in mesh.presence.epochs:
             epoch.first_list = mesh.first_list
         self._spell: Spell | None = None
-        """The one in which it last had a quorum."""
-        self._tried: tuple[int, int] | None = None
-
-    def note_deposit(self) -> None:
-        self.annals.first_list = min(self.annals.first_list, self._mesh.directory.seating.number)
-
-    def note_whole(self) -> None:
-        """A box that lost its disk has caught up. It cannot say when deposits began."""
-        self.annals.first_list = self.annals.first_list or 1
+        self._spell_at = -inf
+        """The spell in which it last had a quorum, and when that was first reviewed."""
+        self._quorum_in: Spell | None = None
+        """The one in which it had a quorum under `quorum_list`."""
+        self._news_at = inf
+        self._given_up: set[int] = set()
+        """Zones that have not been whole since a loss."""
+        self._lists: dict[tuple[int, int], list[tuple[int, list[int]]]] = {}
+        self._room = _LOOKED_UP
 
     def save(self) -> None:
         annals = self.annals
         annals.succession, self._mesh.first_list = self._hearing.lists.told(), annals.first_list
         if annals != self._on_disk:
             self._on_disk = replace(annals)
-            self._writing.put(ANNALS, encode(annals))
+            self._disk.writing.put(saved.ANNALS, encode(annals))
+
+    # Leases
+
+    def _reading(self) -> float:
+        return self._agenda.now + self._disk.clock.ahead_s
+
+    @property
+    def lease_s(self) -> float:
+        """The longest that any record may have left, whatever this box's own setting."""
+        left_s = (self.annals.lapsed_by or -inf) - self._reading()
+        return max(self.deposit_s, LIVE_S, min(left_s, LONGEST_LEASE_S))
+
+    def note_record(self) -> None:
+        self.annals.first_list = min(self.annals.first_list, self._mesh.directory.seating.number)
+
+    def note_deposit(self, left_s: float) -> None:
+        """With some to spare, so that the annals are seldom written."""
+        if self._reading() + left_s > (self.annals.lapsed_by or 0):
+            self.hear_of_deposits(int(self._reading() + 1.04 * left_s) + 1)
+
+    def hear_of_deposits(self, lapsed_by: int) -> None:
+        self.annals.lapsed_by = max(self.annals.lapsed_by or 0, lapsed_by)
+
+    def note_lease(self) -> None:
+        """Once the clock is known. A shorter lease has cut deposits down that still last."""
+        annals = self.annals
+        if annals.deposit_s is not None and annals.deposit_s < self.deposit_s:
+            annals.voided_at = max(int(self._reading()), 0)
+        annals.deposit_s = self.deposit_s
+
+    # Blank tables
+
+    def note_damage(self) -> None:
+        """The disk has lost records that it had confirmed."""
+        self.annals.intact = False
+
+    @property
+    def intact_from(self) -> int | None:
+        """Another box may have had its seat before."""
+        seats, place = self._host.hubs.current.contents.seats, self._mesh.seat - FIRST_LISTED
+        entry = seats[place] if 0 <= place < len(seats) else None
+        return max(self.annals.intact_from, entry.added) if entry and self.annals.intact else None
+
+    def is_blank(self, table: Table | None) -> bool:
+        return table is None or not table.standing.sound or table.zone in self._given_up
+
+    def first_disk_of(self, seat: int) -> int:
+        return self.annals.first_disks.get(self._mesh.directory.seating.holders.get(seat, ""), 0)
+
+    def meet(self, seat: int, disk: int) -> None:
+        name, annals = self._mesh.directory.seating.holders.get(seat), self.annals
+        if name is not None and name not in annals.first_disks:
+            annals.first_disks = annals.first_disks | {name: disk}
+
+    def hear_of_own_disk(self, first: int) -> None:
+        annals = self.annals
+        if first not in (0, annals.disk) and annals.intact and not annals.intact_from:
+            annals.intact, annals.first_list, annals.mapped_list = False, 0, 0
+
+    def note_whole(self, zone: int) -> None:
+        self._given_up.discard(zone)
+
+    def is_new_zone(self, zone: int) -> bool:
+        """Of one that this hub keeps, and its disk has never had."""
+        number = self.annals.mapped_list
+        return number > 0 and self._keepers.has_kept(zone, number)
+
+    def has_quorum(self) -> bool:
+        spell = self._hearing.spell
+        return spell.lasts(self._agenda.now) and spell.heard_at >= spell.began_at + SETTLE_S
+
+    def review(self, unsure: list[Table], has_caught_up: bool) -> set[int]:
+        """Call once the disk has been read. Returns the former keepers that it needs to merge."""
+        annals, number = self.annals, self._mesh.directory.seating.number
+        if not self.has_quorum() or self.has_news_of_loss():
+            return set()
+        if has_caught_up:  # if it lost its disk, it cannot say when records began
+            annals.first_list = annals.first_list or 1
+        # A quorum includes a hub of any two thirds that gave a receipt.
+        heard = [e.first_list for e in self._mesh.presence.since(self._agenda.now - PRESENT_S)]
+        if annals.first_list:
+            annals.first_list = min([annals.first_list, *[first for first in heard if first]])
+        remembered = bool(annals.first_list) and all(heard)
+        if remembered and has_caught_up and annals.newest_map <= revision_of(self._host.city):
+            annals.mapped_list = number
+        if not annals.intact:
+            annals.intact, annals.intact_from = True, number + 1
+        annals.quorum_list, self._quorum_in = number, self._hearing.spell
+        return self._begin(unsure, min(annals.first_list, number) if remembered else 1)
+
+    def _begin(self, unsure: list[Table], first_list: int) -> set[int]:
+        wanted, own, hearing = set[int](), self.intact_from, self._hearing
+        self._room = _LOOKED_UP
+        for table in unsure:
+            zone, standing = table.zone, table.standing
+            if own is not None and self.is_blank(table):
+                standing.merged_blank(hearing, self._agenda.now, self._mesh.seat, own)
+            standing.merged_former(hearing, self._mesh.seat, standing.sound_until)
+            if standing.has_heard_most(self._keepers.listed(zone)):
+                beginning = max(first_list, self._loss_in(zone))
+                handed = self._lists_since(zone, table.whole_list)
+                standing.inherit(hearing, handed)
+                begun = [] if beginning < table.whole_list else self._lists_since(zone, beginning)
+                standing.begin(hearing, begun)
+                wanted.update([seat for _, seats in handed + begun for seat in seats])
+        return wanted
+
+    def _lists_since(self, zone: int, number: int) -> list[tuple[int, list[int]]]:
+        if number and (zone, number) not in self._lists and self._room > 0:
+            self._lists[zone, number] = self._keepers.since(zone, number)
+            self._room -= self._keepers.work_since(number)
+        return self._lists.get((zone, number), [])
+
+    # The operator's word
+
+    def _losses(self) -> dict[int | None, int]:
+        """The number of each zone's latest loss. None stands for every zone."""
+        hubs = self._host.hubs.current
+        if hubs.number != self._list_number:
+            self._list_number, self._lost_at, self._lists = hubs.number, {}, {}
+            for loss in hubs.contents.losses:
+                self._lost_at |= dict.fromkeys(loss.zones or [None], loss.number)
+        return self._lost_at
+
+    def _loss_in(self, zone: int) -> int:
+        losses = self._losses()
+        return max(losses.get(zone, 0), losses.get(None, 0))
 
     def has_news_of_loss(self) -> bool:
         losses = self._host.hubs.current.contents.losses
-        return bool(losses) and losses[-1].number > self.annals.quorum_list > 0
+        is_news = bool(losses) and losses[-1].number > (self.annals.loss or 0)
+        self._news_at = min(self._news_at, self._agenda.now) if is_news else inf
+        return is_news
 
-    def review(self, unsure: list[Table]) -> None:
-        """Call once the disk has been read."""
-        spell, now, annals = self._hearing.spell, self._host.agenda.now, self.annals
-        if not spell.lasts(now) or spell.heard_at < spell.began_at + SETTLE_S:
-            return
-        # A quorum includes a hub of any two thirds that gave a receipt.
-        heard = [epoch.first_list for epoch in self._mesh.presence.since(now - PRESENT_S)]
-        if annals.first_list:
-            annals.first_list = min([annals.first_list, *[first for first in heard if first]])
-        if unsure and annals.intact:
-            self._use_intact_disk(unsure, all(heard) and now >= spell.began_at + SETTLE_S + LIVE_S)
-        if self.has_news_of_loss():
-            self._give_up_losses(unsure, spell is self._spell)
-        annals.quorum_list, self._spell = self._mesh.directory.seating.number, spell
+    def giving_up(self, tables: list[Table]) -> tuple[list[Table], float] | None:
+        """Once it is time: the lost tables, and since when a device must have told them itself."""
+        spell, now = self._hearing.spell, self._agenda.now
+        if not (self.has_news_of_loss() and self.has_quorum()):
+            return None
+        if spell is not self._spell:
+            self._spell, self._spell_at = spell, now
+        lost = [table for table in tables if self._loss_in(table.zone) > (self.annals.loss or 0)]
+        lost = [table for table in lost if not table.standing.is_whole(now)]
+        if lost and spell is not self._quorum_in and now < self._spell_at + _PROVING_S:
+            return None
+        return lost, min(spell.began_at, self._news_at)
 
-    def _use_intact_disk(self, unsure: list[Table], only_deposits: bool) -> None:
-        """It is sound in the zones that it has kept by every list under which a receipt was given.
-        Once those for live offers have lapsed, `only_deposits` count.
-        """
-        seating = self._mesh.directory.seating
-        first = min(self.annals.first_list, seating.number)
-        since = first if only_deposits else seating.oldest
-        if first >= seating.oldest and self._tried != (since, seating.number):
-            self._tried = since, seating.number
-            kept = set(self._keepers.kept_since([table.zone for table in unsure], since))
-            for table in unsure:
-                table.standing.sound |= table.zone in kept
-
-    def _give_up_losses(self, unsure: list[Table], same_spell: bool) -> None:
-        """It had a quorum before the operator spoke, so its disk is older than every receipt that
+    def give_up(self, table: Table) -> None:
+        """If it had a quorum before the operator spoke, its disk is older than every receipt that
         still holds. If that spell goes on, each of those has waited for it.
         """
-        for loss in self._host.hubs.current.contents.losses:
-            if loss.number > self.annals.quorum_list:
-                lost = [table for table in unsure if table.zone in (loss.zones or [table.zone])]
-                kept = set(self._keepers.kept_since([table.zone for table in lost], loss.number))
-                for table in lost:
-                    table.standing.sound |= table.zone in kept
-                    stands_in = self._mesh.seat not in self._keepers.listed(table.zone)
-                    if same_spell and (table.zone in kept or stands_in):
-                        table.standing.make_whole(self._hearing)
+        zone, number = table.zone, self._loss_in(table.zone)
+        self._given_up.add(zone)
+        if table.left_at == inf and number > self.annals.quorum_list > 0:
+            kept = self._keepers.has_kept(zone, number)
+            table.standing.sound |= kept
+            table.count_from(number, 0)
+            stands_in = self._mesh.seat not in self._keepers.listed(zone)
+            if self._hearing.spell is self._quorum_in and (kept or stands_in):
+                table.standing.make_whole(self._hearing)

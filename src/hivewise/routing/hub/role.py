@@ -36,16 +36,23 @@ from hivewise.routing.hub.splitting import Splitting
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.timing import Timing
 from hivewise.routing.hub.ways import Ways
+from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, PRESENT_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.pressure import STRAINED, Door
-from hivewise.routing.ring import FIRST_LISTED, seats_in
+from hivewise.routing.ring import FIRST_LISTED, seating_of, seats_in
 from hivewise.routing.rosters import better_roster, roster_of
 from hivewise.routing.saved import Memory
 
 _SWEEP_S: Final = 5.0
 _REPORT_S: Final = 60.0
+
+
+def retired_seat(host: Host) -> int | None:
+    seating, settings = seating_of(host.hubs.current), host.settings
+    seats = seating.retired if settings.kind == "fog" else {}
+    return next((seat for seat in seats if seating.holders[seat] == settings.name), None)
 
 
 class Hub:
@@ -126,19 +133,22 @@ class Hub:
         self._serving.ask(question, deadline, done)
 
     def adopt_list(self) -> None:
+        """A box that is retired keeps its seat until it has handed its tables over."""
+        directory = self.mesh.directory
+        was_unseated = directory.unseated
         self.mesh.adopt_list()
-        if not self.mesh.directory.unseated:
+        if retired_seat(self._parts.host) == self.mesh.seat:
+            directory.unseated = was_unseated
+        if not directory.unseated:
             self.tables.place()
 
     def follow_map(self) -> None:
-        """No receipt can have been given for a zone without some disk that has it."""
         ring, city = self.mesh.ring, self._parts.host.city
         new = [zone for zone in city.zones if zone not in ring.place_of]
         ring.zones, ring.place_of = city.zones, city.place_of
         self.tables.place()
         for zone in new:
             if (table := self.tables.kept(zone)) is not None:
-                table.standing.sound = True
                 # An entry that lacks the zone drops its offers, however new the network is.
                 table.standing.kept_at = max(self._agenda.now, self.hearing.born_at + GRACE_S)
 
@@ -148,6 +158,7 @@ class Hub:
     def stop(self) -> None:
         cancel(self._timer)
         self.copies.stop()
+        self.tables.filing.slices.stop()
         self._parts.depositing.on_change = lambda: None
 
     def memory(self) -> Memory:
@@ -188,6 +199,7 @@ class Hub:
         gauges["hubs_missing"] = mesh.missing.bit_count()
         gauges["steady"] = int(self.hearing.is_steady(self._agenda.now))
         gauges["zones_kept"], gauges["zones_catching_up"] = len(tables), len(self.tables.unsure)
+        gauges["zones_handing_over"] = len(self.tables.leaving)
         gauges["contexts_kept"] = sum([len(table.rows) for table in tables])
         gauges["records_kept"] = sum([len(table.held) for table in tables])
         self.copies.report(gauges)
@@ -305,7 +317,8 @@ class Hub:
         self._timer = self._agenda.at(now + TICK_S, self._tick)
         if mesh.seat >= FIRST_LISTED or not mesh.has_boxes:
             self._alone_at = now  # a volunteer serves only while no box is in reach
-        unseated = mesh.directory.unseated or mesh.outdated
+        handed_over = mesh.seat in mesh.directory.seating.retired and self.tables.is_empty()
+        unseated = mesh.directory.unseated or mesh.outdated or handed_over
         if unseated or now >= min(self._retire_at, self._alone_at + EPOCH_S):
             self._step_down()
             return
@@ -350,7 +363,7 @@ class Hub:
             self._parts.depositing.strained_at = self._agenda.now
         records = self._parts.depositing.due(0.0, [self.mesh.seat], self.tables.clock.ahead_s)
         if records:
-            self._intake.take(records, self._on_receipts)
+            self._intake.admit(self._parts.depositing.batch(records), self._on_receipts, None)
 
     def _on_receipts(self, receipts: list[m.Receipt]) -> None:
         with_most = self._agenda.now <= self.hearing.most_at + PRESENT_S

@@ -1,39 +1,36 @@
-"""A keeper's tables: which zones it has, what enters and leaves them, and their copy on disk.
+"""A keeper's tables: which zones it has, and how each of them stands.
 
-The disk is read only once the hubs' common clock is known, since that tells what has lapsed.
+filing.py, log.py, slices.py    the records that enter and leave them
+disk.py, writing.py             their copy on the disk
+past.py, handover.py            tables that it has yet to have whole, and those it no longer keeps
 """
 
-from bisect import bisect_right
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from math import inf
 from typing import Final
 
 from hivewise.model.context import Context
 from hivewise.routing import saved
-from hivewise.routing.clock import Clock
-from hivewise.routing.greetings import Range, encode
+from hivewise.routing.greetings import Range
+from hivewise.routing.hub.disk import Disk
+from hivewise.routing.hub.filing import Filing
+from hivewise.routing.hub.handover import Handover
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
-from hivewise.routing.hub.past import ANNALS, Past
-from hivewise.routing.hub.seals import Seals
-from hivewise.routing.hub.table import Held, Table
-from hivewise.routing.hub.writing import Writing
-from hivewise.routing.interface import LONGEST_LEASE_S, Host
+from hivewise.routing.hub.past import Past
+from hivewise.routing.hub.table import Held, Table, is_cut
+from hivewise.routing.interface import Host
 from hivewise.routing.messages import Record
+from hivewise.routing.params import GRACE_S
 from hivewise.routing.records import LIVE_S
+from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import EVERYTHING, NOTHING
 from hivewise.routing.rule import Hearing, Spell, Standing
 
-_HANDOVER_S: Final = 20.0
-"""A hub that no longer keeps a zone holds its table this long, for the keepers to pull from."""
 _STUCK_S: Final = 30.0
-"""A table that is not whole so long into a spell needs disks that are not there."""
+"""A table that is not whole so long after its fellows had more to give needs missing disks."""
 _CALM_S: Final = 5.0
 """While every table is whole, they are gone over only this often."""
-_THIN_S: Final = 50.0
-"""A record is sifted a row at a time, so the disk follows only this often."""
-_DRIFT_S: Final = 1.0
-"""The disk is dated anew once a clock has moved this far against it."""
 
 
 class Tables:
@@ -43,56 +40,46 @@ class Tables:
     ) -> None:  # fmt: skip
         self._host, self._agenda, self._mesh = host, host.agenda, mesh
         self._keepers, self._hearing = keepers, hearing
-        self.lease_s = max(host.settings.deposit_s * (host.settings.kind == "fog"), LIVE_S)
-        """The longest that any record can have."""
         self.all: dict[int, Table] = {}
         self.unsure: list[Table] = []
         """Those that it keeps, and that were not whole at the last review."""
+        self.leaving: list[Table] = []
+        """Those that it no longer keeps."""
         self.fellows: set[int] = set()
+        self.others: set[int] = set()
+        """Keepers of the zones that it is handing over, and former keepers that it needs."""
         self.range: Range = NOTHING
-        self.handing_over = False
+        self.filled_at = -inf
+        """When it last had more to read or to fetch."""
+        self.gave_up_at = -inf
+        """What it asked for before then may be what it has given up since."""
         self.on_gain: Callable[[], None] = lambda: None
-        self.writing = Writing(host.shelf, host.agenda)
-        self._past = Past(host, mesh, keepers, hearing, self.writing, shelved)
-        self._announced = 0, False
-        self._log: list[Held] = []
-        self._places: list[int] = []
-        self.seals = Seals(host)
-        self.seals.watch(self.all, self._remove)
-        self._compact_at = self.cursor = 0
-        self._thin_at = self._go_over_at = -inf
+        self._disk = disk = Disk(host, shelved)
+        self.past = Past(host, mesh, keepers, hearing, disk, shelved)
+        self.filing = Filing(host, disk, self.past, self.all, self._table_for)
+        self.handover = Handover(host, mesh, keepers)
+        self.writing, self.clock, self.seals = disk.writing, disk.clock, self.filing.seals
+        self.is_loaded = False
+        self._dropping: set[Table] = set()
+        self._announced, self._today = (0, False), host.today()
+        self._go_over_at, self._maps_agreed_at = -inf, host.agenda.now
         self._calm_in: Spell | None = None
-        self._sound_on_disk: dict[int, int] = {}
-        self._unread = {key: data for key, data in shelved.items() if key[:1] != saved.OWN}
-        header = saved.read(shelved.get(saved.HEADER, b""), saved.Header)
-        if header is None or header.register != host.city.register or host.settings.restored:
-            header = saved.Header(host.city.register, 0, 0, 0.0)
-            for key in self._unread:
-                self.writing.put(key, None)
-            self._unread = {}
-        self._header, self._list_number = header, mesh.directory.seating.number
-        self.clock = Clock(host.wall() + header.ahead_s, header.era, host.agenda.now)
-        self._dated_by: float | None = None
-        """The clock's `ahead_s` by which the disk is dated. None until that has been read."""
+        self._list_number = mesh.directory.seating.number
 
     # Which zones
 
     def place(self) -> None:
         """After a change in the list, the map, or who is present."""
-        now, keepers, zones = self._agenda.now, self._keepers, self._keepers.own_zones()
-        number, gained = self._mesh.directory.seating.number, False
-        stayed = [zone for zone in zones if self.kept(zone) is not None]
-        if number != self._list_number:
-            same_hubs = len(self._mesh.directory.seating.lists_since(self._list_number)) == 1
-            stayed = stayed if same_hubs else keepers.kept_since(stayed, self._list_number)
-        for zone in self.all.keys() - stayed:
-            table = self.all[zone]
-            table.left_at, table.standing = min(table.left_at, now), Standing(now, False)
+        keepers, zones = self._keepers, self._keepers.own_zones()
+        number, own = self._mesh.directory.seating.number, set(zones)
+        for zone, table in self.all.items():
+            if table.left_at == inf and (zone not in own or number != self._list_number):
+                self._leave_unless_kept(table, zone in own)
         self.fellows = {seat for zone in zones for seat in keepers.of(zone)} - {self._mesh.seat}
-        for zone in zones:
-            if self.kept(zone) is None or number != self._list_number:
-                gained |= self.kept(zone) is None
-                self._take_on(zone)
+        gained = [zone for zone in zones if self.kept(zone) is None]
+        for zone in gained if number == self._list_number else zones:
+            self._take_on(zone)
+        self.handover.keepers_changed()
         self._list_number, self.range = number, NOTHING
         if run := keepers.own_run():
             everything = len(run) == len(self._host.city.zones)
@@ -103,11 +90,31 @@ class Tables:
         self._calm_in = None
         self.review()
 
-    def _take_on(self, zone: int) -> None:
+    def _leave_unless_kept(self, table: Table, is_own: bool) -> None:
+        """By every list since its last, or as a stand-in for the same keepers."""
+        keepers, zone, number = self._keepers, table.zone, self._list_number
+        if not is_own or not (
+            len(keepers.since(zone, number)) == 1 or keepers.has_kept(zone, number)
+        ):
+            table.left_at = self._agenda.now
+            until = keepers.kept_until(zone, number)
+            table.standing = table.standing.after_leaving(until, table.left_at)
+            self.handover.begin(table.zone, self.filing.log.cursor)
+
+    def _table_for(self, zone: int) -> Table:
         if zone not in self.all:
-            self.all[zone] = Table(zone, Standing(self._agenda.now, False), 0)
-        table = self.all[zone]
-        table.left_at, table.keepers = inf, max(table.keepers, len(self._keepers.listed(zone)))
+            table = self.all[zone] = Table(zone, Standing(self._agenda.now, False), 0)
+            table.left_at = self._agenda.now
+        return self.all[zone]
+
+    def _take_on(self, zone: int) -> None:
+        table, listed = self._table_for(zone), self._keepers.listed(zone)
+        if table.left_at < inf:
+            table.left_at, table.standing.kept_at = inf, self._agenda.now
+            self._dropping.discard(table)
+            self.handover.end(zone)
+        table.keepers = max(table.keepers, len(listed))
+        table.owed |= self._mesh.seat in listed
 
     def _announce(self) -> None:
         """For the lab. A hub with no quorum may have a list that was replaced long ago."""
@@ -116,137 +123,199 @@ class Tables:
         if observer and state != self._announced and self._hearing.spell.lasts(self._agenda.now):
             self._announced = state
             observer.keeps(None, list(seating.seat_of))
-            for zone in self.all:
-                if self._mesh.seat in (listed := self._keepers.listed(zone)):
-                    observer.keeps(zone, [seating.names[seat] for seat in listed])
+            for zone, table in self.all.items():
+                if self._is_listed(table):
+                    observer.keeps(zone, [seating.names[s] for s in self._keepers.listed(zone)])
+
+    def _is_listed(self, table: Table) -> bool:
+        return table.left_at == inf and self._mesh.seat in self._keepers.listed(table.zone)
 
     def kept(self, zone: int) -> Table | None:
         table = self.all.get(zone)
-        if table is None or table.left_at < inf:
+        if table is None:
             return None
-        for held in table.lapsed(self._agenda.now):
-            old = held.record
-            self._remove(table, held)
-            if old.after_ms:
-                withdrawal = Record(zone, old.node, old.seal, old.number)
-                self.take(table, withdrawal, held.until - self._agenda.now, self.checked_by)
-        return table
+        table.judge_on(self._today)
+        if table.is_due(self._agenda.now):
+            self.filing.age(table)
+        return table if table.left_at == inf else None
 
     # Records
 
     def take(self, table: Table, record: Record, left_s: float, checked_by: int) -> Held | None:
-        """Returns what it now holds of that device, which may be a later record."""
-        held = table.held.get(record.node)
-        if (held and held.record.number >= record.number) or self.seals.is_revoked(
-            record, checked_by
-        ):
-            return held
-        if record.items and not self._host.settings.deposit_s:  # the operator has ended deposits
-            record = Record(record.zone, record.node, record.seal, record.number)
-        longest_s = self.lease_s + min(record.after_ms / 1000, LONGEST_LEASE_S)
-        held = table.put(record, self._agenda.now + min(left_s, longest_s))
-        self.cursor = held.logged = self.cursor + 1
-        self._log.append(held)
-        self._places.append(self.cursor)
-        self._shelve(held)
-        if record.items:
-            self._past.note_deposit()
-        return held
-
-    def _remove(self, table: Table, held: Held) -> None:
-        table.remove(held)
-        self.writing.put(saved.key_of(saved.RECORD, table.zone, held.record.node), None)
-
-    def changes(self, cursor: int, most: int) -> list[Held]:
-        """The records that it has taken since, in order."""
-        found: list[Held] = []
-        for index in range(bisect_right(self._places, cursor), len(self._log)):
-            if len(found) == most:
-                break
-            if self._log[index].logged == self._places[index]:
-                found.append(self._log[index])
-        return found
-
-    # Each second
-
-    def review(self) -> None:
-        now, spell = self._agenda.now, self._hearing.spell
-        self._announce()
-        if self._past.has_news_of_loss():
-            self.clock.guess(0)  # the fellows whose clocks it has waited for are gone
-        if self.clock.known and self._dated_by is None:
-            self._load()
-        self.seals.follow()
-        if self._dated_by is not None:
-            self._past.annals.checked_by = self.checked_by
-        calm = spell is self._calm_in and spell.lasts(now)
-        if not calm or now >= self._go_over_at:
-            self._go_over()
-            busy = self.unsure or self.handing_over or not self.saving
-            self._calm_in, self._go_over_at = None if busy else spell, now + _CALM_S
-        self._past.save()
-        self.writing.flush()
-
-    def _go_over(self) -> None:
-        now, hearing, own = self._agenda.now, self._hearing, self._mesh.seat
-        self.unsure, self.handing_over = [], False
-        for zone, table in list(self.all.items()):
-            standing = table.standing
-            if self.kept(zone) is None:
-                self._hand_over(table)
-            elif standing.is_whole(now):
-                table.keepers = len(self._keepers.listed(zone))
-                self._past.note_whole()
-            else:
-                disk = 1 << own if self.is_sound(table) else 0
-                standing.merged(hearing, now, -inf, disk, table.keepers)
-                standing.review(hearing, self.lease_s, now)
-                self.unsure.append(table)
-        if now >= self._thin_at:
-            self._thin_at = now + _THIN_S
-            for held in [held for table in self.all.values() for held in table.resifted()]:
-                if held.logged:
-                    self._shelve(held)
-        if len(self._log) >= self._compact_at:
-            self._log = self.changes(0, len(self._log))
-            self._places = [held.logged for held in self._log]
-            self._compact_at = 2 * len(self._log) + 1
-        if self._dated_by is not None:
-            self._past.review(self.unsure)
-            self._save_standing(self._dated_by)
-
-    def warnings(self) -> list[str]:
-        now, spell = self._agenda.now, self._hearing.spell
-        stuck = [
-            t.zone for t in self.unsure if now > max(spell.began_at, t.standing.kept_at) + _STUCK_S
-        ]
-        if not (stuck and spell.lasts(now) and self.lease_s > LIVE_S):
-            return []
-        return [
-            f"answers in {len(stuck)} of this box's zones are labelled, since half of their "
-            "keepers' disks are missing. Start those boxes. If the disks are lost, wait a lease or "
-            f"run `hivewise ca lost CA {' '.join([str(zone) for zone in sorted(stuck)])}`"
-        ]
-
-    def lacks_own(self) -> bool:
-        """Whether some zone that the list gives this hub is not whole."""
-        return any(self._mesh.seat in self._keepers.listed(table.zone) for table in self.unsure)
-
-    def is_sound(self, table: Table) -> bool:
-        return table.standing.sound and self._mesh.seat in self._keepers.listed(table.zone)
-
-    def _hand_over(self, table: Table) -> None:
-        if self._agenda.now < table.left_at + _HANDOVER_S and table.held:
-            self.handing_over = True
-            return
-        for held in list(table.held.values()):
-            self._remove(table, held)
-        del self.all[table.zone]
+        """From its device. Returns what it now holds of that, which may be a later record."""
+        return self.filing.take(table, record, left_s, checked_by, None)
 
     @property
     def checked_by(self) -> int:
         """The revocations that the tables have been checked against."""
         return self.seals.checked_by
+
+    @property
+    def saving(self) -> bool:
+        """Whether what it takes will outlast a restart."""
+        return self._disk.is_dated and not self.past.has_news_of_loss()
+
+    def load(self) -> bool:
+        """Reads the disk, if it can and has yet to. Returns whether that is still under way."""
+        if self.clock.known and not self._disk.is_dated:
+            self.past.note_lease()
+            self.filing.slices.start(self._load(self._disk.date()))
+        return self._disk.is_dated and not self.is_loaded
+
+    def _load(self, doubt_s: float) -> Iterator[int]:
+        yield from self.filing.loading(doubt_s)
+        for zone, kept in list(self._disk.standings.items()):
+            table = self._table_for(zone)
+            table.owed, table.revision = table.owed or kept.owed, kept.revision
+            standing, number = table.standing, self._disk.header.list_number
+            until = self._keepers.kept_until(zone, number) if kept.sound else 0
+            standing.sound_until = max(standing.sound_until, kept.sound_until, until)
+            standing.sound |= kept.sound and self._keepers.has_kept(zone, number)
+            table.count_from(kept.whole_list or number * kept.sound, kept.keepers)
+            yield 4
+        for zone, table in self.all.items():
+            if table.left_at < inf:
+                self.handover.begin(zone, self.filing.log.cursor)
+        self.is_loaded, self.filled_at = True, self._agenda.now
+
+    # Each second
+
+    def review(self) -> None:
+        now, spell = self._agenda.now, self._hearing.spell
+        self._today = self._host.today()
+        self._announce()
+        self.load()
+        self.filing.review()
+        self._follow_maps()
+        if self.seals.is_shut_out:
+            self._disown()
+        calm = spell is self._calm_in and spell.lasts(now)
+        if not calm or now >= self._go_over_at:
+            self._go_over()
+            done = self.is_loaded and self.saving and self.past.has_quorum()
+            busy = self.unsure or self.leaving or not done
+            self._calm_in, self._go_over_at = None if busy else spell, now + _CALM_S
+        if self.is_loaded:
+            self.past.annals.checked_by = self.checked_by
+        self.past.save()
+        self.writing.flush()
+
+    def _go_over(self) -> None:
+        now, hearing, own, past = self._agenda.now, self._hearing, self._mesh.seat, self.past
+        lease_s, self.unsure, self.leaving = past.lease_s, [], []
+        for zone, table in list(self.all.items()):
+            standing = table.standing
+            if self.kept(zone) is None:
+                self.leaving.append(table)
+            elif standing.is_whole(now):
+                table.keepers, table.whole_list = len(self._keepers.listed(zone)), self._list_number
+                past.note_whole(zone)
+            else:
+                self.unsure.append(table)
+                if self.is_loaded and zone not in self._disk.standings and past.is_new_zone(zone):
+                    standing.sound, table.revision = True, revision_of(self._host.city)
+                    table.count_from(past.annals.mapped_list, 0)
+                disk = 1 << own if self.is_sound(table) else 0
+                standing.merged(hearing, now, -inf, disk, table.keepers)
+                standing.review(hearing, lease_s, now)
+        self.others = {seat for table in self.leaving for seat in self.handover.heirs(table.zone)}
+        if not self.is_loaded:
+            return
+        if self.gave_up_at < inf and (lost := past.giving_up([*self.unsure, *self.leaving])):
+            self.gave_up_at = inf
+            number = self._host.hubs.current.contents.losses[-1].number
+            self.filing.slices.start(self._give_up(lost[0], lost[1], number))
+        caught_up = not self.unsure or len(self.unsure) + len(self.leaving) < len(self.all)
+        self.others |= past.review(self.unsure, caught_up)
+        for table in self.leaving:
+            if table not in self._dropping and self.handover.is_done(table, lease_s):
+                self._dropping.add(table)
+                table.standing = Standing(now, False)
+                self.filing.slices.start(self._drop(table))
+        self._save_standings()
+
+    def _save_standings(self) -> None:
+        standings = {
+            zone: saved.Kept(
+                t.keepers,
+                self.is_sound(t),
+                t.standing.sound_until,
+                t.whole_list,
+                t.owed,
+                t.revision,
+            )
+            for zone, t in self.all.items()
+        }
+        self._disk.save_standings(standings, self._list_number)
+
+    def _give_up(self, lost: list[Table], since: float, number: int) -> Iterator[int]:
+        """An erase may have been on the lost disks alone, so no older deposit can be served."""
+
+        def is_unproved(held: Held) -> bool:
+            return held.told_at < since and (bool(held.record.items) or is_cut(held.record))
+
+        for table in lost:
+            yield from self.filing.dropping(table, is_unproved)
+            self.past.give_up(table)
+            yield 4
+        self.past.annals.loss, self.gave_up_at = number, self._agenda.now
+        self.past.save()
+        self.on_gain()
+
+    def _drop(self, table: Table) -> Iterator[int]:
+        """It ends early if the zone comes back."""
+        yield from self.filing.dropping(table, lambda held: table in self._dropping)
+        if table in self._dropping and not table.held:
+            del self.all[table.zone]
+            self.handover.end(table.zone)
+        self._dropping.discard(table)
+
+    def _follow_maps(self) -> None:
+        """An entry drops the records of a zone that its map lacks."""
+        now, own, annals = self._agenda.now, revision_of(self._host.city), self.past.annals
+        peers = [link.hello for link in self._mesh.peers if link.usable and not link.foreign]
+        revisions = [own, *[hello.map.revision for hello in peers if hello is not None]]
+        annals.newest_map, oldest = max(annals.newest_map, *revisions), min(revisions)
+        if oldest == own:
+            self._maps_agreed_at = now
+        for table in self.all.values() if now > self._maps_agreed_at + GRACE_S / 2 else ():
+            if table.revision > oldest:
+                table.standing.missed_at = now
+
+    def _disown(self) -> None:
+        """A box that is revoked deletes its records, and may then be given a new key."""
+        self.past.note_damage()
+        for table in self.all.values():
+            table.standing = Standing(self._agenda.now, False)
+        self._disk.spoil_all()
+        self._calm_in = None
+
+    def is_sound(self, table: Table) -> bool:
+        return table.standing.sound and self._is_listed(table)
+
+    # For the hub
+
+    def lacks_own(self) -> bool:
+        """Whether some zone that the list gives this hub is not whole."""
+        return any(self._is_listed(table) for table in self.unsure)
+
+    def is_empty(self) -> bool:
+        return not (self.all or self._disk.unread) and (self.is_loaded or not self._disk.is_dated)
+
+    def warnings(self) -> list[str]:
+        now, spell, found = self._agenda.now, self._hearing.spell, []
+        since = max(spell.began_at, self.filled_at)
+        stuck = [t.zone for t in self.unsure if now > max(since, t.standing.kept_at) + _STUCK_S]
+        is_reading = self._disk.is_dated and not self.is_loaded
+        if stuck and spell.lasts(now) and self.past.lease_s > LIVE_S and not is_reading:
+            found.append(
+                f"answers in {len(stuck)} of this box's zones are labelled, since half of their "
+                "keepers' disks are missing. Start those boxes. If the disks are lost, wait a "
+                f"lease or run `hivewise ca lost CA {' '.join([str(z) for z in sorted(stuck)])}`"
+            )
+        if self._mesh.seat in self._mesh.directory.seating.retired:
+            found.append("this box is retired, but is still handing over deposits. Keep it running")
+        return found
 
     def report_holdings(self) -> None:
         if (observer := self._host.observer) is not None:
@@ -263,70 +332,8 @@ class Tables:
 
     def clear(self) -> None:
         """It is a hub no longer."""
-        for table in list(self.all.values()):
-            table.left_at = -inf
-            self._hand_over(table)
-        sound = [saved.key_of(saved.SOUND, zone) for zone in self._sound_on_disk]
-        for key in [*self._unread, *sound, ANNALS]:
-            self.writing.put(key, None)
+        self._disk.clear()
+        for held in self.filing.log.since(0):
+            self._disk.delete(held.record)
+        self.all.clear()
         self.writing.flush()
-
-    # The disk
-
-    @property
-    def saving(self) -> bool:
-        return self._dated_by is not None
-
-    def _shelve(self, held: Held) -> None:
-        if self._dated_by is not None:
-            record, until = self.all[held.record.zone].for_disk(held), held.until + self._dated_by
-            key = saved.key_of(saved.RECORD, record.zone, record.node)
-            self.writing.put(key, encode(saved.Shelved(record, until)))
-
-    def _load(self) -> None:
-        """A zone is not sound if any of its records cannot be read."""
-        reading, fresh = self._agenda.now + self.clock.ahead_s, self.changes(0, len(self._log))
-        checked_by, sound = self._past.annals.checked_by, dict[int, int]()
-        spoiled: set[int] = set()
-        for key, data in self._unread.items():
-            zone = saved.zone_in(key)
-            if key[:1] == saved.SOUND:
-                sound[zone] = saved.read(data, int) or 0
-            elif key[:1] == saved.RECORD:
-                table, one = self.kept(zone), saved.read(data, saved.Shelved)
-                held = (
-                    table and one and self.take(table, one.record, one.until - reading, checked_by)
-                )
-                spoiled.update([zone] * (one is None))
-                if not held:
-                    self.writing.put(key, None)
-                elif one and one.record.items and not self._host.settings.deposit_s:
-                    fresh.append(held)  # it has become a withdrawal
-        self._past.annals.intact &= not spoiled
-        zones = [zone for zone in sound if sound[zone] and self.kept(zone) and zone not in spoiled]
-        for zone in self._keepers.kept_since(zones, self._header.list_number):
-            table = self.all[zone]
-            table.standing.sound, table.keepers = True, max(table.keepers, sound[zone])
-        self._unread, self._sound_on_disk, self._dated_by = {}, sound, self.clock.ahead_s
-        for one_held in fresh:
-            if one_held.logged:
-                self._shelve(one_held)
-
-    def _save_standing(self, dated_by: float) -> None:
-        """Writes are in order, so a zone is sound on the disk only once its records are there."""
-        clock, old = self.clock, self._header
-        if abs(clock.ahead_s - dated_by) > _DRIFT_S:
-            self._dated_by = dated_by = clock.ahead_s
-            for held in self.changes(0, len(self._log)):
-                self._shelve(held)
-        sound = {zone: table.keepers for zone, table in self.all.items() if self.is_sound(table)}
-        if sound != self._sound_on_disk:
-            for zone, _ in sound.items() ^ self._sound_on_disk.items():
-                data = encode(sound[zone]) if zone in sound else None
-                self.writing.put(saved.key_of(saved.SOUND, zone), data)
-            self._sound_on_disk = sound
-        ahead_s = self._agenda.now + dated_by - self._host.wall()
-        moved = abs(ahead_s - old.ahead_s) > _DRIFT_S
-        if moved or (old.list_number, old.era) != (self._list_number, clock.era):
-            self._header = saved.Header(old.register, self._list_number, clock.era, ahead_s)
-            self.writing.put(saved.HEADER, encode(self._header))

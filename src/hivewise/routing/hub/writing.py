@@ -15,6 +15,7 @@ class Writing:
     def __init__(self, shelf: Shelf, agenda: Agenda) -> None:
         self._shelf, self._agenda, self._busy_since = shelf, agenda, inf
         self._changes: dict[bytes, bytes | None] = {}
+        self._erasing: dict[bytes, None] = {}
         self._waiting: list[Callable[[], None]] = []
 
     @property
@@ -22,8 +23,13 @@ class Writing:
         """As on a disk that is full."""
         return self._agenda.now > self._busy_since + _STUCK_S
 
-    def put(self, key: bytes, data: bytes | None) -> None:
+    def put(self, key: bytes, data: bytes | None, erases: bool = False) -> None:
+        """One that deletes, or `erases` figures, waits behind no write that is stuck. A full disk
+        can still overwrite the old row.
+        """
         self._changes[key] = data
+        if erases or data is None:
+            self._erasing[key] = None
 
     def then(self, action: Callable[[], None]) -> None:
         """Calls it once all that has been put is on the disk."""
@@ -31,10 +37,14 @@ class Writing:
         self.flush()
 
     def flush(self) -> None:
+        if self._erasing and self.stuck:
+            keys, self._erasing = self._erasing, {}
+            self._shelf.write({key: self._changes[key] for key in keys}, lambda: None)
         if self._busy_since < inf or not (self._changes or self._waiting):
             return
         changes, waiting = self._changes, self._waiting
         self._changes, self._waiting, self._busy_since = {}, [], self._agenda.now
+        self._erasing = {}
         if changes:
             self._shelf.write(changes, partial(self._saved, waiting))
         else:

@@ -1,0 +1,150 @@
+"""A keeper's rows on its shelf, and the clock that dates them.
+
+Its records are *unread* until the hubs' common clock is known, since that tells what has lapsed.
+Deleting figures does not wait for that.
+"""
+
+from typing import Final
+
+from msgspec.structs import replace
+
+from hivewise.routing import saved
+from hivewise.routing.clock import Clock
+from hivewise.routing.greetings import encode
+from hivewise.routing.hub.table import Held, cut_down
+from hivewise.routing.hub.writing import Writing
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Record
+
+_DRIFT_S: Final = 1.0
+"""The header is written anew once a clock has moved this far against it."""
+_MARK_S: Final = 600.0
+"""And this often, since no wall clock is believed that is earlier than the header."""
+
+
+def keepers_rows(shelved: dict[bytes, bytes]) -> list[bytes]:
+    kinds = saved.HEADER, saved.RECORD, saved.STANDING, saved.ANNALS
+    return [key for key in shelved if key[:1] in kinds]
+
+
+def _key(record: Record) -> bytes:
+    return saved.key_of(saved.RECORD, record.zone, record.node)
+
+
+def _standing(data: bytes) -> saved.Kept:
+    keepers = saved.read(data, int) or 0
+    return saved.read(data, saved.Kept) or saved.Kept(keepers, keepers > 0)
+
+
+class Disk:
+    def __init__(self, host: Host, shelved: dict[bytes, bytes]) -> None:
+        self._host, self._agenda, city = host, host.agenda, host.city
+        self.writing = Writing(host.shelf, host.agenda)
+        header = saved.read(shelved.get(saved.HEADER, b""), saved.Header)
+        is_void = header is None or host.settings.restored
+        if header is None or is_void:
+            header = saved.Header(city.register, 0, 0, 0.0)
+        self.had_other_map = not city.shares_ids_with(header.lineage or [header.register])
+        """Whether its records' ids may have meant other roads."""
+        rows = [key for key in keepers_rows(shelved) if key not in (saved.HEADER, saved.ANNALS)]
+        if is_void or self.had_other_map:
+            for key in rows:
+                self.writing.put(key, None)
+            header, rows = replace(header, register=city.register, lineage=city.lineage), []
+            self.writing.put(saved.HEADER, encode(header))
+        self.header = header
+        self.unread = {key: shelved[key] for key in rows if key[:1] == saved.RECORD}
+        self.standings = {
+            saved.zone_in(key): _standing(shelved[key]) for key in rows if key[:1] == saved.STANDING
+        }
+        reading = max(host.wall() + header.ahead_s, header.read_at)
+        self.clock = Clock(reading, header.era, header.doubt_s, host.agenda.now)
+        self._dated_by: float | None = None
+        """How far the dates of its rows are ahead of this node's clock."""
+
+    @property
+    def is_dated(self) -> bool:
+        return self._dated_by is not None
+
+    def date(self) -> float:
+        """Once the clock is known. Returns how much older than it says the records may be."""
+        self._dated_by = self.clock.ahead_s - self.header.shift_s
+        return max(self.clock.doubt_s - self.header.doubt_s, 0.0)
+
+    def left_s(self, row: saved.Shelved) -> float:
+        return row.until - (self._dated_by or 0.0) - self._agenda.now
+
+    def pop_unread(self, record: Record) -> bytes | None:
+        return self.unread.pop(_key(record), None)
+
+    def put(self, record: Record, held: Held, erases: bool) -> None:
+        if self._dated_by is not None:
+            row = saved.Shelved(record, held.until + self._dated_by, held.lease_s)
+            self.writing.put(_key(record), encode(row), erases)
+        elif (old := self.peek(_key(record))) is not None and old.record.number < record.number:
+            # The later record cannot be dated, but a withdrawal need only outlast this one.
+            if not (record.items or record.offers):
+                self.rewrite(replace(old, record=replace(record, after_ms=0)))
+            elif old.record.items and old.record.items != record.items:
+                self.rewrite(replace(old, record=cut_down(old.record)))
+
+    def delete(self, record: Record) -> None:
+        if (key := _key(record)) not in self.unread:
+            self.writing.put(key, None)
+
+    def peek(self, key: bytes) -> saved.Shelved | None:
+        return saved.read(self.unread[key], saved.Shelved) if key in self.unread else None
+
+    def rewrite(self, row: saved.Shelved) -> None:
+        """One that stays unread."""
+        data = self.unread[_key(row.record)] = encode(row)
+        self.writing.put(_key(row.record), data, True)
+
+    def spoil(self, key: bytes) -> None:
+        """Deletes a record that it may have confirmed, and in the same write its table's claims."""
+        self._spoil(saved.zone_in(key))
+        self.writing.put(key, None)
+
+    def spoil_all(self) -> None:
+        for zone in self.standings:
+            self._spoil(zone)
+        while self.unread:
+            self.writing.put(self.unread.popitem()[0], None)
+
+    def _spoil(self, zone: int) -> None:
+        if (kept := self.standings.get(zone)) is not None and (kept.sound or kept.sound_until):
+            kept = self.standings[zone] = replace(kept, sound=False, sound_until=0)
+            self.writing.put(saved.key_of(saved.STANDING, zone), encode(kept), True)
+
+    def save_standings(self, standings: dict[int, saved.Kept], list_number: int) -> None:
+        """Writes are in order, so a zone is sound on the disk only once its records are there."""
+        if standings != self.standings:
+            for zone in sorted({zone for zone, _ in standings.items() ^ self.standings.items()}):
+                data = encode(standings[zone]) if zone in standings else None
+                self.writing.put(saved.key_of(saved.STANDING, zone), data)
+            self.standings = standings
+        clock, old = self.clock, self.header
+        reading, shift_s = self._agenda.now + clock.ahead_s, clock.ahead_s - (self._dated_by or 0.0)
+        ahead_s = reading - self._host.wall()
+        lineage = max(old.lineage, self._host.city.lineage, key=len)
+        moved = max(abs(ahead_s - old.ahead_s), abs(shift_s - old.shift_s)) > _DRIFT_S
+        differs = (old.list_number, old.era, old.lineage) != (list_number, clock.era, lineage)
+        if moved or differs or clock.doubt_s != old.doubt_s or reading > old.read_at + _MARK_S:
+            self.header = saved.Header(
+                old.register,
+                list_number,
+                clock.era,
+                ahead_s,
+                shift_s,
+                reading,
+                lineage,
+                clock.doubt_s,
+            )
+            self.writing.put(saved.HEADER, encode(self.header))
+
+    def clear(self) -> None:
+        """All but the records that have been read."""
+        standings = [saved.key_of(saved.STANDING, zone) for zone in self.standings]
+        for key in [*standings, saved.ANNALS, *self.unread]:
+            self.writing.put(key, None)
+        self.unread, self.standings = {}, {}

@@ -1,0 +1,219 @@
+"""What enters and leaves a keeper's tables, in memory and on the disk.
+
+The sender fixes a record's number and its end, and no keeper changes either. A keeper's own lease
+limits only how long it serves the figures.
+"""
+
+from collections.abc import Callable, Iterator
+from itertools import islice
+from math import inf
+from typing import Final
+
+from msgspec.structs import replace
+
+from hivewise.routing import saved
+from hivewise.routing.hub.disk import Disk
+from hivewise.routing.hub.log import Log
+from hivewise.routing.hub.past import Past
+from hivewise.routing.hub.seals import Seals
+from hivewise.routing.hub.slices import Slices
+from hivewise.routing.hub.table import Held, Table, cut_down, is_cut, size_of
+from hivewise.routing.interface import LONGEST_LEASE_S, Host
+from hivewise.routing.messages import Record
+
+_SERVED_SHARE: Final = 0.95
+"""Of its own lease, for which it serves a longer deposit. The rest is for the time on the way."""
+_RUN: Final = 64
+
+
+class Filing:
+    def __init__(
+        self, host: Host, disk: Disk, past: Past, tables: dict[int, Table],
+        table_for: Callable[[int], Table],
+    ) -> None:  # fmt: skip
+        self._agenda, self._disk, self._past = host.agenda, disk, past
+        self._tables, self._table_for = tables, table_for
+        self.log, self.slices, self.seals = Log(), Slices(host.agenda), Seals(host)
+        self.seals.watch(tables, self.remove)
+        self._ageing: set[Table] = set()
+        self._doubt_s, self._started_at = 0.0, host.agenda.now
+        self._swept = past.annals.checked_by, False
+
+    def take(
+        self, table: Table, record: Record, left_s: float, checked_by: int, lease_s: float | None
+    ) -> Held | None:
+        """Returns what it now holds of that device, which may be a later record. One that comes
+        with no lease has just been sent.
+        """
+        disk = self._disk
+        if disk.unread and disk.is_dated and (data := disk.pop_unread(record)) is not None:
+            self._read(saved.key_of(saved.RECORD, record.zone, record.node), data)
+        old = table.held.get(record.node)
+        figures = [] if old is None else old.record.items
+        held = self._file(table, record, left_s, checked_by, lease_s)
+        if held is None:
+            return old
+        self._shelve(table, held, bool(figures) and figures != held.record.items)
+        if table.redated:
+            self.slices.start(self._redate(table))
+        return held
+
+    def _redate(self, table: Table) -> Iterator[int]:
+        while table.redated:
+            held = table.redated.popitem()[1]
+            if not held.is_as_read:
+                self._shelve(table, held)
+            yield 1 if held.is_as_read else size_of(held.record)
+
+    def _file(
+        self, table: Table, record: Record, left_s: float, checked_by: int, lease_s: float | None
+    ) -> Held | None:
+        old, now = table.held.get(record.node), self._agenda.now
+        if not self.wants(old, record.number, is_cut(record) or not record.items):
+            return None
+        if self.seals.is_revoked(record, checked_by):
+            return None
+        after_s, own_s = record.after_ms / 1000, self._past.deposit_s
+        left_s = min(left_s, LONGEST_LEASE_S + min(after_s, LONGEST_LEASE_S))
+        lasts_s = left_s - after_s
+        if lease_s is None:
+            lease_s = self._lease_of(lasts_s)
+            serve_s = lasts_s if lasts_s <= own_s else _SERVED_SHARE * own_s
+        else:
+            serve_s = self._serve_s(lasts_s, lease_s)
+        if record.items and serve_s <= 0:
+            record = cut_down(record)
+        if old is not None:
+            self.log.remove(old)
+        cut_at = now + serve_s if record.items and serve_s < lasts_s else inf
+        held = table.put(record, now + left_s, cut_at)
+        held.lease_s = lease_s
+        self.log.add(held)
+        self._past.note_record()
+        if record.items or is_cut(record) or left_s > self._past.lease_s:
+            self._past.note_deposit(left_s)
+        return held
+
+    def wants(self, held: Held | None, number: int, has_no_figures: bool) -> bool:
+        """A later record, or the figures of one that it has only cut down."""
+        if held is None or held.record.number != number:
+            return held is None or held.record.number < number
+        lacks = is_cut(held.record) and not has_no_figures
+        return lacks and self._serve_s(held.lapses_at - self._agenda.now, held.lease_s) > 0
+
+    def _lease_of(self, lasts_s: float) -> float:
+        """One that was closer to the truth would tell a thief when the record was sent."""
+        return self._past.deposit_s if lasts_s <= self._past.deposit_s else LONGEST_LEASE_S
+
+    def _serve_s(self, lasts_s: float, lease_s: float) -> float:
+        own_s = self._past.deposit_s
+        return min(lasts_s - max(lease_s - own_s, 0.0), own_s)
+
+    def remove(self, table: Table, held: Held) -> None:
+        self.log.remove(held)
+        self._disk.delete(held.record)
+        table.remove(held)
+
+    def _shelve(self, table: Table, held: Held, erases: bool = False) -> None:
+        held.is_as_read = False
+        self._disk.put(table.for_disk(held) if self._disk.is_dated else held.record, held, erases)
+
+    def dropping(self, table: Table, drops: Callable[[Held], bool]) -> Iterator[int]:
+        for held in list(table.held.values()):
+            work = 1
+            if held.logged and drops(held):
+                work = size_of(held.record)
+                self.remove(table, held)
+            yield work
+
+    # The passing of time
+
+    def age(self, table: Table) -> None:
+        """Of one that is due. Meanwhile each question brings its own row up to date."""
+        if table not in self._ageing:
+            self._ageing.add(table)
+            self.slices.start(self._age(table))
+        if table.is_due(self._agenda.now):
+            table.next_generation()
+
+    def _age(self, table: Table) -> Iterator[int]:
+        while table.is_due(now := self._agenda.now):
+            held = table.pop_due(now)
+            work = 1 if held is None else size_of(held.record)
+            if held is not None:
+                self._advance(table, held, now)
+            yield work
+        self._ageing.discard(table)
+        yield from self._redate(table)
+
+    def _advance(self, table: Table, held: Held, now: float) -> None:
+        old, lapses_at = held.record, held.lapses_at
+        if lapses_at <= now:
+            self.remove(table, held)
+            if held.until > now:
+                withdrawal = Record(table.zone, old.node, old.seal, old.number)
+                self.take(table, withdrawal, held.until - now, self.seals.checked_by, None)
+            table.note_lapse(old, lapses_at)
+        elif held.cut_at <= now:
+            self.remove(table, held)
+            self.take(table, cut_down(old), held.until - now, self.seals.checked_by, held.lease_s)
+        else:
+            table.pass_midnight(held)
+
+    def review(self) -> None:
+        now = self._agenda.now
+        self.seals.follow()
+        state = self.seals.checksum, now >= self._started_at + self._past.deposit_s
+        if not self._disk.is_dated and state != self._swept:
+            self._swept = state
+            self.slices.start(self._sweep_unread(state[1]))
+
+    # The disk
+
+    def _sweep_unread(self, has_run_a_lease: bool) -> Iterator[int]:
+        disk = self._disk
+        for key in list(disk.unread):
+            row = None if disk.is_dated else disk.peek(key)
+            if row is not None and self.seals.is_revoked(row.record, self._past.annals.checked_by):
+                disk.pop_unread(row.record)
+                disk.delete(row.record)
+            elif row is not None and row.record.items and has_run_a_lease:
+                disk.rewrite(replace(row, record=cut_down(row.record)))
+            yield 1 if row is None else size_of(row.record)
+
+    def loading(self, doubt_s: float) -> Iterator[int]:
+        """Once the disk is dated. It begins with what has been taken meanwhile."""
+        disk, cursor, end, self._doubt_s = self._disk, 0, self.log.cursor, doubt_s
+        while run := [h for h in islice(self.log.since(cursor), _RUN) if h.logged <= end]:
+            cursor = run[-1].logged
+            for zone, node in [(held.record.zone, held.record.node) for held in run]:
+                key = saved.key_of(saved.RECORD, zone, node)
+                work = self._read(key, disk.unread.pop(key)) if key in disk.unread else 1
+                if (held := self._tables[zone].held.get(node)) is not None:
+                    self._shelve(self._tables[zone], held, True)
+                    work += size_of(held.record)
+                yield work
+        while disk.unread:
+            yield self._read(*disk.unread.popitem())
+
+    def _read(self, key: bytes, data: bytes) -> int:
+        row = saved.read(data, saved.Shelved)
+        if row is None:
+            self._past.note_damage()
+            self._past.save()
+            self._disk.spoil(key)
+            return 1
+        record, table, left_s = row.record, self._table_for(row.record.zone), self._disk.left_s(row)
+        lease_s = row.lease_s or self._lease_of(left_s - record.after_ms / 1000)
+        checked_by, held = self._past.annals.checked_by, None
+        if left_s > 0:
+            held = self._file(table, record, left_s, checked_by, lease_s + self._doubt_s)
+        if held is not None:
+            held.is_as_read = True
+        if table.redated:
+            self.slices.start(self._redate(table))
+        if held is not None and (self._doubt_s or held.record is not record):
+            self._disk.put(held.record, held, not held.record.items)
+        elif record.node not in table.held:
+            self._disk.delete(record)
+        return size_of(record)

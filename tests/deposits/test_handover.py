@@ -1,0 +1,127 @@
+"""A hub holds a zone that it no longer keeps until the keepers have it."""
+
+import pytest
+from msgspec import msgpack
+
+from hivewise.lab.sim.story import Story
+from hivewise.model.context import SLOTS, context_of
+from hivewise.pki.hublist import Contents, HubList
+from hivewise.routing.ring import seating_of
+from tests.deposits.operator import listed_keepers, zone_of
+from tests.deposits.town import ROAD, Town
+
+FIGURE = msgpack.encode(0.8)
+
+
+def disk_of(town, box):
+    return b"".join(town.devices[box].shelf.values())
+
+
+def park_vans(town, road, count=4):
+    """Each has deposited thousands of answers in that road's zone."""
+    roads = [one.segment for one in town.network.city.in_zone(zone_of(town, road))]
+    for n in range(count):
+        town.rider(f"van{n}", {context_of(r, slot): 0.9 for r in roads for slot in range(SLOTS)})
+        town.run(3)
+        town.until_receipt(f"van{n}", 60)
+        town.kill(f"van{n}")
+
+
+def is_caught_up(town, boxes):
+    return not any(town.status(box).gauges["zones_catching_up"] for box in boxes)
+
+
+def road_that_moves(town, boxes):
+    """None of the first four boxes keeps it on a list of so many."""
+    later, city = (
+        seating_of(HubList(Contents().adding(map(str, range(boxes)), 1))),
+        town.network.city,
+    )
+    for road, zone in city.zone_of.items():
+        if all(int(later.names[s]) > 3 for s in later.keepers(city.place_of[zone], later.listed)):
+            return Story.context(road)
+
+
+@pytest.mark.long
+def test_a_list_that_doubles_twice_over_slow_links_loses_nothing():
+    town = Town(4)
+    park_vans(town, road := road_that_moves(town, 16))
+    for count in 8, 16:
+        town.all_boxes += [town.add_box(f"f{n}").name for n in range(count // 2, count)]
+        town.impair(*town.all_boxes, delay_s=0.1)
+        town.run(5)
+    town.run_until(lambda: is_caught_up(town, town.all_boxes), 120, 1)
+    town.impair(*town.all_boxes)
+    town.run(10)
+    assert town.ask(listed_keepers(town, road)[0], road).outcome.consensus.experts == 4
+    assert all(msgpack.encode(0.9) not in disk_of(town, f"f{n}") for n in range(4))
+
+
+@pytest.mark.parametrize("down", [False, True])
+def test_a_retired_box_hands_over_before_it_deletes_even_if_it_was_down(down):
+    town = Town(5)
+    town.run(10)
+    town.pause("ann")
+    box, (heir,) = town.keepers()[0], town.others()
+    town.kill(*[box] * down)
+    town.retire(box, heir)
+    if down:
+        town.hand_list(box)
+        town.start(box)
+    town.run_until(lambda: FIGURE not in disk_of(town, box), 20)
+    assert FIGURE in disk_of(town, heir) and is_caught_up(town, [heir])
+    town.run(5)
+    assert town.status(box).role == "leaf"
+
+
+def test_a_box_that_starts_with_no_seat_deletes_its_tables():
+    town = Town(3)
+    town.kill("f2")
+    town.retire("f2", "f2", switched_off=True)
+    town.start("f2")
+    town.run(1)
+    assert FIGURE not in disk_of(town, "f2")
+
+
+def test_a_table_that_waits_for_its_keepers_still_loses_what_is_withdrawn():
+    town = Town(12)
+    town.run(10)
+    box, *fellows = listed_keepers(town)
+    town.kill(*fellows)
+    town.retire(box, box)
+    town.run(40)
+    assert FIGURE in disk_of(town, box) and "handing over" in town.status(box).warnings[0]
+    town.publish("ann", {ROAD: 0})
+    town.run(15)
+    assert FIGURE not in disk_of(town, box)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.long
+def test_a_stand_in_that_shares_no_zone_with_the_keepers_gives_them_an_erase(restarts):
+    town = Town(16)
+    town.run(70)
+    roles = {box: town.devices[box].router.role for box in town.all_boxes}
+    seats = {roles[box].mesh.seat for box in town.keepers()}
+    far = next(box for box in town.others() if not roles[box].tables.fellows & seats)
+    heal = town.partition(far, "ann")
+    town.run(5)
+    town.publish("ann", {ROAD: 0})
+    town.run_until(lambda: town.status(far).gauges["records_kept"], 15)
+    town.kill("ann")
+    town.run(12)
+    if restarts:
+        town.start(far)
+    heal()
+    town.run(10)
+    assert {town.says(box)[0] for box in town.keepers()} == {"bob"}
+
+
+@pytest.mark.long
+def test_a_box_that_is_only_refilling_does_not_say_that_disks_are_missing():
+    town = Town(2)
+    park_vans(town, ROAD, 8)
+    town.impair("f1", delay_s=0.2)
+    town.wipe("f1")
+    town.run(36)
+    assert not is_caught_up(town, ["f1"]) and not town.status("f1").warnings
