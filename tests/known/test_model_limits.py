@@ -13,10 +13,13 @@ from hivewise.api.trips import ask_trip
 from hivewise.lab.world.generate import generate, make_city
 from hivewise.model.confidence import TOLERANCE
 from hivewise.model.consensus import weigh
+from hivewise.model.context import context_of
+from hivewise.model.news import judge
 from hivewise.model.publishing import Model
 from tests.known.issues import known_issue, should
-from tests.model.test_confidence import DAY, TODAY
+from tests.model.test_confidence import DAY, TODAY, commuted, trips
 from tests.model.test_inputs import published
+from tests.model.test_turns import AHEAD, rider
 
 
 @known_issue("a few steady trips may be luck, until the device knows its other roads")
@@ -69,3 +72,50 @@ async def test_a_long_route_in_rain_has_an_interval_that_covers_at_most_84_perce
         inside += trip.low_s <= seconds <= trip.high_s
     assert inside / TRIPS >= 0.77
     should(inside / TRIPS <= 0.84, f"it covers {inside / TRIPS:.1%}")
+
+
+@known_issue("a step does not judge again the roads that came before it (653)")
+def test_the_first_road_of_a_jam_is_known_as_one_before_midnight():
+    model = Model(TODAY)
+    for road in range(3):
+        times = [(DAY - ago, (140 if ago % 5 == 2 else 40) + ago % 3) for ago in range(60)]
+        model.apply(model.learn([(context_of(road, 0), *trip) for trip in times], 1))
+    first, *others = model.estimates.values()
+    assert all(one.jam for one in others)
+    should(first.jam, "it is taken for a light")
+
+
+@known_issue("the time of a few trips is their mean, on a grid 32% wide (656)")
+def test_three_varied_trips_give_a_time_within_17_percent_of_their_median():
+    off = max(abs(commuted([s, 1.1 * s, 2 * s]).seconds / (1.1 * s) - 1) for s in range(40, 70))
+    should(off < 0.18, f"it is {off:.0%} off")
+
+
+@known_issue("three trips are rounded by nearly half of such a change (929)")
+def test_three_newer_riders_always_show_a_road_that_takes_half_as_long_again():
+    def is_disputed(seconds):
+        said = [commuted(trips(24, seconds))] * 6 + [commuted(trips(3, 1.5 * seconds))] * 3
+        return judge(said, [1] * 6 + [5] * 3, None, None).disputed
+
+    missed = [seconds for seconds in range(40, 70) if not is_disputed(seconds)]
+    assert len(missed) < 10
+    should(not missed, missed)
+
+
+@known_issue("an exit looks one road ahead (940)")
+def test_a_queue_that_reaches_back_two_roads_does_not_slow_those_who_pass_it():
+    queueing, passing = rider({AHEAD: trips(24, 70)}), rider({AHEAD: trips(24, 40)})
+    pooled, _, disputed = weigh([queueing] * 3 + [passing] * 2, AHEAD)
+    should(disputed or pooled.seconds < 45, f"it takes {pooled.seconds} s for 40")
+
+
+@known_issue("a device cannot know that it will be picked from a crowd (944)")
+def test_the_best_of_a_hundred_experts_claims_no_more_than_it_achieves():
+    random, best = Random(1), []
+    for _ in range(60):
+        paces = [random.gauss(4, 0.08) for _ in range(100)]
+        said = [commuted([random.lognormvariate(pace, 0.2) for _ in range(24)]) for pace in paces]
+        best.append(max(said, key=lambda one: one.confidence))
+    claimed = sum(one.confidence for one in best) / len(best)
+    right = sum(abs(log(one.seconds) - 4) < TOLERANCE for one in best) / len(best)
+    should(claimed < right + 0.1, f"it claims {claimed:.2f}, and {right:.2f} are right")

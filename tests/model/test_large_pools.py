@@ -10,6 +10,7 @@ from hivewise.model.choosing import MOST_POOLED, chosen
 from hivewise.model.citymap import Segment
 from hivewise.model.consensus import weigh
 from hivewise.model.estimate import Estimate, Figures, Turn
+from hivewise.model.news import judge, may_hold_news
 from tests.model.test_confidence import commuted
 from tests.model.test_consensus import by_age, expert, figure, stops
 
@@ -78,8 +79,26 @@ turns = st.lists(
     st.lists(st.builds(Estimate, *FIELDS, turns.map(tuple)), min_size=1, max_size=20),
     st.none() | st.integers(0, 2),
     st.sampled_from([None, SIGNAL]),
+    st.lists(st.integers(0, 60) | st.integers(0, 1 << 62), min_size=20, max_size=20),
 )
-def test_no_figures_that_peers_can_send_break_a_large_pool(estimates, exit, road):
+def test_no_figures_that_peers_can_send_break_a_large_pool(estimates, exit, road, days):
     pooled, reply, disputed = weigh(estimates, exit, road)
     assert reply in range(len(estimates)) and (disputed or reply == 0)
     assert 1 <= pooled.experts <= MOST_POOLED
+    found = judge(estimates, days[: len(estimates)], exit, road)
+    assert found.winners[0] in found.behind and (found.disputed or found.winners == [0])
+    assert len(estimates) > 1 or not may_hold_news(estimates)
+
+
+@pytest.mark.parametrize(("slower", "least", "most"), [(1, 0, 0.01), (1.5, 0.75, 1), (2, 0.98, 1)])
+def test_how_often_three_newcomers_get_a_road_disputed(slower, least, most):
+    random, disputed = Random(1), 0
+    for _ in range(200):
+        riders = [(60, random.choice([3, 6, 12]), 1) for _ in range(8)] + [(60 * slower, 3, 5)] * 3
+        said = [
+            (commuted([seconds * random.lognormvariate(0, 0.2) for _ in range(count)]), day)
+            for seconds, count, day in riders
+        ]
+        estimates, days = zip(*sorted(said, key=lambda one: -one[0].confidence), strict=True)
+        disputed += judge(estimates, days, None, None).disputed
+    assert least <= disputed / 200 <= most

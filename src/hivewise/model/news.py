@@ -33,7 +33,7 @@ from hivewise.model.rounding import PERIOD_DAYS
 from hivewise.model.sifting import median
 from hivewise.model.stops import expected_on, log_delay
 
-CHANGED: Final[tuple[float, ...]] = (3.0, log(1.3))
+CHANGED: Final[tuple[float, ...]] = (3.1, log(1.3))
 """How far the newer together must lie from the older: in standard errors, and in log time."""
 _EACH: Final = log(1.1)
 """Three trips are rounded coarsely, so each rider need show only a part of the change."""
