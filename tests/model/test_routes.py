@@ -387,3 +387,10 @@ async def test_a_leg_that_leans_toward_a_lost_hour_is_labelled(reason):
     assert (middle.degraded, middle.vouched_share) == (False, 1)
     expected = (False, 1) if reason == "unknown" else (True, 0.6)
     assert (middle.also[0].degraded, middle.also[0].vouched_share) == expected
+
+
+@pytest.mark.parametrize(("modes", "share"), [(("car",), 1), (("bike", "walk"), 0.5)])
+async def test_a_road_that_the_map_bars_to_the_trips_mode_is_not_vouched_for(modes, share):
+    route = [ROUTE[0], Segment(1, 1, 2, 0, 0, 500, 36, modes=modes)]
+    trip = await ask_trip(route, at(8, 30), "clear", knowing({8: 40}).ask_all)
+    assert (trip.vouched_share, trip.degraded, trip.legs[1].seconds) == (share, share < 1, 40)

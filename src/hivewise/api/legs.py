@@ -60,7 +60,7 @@ class Times:
         self.vouched = 0.0
         """The share of it that rests on answers with no label."""
         self.degraded = True
-        """Whether any of it is filled in, is of another turn, or rests on a labelled answer."""
+        """Whether any of it is filled in, of another turn, barred to its mode, or labelled."""
         self.pace_spread = 0.0
         """The part of its deviation that is the rider's own pace, and so the same on each leg."""
         self.lost = False
@@ -106,7 +106,8 @@ def times_of(road: Segment, slot: int, reply: Reply, known: KnownLegs, marks_sto
     """If the map `marks_stops`, the pool has allowed for hidden ones, and other roads have none."""
     pooled, free_s = reply.consensus, unhindered_s(road, slot)
     if times := _said("answer", pooled or reply):
-        if not (reply.degraded or (pooled and pooled.other_turn)):
+        is_barred = mode_of(slot) not in road.modes  # its trips may be from before that
+        if not (reply.degraded or is_barred or (pooled and pooled.other_turn)):
             times.vouched, times.degraded = 1.0, False
         if pooled:
             times.pace_spread = max(0.0, pooled.pace_spread)

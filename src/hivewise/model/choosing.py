@@ -80,8 +80,10 @@ def newest(estimates: Sequence[Estimate], days: Sequence[int], exit: int | None)
 def worth_hearing(estimates: Sequence[Estimate], days: Sequence[int], exit: int | None) -> set[int]:
     """On any day, so that the choice need not be made again at midnight."""
     early, late = as_of(days, 0), as_of(days, max(days, default=0) + PERIOD_DAYS)
-    places = {*chosen(estimates, exit), *newest(estimates, early, exit)}
-    return places if early == late else places.union(newest(estimates, late, exit))
+    places: set[int] = set()
+    for read in [early] if early == late else [early, late]:
+        places.update(newest(estimates, read, exit))
+    return places.union(chosen(estimates, exit))
 
 
 def worth_keeping(estimates: Sequence[Estimate], days: Sequence[int]) -> list[int]:
