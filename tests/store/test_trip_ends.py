@@ -171,6 +171,14 @@ def test_neither_order_nor_a_restart_changes_where_the_weather_does(phone, seed,
         store = phone()
 
 
+def test_a_leg_on_a_road_that_no_map_has_is_kept_and_changes_no_end(phone):
+    (store := phone()).set_private_areas([Area(5100, 0, 10)])
+    store.add([COMMUTES])
+    before = roads_of(store)
+    store.add([drive([1000, 1001, 1002], MORNING)])
+    assert roads_of(store) == before == roads_of(phone())
+
+
 def test_a_store_withholds_them_and_says_so(phone):
     (store := phone()).add([COMMUTES])
     ends = sorted(set(ROUTE) - roads_of(store))

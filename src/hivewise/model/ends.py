@@ -183,9 +183,8 @@ class Ends:
         stopped_on = (
             id
             for id in self._every_road
-            if at.issuperset(own := junctions(road := self._city.segments[id]))
-            or not beside.isdisjoint(own)
-            if road.length_m / 2 <= HOME_REACH_M
+            if (road := self._city.segments.get(id)) and road.length_m / 2 <= HOME_REACH_M
+            if at.issuperset(junctions(road)) or not beside.isdisjoint(junctions(road))
         )
         return frozenset(chain(stopped_on, (leg[1] for leg in _withheld(ends))))
 

@@ -1,0 +1,71 @@
+"""Where a trip crosses the edge of a private area, a secret stretch beyond it is hidden too."""
+
+from collections import Counter
+from datetime import UTC, timedelta
+
+import pytest
+from msgspec.structs import replace
+
+from hivewise.model.areas import Area
+from hivewise.model.citymap import CityMap
+from hivewise.model.context import split
+from hivewise.model.ends import Ends, driven
+from hivewise.node.store.freshness import Freshness
+from tests.store.commutes import STREET, drive, roads_of
+from tests.store.test_trip_ends import MORNING, MORNINGS
+from tests.store.trips import erase, refusing_commits
+
+AREA, INSIDE = Area(6100, 0, 250), {29, 30, 31}
+COMMUTES = [leg for morning in MORNINGS for leg in drive(range(60), morning)]
+
+
+def beyond(secret, legs=COMMUTES[:60]):
+    ends = Ends(secret, STREET, UTC, INSIDE.__contains__).plus(map(driven, legs))
+    return ends.hidden & set(range(10, 50))
+
+
+@pytest.fixture
+def phone(start, monkeypatch):
+    monkeypatch.setattr("secrets.token_bytes", bytes)
+    return lambda: start(city=STREET, freshness=Freshness(UTC))
+
+
+def test_each_stretch_is_secret_and_the_same_on_the_way_back():
+    found = Counter()
+    for secret in (n.to_bytes(2) for n in range(300)):
+        roads = beyond(secret)
+        assert roads == beyond(secret, drive(range(59, -1, -1), MORNING)) <= set(range(25, 36))
+        found[sum(road < 30 for road in roads) - sum(road > 30 for road in roads)] += 1
+    assert max(found.values()) < 0.3 * 300
+
+
+def test_they_come_and_go_with_the_area_whatever_the_disk_says(phone, monkeypatch):
+    (store := phone()).add([COMMUTES])
+    before = roads_of(store)
+    expected = before - INSIDE - beyond(store.wishes.secret)
+    assert expected < before - INSIDE
+    with refusing_commits(monkeypatch):
+        store.set_private_areas([AREA])
+    assert roads_of(store) == expected == roads_of(phone())
+    store = phone()
+    erase(store)
+    store.add([COMMUTES])
+    assert roads_of(store) == expected
+    store.set_private_areas([])
+    assert roads_of(store) == before
+
+
+def test_a_map_with_other_ids_does_not_show_them_even_for_a_moment(phone):
+    (store := phone()).set_private_areas([AREA])
+    store.add([COMMUTES])
+    before, published = roads_of(store), []
+    store.publish_to(published.append)
+    store.set_map(CityMap(replace(s, segment=s.segment + 100) for s in STREET.segments.values()))
+    ever = {split(c)[0] for one in published for c, figures in one.estimates.items() if figures}
+    assert ever == roads_of(store) == {road + 100 for road in before}
+
+
+def test_an_area_that_no_trip_enters_hides_only_its_own_roads(phone):
+    (store := phone()).set_private_areas([AREA])
+    store.add([3 * drive([road], MORNING - timedelta(road)) for road in range(25, 36)])
+    assert roads_of(store) == set(range(25, 36)) - INSIDE
