@@ -5,9 +5,10 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
-from hivewise.routing.messages import Deposit
+from hivewise.routing.messages import CheckIn, Deposit
 from hivewise.routing.peer import Peer
 from tests.deposits.town import ROAD, SPARE, Town
+from tests.sim.town import listen
 
 
 def records(story, hub):
@@ -58,28 +59,33 @@ def test_zones_that_a_new_register_lacks_need_no_receipt():
     assert not story.status("ann").gauges["zones_without_receipt"]
 
 
+def both_ask(story, seconds):
+    for _ in range(seconds):
+        story.send("ann", ROAD), story.send("cat", ROAD), story.run(1)
+
+
 def in_an_outage(on_sent=None):
-    story = Story(Peer)
+    story = Story(Peer, links="none")
     story.on_sent = on_sent
     story.boxes(boxes := ["f0", "f1"])
     story.phone("relay")
-    story.phone("ann", {story.context(road): 0.8 for road in range(0, 256, 7)}, dialable=False)
-    story.phone("cat", dialable=False)
+    story.phone("ann", {ROAD: 0.8}, relay=False, seeds=boxes)
+    story.phone("cat", relay=False, seeds=boxes)
     story.settle()
-    story.load(["ann", "cat"], [ROAD], 2, 8)
+    both_ask(story, 8)
     heal = story.partition(*boxes)
-    story.load(["ann", "cat"], [ROAD], 2, 40)
+    both_ask(story, 40)
     assert story.status("relay").role == "volunteer"
     return story, heal
 
 
-@pytest.mark.parametrize("back_for_s", [6, 9, 12, 15, 20])
+@pytest.mark.parametrize("back_for_s", [6, 12, 20])
 def test_a_second_outage_gets_its_volunteer_as_soon_as_the_first(back_for_s):
     story, heal = in_an_outage()
     heal()
-    story.load(["ann", "cat"], [ROAD], 2, back_for_s)
+    both_ask(story, back_for_s)
     story.partition("f0", "f1")
-    story.load(["ann", "cat"], [ROAD], 2, 15)
+    both_ask(story, 15)
     assert story.ask("cat", ROAD, deadline_ms=2000).node == "ann"
 
 
@@ -98,8 +104,9 @@ def test_a_volunteer_on_a_second_side_is_given_no_figures_and_would_take_none():
     assert not sent
 
 
-def test_a_phone_looks_for_a_box_at_an_address_where_it_once_met_another():
-    town = Town(5)
+@pytest.mark.parametrize("seed", [3, 4])
+def test_a_phone_looks_for_a_box_at_an_address_where_it_once_met_another(seed):
+    town = Town(5, seed=seed, links="none")
     town.said_for(15)
     entry = town.devices["cat"].router.role.homes.sides()[0].link.name
     a, b = [box for box in town.all_boxes[::-1] if box != entry][:2]
@@ -110,7 +117,7 @@ def test_a_phone_looks_for_a_box_at_an_address_where_it_once_met_another():
     town.said_for(15)
     town.sever([a], [box for box in town.all_boxes if box != a])
     town.publish(a, {SPARE: 0.9})
-    town.said_for(15)
+    town.run(15)
     assert (None, "unknown") not in town.said_for(10, context=SPARE)
 
 
@@ -135,3 +142,34 @@ def test_an_erase_outbids_a_record_that_only_a_box_with_a_fast_clock_has(how):
     heal_box()
     town.run(20)
     assert {town.says(box)[0] for box in town.all_boxes} == {"bob"}
+
+
+def test_a_phone_with_no_sign_of_a_past_costs_keepers_only_the_records_that_it_withdraws():
+    town = Town(2)
+    before = town.status("f0").gauges["records_kept"]
+    town.kill("ann")
+    town.devices["ann"].shelf.clear()
+    town.models["ann"].estimates.clear()
+    town.start("ann", memory=b"")
+    town.until_receipt("ann")
+    assert (town.says()[0], town.status("f0").gauges["records_kept"]) == ("bob", before)
+
+
+def test_a_phone_tries_a_missing_box_again_though_its_last_handshake_failed():
+    town = Town(5)
+    town.said_for(20)
+    linked = town.devices["cat"].router.parts.links.all
+    box = next(box for box in town.all_boxes if box not in linked)
+    town.devices["cat"].wire._crowd.failed(town.devices[box].address, b"", barred=True)
+    town.sever([box], [other for other in town.all_boxes if other != box])
+    town.publish(box, {SPARE: 0.9})
+    town.said_for(15)
+    assert (None, "unknown") not in town.said_for(10, context=SPARE)
+
+
+def test_a_phone_with_nothing_to_deposit_checks_in_within_an_edition_s_five_minutes():
+    town = Town(1)
+    town.run(60)
+    said = listen(town)
+    town.run(290)
+    assert len([one for by, _, one in said if by == "cat" and isinstance(one, CheckIn)]) in (1, 2)

@@ -9,6 +9,7 @@ from random import Random
 import pytest
 
 from hivewise import Client
+from hivewise.api.device import Switches
 from hivewise.model.context import split
 from hivewise.node.config import load_config
 from hivewise.node.runtime import kept, peering, rowfile
@@ -23,7 +24,7 @@ pytestmark = [pytest.mark.long, pytest.mark.source]
 
 STEPS = (
     "ride ride ride erase back_up restore wipe suspend resume resume live deposit edition restart "
-    "fill_disk free_disk lose_receipts hear_receipts live_and_suspend swap"
+    "fill_disk free_disk lose_receipts hear_receipts live_and_suspend swap reinstall"
 )
 
 
@@ -50,6 +51,8 @@ class Machine:
         self.box, self.operator = await self.town.start("box")
         await self.operator.wait_until_ready()
         await self.operator.init()
+        config = self.town.configure("ann", seeds=(self.box.peer,))
+        shutil.copytree(config.parent, self.town.folder / "issued")
         async with self.running:
             await self.restart()
             for step in steps:
@@ -103,6 +106,13 @@ class Machine:
     async def wipe(self):
         await self.restart(lambda: shutil.rmtree(self.data))
 
+    async def reinstall(self):
+        def put_back():
+            shutil.rmtree(self.data.parent)
+            shutil.copytree(self.town.folder / "issued", self.data.parent)
+
+        await self.restart(put_back)
+
     async def swap(self):
         """Between two data folders, as when a volume is not mounted at one boot."""
 
@@ -131,7 +141,8 @@ class Machine:
         turning = asyncio.create_task(self.app.control(live=not device.controls.live))
         while device.desk.router is not None and not turning.done():
             await asyncio.sleep(0)
-        await asyncio.gather(self.suspend(), turning)
+        await asyncio.gather(device.control(Switches(suspended=True)), turning)
+        assert device.driver.router or not device.status().shared_until, "it is telling no hub"
 
     async def edition(self):
         """It adds a road in a zone of its own."""
@@ -176,6 +187,7 @@ async def test_keepers_hold_just_what_a_settled_phone_offers(town, monkeypatch, 
         "ride fill_disk lose_receipts live deposit hear_receipts",
         "fill_disk ride restart suspend",
         "ride live_and_suspend",
+        "ride reinstall",
         "ride swap resume ride swap resume",
     ],
     ids=lambda steps: steps.replace(" ", "-"),

@@ -157,3 +157,16 @@ def test_a_hub_remembers_only_so_many_visits(monkeypatch):
     town = Town(1)
     assert all(one.node for one in town.load(["cat"], [ROAD], 100, 3))
     assert len(town.devices["f0"].router.parts.visits._recent) <= 100
+
+
+def test_nothing_is_vouched_for_past_offers_that_wait_in_a_box_s_own_queue():
+    story = Story(Peer, links="none")
+    story.boxes(["f0", "f1"])
+    story.publish("f1", {(last := context_of(255, 0)): 0.3})
+    story.settle()
+    story.impair("f0", delay_s=0.1)
+    story.run(GRACE_S)
+    story.publish("f0", {context_of(road, slot): 0.9 for road in range(256) for slot in range(600)})
+    story.run(GRACE_S)
+    poor = [one for one in story.load(["f1"], [last], 2, 2) if one.node == "f1"]
+    assert poor and all(one.degraded for one in poor)

@@ -1,12 +1,13 @@
 """Deposits on real nodes, sockets and disks: each way of taking one back."""
 
 import datetime as dt
+import os
 import shutil
 from contextlib import asynccontextmanager
 
 import pytest
 
-from hivewise import Area, BadRequest, embed
+from hivewise import Area, BadRequest, HivewiseError, embed
 from hivewise.node.runtime import peering, rowfile
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import answered, confirmed, eventually, trips
@@ -198,3 +199,70 @@ async def test_one_of_two_boxes_answers_as_soon_as_it_is_ready_again(street, mon
         await street.deposit(box)
     async with street.box(kind="fog", seeds=(other.peer,)) as box:
         assert (await ask(box, 1)).deposited
+
+
+async def test_a_disk_that_takes_nothing_at_all_does_not_hold_a_withdrawal_back(
+    street, monkeypatch
+):
+    async with street.box() as box:
+        await street.deposit(box)
+        fsync = os.fsync
+
+        def fails_for_ann(file):
+            is_hers = "/ann/data" in os.path.realpath(f"/dev/fd/{file}")
+            return (no_room if is_hers else fsync)(file)
+
+        async with street.ann() as ann:
+            await confirmed(ann)
+            with monkeypatch.context() as failing:
+                failing.setattr(os, "fsync", fails_for_ann)
+                with pytest.raises(HivewiseError, match="in force"):
+                    await ann.control(share=False)
+                await gone(box)
+
+
+async def test_a_box_that_has_run_on_another_folder_does_not_trust_its_own(street):
+    data = street.town.folder / "box/data"
+    async with street.box() as box:
+        await street.deposit(box)
+    aside = data.rename(data.with_name("aside"))
+    async with street.box():
+        pass
+    shutil.rmtree(data)
+    aside.rename(data)
+    async with street.box() as box:
+        await box.observe(trips(2))
+        await confirmed(box)  # so it has read its disk
+        assert (await box.status()).gauges["contexts_kept"] == 1
+
+
+async def test_a_suspended_box_goes_on_withdrawing_until_its_fellow_has_heard(street):
+    street.town.authority.list_hubs(["box", "other"])
+    async with street.box() as box:
+        _, other = await street.town.start("other", kind="fog", seeds=(street.address,))
+        await other.observe(trips(1))
+        await answered(box)
+        await confirmed(other)
+    await other.control(suspended=True)
+    assert (await other.status()).shared_until
+
+    async def has_heard():
+        gauges = (await box.status()).gauges
+        return gauges["records_kept"] and not gauges["contexts_kept"]
+
+    async with street.box() as box:
+        await eventually(has_heard)
+
+
+async def test_a_suspended_box_deletes_riders_figures_when_they_lapse(street):
+    async def is_deleted():
+        return reply.node.encode() + b"\xc4" not in file.read_bytes()  # its seal follows
+
+    file = street.town.folder / "box/data/deposits"
+    async with street.box(deposit_s=10) as box:
+        reply = await street.deposit(box)
+        await box.control(suspended=True)
+    assert not await is_deleted()
+    os.utime(file, (0, 0))
+    async with embed(street.town.folder / "box/node.toml"):
+        await eventually(is_deleted)

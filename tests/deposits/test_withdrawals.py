@@ -139,18 +139,22 @@ def test_a_phone_takes_back_deposits_in_zones_that_its_disk_does_not_remember(ho
 
 
 @pytest.mark.long
-def test_with_no_sign_of_a_past_in_a_large_city_she_is_told_how_long_they_may_be_served():
+def test_she_does_so_in_a_city_of_any_size_and_through_a_restart():
     story = Story(Peer, city=grid_city(102))
     story.fog("box")
-    story.phone("ann", {ROAD: 0.8}, dialable=False)
+    story.phone(
+        "ann", {story.context(road): 0.8 for road in range(0, 102 * 102, 5)}, dialable=False
+    )
     story.settle()
     story.kill("ann")
     story.devices["ann"].shelf.clear()
+    story.models["ann"].estimates.clear()
     story.start("ann", memory=b"")
-    story.run(30)
+    story.run(0.5)
     story.start("ann")
-    story.run(30)
-    assert story.status("ann").shared_s == pytest.approx(LEASE_S - 60, abs=1)
+    assert story.status("ann").shared_s > LEASE_S / 2
+    story.run(10)
+    assert (story.status("ann").shared_s, story.status("box").gauges["contexts_kept"]) == (None, 0)
 
 
 @pytest.mark.long

@@ -22,13 +22,14 @@ from hivewise.routing.asking import Expert
 from hivewise.routing.clock import AGREED_S
 from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.interface import Host
-from hivewise.routing.ledger import Ledger
+from hivewise.routing.ledger import BLIND, Ledger
 from hivewise.routing.messages import LEVEL, Deposit, Item, Leased, Offered, Receipt, Record
 from hivewise.routing.neighbours import Links
 from hivewise.routing.pacing import (
     ADDS,
     BATCH_BYTES,
     REFRESH_S,
+    RENEWS,
     REPLACES,
     RESEND_S,
     TAKES_BACK,
@@ -70,6 +71,8 @@ class Own:
         self.offers: dict[Context, Offered] = {}
         """Kept while it is asked live, since it then renews them each minute."""
         self.digest = -1
+        self.is_blind = False
+        """Whether it is swept on a guess, and nothing is known to have been sent for it."""
         self.tries: dict[int, tuple[float, float]] = {}
         """For each recent record with the present answers: when it was sent, and the lease."""
 
@@ -112,6 +115,7 @@ class Depositing:
         self._has_receipt = self._has_fewer = self._is_filing = False
         known = [zone for zone in self._ledger.entries if zone in host.city.place_of]
         self._for_each(known, self._take_up)
+        self._for_each([self._ledger.probe] * (self._ledger.probe >= 0), self._sweep)
         self.follow_map()
 
     def _take_up(self, zone: int) -> None:
@@ -125,6 +129,7 @@ class Depositing:
         else:
             self._ledger.assume_out(zone, own.share)
         own.has_lost = True
+        own.is_blind = self._ledger.is_guessing and row is not None and row.digest == BLIND
         self._suspect(zone)
 
     # Slices
@@ -190,7 +195,10 @@ class Depositing:
         return self.zones[zone]
 
     def _sweep(self, zone: int) -> None:
-        self._ledger.assume_out(zone, self._own(zone).share)
+        ledger, own = self._ledger, self._own(zone)
+        own.is_blind |= ledger.is_guessing and zone != ledger.probe and zone not in ledger.entries
+        own.digest = -1
+        ledger.assume_out(zone, own.share)
         self._suspect(zone)
 
     def _refile(self, zone: int) -> None:
@@ -207,7 +215,7 @@ class Depositing:
             own = self._own(zone)
             own.offers.pop(context, None)
             if is_offered:
-                own.contexts[context] = 0
+                own.contexts[context], own.is_blind = 0, False
             elif own.contexts.pop(context, None) is not None:
                 own.has_lost = True
             self._suspect(zone)
@@ -237,7 +245,8 @@ class Depositing:
         if digest != own.digest or calendar != digest_until(host.calendar(), day):
             own.digest, turn.changed_at = digest, suspected_at
             is_out = self._agenda.now < ledger.entry(zone).until
-            self._pacer.changed(turn, (REPLACES, TAKES_BACK)[own.has_lost] if is_out else ADDS)
+            rank = (REPLACES, TAKES_BACK)[own.has_lost] if is_out else ADDS
+            self._pacer.changed(turn, RENEWS if own.is_blind else rank)
             ledger.owe(zone)
             self._void(own)
             self._number(own, held)
@@ -252,7 +261,7 @@ class Depositing:
 
     def _void(self, own: Own) -> None:
         own.tries = {}  # or a late receipt would take the place of the void row
-        self._ledger.void(own.turn.zone, own.share * max(self.longest_s, LIVE_S))
+        self._ledger.void(own.turn.zone, own.share * max(self.longest_s, LIVE_S), own.is_blind)
 
     def _number(self, own: Own, held: list[Turn]) -> None:
         if self._terms is not None:
@@ -354,7 +363,7 @@ class Depositing:
         node = self._expert.name_in(zone)
         seal = seal_of(key_mark(host.settings.alias_key), zone)
         after_ms = in_ms(max(entry.until - now - lasts_s, 0.0))
-        record = Record(zone, node, seal, number, after_ms=after_ms)
+        record = Record(zone, node, seal, number, after_ms=after_ms, blind=own.is_blind)
         if own.contexts and lease_s:
             day, calendar = own.dating = host.today(), digest_until(host.calendar(), host.today())
             coming = [
@@ -449,6 +458,9 @@ class Depositing:
                 entry.number, entry.numbered_by = receipt.highest, inf
                 self._pacer.changed(turn, turn.rank)
                 self.unsettled.add(receipt.zone)
+                if receipt.zone == self._ledger.probe:
+                    self._ledger.end_probe(True)
+                    self.follow_map()
             elif receipt.reason not in ("", "outbid"):
                 self.refused = receipt.reason
                 self._pacer.was_refused(turn, _LONGEST_WAIT_S)
@@ -472,6 +484,8 @@ class Depositing:
         if self._host.observer is not None:
             kept_s = lasts_s - min(AGREED_S, lasts_s / 20)
             self._host.observer.receipted(zone, number, sent_at + kept_s - self._agenda.now)
+        if zone == self._ledger.probe:
+            self._ledger.end_probe(False)
         renew_at = sent_at + (own.renewal * lease_s or REFRESH_S)
         self._pacer.was_receipted(turn, turn.due_at if own.tries else renew_at)
         stands = lease_s > 0 and all(later_s == lease_s for _, later_s in own.tries.values())
@@ -496,13 +510,7 @@ class Depositing:
         return self._ledger.shared_s(self._is_filing or bool(self._unreviewed))
 
     def warnings(self) -> list[str]:
-        found = [f"the hubs refuse this device's answers: {self.refused}"] if self.refused else []
-        if self._ledger.has_unswept:
-            found.append(
-                "this device's data was restored or lost, so it cannot withdraw answers in zones"
-                " that it has forgotten; they lapse by shared_until, or when it is enrolled again"
-            )
-        return found
+        return [f"the hubs refuse this device's answers: {self.refused}"] if self.refused else []
 
     def best_known(self) -> list[int]:
         """Ties fall differently for each device, or all would gather at the same hubs."""

@@ -71,6 +71,8 @@ class Settings:
     """The network's lease on deposits. With 0, every phone is asked live."""
     live: bool = False
     """Whether this phone has chosen to be asked live all the same."""
+    may_be_reinstalled: bool = False
+    """Whether a `newcomer`'s credentials may be a copy from before a first run."""
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -6,11 +6,14 @@
   counts as out, whatever the device's settings are now. It is *swept*: sent a record unasked.
 - Its map may be older than its past. So it is *unsure* of what lies off that map until it has met
   hubs that have no newer one. No keeper holds the zones that are off it then.
+- A phone that is set up twice from one copy of its credentials is new each time. So a new one
+  *probes*: its first record in one zone has a number that falls with time, and a past outbids it.
 """
 
 from collections.abc import Callable, Mapping
 from math import inf
 from typing import Final
+from zlib import crc32
 
 from msgspec.structs import replace
 
@@ -19,9 +22,10 @@ from hivewise.routing.greetings import encode
 from hivewise.routing.interface import LONGEST_LEASE_S, Host, Kind
 from hivewise.routing.records import LIVE_S
 
-_MOST_GUESSED: Final = 2500
-"""So many zones are swept by a device that has no sign of ever having run, and merely cannot be
-sure. Each costs its keepers a record."""
+_COUNTDOWN: Final = 1 << 40
+"""Below any number that a clock gives."""
+BLIND: Final = -2
+"""The digest in the row of a zone that is swept on a guess."""
 _SAME_S: Final = 0.01
 
 
@@ -35,7 +39,7 @@ def out_s(rows: Mapping[bytes, bytes], lost_past: bool, kind: Kind) -> float | N
     found = [_longest_s(kind)] * lost_past
     for key, row in _read(rows).items():
         if key != saved.OWN or row.digest < 0:
-            found.append(row.lease_s)
+            found.append(_longest_s(kind) if key == saved.OWN else row.lease_s)
     return max(found) if found else None
 
 
@@ -76,7 +80,8 @@ class Ledger:
         self._notes: dict[bytes, bytes | None] = {}
         self._swept: Mapping[int, int] = {}
         doubted = settings.restored or host.shelf.lacks_own
-        self._sweeps_all = doubted or (head is not None and head.number > 0)
+        self.is_guessing = not (doubted or (head is not None and head.number > 0))
+        """Whether it has no sign of a lost past, and merely cannot rule one out."""
         self.is_sound = not has_lost_its_past(
             doubted, settings.newcomer, host.memory, bool(shelved)
         )
@@ -90,6 +95,11 @@ class Ledger:
             self._swept = host.city.place_of if head.digest == self._map() else {}
             # Keepers drop all that they hold when they take a map that forks from the last.
             self.is_sound = f"{head.digest:012x}" in host.city.lineage
+        self.probe = -1
+        """The zone, until that has a receipt."""
+        if settings.newcomer and settings.may_be_reinstalled and self.is_sound and host.city.zones:
+            self.probe = host.city.zone_from(crc32(settings.alias_key))
+            self._note_head(-1)  # so that it sweeps, should it stop first
         self._noted_map = -1 if head is None else head.digest
         self.is_unsure = not (self.is_sound and self.entries.keys() <= host.city.place_of.keys())
         self._all_until = max([self._lost_until, *[one.until for one in self.entries.values()]])
@@ -105,17 +115,24 @@ class Ledger:
         """The zones that its map has gained. Each must be given to `assume_out`."""
         city, swept = self._host.city, self._swept
         if self._agenda.now >= self._lost_until or swept is city.place_of:
-            if not self.is_unsure and self._noted_map != self._map():
+            if not self.is_unsure and self.probe < 0 and self._noted_map != self._map():
                 self._note_head(self._map())
             return []
         self._swept, self.is_unsure = city.place_of, True
-        gained = [zone for zone in city.zones if zone not in swept]
-        return gained if self._sweeps_all else gained[:_MOST_GUESSED]
+        return [zone for zone in city.zones if zone not in swept]
+
+    def end_probe(self, has_past: bool) -> None:
+        self.probe = -1
+        if has_past:
+            self._lost_until = self._all_until = self._agenda.now + LONGEST_LEASE_S
+            self.is_guessing = False
+        self._note_head(-1 if has_past else self._map())
 
     def assume_out(self, zone: int, share: float) -> None:
         """Its records there last for that `share` of a lease."""
         entry, longest_s = self.entry(zone), _longest_s(self._host.settings.kind)
-        entry.until = max(entry.until, self._lost_until - (1 - share) * longest_s)
+        until = self._agenda.now + longest_s if zone == self.probe else self._lost_until
+        entry.until = max(entry.until, until - (1 - share) * longest_s)
 
     def has_latest_map(self) -> None:
         """Call it once each zone that was to be swept has its row."""
@@ -125,17 +142,12 @@ class Ledger:
         self._note_head(self._map())
         self.write(lambda: None)
 
-    @property
-    def has_unswept(self) -> bool:
-        is_capped = len(self._host.city.zones) > _MOST_GUESSED and not self._sweeps_all
-        return is_capped and self._agenda.now < self._lost_until
-
     def _map(self) -> int:
         return int(self._host.city.digest, 16)
 
     def _note_head(self, digest: int) -> None:
         left_s, self._noted_map = max(self._lost_until - self._agenda.now, 0.0), digest
-        head = saved.Sent(int(self._sweeps_all), left_s, digest, self._host.wall())
+        head = saved.Sent(int(not self.is_guessing), left_s, digest, self._host.wall())
         self._notes[saved.OWN] = encode(head)
 
     # The rows
@@ -154,16 +166,19 @@ class Ledger:
         """
         entry, now = self.entry(zone), self._agenda.now
         by_clock = int((max(now, (now + self._lost_until) / 2) + ahead_s) * 1000) + shift
-        if by_clock <= entry.number:  # at random, or an image that is rolled back would repeat it
+        if zone == self.probe:
+            by_clock = (entry.number or _COUNTDOWN - int((now + ahead_s) * 100)) + 1
+        elif by_clock <= entry.number:  # at random, or an image that is rolled back would repeat it
             by_clock = entry.number + 1 + self._host.random.getrandbits(10)
         entry.number, entry.numbered_by = by_clock, ahead_s
         if entry.row is not None:
             self._put(zone, replace(entry.row, number=by_clock))
 
-    def void(self, zone: int, lasts_s: float) -> None:
+    def void(self, zone: int, lasts_s: float, is_blind: bool) -> None:
         """Other answers are about to be sent, or the same on other terms."""
         entry = self.entry(zone)
-        self._put(zone, saved.Sent(entry.number, max(entry.until - self._agenda.now, lasts_s)))
+        out_for_s = max(entry.until - self._agenda.now, lasts_s)
+        self._put(zone, saved.Sent(entry.number, out_for_s, BLIND if is_blind else -1))
 
     def note_receipt(
         self, zone: int, digest: int, dating: tuple[int, int], sent_at: float, lasts_s: float,
@@ -207,6 +222,6 @@ class Ledger:
 
     def shared_s(self, in_doubt: bool) -> float | None:
         """While anything is owed, or may be: how much longer the old answers may be served."""
-        ends = [self._owed_until] * bool(self.owed) + [self._lost_until] * self.has_unswept
+        ends = [self._owed_until] * bool(self.owed)
         ends += [self._all_until] * (in_doubt or self.is_unsure)
         return max(max(ends) - self._agenda.now, 0.0) if ends else None

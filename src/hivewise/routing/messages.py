@@ -160,6 +160,8 @@ class Record(Part, frozen=True):
     """Whether the device itself doubts that calendar."""
     after_ms: Milliseconds = 0
     """For this last part of its time it is only a withdrawal. It must outlast all it replaces."""
+    blind: bool = False
+    """Whether it withdraws only in case. A whole table that has nothing to withdraw skips it."""
 
 
 Leased: TypeAlias = tuple[Record, Milliseconds]

@@ -122,6 +122,8 @@ class Peering:
         self._withdrawal: asyncio.Task[None] | None = None
         self._give_up = asyncio.Event()
         """Ends the withdrawal."""
+        self._others_lapse_at = inf
+        """When all that it held as a keeper has lapsed, if it stays out of the network."""
         self._has_withdrawn = False
         """Whether that left nothing to be served, though receipts may be lacking."""
 
@@ -151,10 +153,14 @@ class Peering:
         self._memory = self._memory_file.load()
         self._newcomer = first_run and not (self._memory or self._was_elsewhere)
         await self._open_shelf()
+        self._stops_keeping(self._shelf.age_s)
         # So that an older file in the credentials, later on, undoes nothing.
         self._hubs.on_unsaved()
         if self.may_relay or self._revocations or len(self.credentials.authorities) > 1:
             self._revocations.on_unsaved()
+
+    def _stops_keeping(self, ago_s: float = 0.0) -> None:
+        self._others_lapse_at = clock() + self._config.deposit_s - ago_s
 
     async def _open_shelf(self) -> None:
         if not self._shelf.is_open:
@@ -355,6 +361,7 @@ class Peering:
             restored=self._is_restored(),
             deposit_s=config.deposit_s,
             live=controls.live,
+            may_be_reinstalled=config.kind == "phone",
         )
         self._newcomer = self._was_elsewhere = self._has_withdrawn = False
         agenda = Agenda(clock())
@@ -425,6 +432,8 @@ class Peering:
                 await self.reload_credentials()
             except (CertificateError, ConfigError) as error:
                 _log.error("keeping the old credentials: %s", error)
+        if self._desk.router is None and clock() > self._others_lapse_at:
+            await self._shelf.drop_others()
         if self.wire is None or (router := self._driver.router) is None:
             self._tickets.prune()
             return
@@ -473,6 +482,8 @@ class Peering:
 
     async def leave(self) -> None:
         """A phone that only leaves, as when it stops, leaves its deposits with the keepers."""
+        if self._desk.router is not None:
+            self._stops_keeping()
         self._desk.router = None
         await self._end_withdrawal()
         await self._part()
@@ -481,6 +492,7 @@ class Peering:
         """It takes no more questions, offers nothing, and leaves once the keepers have heard."""
         router, self._desk.router = self._desk.router, None
         if router is not None:
+            self._stops_keeping()
             offered, self._host.model = self._host.model.estimates, _NO_MODEL
             with self._driver:
                 router.published(offered)

@@ -83,6 +83,10 @@ class RowFile:
         self._compact_at = 2 * sum(map(len, (*rows, *rows.values()))) + _SLACK_BYTES
         return rows
 
+    @property
+    def keys(self) -> list[bytes]:
+        return list(self._places)
+
     def write(self, changes: Changes) -> None:
         """All or nothing, and durable on return. None deletes. Raises OSError."""
         changes, label = self._dropped | changes, os.urandom(8).hex()

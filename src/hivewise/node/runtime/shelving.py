@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from math import inf
@@ -80,6 +81,21 @@ class DiskShelf(Shelf):
         if self._writer is not None:
             await asyncio.shield(self._writer)
         self._rows, self._unsaved, self._waiting = {}, {}, []
+
+    @property
+    def age_s(self) -> float:
+        """Since it was last written, by the wall clock."""
+        with suppress(OSError):
+            return max(time.time() - self._file.path.stat().st_mtime, 0.0)
+        return 0.0
+
+    async def drop_others(self) -> None:
+        """Deletes a keeper's rows, while no router keeps zones."""
+        if keys := [key for key in self._file.keys if not _is_own(key)]:
+            if not self.is_open:
+                await self.open()
+            self._rows = dict(self.own)
+            self.write(dict.fromkeys(keys), lambda: None)
 
     def read(self) -> dict[bytes, bytes]:
         rows, self._rows = self._rows, {}

@@ -12,6 +12,8 @@ from itertools import islice
 from math import inf
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.links.stream import WINDOW
 from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import in_ms
@@ -137,6 +139,8 @@ class Intake:
         now, sender, places = self._agenda.now, Sender(tell, link), self._host.city.place_of
         news, taken, shed = set(deposit.news), [], []
         for record, left_ms in [one for one in deposit.records if one[0].zone in places]:
+            if record.blind and not all(map(self._mesh.is_present, self._keepers.of(record.zone))):
+                record = replace(record, blind=False)  # it must outlast what an absent one holds
             one = Pending(sender, self._resealed(record, sender), left_ms / 1000, now)
             one.is_news = link is None or record.zone in news
             if self._bytes < MOST_BYTES * (1 + one.is_news):
@@ -388,11 +392,14 @@ class Intake:
         stored = Stored([], tables.saving and not tables.writing.stuck)
         for record, left_ms in store.records:
             table = tables.kept(record.zone)
+            whole = table is not None and table.standing.is_whole(now)
+            if record.blind and whole and table is not None and record.node not in table.held:
+                stored.held.append((record.zone, record.node, record.number, whole))
+                continue
             held = None if table is None else tables.take(table, record, left_ms / 1000, checked_by)
             number = 0 if held is None else held.record.number
             if held is not None and number == record.number:
                 held.told_at = now
-            whole = table is not None and table.standing.is_whole(now)
             stored.held.append((record.zone, record.node, number, whole))
         if stored.saved:
             tables.writing.then(partial(self._ways.post, entry, stored))

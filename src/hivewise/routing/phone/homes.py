@@ -36,6 +36,8 @@ _FORGIVING: Final = 0.6
 """It then gets no questions, so each prompt reply to a check-in must count for more."""
 _STALL_S: Final = 7.0
 """A depositing phone waits so long for a silent entry, or a stall would move all its phones."""
+_BARRED_S: Final = 3.0
+"""A missing hub whose handshake failed is tried so often, since it may have a new key."""
 _FORMER: Final = 24
 _FRESH_S: Final = 1.0
 _SIDE_SHARE: Final = 100
@@ -100,6 +102,7 @@ class Homes:
         self._apart_at: dict[int, float] = {}
         """When each hub was lately found to be on another side."""
         self._no_hub_until: dict[Address, float] = {}
+        self._retried_at: dict[Address, float] = {}
         self._seat_at: dict[Address, int] = {}
         """A ping does not show who answers, and a new box may have a dead one's address."""
         self._roster_sum = crc32(memory.roster)
@@ -389,7 +392,11 @@ class Homes:
         called = False  # one at a time, since each may show that the others are on its side
         for seat, address in self._known(view.absent) if self.search.answering else ():
             first_at, last_at = self.search.answering.get(address, (inf, -inf))
-            if now < last_at + 2 * ROUND_S and not wire.is_barred(address):
+            if now < last_at + 2 * ROUND_S and wire.is_barred(address):
+                if now >= self._retried_at.get(address, -inf) + _BARRED_S:
+                    self._retried_at[address] = now
+                    self.search.dial(address)
+            elif now < last_at + 2 * ROUND_S:
                 if home.viewed_at > first_at + ROUND_S / 2 and seat in self._missed_by_all():
                     called = called or self.search.dial(address)
                     self._apart_at[seat] = first_at
