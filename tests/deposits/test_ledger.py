@@ -156,14 +156,14 @@ def test_a_phone_with_no_sign_of_a_past_costs_keepers_only_the_records_that_it_w
 
 
 def test_a_phone_tries_a_missing_box_again_though_its_last_handshake_failed():
-    town = Town(5)
+    town = Town(5, links="none")
     town.said_for(20)
     linked = town.devices["cat"].router.parts.links.all
     box = next(box for box in town.all_boxes if box not in linked)
     town.devices["cat"].wire._crowd.failed(town.devices[box].address, b"", barred=True)
     town.sever([box], [other for other in town.all_boxes if other != box])
     town.publish(box, {SPARE: 0.9})
-    town.said_for(15)
+    town.run(15)
     assert (None, "unknown") not in town.said_for(10, context=SPARE)
 
 

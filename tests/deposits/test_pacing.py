@@ -52,6 +52,7 @@ def test_an_erase_overtakes_a_long_import_which_is_sent_once(confidence):
 
 
 @pytest.mark.source
+@pytest.mark.long
 def test_a_box_with_many_zones_looks_at_few_in_a_turn_though_none_gets_a_receipt(monkeypatch):
     story, looks, receipt = city(140, boxes=3), Counter(), intake.Intake._receipt
     monkeypatch.setattr(
@@ -122,6 +123,7 @@ def test_a_full_entry_takes_only_news_and_has_the_keepers_label(monkeypatch):
     receipts(story, "van", 400)
 
 
+@pytest.mark.long
 def test_phones_check_in_about_once_with_each_home_when_their_hubs_turn_steady():
     story = Story(Peer)
     for n in range(30):

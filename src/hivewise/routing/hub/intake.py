@@ -129,9 +129,6 @@ class Intake:
 
     # At the entry
 
-    def take(self, records: list[Leased], tell: Callable[[list[Receipt]], None]) -> None:
-        self.admit(Deposit(0, records, [], [record.zone for record, _ in records]), tell, None)
-
     def admit(
         self, deposit: Deposit, tell: Callable[[list[Receipt]], None], link: Neighbour | None
     ) -> None:
