@@ -8,6 +8,8 @@ agree, records are kept by the earliest of the clocks, and served by the latest.
 
 from typing import Final
 
+_LAST_READING_S: Final = 1e12
+"""No clock reads more, and to follow one that did would leave the wire's range."""
 AGREED_S: Final = 5.0
 """Clocks that are closer say the same. A lease has this much to spare at each end."""
 
@@ -30,6 +32,8 @@ class Clock:
         self, seat: int, reading: float, era: int, known: bool, doubt_s: float, now: float
     ) -> None:
         """A reading can only be late, so within an era the later is the truer."""
+        if abs(reading) > _LAST_READING_S:
+            return
         ahead_s = reading - now
         if not known:
             self._guesses[seat] = ahead_s, era
