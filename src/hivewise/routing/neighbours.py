@@ -15,7 +15,7 @@ from hivewise.routing.ring import FIRST_LISTED
 _GATHER_S: Final = 0.5
 _GREETINGS: Final = 8
 _TURN_S: Final = 0.125
-"""A hub greets so many fellows this often. The first are its neighbours, which it linked first."""
+"""A hub greets so many fellows this often, its neighbours first."""
 _REVOCATIONS: Final = 16
 """In one message, so that a long list does not keep questions waiting."""
 FOG_WINDOW: Final = 3
@@ -99,7 +99,8 @@ class Links:
                 link.foreign = is_foreign(self._host.city, link.hello.map)
         self.greet_outsiders()
         under_way = bool(self._ungreeted)
-        self._ungreeted = [link for link in self.all.values() if link.is_fellow]
+        fellows = [link for link in self.all.values() if link.is_fellow]
+        self._ungreeted = sorted(fellows, key=lambda link: link.seat < 0)
         if not under_way:
             self._greet_some()
 
