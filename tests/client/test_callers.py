@@ -14,7 +14,7 @@ from hivewise.model.estimate import Estimate
 from hivewise.node.folder import Folder
 from hivewise.node.http import connections
 from hivewise.node.runtime import ask_stream
-from hivewise.node.runtime.withheld import better_of
+from hivewise.node.runtime.withheld import with_answer
 from hivewise.routing.interface import Answer, Outcome, Router
 from tests.client.test_desk import GOOD, frame, open_stream, replies
 from tests.client.town import ASK, answered, eventually, http, trips
@@ -177,10 +177,10 @@ async def test_a_full_listener_drops_the_stream_that_was_used_least(town, monkey
 
 
 def test_the_riders_own_labelled_answer_says_what_the_best_is():
-    own = Outcome([], Answer("ann", 1, Estimate(60, 50, 70, 0.5, 6, 0.1, 0.1)))
+    own = Answer("ann", 1, Estimate(60, 50, 70, 0.5, 6, 0.1, 0.1))
     for best, said in [(None, 0.5), (0.9, 0.9)]:
         outcome = Outcome(["ann"], reason="expert_lost", best_confidence=best)
-        assert better_of(outcome, own).best_confidence == said
+        assert with_answer(outcome, own, None, None).best_confidence == said
 
 
 def test_one_stall_is_not_taken_for_distance():
