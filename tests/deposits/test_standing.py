@@ -84,6 +84,34 @@ def test_a_box_restored_from_just_after_init_does_not_found_the_network_again():
     assert story.ask("f0", ROAD).outcome.reason == "catching_up"
 
 
+def test_a_second_init_on_a_wiped_box_excuses_nothing():
+    town = Town(3)
+    erase_while_down(town, ["f2"], ["f1", "bob", "cat"])
+    town.wipe("f0")
+    town.run(1)
+    town.init()
+    town.run(5)
+    town.start("f2")
+    town.run(20)
+    assert town.says("f2") in NOT_ANNS
+
+
+@pytest.mark.parametrize("boxes", [1, 2])
+def test_a_power_cut_between_listing_new_boxes_and_starting_them_loses_nothing(boxes):
+    town = Town(boxes)
+    town.run(10)
+    new = [f"f{n}" for n in range(boxes, 2 * boxes)]
+    operator.sign(town, "f0", lambda contents, number: contents.adding(new, number))
+    town.run(10)
+    town.kill(*town.devices)
+    for box in town.all_boxes:
+        town.start(box)
+    for box in new:
+        town.add_box(box)
+    town.run(15)
+    assert town.says(new[0]) == ("ann", "catching_up")
+
+
 @pytest.mark.long
 def test_three_old_disks_of_six_are_too_few_though_the_list_has_shrunk_to_four_keepers():
     town = Town(20)

@@ -5,6 +5,7 @@ import pytest
 from hivewise.lab.sim.story import Story
 from hivewise.model.aliases import alias
 from hivewise.model.context import SLOT_BITS, split
+from hivewise.pki.identity import key_mark
 from hivewise.routing.messages import Offered, Record
 from hivewise.routing.peer import Peer
 from tests.sim.town import both_ways, mesh_of
@@ -39,6 +40,20 @@ def test_a_wiped_box_gives_up_its_place_in_the_consensus(deposit_s, wiped):
     story.run(15)
     asked = story.load(["f0"], [ROAD], 1, 5)
     assert {one.outcome.consensus.experts for one in asked[1:]} == {4}
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_wiped_phones_new_key_is_never_pooled_with_its_old_one(deposit_s, seed):
+    story, boxes = Story(Peer, seed=seed, deposit_s=deposit_s), [f"f{n}" for n in range(8)]
+    story.boxes(boxes)
+    ann = story.phone("ann", {ROAD: 0.8}, dialable=False)
+    story.settle()
+    story.load(boxes, [ROAD], 20, 5)
+    ann.revoked_file, ann.alias_key = {f" {key_mark(ann.alias_key):x}": False}, b"new key!" * 4
+    story.wipe("ann")
+    story.publish("ann", {ROAD: 0.7})
+    pools = [one.outcome.consensus for one in story.load(boxes, [ROAD], 100, 5)]
+    assert {pool.experts for pool in pools if pool} == {1} and pools[-1]
 
 
 def test_an_ask_of_a_lost_run_does_not_hide_the_opinion_of_the_present_one(deposit_s):

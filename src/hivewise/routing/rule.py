@@ -10,9 +10,9 @@ Sides that only a phone joins count as one, if each speaks of the same moment.
 
 **Only a table that has been whole is *sound*,** and counts as such a disk. Any other is at most
 *blank*: its disk has all that it ever confirmed. Blank tables make one whole if they are over half
-of the keepers by each list since a *beginning*, before which no receipt counts. The two kinds do
-not add up, since a box that is installed again cannot tell that it is not new. Only in a handover
-do they: over half of some earlier list's keepers must then have been sound to its end.
+of the keepers by each list since a *beginning*, before which no receipt counts. A box that is
+installed again cannot tell that it is not new. So the two kinds add up only with one to spare, or
+if they are all of the keepers, or if over half of an earlier list's keepers were sound to its end.
 
 **A running device with no receipt** keeps giving its change to every side that it can find. So a
 keeper that has been *steady* for `TRUST_S` has the offers of all who were on its side. It vouches
@@ -299,6 +299,10 @@ class Standing:
             most = max([len(earlier) for _, earlier in lists[:place]])
             if 2 * len(sound.intersection(lists[place - 1][1])) > most:
                 return self.make_whole(hearing)
+        number, keepers = lists[0]
+        count = len((sound | self._blank_by(number)).intersection(keepers))
+        if sound and (count == len(keepers) or count - 1 > len(keepers) / 2):
+            self.make_whole(hearing)
 
     def review(self, hearing: Hearing, lease_s: float, now: float) -> None:
         """A table needs no fellow if every earlier receipt has lapsed, or there never was one."""

@@ -47,7 +47,8 @@ class Disk:
         self.had_other_map = not city.shares_ids_with(header.lineage or [header.register])
         """Whether its records' ids may have meant other roads."""
         rows = [key for key in keepers_rows(shelved) if key not in (saved.HEADER, saved.ANNALS)]
-        if is_void or self.had_other_map:
+        self.had_other_map |= is_void and bool(rows)
+        if self.had_other_map:
             for key in rows:
                 self.writing.put(key, None)
             header, rows = replace(header, register=city.register, lineage=city.lineage), []

@@ -23,6 +23,8 @@ from hivewise.routing.messages import Record
 
 _SERVED_SHARE: Final = 0.95
 """Of its own lease, for which it serves a longer deposit. The rest is for the time on the way."""
+_SPREAD_S: Final = 3.0
+"""A revocation has reached every hub by then."""
 _RUN: Final = 64
 
 
@@ -35,6 +37,9 @@ class Filing:
         self._tables, self._table_for = tables, table_for
         self.log, self.slices, self.seals = Log(), Slices(host.agenda), Seals(host)
         self.seals.watch(tables, self.remove)
+        self._ahead: dict[int, float] = {0: -inf}
+        """Checksums of other hubs' revocations, each with how long it waits to have the same."""
+        self._waiting: list[tuple[int, Table, str]] = []
         self._ageing: set[Table] = set()
         self._doubt_s, self._started_at = 0.0, host.agenda.now
         self._swept = past.annals.checked_by, False
@@ -53,10 +58,31 @@ class Filing:
         held = self._file(table, record, left_s, checked_by, lease_s)
         if held is None:
             return old
+        if old is None and checked_by != self.seals.checked_by and len(table.held) > 1:
+            self._wait_for_revocations(checked_by, table, record.node)
         self._shelve(table, held, bool(figures) and figures != held.record.items)
         if table.redated:
             self.slices.start(self._redate(table))
         return held
+
+    def _wait_for_revocations(self, checked_by: int, table: Table, node: str) -> None:
+        """A wiped phone's new deposit must not be pooled with its old key's."""
+        now = self._agenda.now
+        if now < self._ahead.setdefault(checked_by, now + _SPREAD_S):
+            table.waiting.add(node)
+            self._waiting.append((checked_by, table, node))
+
+    def _end_waiting(self) -> None:
+        waiting, self._waiting = self._waiting, []
+        self._ahead[self.seals.checked_by] = -inf
+        for checked_by, table, node in waiting:
+            if self._agenda.now < self._ahead.get(checked_by, -inf):
+                self._waiting.append((checked_by, table, node))
+            else:
+                table.waiting.discard(node)
+                table.next_generation()
+        if len(self._ahead) > 2 * _RUN:
+            self._ahead = dict(list(self._ahead.items())[-_RUN:])
 
     def _redate(self, table: Table) -> Iterator[int]:
         while table.redated:
@@ -163,6 +189,7 @@ class Filing:
     def review(self) -> None:
         now = self._agenda.now
         self.seals.follow()
+        self._end_waiting()
         state = self.seals.checksum, now >= self._started_at + self._past.deposit_s
         if not self._disk.is_dated and state != self._swept:
             self._swept = state

@@ -20,6 +20,7 @@ class Keepers:
         self._listed: dict[int, list[int]] = {}
         self._seating = self._told_by = mesh.ring.seating
         self._histories: dict[int, list[tuple[int, int, dict[int, str]]]] = {}
+        self._last = self._seating, -1, -1, list[tuple[int, list[int]]]()
 
     def listed(self, zone: int) -> list[int]:
         """By the list alone, so every hub that has it names the same, in the same order."""
@@ -86,6 +87,9 @@ class Keepers:
         that is not known.
         """
         ring, found = self._mesh.ring, list[tuple[int, list[int]]]()
+        if self._last[:3] == (ring.seating, zone, number) and self._last[3]:
+            return self._last[3]
+        self._last = ring.seating, zone, number, found
         for at, members, moved in self._history(number) if zone in ring.place_of else ():
             seats = sorted(ring.seating.keepers(ring.place_of[zone], members, moved))
             if not found or seats != found[-1][1]:

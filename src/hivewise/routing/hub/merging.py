@@ -131,7 +131,8 @@ class Merging:
             return
         if pull.handing_over:
             self._fellow(seat).guest_until = now + 2 * _PULL_S
-        tables.past.hear_of_own_disk(pull.first_disk)
+        if tables.past.hear_of_own_disk(pull.first_disk):
+            tables.disown()
         cursor = pull.cursor if pull.run == self._run else 0
         tables.handover.pulled(seat, cursor, pull.unsure, pull.saves_by)
         is_reading = tables.load()

@@ -229,6 +229,9 @@ class Annals(Message):
     """The lease that the box last ran with."""
     voided_at: Count = 0
     """By the common clock. Deposits from before then may be gone, whatever their receipts say."""
+    saw_init: bool = False
+    is_first: bool = True
+    """Whether the network was founded in its time, and it knows of no earlier disk in its box."""
 
 
 ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, Passed, Carried, Post

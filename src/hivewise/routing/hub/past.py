@@ -40,6 +40,8 @@ def _recall(host: Host, shelved: dict[bytes, bytes], had_other_map: bool) -> Ann
     settings = host.settings
     annals = None if settings.restored else saved.read(shelved.get(saved.ANNALS, b""), Annals)
     if annals is not None and not had_other_map:
+        # 0.7.0 deleted the tables that it handed over, whether or not anyone had them.
+        annals.intact &= bool(annals.disk) or annals.first_list == _NO_RECORD
         return annals
     # What an earlier release wrote cannot be read. It took no deposits, so none is lost.
     upgraded = bool(host.memory) and saved.read(host.memory, saved.Memory) is None
@@ -63,7 +65,7 @@ class Past:
         shelved: dict[bytes, bytes],
     ) -> None:  # fmt: skip
         self._host, self._agenda, self._mesh, self._keepers = host, host.agenda, mesh, keepers
-        self._hearing, self._disk = hearing, disk
+        self._hearing, self._disk, self._started_at = hearing, disk, host.agenda.now
         self.deposit_s = host.settings.deposit_s if host.settings.kind == "fog" else 0.0
         annals = self.annals = _recall(host, shelved, disk.had_other_map)
         self._on_disk = Annals([], False, 0)
@@ -91,6 +93,7 @@ class Past:
     def save(self) -> None:
         annals = self.annals
         annals.succession, self._mesh.first_list = self._hearing.lists.told(), annals.first_list
+        annals.saw_init |= self._hearing.born_at >= self._started_at
         if annals != self._on_disk:
             self._on_disk = replace(annals)
             self._disk.writing.put(saved.ANNALS, encode(annals))
@@ -148,10 +151,15 @@ class Past:
         if name is not None and name not in annals.first_disks:
             annals.first_disks = annals.first_disks | {name: disk}
 
-    def hear_of_own_disk(self, first: int) -> None:
+    def hear_of_own_disk(self, first: int) -> bool:
+        """Returns whether that shows an `init` to have come too late, which excuses nothing."""
         annals = self.annals
-        if first not in (0, annals.disk) and annals.intact and not annals.intact_from:
+        if first in (0, annals.disk) or not annals.is_first:
+            return False
+        annals.is_first = False
+        if annals.saw_init or (annals.intact and not annals.intact_from):
             annals.intact, annals.first_list, annals.mapped_list = False, 0, 0
+        return annals.saw_init
 
     def note_whole(self, zone: int) -> None:
         self._given_up.discard(zone)
@@ -195,7 +203,8 @@ class Past:
             if standing.has_heard_most(self._keepers.listed(zone)):
                 beginning = max(first_list, self._loss_in(zone))
                 handed = self._lists_since(zone, table.whole_list)
-                standing.inherit(hearing, handed)
+                if handed:
+                    standing.inherit(hearing, handed)
                 begun = [] if beginning < table.whole_list else self._lists_since(zone, beginning)
                 standing.begin(hearing, begun)
                 wanted.update([seat for _, seats in handed + begun for seat in seats])

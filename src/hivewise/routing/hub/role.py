@@ -115,7 +115,7 @@ class Hub:
             m.Question: partial(self._timely, self._serving.on_question),
             m.Route: self._on_route,
             m.CheckIn: partial(self._timely, self._riders.on_check_in),
-            m.Deposit: self._riders.on_deposit,
+            m.Deposit: self._on_deposit,
             m.Carry: partial(self._timely, self._riders.gathering.on_carry),
             m.Elsewhere: self._on_elsewhere,
             h.Speaks: self._on_speaks,
@@ -260,6 +260,11 @@ class Hub:
             roster = roster_of(elsewhere.roster)
             self._strangers[:] = [*[address for _, address in roster.hubs], *roster.standbys]
             self._has_roster = roster.quorate
+
+    def _on_deposit(self, link: Neighbour, deposit: m.Deposit) -> None:
+        if self._agenda.now < link.revoked_at + EPOCH_S:  # of its old key, which keepers await
+            self.tables.seals.follow()
+        self._riders.on_deposit(link, deposit)
 
     def _on_route(self, link: Neighbour, route: m.Route) -> None:
         if route.askers is None or link.is_fellow:

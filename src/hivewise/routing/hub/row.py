@@ -135,7 +135,7 @@ class Row:
         self.withheld = _NO_COUNTS
         """How many offers of each confidence count for labels, but have no figures to serve."""
         self.best_ended = 0
-        """The same of the best offer that has ended, and has yet to be removed."""
+        """The same of the best offer that has ended, or is waiting to be served."""
         self.calendar: Calendar | None = None
         """By which the deposits of its ranking were found outdated or not."""
         self._front: Front | None = None

@@ -53,6 +53,8 @@ class Table:
         """An asker may just have been given these deposits, so they count for labels until then."""
         self.redated: dict[str, Held] = {}
         """Records whose exact days have come to matter since they were saved."""
+        self.waiting: set[str] = set()
+        """New aliases that are not yet served, since they may replace a key that is revoked."""
         self.today = 0
         self._calendar: Calendar | None = None
 
@@ -66,7 +68,7 @@ class Table:
         held = self.held.get(record.node)
         if held is not None and held.until > until + AGREED_S:
             record, until = _outlasting(record, round(1000 * (held.until - until))), held.until
-        if held is not None and _says_the_same(held.record, record):
+        if held is not None and self._says_the_same(held.record, record):
             if record.number > held.record.number:  # so its device is running
                 held.failed_at = -inf
             held.record, held.until = record, until
@@ -94,6 +96,15 @@ class Table:
         if today != self.today:
             self.today = today
             self.next_generation()
+
+    def _says_the_same(self, old: Record, new: Record) -> bool:
+        alike = old.digest == new.digest and self._is_outdated(old) == self._is_outdated(new)
+        return alike and old.offers == new.offers and old.items == new.items
+
+    def _is_outdated(self, record: Record) -> bool:
+        if self._calendar is None or not record.items:
+            return record.outdated
+        return record.outdated or record.calendar != digest_until(self._calendar, record.day)
 
     def _index(self, held: Held) -> None:
         record = held.record
@@ -168,11 +179,9 @@ class Table:
     def _sort_by(self, row: Row, calendar: Calendar) -> None:
         row.calendar = calendar
         for offer in row.ranking or ():
-            record, answer = offer.held.record, offer.answer
-            if offer.deposited and answer is not None:
-                outdated = record.outdated or record.calendar != digest_until(calendar, record.day)
-                if outdated != answer.outdated:
-                    offer.answer = replace(answer, outdated=outdated)
+            answer, outdated = offer.answer, self._is_outdated(offer.held.record)
+            if offer.deposited and answer is not None and answer.outdated != outdated:
+                offer.answer = replace(answer, outdated=outdated)
 
     # The passing of time, a record at a time
 
@@ -276,6 +285,8 @@ class Table:
         if row is None:
             return []
         unserved = self._hurry(row, context, now) if self.is_due(now) else []
+        if self.waiting:
+            unserved += [row.offers[node] for node in sorted(self.waiting) if node in row.offers]
         row.best_ended = max([offer.confidence for offer in unserved]) if unserved else 0
         if not serves(-inf, now):
             offers = row.offers.values()
@@ -300,12 +311,6 @@ def cut_down(record: Record) -> Record:
     sound = [item for item in record.items if 0 < item.estimate.confidence <= 1]
     bare = [Offered(i.segment, i.slot, round(1000 * i.estimate.confidence)) for i in sound]
     return replace(record, items=[], coming=[], offers=[*record.offers, *bare])
-
-
-def _says_the_same(old: Record, new: Record) -> bool:
-    alike = (old.digest, old.outdated) == (new.digest, new.outdated)
-    sorted_alike = (old.day, old.calendar) == (new.day, new.calendar)
-    return alike and sorted_alike and old.offers == new.offers and old.items == new.items
 
 
 def _context(one: Item | Offered) -> Context:

@@ -187,8 +187,8 @@ class Tables:
         self.load()
         self.filing.review()
         self._follow_maps()
-        if self.seals.is_shut_out:
-            self._disown()
+        if self.seals.is_shut_out:  # it deletes its records, and may then be given a new key
+            self.disown()
         calm = spell is self._calm_in and spell.lasts(now)
         if not calm or now >= self._go_over_at:
             self._go_over()
@@ -282,8 +282,8 @@ class Tables:
             if table.revision > oldest:
                 table.standing.missed_at = now
 
-    def _disown(self) -> None:
-        """A box that is revoked deletes its records, and may then be given a new key."""
+    def disown(self) -> None:
+        """From now on its disk counts as one that was wiped."""
         self.past.note_damage()
         for table in self.all.values():
             table.standing = Standing(self._agenda.now, False)
