@@ -9,6 +9,7 @@ from hivewise.lab.sim.story import Story
 from hivewise.model.news import judge
 from hivewise.model.publishing import Model
 from hivewise.routing.peer import Peer
+from tests.known.issues import should, unless_spared
 
 ROAD, ELSEWHERE = Story.context(7), Story.context(40)
 WORKING_DAYS = [d for n in range(14) if (d := date(2026, 12, 1) + timedelta(n)).weekday() < 5]
@@ -109,3 +110,20 @@ def test_one_verdict_live_deposited_after_a_power_cut_and_after_midnight(plot, s
     assert len(moving) >= 3 and scene.story.now < 100
     scene.story.run(105 - scene.story.now)
     check("after midnight")
+
+
+@unless_spared("a disk keeps no exact days for a road on which all agree (830)")
+def test_riders_who_tell_of_an_old_change_only_after_a_power_cut_are_no_news(struck):
+    today = date(2026, 12, 4)
+    models = riders_of("over, say newcomers", today, Random(1))
+    scene = Scene(models[:6], today, 3600)
+    scene.story.pause(*scene.phones)
+    for box in scene.boxes * struck:
+        scene.story.start(box)
+    for n, model in enumerate(models[6:]):
+        scene.story.phone(f"late{n}", dialable=False, start=False).model = model
+        scene.story.start(f"late{n}")
+    scene.story.run(20)
+    disputed, seconds = scene.verdict()
+    assert disputed or seconds < 70
+    should(seconds < 70, f"the consensus is {seconds} s")

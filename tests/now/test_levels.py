@@ -16,6 +16,7 @@ from hivewise.api.outcomes import now_of, reply_to
 from hivewise.api.present import now_factor
 from hivewise.api.trips import ask_arrival, ask_trip
 from hivewise.lab.sim.story import grid_city
+from hivewise.model.citymap import CityMap
 from hivewise.model.consensus import weigh
 from hivewise.model.context import context_of, slot_of
 from hivewise.model.now import LASTS_S, factor_over, of_all, with_vehicles
@@ -198,3 +199,18 @@ def test_a_box_tells_each_exits_time_unless_that_road_is_withheld(box):
     assert said == pytest.approx({8: 50, 23: 200, None: 100}, rel=0.05)
     hidden = box._stored.timing.roads(lambda road: road == 23)
     assert [now.exit for _, _, now in hidden] == [8, None]
+
+
+def test_exits_keep_their_times_when_a_new_map_redraws_the_road(box):
+    def turning(exit, seconds, count, ago_s):
+        rows = vehicles(ago_s=ago_s, count=count)
+        return [replace(one, id=None, seconds=seconds, next_segment=exit) for one in rows]
+
+    box.add([turning(23, 200.0, 6, 300)])
+    box.add([turning(8, 50.0, 6, 280)])
+    roads = grid_city().segments.values()
+    box.set_map(CityMap([replace(road, x=road.x + 0.3 * (road.segment == 7)) for road in roads]))
+    box.add([turning(8, 50.0, 3, 260)])
+    box.add([turning(23, 200.0, 1, 240)])
+    said = {now.exit: now.seconds for _, _, now in box.timed() if now.exit}
+    assert said == pytest.approx({8: 50, 23: 200}, rel=0.05)

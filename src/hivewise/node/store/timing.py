@@ -35,7 +35,9 @@ class Timing:
         self._permanent, self._exit_of = permanent, exit_of
         self._roads: dict[_Key, RoadKey] = {}
         self._levels: dict[_Key, Levels] = {}
-        """By each exit's place among its road's, which no map changes."""
+        """By each exit's place in `_ways`."""
+        self._ways: dict[_Key, list[RoadKey]] = {}
+        """A stored trip's place will not do, since a redrawn road numbers its exits anew."""
         self._exits: dict[_Key, dict[int | None, int]] = {}
         """The ids of those that are on the map."""
         self._waiting: dict[_Key, list[Passing]] = {}
@@ -55,17 +57,25 @@ class Timing:
         for trip, ago_s in _fresh(new, calendar):
             if (key := self._key(trip, mode)) and not private(key[0]):
                 touched.add(key)
+                way = self._way_of(key, trip)
                 self._roads[key] = trip.road
-                self._waiting.setdefault(key, []).append((at - ago_s, trip.seconds, trip.exit))
+                self._waiting.setdefault(key, []).append((at - ago_s, trip.seconds, way))
                 self._rows[key] = self._rows.get(key, (trip.number, at))[0], at
         for key in touched:
             before = self._levels.get(key, {})
             self._levels[key], self._waiting[key] = with_vehicles(before, self._waiting[key], at)
             self._exits[key] = self._exits_of(key)
 
+    def _way_of(self, key: _Key, trip: Trip) -> int | None:
+        ways, exit = self._ways.setdefault(key, []), self._exit_of(trip.road, trip.exit)
+        if exit is None or (id := self._permanent(exit)) is None:
+            return None
+        if id not in (ids := [self._permanent(way) for way in ways]):
+            ways.append(exit)
+        return [*ids, id].index(id)
+
     def _exits_of(self, key: _Key) -> dict[int | None, int]:
-        exits = ((place, self._exit_of(self._roads[key], place)) for place in self._levels[key])
-        ids = ((place, self._permanent(exit)) for place, exit in exits if exit is not None)
+        ids = enumerate(map(self._permanent, self._ways[key]))
         return {place: id for place, id in ids if id is not None}
 
     def erase(self, trips: Iterable[Trip], mode: Mode | None) -> None:
@@ -83,6 +93,7 @@ class Timing:
         self._rows = {now: self._rows[was] for now, was in moved.items()}
         self._waiting = {now: self._waiting[was] for now, was in moved.items()}
         self._levels = {now: self._levels[was] for now, was in moved.items() if was in self._levels}
+        self._ways = {now: self._ways[was] for now, was in moved.items()}
         self._exits = {key: self._exits_of(key) for key in self._levels}
 
     def _key(self, trip: Trip, mode: Mode | None) -> _Key | None:
@@ -94,7 +105,7 @@ class Timing:
 
     def _drop(self, keys: list[_Key]) -> None:
         for key in keys:
-            del self._rows[key], self._waiting[key], self._roads[key]
+            del self._rows[key], self._waiting[key], self._roads[key], self._ways[key]
             self._levels.pop(key, None)
             self._exits.pop(key, None)
 
