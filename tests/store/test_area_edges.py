@@ -34,7 +34,7 @@ def test_each_stretch_is_secret_and_the_same_on_the_way_back():
     found = Counter()
     for secret in (n.to_bytes(2) for n in range(300)):
         roads = beyond(secret)
-        assert roads == beyond(secret, drive(range(59, -1, -1), MORNING)) <= set(range(25, 36))
+        assert roads == beyond(secret, drive(range(59, -1, -1), MORNING)) <= set(range(24, 37))
         found[sum(road < 30 for road in roads) - sum(road > 30 for road in roads)] += 1
     assert max(found.values()) < 0.3 * 300
 

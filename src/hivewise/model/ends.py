@@ -291,7 +291,7 @@ class Ends:
             inside = (self._is_private(leg[1]) for leg in legs)
             for place, (is_in, stays_in) in enumerate(pairwise(inside)):
                 if is_in and not stays_in:
-                    hidden = tuple(self._hidden(legs[place:], HOME_REACH_M))[1:]
+                    hidden = tuple(self._beyond_the_edge(legs[place], legs[place + 1 :]))
                     yield _hour(legs[place]), _End(None, False, hidden, hidden)
 
     def _end(
@@ -304,9 +304,27 @@ class Ends:
     def _hidden(self, legs: Sequence[Driven], reach_m: float) -> Iterator[Driven]:
         """The first leg, and those up to a stop that is spread evenly over a disc."""
         yield legs[0]
+        yield from self._up_to_a_draw(
+            legs[1:], lambda leg: (away_m(self._city, leg, legs[0]) / reach_m) ** 2
+        )
+
+    def _beyond_the_edge(self, inside: Driven, legs: Sequence[Driven]) -> Iterator[Driven]:
+        """A home's spread of stops, mirrored. It blurs a circle as much, and hides half as far."""
+        length_m = self._city.segments[inside[1]].length_m
+
+        def share(leg: Driven) -> float:
+            beyond_m = away_m(self._city, leg, inside) - length_m
+            return 1 - max(1 - beyond_m / HOME_REACH_M, 0) ** 2
+
+        return self._up_to_a_draw(legs, share)
+
+    def _up_to_a_draw(
+        self, legs: Iterable[Driven], share_before: Callable[[Driven], float]
+    ) -> Iterator[Driven]:
+        """`share_before` is the chance that the hiding has stopped by that leg."""
         covered = 0.0
-        for leg in legs[1:]:
-            share = (away_m(self._city, leg, legs[0]) / reach_m) ** 2
+        for leg in legs:
+            share = share_before(leg)
             # By its junctions, so that the way there and the way back stop at the same place.
             street = sorted(junctions(self._city.segments[leg[1]]))
             if secret_share(self._secret, b"end", *street) * (1 - covered) < share - covered:
