@@ -1,6 +1,7 @@
 """Only a table that has been whole is sound. Ann has erased, with a receipt, unless she sleeps."""
 
 import pytest
+from msgspec import msgpack
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.pki.hublist import IN_USE_S, Contents, HubList
@@ -232,6 +233,18 @@ def test_that_word_drops_nothing_from_a_zone_that_can_be_made_whole(down):
         town.start(box)
     town.run(15)
     assert {town.says(box)[0] for box in town.all_boxes} == {"ann"}
+
+
+def test_a_box_that_has_yet_to_heed_it_still_hears_of_an_erase():
+    town = Town(7)
+    late, other = town.keepers()[:2]
+    town.kill(late)
+    declare_lost(town, other)
+    erase_while_down(town, [], [])
+    town.partition(late, other)
+    town.start(late)
+    town.run(20)
+    assert msgpack.encode(0.8) not in town.disks()
 
 
 def test_boxes_that_replace_all_the_others_heed_it():

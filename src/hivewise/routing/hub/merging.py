@@ -46,6 +46,8 @@ class Fellow:
         """Until when to pull from it, though it shares no zone with this hub."""
         self.is_behind = False
         """Whether it has more than a page to pull from this hub."""
+        self.is_apart = False
+        """Whether only one of the two has come through some loss."""
 
 
 class Merging:
@@ -137,7 +139,7 @@ class Merging:
         tables.handover.pulled(seat, cursor, pull.unsure, pull.saves_by)
         is_reading = tables.load()
         changes, annals = self._page(pull.stamp, cursor), tables.past.annals
-        changes.loss, changes.lapsed_by = annals.loss or 0, annals.lapsed_by or 0
+        changes.loss, changes.lapsed_by = tables.past.come_through, annals.lapsed_by or 0
         changes.is_reading, changes.disk = is_reading, annals.disk
         if pull.unsure and not (changes.more or changes.is_reading):
             self._say_how_tables_stand(changes, pull.unsure)
@@ -182,13 +184,19 @@ class Merging:
         tables.past.meet(seat, changes.disk)
         if changes.more or changes.is_reading:
             tables.filled_at = self._agenda.now
-        # It would fetch what is on its own disk, or what one of the two has yet to give up.
-        if tables.load() or changes.loss != tables.past.annals.loss:
+        if tables.load():
+            return  # it would fetch what is on its own disk
+        # One of the two may still have deposits that the other has given up as lost.
+        fellow, is_apart = self._fellow(seat), changes.loss != tables.past.come_through
+        if fellow.is_apart and not is_apart:
+            self._start_over()
             return
-        wanted = []
+        fellow.is_apart, wanted = is_apart, []
         for zone, node, number, has_no_figures in changes.heads:
             table = self._table_for(zone, node)
-            if table and tables.filing.wants(table.held.get(node), number, has_no_figures):
+            held = None if table is None else table.held.get(node)
+            is_doubted = is_apart and held is None and not has_no_figures
+            if table and not is_doubted and tables.filing.wants(held, number, has_no_figures):
                 wanted.append((zone, node))
         if not wanted:
             self._merged(seat, changes)
@@ -233,6 +241,8 @@ class Merging:
         fellow.run, fellow.cursor, fellow.fetching = changes.run, changes.cursor, None
         if changes.more:
             self._pull(seat, fellow)
+        if changes.loss != self._tables.past.come_through:
+            return
         kept, hearing = self._tables.kept, self._hearing
         for table in filter(None, map(kept, changes.whole)):
             watermark = asked_at - changes.watermark_ms / 1000

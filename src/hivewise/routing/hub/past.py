@@ -231,6 +231,12 @@ class Past:
         losses = self._losses()
         return max(losses.get(zone, 0), losses.get(None, 0))
 
+    @property
+    def come_through(self) -> int:
+        """The latest loss on its list for which it has given up what it must."""
+        losses = self._host.hubs.current.contents.losses
+        return min(self.annals.loss or 0, losses[-1].number if losses else 0)
+
     def has_news_of_loss(self) -> bool:
         losses = self._host.hubs.current.contents.losses
         is_news = bool(losses) and losses[-1].number > (self.annals.loss or 0)
