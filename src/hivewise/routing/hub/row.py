@@ -1,7 +1,13 @@
-"""One context at a keeper: every device's offer for it, and the ranking of those."""
+"""One context at a keeper: every device's offer for it, and the ranking of those.
+
+A keeper has millions of these, and none is in a cycle. Compiled, they are hidden from the garbage
+collector, which would stall the node to visit them all.
+"""
 
 from math import inf
 from typing import Final
+
+from mypy_extensions import mypyc_attr
 
 from hivewise.model.calendar import Calendar
 from hivewise.model.choosing import MOST_POOLED, worth_hearing, worth_keeping
@@ -21,6 +27,7 @@ _CROWD: Final = 96
 """A row with more offers ranks only its *front*, which is cut back when it has gained as many."""
 
 
+@mypyc_attr(acyclic=True)
 class Held:
     """One device's record, as a keeper has it."""
 
@@ -53,6 +60,7 @@ class Held:
         return min(self.lapses_at, self.cut_at, self.until - coming[0][0] / 1000 if coming else inf)
 
 
+@mypyc_attr(acyclic=True)
 class Offer:
     """One device's confidence in one context."""
 
@@ -129,6 +137,7 @@ class Front:
         self.most, self.gone = len(self.offers) + _CROWD, 0
 
 
+@mypyc_attr(acyclic=True)
 class Row:
     def __init__(self) -> None:
         self.offers: dict[str, Offer] = {}
