@@ -6,7 +6,7 @@ from random import Random
 import pytest
 from msgspec import msgpack
 
-from hivewise.model.holdback import HoldBack, Leg
+from hivewise.model.holdback import HeldTrip, HoldBack, Leg
 
 NOON = 1_799_000_000.0
 
@@ -101,6 +101,18 @@ def test_a_wait_starts_again_with_the_machine():
     held.add([Leg(2, 0, NOON - 60, NOON)], 50_000, NOON)
     assert held.release(100.0).free == held.release(399.0).free == []
     assert held.release(1300.0).free == [2]
+
+
+@pytest.mark.parametrize("by_a_new_leg", [False, True])
+def test_a_journey_that_was_stored_as_ongoing_with_no_name_can_be_ended(by_a_new_leg):
+    last = [1, 0, NOON - 60, NOON, None, 0, False, True]
+    stored = msgpack.encode([[{0: [1]}, 1, NOON - 60, last, 500.0, 501.25, False]])
+    held = HoldBack(b"s", msgpack.decode(stored, type=list[HeldTrip]))
+    if by_a_new_leg:
+        held.add([Leg(2, 0, NOON, NOON + 60, journey=7)], 560, NOON + 60)
+    else:
+        held.end({7: NOON - 60}, 560)
+    assert not held.release(560 + 299).free and 1 in held.release(560 + 1200).free
 
 
 def test_what_is_stored_of_a_held_leg_is_its_key():

@@ -58,8 +58,8 @@ class Leg(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Whether the rider has always driven on from its road, so that more is likely to come."""
     ongoing: bool = False
     """Whether the app says that more of the journey follows."""
-    journey: int = 0
-    """The caller's name for that journey."""
+    journey: int | None = None
+    """The caller's name for that journey. Release 0.7.0 stored none, so any may go on from it."""
 
 
 class HeldTrip(msgspec.Struct, frozen=True, array_like=True):
@@ -112,7 +112,8 @@ class HoldBack:
         """
         arrived = [_arrived(leg, now, app_now) for leg in legs]
         trips, old, new = [], set[int](), set(_keys(arrived))
-        for trip in _in_trips([*self._on_clock(now), *arrived], now):
+        held = (_with_a_name(trip, arrived) for trip in self._on_clock(now))
+        for trip in _in_trips([*held, *arrived], now):
             is_long_over = trip.waits_from < now - FRESH_S and not trip.last.ongoing
             if is_long_over and new.issuperset(keys := _keys([trip])):
                 old.update(keys)
@@ -133,9 +134,10 @@ class HoldBack:
 
     def end(self, last_starts: Mapping[int, float], now: float) -> None:
         """The app now says that these journeys have no leg that began after these times."""
+        until = dict([(None, max(last_starts.values(), default=-inf)), *last_starts.items()])
         self.trips = tuple(
             replace(trip, last=replace(trip.last, ongoing=False), waits_from=now)
-            if trip.last.ongoing and trip.last.starts_at <= last_starts.get(trip.last.journey, -inf)
+            if trip.last.ongoing and trip.last.starts_at <= until.get(trip.last.journey, -inf)
             else trip
             for trip in self.trips
         )
@@ -182,7 +184,8 @@ class HoldBack:
         """With no erased leg's times or zone, and due when it was."""
         last = trip.last
         span = last.starts_at // STOP_S * STOP_S, -(-last.ends_at // STOP_S) * STOP_S
-        last = Leg(-1, -1, *span, None, 0, last.goes_on, last.ongoing, last.journey * last.ongoing)
+        journey = last.journey if last.ongoing else None
+        last = Leg(-1, -1, *span, None, 0, last.goes_on, last.ongoing, journey)
         blurred = replace(
             trip,
             starts_at=trip.starts_at // STOP_S * STOP_S,
@@ -221,6 +224,15 @@ def _arrived(leg: Leg, now: float, app_now: float | None) -> HeldTrip:
     return HeldTrip(
         {leg.zone: [leg.key]}, 1, leg.starts_at, leg, now - age_s, not_before, held_since=now
     )
+
+
+def _with_a_name(trip: HeldTrip, arrived: list[HeldTrip]) -> HeldTrip:
+    """If it is ongoing and has none, that of the next leg."""
+    if (last := trip.last).journey is not None or not last.ongoing:
+        return trip
+    later = (part.last for part in arrived if part.starts_at >= last.starts_at)
+    following = min(later, key=lambda leg: leg.starts_at, default=last)
+    return replace(trip, last=replace(last, journey=following.journey))
 
 
 def _keys(trips: Iterable[HeldTrip]) -> list[int]:
