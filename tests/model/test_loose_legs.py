@@ -7,7 +7,6 @@ import pytest
 from hivewise.model.citymap import Segment, distance_m, project
 from hivewise.model.ends import Ends
 from hivewise.model.loose_legs import LooseLegs, away_m
-from tests.known.issues import known_issue, should
 
 MORNING_S = 739_000 * 86_400 + 8 * 3600.0
 
@@ -73,8 +72,7 @@ def test_searches_that_share_what_they_gave_find_the_same_legs_once_each(spread_
 
 
 @pytest.mark.long
-@known_issue("a phone with a crowded log is slow to start (446)")
 def test_a_log_of_many_roads_in_one_hour_costs_little_for_each_row():
     city = Grid(160)
     Ends(bytes(32), city).plus(city.log(10_000, 3000))
-    should(city.measured < 100 * 10_000, city.measured)
+    assert city.measured < 100 * 10_000

@@ -5,6 +5,7 @@ in one minute, so they are kept in nested boxes, and a search opens only those t
 """
 
 from collections.abc import Callable, Iterator, Mapping
+from functools import cached_property
 from math import copysign
 from operator import itemgetter
 from typing import Final, Protocol, TypeAlias
@@ -15,6 +16,8 @@ from hivewise.model.pieces import LONGEST_LEG_S, Driven
 _GAP_S: Final = 900.0
 """A lost signal may part a trip from its real end for this long."""
 FASTEST_M_S: Final = 200 / 3.6
+_AROUND_M_S: Final = 1.0
+"""About the reach round an end, over `_GAP_S`."""
 _MOST_IN_A_BOX: Final = 8
 _LEAST_SCALE: Final = 0.8
 """A map in degrees has no one scale, so a leg may be a little nearer than its box seems."""
@@ -62,13 +65,24 @@ Given: TypeAlias = set[Driven | _Box]
 
 class LooseLegs:
     def __init__(self, legs: list[Driven], city: Streets) -> None:
-        self._city = city
-        roads = [(leg, city.segments[leg[1]]) for leg in legs]
+        self._city, self._legs = city, legs
+
+    # A search opens few boxes if they have its own shape, so each kind has its own.
+    @cached_property
+    def _by_reach(self) -> list[_Box]:
+        return self._boxed(FASTEST_M_S)
+
+    @cached_property
+    def _by_place(self) -> list[_Box]:
+        return self._boxed(_AROUND_M_S)
+
+    def _boxed(self, scale_m_s: float) -> list[_Box]:
         points = [
-            (leg[0] * FASTEST_M_S, abs(road.x), road.y, road.length_m, _until_s(leg), leg)
-            for leg, road in roads
+            (leg[0] * scale_m_s, abs(road.x), road.y, road.length_m, _until_s(leg), leg)
+            for leg in self._legs
+            for road in [self._city.segments[leg[1]]]
         ]
-        self._all = [_Box(points)] if points else []
+        return [_Box(points)] if points else []
 
     def first_before(self, legs: list[Driven]) -> list[Driven]:
         """The earliest, if any, from which the rider could have driven on to these."""
@@ -106,7 +120,7 @@ class LooseLegs:
         return sorted(found)
 
     def _around(self, end: Driven, reach_m: float, given: Given) -> Iterator[Driven]:
-        boxes = self._all[:]
+        boxes = self._by_place[:]
         while boxes:
             box = boxes.pop()
             in_time = box.first[0] - _GAP_S <= end[0] <= box.last[0] + _GAP_S
@@ -123,7 +137,7 @@ class LooseLegs:
         self, may_hold: Callable[[_Box], bool], fits: Callable[[Driven], bool], latest: bool
     ) -> list[Driven]:
         best: list[Driven] = []
-        boxes = self._all[:]
+        boxes = self._by_reach[:]
         while boxes:
             box = boxes.pop()
             is_beaten = bool(best) and (box.last < best[0] if latest else box.first > best[0])
