@@ -253,7 +253,7 @@ def _wait_s(trip: HeldTrip, share: float) -> float:
 
 def _in_trips(parts: list[HeldTrip], now: float) -> list[HeldTrip]:
     """First each journey by itself. Those that are over then join whatever their names."""
-    by_journey: defaultdict[int, list[HeldTrip]] = defaultdict(list)
+    by_journey: defaultdict[int | None, list[HeldTrip]] = defaultdict(list)
     for part in parts:
         by_journey[part.last.journey].append(part)
     journeys = [one for some in by_journey.values() for one in _chained(some, now)]
