@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.routing.messages import CheckIn, Deposit
 from hivewise.routing.peer import Peer
+from tests.deposits.operator import put_in_sector
 from tests.deposits.town import ROAD, SPARE, Town
 from tests.sim.town import listen
 
@@ -173,3 +174,24 @@ def test_a_phone_with_nothing_to_deposit_checks_in_within_an_edition_s_five_minu
     said = listen(town)
     town.run(290)
     assert len([one for by, _, one in said if by == "cat" and isinstance(one, CheckIn)]) in (1, 2)
+
+
+def test_a_phone_carries_a_new_list_between_two_sides_so_that_they_can_give_a_receipt():
+    town = Town(4)
+    town.sever(["f0", "f1"], ["f2", "f3"])
+    town.run(5)
+    put_in_sector(town, "f0", ["f0"], "north")
+    town.run(12)
+    town.publish("ann", {ROAD: 0})
+    town.until_receipt("ann")
+
+
+def test_a_phone_deposits_again_what_its_hub_says_may_be_gone_and_only_once():
+    town = Town(1)
+    tables, said = town.devices["f0"].router.role.tables, listen(town)
+    tables.past.annals.voided_at = int(town.devices["f0"].agenda.now + tables.clock.ahead_s)
+    for _ in range(2):
+        town.run(5)
+        town.start("ann")
+    town.run(130)
+    assert [by for by, _, one in said if isinstance(one, Deposit)] == ["ann", "bob"]

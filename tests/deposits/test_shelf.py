@@ -6,6 +6,7 @@ import os
 import shutil
 from contextlib import nullcontext
 from random import Random
+from threading import Event
 
 import pytest
 
@@ -140,6 +141,21 @@ async def test_a_ledger_goes_on_with_a_full_disk_and_is_then_not_trusted(path, m
     assert (rows, file.restored, file.is_behind) == (before, False, True)
     file.write({})
     assert not loaded(path)[0].is_behind
+
+
+async def test_a_ledger_does_not_wait_for_a_write_that_hangs_but_a_keeper_does(path, monkeypatch):
+    shelf, told, thawed = shelving.DiskShelf(path, nullcontext()), asyncio.Queue(), Event()
+    monkeypatch.setattr(shelving, "HUNG_S", 0.05)
+    monkeypatch.setattr(os, "fsync", lambda _: thawed.wait(30))
+    await shelf.open()
+    shelf.write({b"r1": b"kept"}, lambda: told.put_nowait("keeper"))
+    for key in b"o1", b"o2":
+        shelf.write({key: b"own"}, lambda: told.put_nowait("ledger"))
+        assert await told.get() == "ledger"
+    thawed.set()
+    assert await told.get() == "keeper"
+    await shelf.close()
+    assert len(loaded(path)[1]) == 3 and told.empty()
 
 
 async def test_the_order_in_which_rows_came_leaves_the_file(path, monkeypatch):

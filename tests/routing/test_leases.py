@@ -59,7 +59,9 @@ def test_one_ask_renews_all_of_an_expert_s_answers_and_ages_count_from_it(seed):
     story.on_sent = note
     asked = story.load(["keeper"], ROADS, rate=200, seconds=10)
     assert {one.node for one in asked} == {"ann"}
-    assert len(asked_s) <= 20
+    # Until the first reply has come, each road needs an ask of its own.
+    first = bisect_right(asked_s, min(one.asked_s + one.wait_s for one in asked))
+    assert first <= len(ROADS) and len(asked_s) - first <= 16
     for one in asked:
         replied_s = one.asked_s + one.wait_s
         latest_s = asked_s[bisect_right(asked_s, replied_s) - 1]

@@ -47,6 +47,7 @@ def test_a_phone_that_held_back_asks_freely_soon_after_it_meets_a_hub_with_room(
 def test_of_many_questions_to_a_silent_hub_only_the_first_few_are_resent(seed):
     story = one_box(seed)
     story.ask("p0", SPARE)
+    story.run(0.5)  # a hub whose last packet is still on its way is not yet silent
     story.pause("f0")
     said = listen(story)
     for _ in range(20):

@@ -16,6 +16,9 @@ from hivewise.node.threads import in_thread
 from hivewise.routing.interface import OWN_ROWS, Shelf
 from hivewise.routing.saved import RECORD
 
+HUNG_S = 3.0
+"""The ledger waits no longer for a write, or its records would miss the grace."""
+
 _log = logging.getLogger(__name__)
 
 
@@ -43,6 +46,7 @@ class DiskShelf(Shelf):
         """Each with whether it waits only for rows of the ledger."""
         self._writer: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
+        self._patience: asyncio.TimerHandle | None = None
         self._closed = asyncio.Event()
         self._closed.set()
         self._hurry = asyncio.Event()
@@ -81,6 +85,7 @@ class DiskShelf(Shelf):
         if self._writer is not None:
             await asyncio.shield(self._writer)
         self._rows, self._unsaved, self._waiting = {}, {}, []
+        self._renew_patience()
 
     @property
     def age_s(self) -> float:
@@ -112,6 +117,8 @@ class DiskShelf(Shelf):
                 self.own.pop(key, None)
             else:
                 self.own[key] = row
+        if self._patience is None:
+            self._renew_patience()
         self._start_writer()
 
     def warnings(self) -> list[str]:
@@ -140,7 +147,7 @@ class DiskShelf(Shelf):
                     await asyncio.wait_for(self._hurry.wait(), RETRY_S)
             else:
                 self._failure = ""
-                if not self._waiting:
+                if not (self._waiting or self._unsaved):
                     return self._tidy_later()
 
     def _tidy_later(self) -> None:
@@ -150,26 +157,39 @@ class DiskShelf(Shelf):
             self._timer = asyncio.get_running_loop().call_later(wait_s, self._start_writer)
 
     async def _write_waiting(self) -> None:
-        count, changes, self._unsaved = len(self._waiting), self._unsaved, {}
-        if count or changes:
+        before, changes, self._unsaved = list(self._waiting), self._unsaved, {}
+        if before or changes:
             try:
                 await in_thread(self._file.write, changes)
             except OSError:
                 self._unsaved = changes | self._unsaved
                 raise
-            done, self._waiting = self._waiting[:count], self._waiting[count:]
-            self._confirm([saved for saved, _ in done])
+            written = set(map(id, before))
+            done = [one[0] for one in self._waiting if id(one) in written]
+            self._waiting = self._waiting[len(done) :]
+            self._confirm(done)
 
     async def _do_without_room(self) -> None:
         """The ledger goes on as if it were saved, and has lost its past if the node stops first."""
         if any(is_own for _, is_own in self._waiting):
             with suppress(OSError):  # a disk that takes nothing at all must not stop an erase
                 await in_thread(self._file.mark_behind)
-            waiting, self._waiting = self._waiting, [one for one in self._waiting if not one[1]]
-            self._confirm([saved for saved, is_own in waiting if is_own])
+            self._release_own()
         await in_thread(self._file.blot, [key for key in self._unsaved if key[:1] == RECORD])
 
+    def _renew_patience(self) -> None:
+        if self._patience is not None:
+            self._patience.cancel()
+        self._patience = None
+        if any(is_own for _, is_own in self._waiting):
+            self._patience = asyncio.get_running_loop().call_later(HUNG_S, self._release_own)
+
+    def _release_own(self) -> None:
+        waiting, self._waiting = self._waiting, [one for one in self._waiting if not one[1]]
+        self._confirm([saved for saved, is_own in waiting if is_own])
+
     def _confirm(self, waiting: list[Callable[[], None]]) -> None:
+        self._renew_patience()
         with self._driver:
             for saved in waiting if self.is_open else ():
                 try:

@@ -2,13 +2,14 @@
 
 The phone deposits on each side. An entry that is stuck has it carry a `Poll` to the others, and
 each replies with its `Word`. The sides then count as one, if they all spoke within `POLL_S`.
+They must have one list, so a side with an older one is sent the newer in reply.
 """
 
 from functools import partial
 from typing import Final
 
 from hivewise.routing import saved
-from hivewise.routing.greetings import encode, pack_seats, unpack_seats
+from hivewise.routing.greetings import Members, encode, pack_seats, unpack_seats
 from hivewise.routing.hub.intake import Intake, Pending
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
@@ -45,7 +46,7 @@ class Gathering:
         self._host, self._agenda, self._mesh = host, host.agenda, mesh
         self._keepers, self._hearing, self._intake = keepers, hearing, intake
         self._rounds: dict[int, Round] = {}
-        self._turn = 0
+        self._turn, self._list_at = 0, host.agenda.now
         intake.on_stuck = self._poll_all
 
     def _poll_all(self, pending: list[Pending]) -> None:
@@ -109,6 +110,11 @@ class Gathering:
     def on_carry(self, link: Neighbour, carry: Carry) -> None:
         """A note bears only on its carrier's own records, so a forged one harms nobody else."""
         note, own = saved.read(carry.note, Note), self._list_number()
+        if note is None and (members := saved.read(carry.note, Members)) is not None:
+            self._host.hubs.accept(members.signed_list)
+        elif note is not None and 0 < note.list_number < own and self._agenda.now > self._list_at:
+            self._list_at = self._agenda.now + POLL_S  # the phone may be the only way to that side
+            link.send(Carry(encode(Members([], self._host.hubs.current.signed))))
         if note is None or not own or (note.protocol, note.list_number) != (PROTOCOL, own):
             return
         if isinstance(note.body, Poll):

@@ -81,6 +81,7 @@ class Riders:
             view.loss = loss.number if not loss.zones or set(zones) & set(loss.zones) else view.loss
         # Keepers drop what a replaced signer admitted, so under the next all is deposited again.
         view.loss += link.session.generation
+        view.voided_ms = min(1000 * self._tables.past.annals.voided_at, max(clock_ms, 0) + 1)
         self.add_load(view)
         if check_in.advise or self._advice.is_due():
             view.homes = self._advice.homes(link.name, zones)
