@@ -61,11 +61,6 @@ class Sender:
         self.receipts: list[Receipt] = []
 
 
-def _gist(record: Record) -> Record:
-    coming = [(0, items) for _, items in record.coming]
-    return replace(record, number=0, after_ms=0, coming=coming)
-
-
 class Pending:
     def __init__(self, sender: Sender, record: Record, left_s: float, now: float) -> None:
         self.size, self.is_news = size_of(record), False
@@ -80,12 +75,6 @@ class Pending:
         self.earlier: list[tuple[int, set[int]]] = []
         """The number of each record that it replaced, with the keepers that had that one."""
         self.whole = self.told_spread = self.tallied = self.answered = self.gathered = False
-
-    def merely_repeats(self, old: "Pending") -> bool:
-        """Whether a receipt for that one, which is still on its way, will do for the sender."""
-        if old.told_spread or old.sender.link is not self.sender.link:
-            return False
-        return _gist(old.record) == _gist(self.record)
 
     def lacks(self, seat: int) -> bool:
         return seat not in self.have and seat not in self.elsewhere
@@ -175,11 +164,7 @@ class Intake:
 
     def _take(self, taken: list[Pending]) -> None:
         for one in taken:
-            old = self.pending.get(one.key)
-            if old is not None and self._is_slow() and one.merely_repeats(old):
-                self._bytes -= one.size + _PENDING_BYTES
-                continue  # to start over would keep the keepers slow
-            if old is not None:
+            if (old := self.pending.get(one.key)) is not None:
                 earlier = [*old.earlier, (old.record.number, old.have | old.elsewhere)]
                 one.stuck_since, one.earlier = old.stuck_since, earlier[-_EARLIER:]
                 self._drop(old)
@@ -208,7 +193,7 @@ class Intake:
         now, senders = self._agenda.now, list[Sender]()
         if any(not self.is_silent(seat) for seat in seats_in(self._kept_waiting())):
             self._slow_at = now
-        slow = self._is_slow()
+        slow = now < self._slow_at + _OVERDUE_S
         looked_at = self._to_look_at()
         for one in looked_at:
             # Were it given up while it waits its turn for a slow keeper, it would be sent again.
@@ -228,9 +213,6 @@ class Intake:
             self.on_stuck([one for one in looked_at if one.key in self.pending])
         self._mesh.passed_over = self._hearing.passing(now)
         self._send_all()
-
-    def _is_slow(self) -> bool:
-        return self._agenda.now < self._slow_at + _OVERDUE_S
 
     def overdue(self) -> int:
         """The keepers that this hub is failing, with a bit for each."""
