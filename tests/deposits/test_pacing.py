@@ -78,8 +78,8 @@ def test_a_crowd_of_new_phones_does_not_livelock_slow_boxes():
     for name in crowd:
         roads = story.random.choices(range(256), k=200)
         story.publish(name, {story.context(road, n % 24): 0.8 for n, road in enumerate(roads)})
-    story.run_until(lambda: all(story.status(name).shared_s is None for name in crowd), 150, 2)
-    assert sends(said).total() < 5 * len(sends(said))
+    story.run_until(lambda: all(story.status(name).shared_s is None for name in crowd), 120, 2)
+    assert sends(said).total() < 3 * len(sends(said))
 
 
 def test_many_repeats_that_draw_no_word_come_ever_more_seldom():

@@ -21,7 +21,9 @@ RENEWS: Final = 3
 BATCH_BYTES: Final = 32_000
 """Sent at once. A withdrawal may wait for so much, which takes a poor uplink a second."""
 _WINDOW_BYTES: Final = 3 * BATCH_BYTES
-"""Sent, and not yet with the keepers. Each rank may exceed the next by a batch."""
+"""Sent, and not yet with the keepers. Each rank may exceed the next by a third of that."""
+_LEAST_WINDOW_BYTES: Final = 1000
+"""The same for repeats, once strained hubs have left one unanswered. Each answer widens it."""
 RESEND_S: Final = HELD_S - 1.0
 """Until then the entry has the record, and gives it to any keeper that returns."""
 _APART_S: Final = 30.0
@@ -68,7 +70,7 @@ class Pacer:
         self._tickets, self._tidy_at = 0, 0
         self._flight: dict[Turn, int] = {}
         """The size of each record that is under way, the oldest first."""
-        self._flying = 0
+        self._flying, self._window = 0, _WINDOW_BYTES
         self._prompt_until = -inf
         """How far ahead the allowance for prompt repeats is spent."""
 
@@ -98,7 +100,8 @@ class Pacer:
         return ready[0][2] if ready else None
 
     def _has_room_for(self, turn: Turn) -> bool:
-        room = _WINDOW_BYTES + (RENEWS - turn.rank) * BATCH_BYTES
+        is_news = turn.rank == TAKES_BACK or (turn.rank < RENEWS and not turn.repeats)
+        room = (_WINDOW_BYTES if is_news else self._window) * (6 - turn.rank) // 3
         while self._flying >= room:
             oldest = next(iter(self._flight))
             if self._agenda.now < oldest.sent_at + RESEND_S:
@@ -166,6 +169,8 @@ class Pacer:
         self._flight[turn] = size
         self._flying += size
         now, wait_s = self._agenda.now, RESEND_S
+        if turn.repeats and not turn.spread and now < self.strained_at + RESEND_S:
+            self._window = _LEAST_WINDOW_BYTES
         if turn.repeats and not self._may_repeat_promptly(size):
             wait_s *= turn.stagger * (1 << min(turn.repeats, 3))
         turn.sent_at, turn.wanted_at, turn.repeats = now, inf, turn.repeats + 1
@@ -182,7 +187,7 @@ class Pacer:
     def was_spread(self, turn: Turn, is_apart: bool) -> None:
         """`is_apart` is whether that was on a side that can give no receipt."""
         turn.spread = True
-        self._land(turn)
+        self._widen(turn)
         self.put_off(turn, turn.sent_at + _APART_S if is_apart else turn.due_at)
 
     def was_refused(self, turn: Turn, wait_s: float) -> None:
@@ -191,7 +196,7 @@ class Pacer:
 
     def was_receipted(self, turn: Turn, renew_at: float) -> None:
         turn.spread, turn.safe, turn.rank, turn.repeats = True, True, RENEWS, 0
-        self._land(turn)
+        self._widen(turn)
         self.put_off(turn, renew_at)
 
     def put_off(self, turn: Turn, due_at: float) -> None:
@@ -199,8 +204,9 @@ class Pacer:
         self._place(turn)
 
     def repeat_within(self, turn: Turn, gap_s: float) -> None:
-        """If it has no receipt by then."""
-        if not turn.safe:
+        """If it has no receipt by then. Strained hubs come and go too often to mean anything."""
+        is_strained = self._agenda.now < self.strained_at + RESEND_S
+        if not (turn.safe or (is_strained and gap_s >= RESEND_S and not turn.spread)):
             self.put_off(turn, min(turn.due_at, turn.sent_at + gap_s))
 
     def want_within(self, turn: Turn, gap_s: float) -> None:
@@ -210,6 +216,11 @@ class Pacer:
     def start_over(self) -> None:
         """What is under way went to another entry."""
         self._flight, self._flying = {}, 0
+
+    def _widen(self, turn: Turn) -> None:
+        size, is_calm = self._flight.get(turn, 0), self._agenda.now >= self.strained_at + RESEND_S
+        self._window = min(self._window + (_WINDOW_BYTES if is_calm else size // 4), _WINDOW_BYTES)
+        self._land(turn)
 
     def _land(self, turn: Turn) -> None:
         self._flying -= self._flight.pop(turn, 0)
