@@ -174,6 +174,14 @@ def test_neither_order_nor_a_restart_changes_where_the_weather_does(phone, seed,
         store = phone()
 
 
+@pytest.mark.parametrize(("leg_s", "roads"), [(200, range(27, 33)), (30, range(29, 32))])
+def test_rows_that_may_have_joined_by_chance_keep_their_weathers(leg_s, roads):
+    legs = [replace(leg, seconds=30) for leg in drive(roads, MORNING, leg_s)]
+    legs = [replace(leg, weather="fog") if leg.segment < 30 else leg for leg in legs]
+    ends = Ends(b"s", STREET).plus(map(driven, legs))
+    assert list(map(ends.shifted, legs)) == legs
+
+
 def test_a_leg_on_a_road_that_no_map_has_is_kept_and_changes_no_end(phone):
     (store := phone()).set_private_areas([Area(5100, 0, 10)])
     store.add([COMMUTES])

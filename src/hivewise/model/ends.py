@@ -31,7 +31,7 @@ from msgspec.structs import replace
 from hivewise.model.citymap import junctions
 from hivewise.model.context import WEATHERS
 from hivewise.model.holdback import FEWEST_LEGS, HOUR_S, secret_share
-from hivewise.model.journeys import UNNAMED, find_journeys, journey_of
+from hivewise.model.journeys import UNNAMED, find_journeys, journey_of, met_a_change_of_weather
 from hivewise.model.loose_legs import Given, LooseLegs, Streets, away_m
 from hivewise.model.observation import Observation
 from hivewise.model.pieces import Driven, Piece, find_pieces
@@ -231,13 +231,12 @@ class Ends:
 
     def _weathers_of(self, trips: Iterable[Piece]) -> dict[int, _Weathers]:
         found: defaultdict[int, _Weathers] = defaultdict(dict)
-        for legs in (trip.legs for trip in trips if trip.is_timed):
-            if len({leg[4] for leg in legs}) > 1:
-                starts_s = [leg[0] for leg in legs]
-                for leg in legs:
-                    moved_s = leg[0] + self._shift_s(self._wall_s(leg[0]))
-                    if (then := legs[max(bisect_right(starts_s, moved_s) - 1, 0)][4]) != leg[4]:
-                        found[_hour(leg)][leg[0], leg[4]] = then
+        for legs in (trip.legs for trip in trips if met_a_change_of_weather(trip)):
+            starts_s = [leg[0] for leg in legs]
+            for leg in legs:
+                moved_s = leg[0] + self._shift_s(self._wall_s(leg[0]))
+                if (then := legs[max(bisect_right(starts_s, moved_s) - 1, 0)][4]) != leg[4]:
+                    found[_hour(leg)][leg[0], leg[4]] = then
         return found
 
     def _near(self, hours: Iterable[int]) -> set[int]:

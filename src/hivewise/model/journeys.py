@@ -29,6 +29,8 @@ _WIDEST_HOLE_M: Final = 1500.0
 """The most that is hidden round a stop. A wider gap in a route cannot point to one within it."""
 _LINK_M: Final = 60.0
 """An app may leave out roads as short as this, such as those across a junction."""
+_JUNCTION_S: Final = 15.0
+"""An app may leave out so much time between two legs of one drive."""
 _MINUTE: Final = timedelta(minutes=1)
 _SEAMLESS_S: Final = 2.0
 """With no name, only a leg that begins as another ends is surely the same vehicle's."""
@@ -61,6 +63,17 @@ def find_journeys(legs: Iterable[Driven], city: Streets) -> list[Piece]:
     linked = _across_gaps(find_pieces(unnamed, city.segments), city, _skipped_a_link)
     found += _across_gaps(linked, city, _had_no_time_to_stop, fewest_legs=2)
     return [part for journey in found for part in _between_pauses(journey, city)]
+
+
+def met_a_change_of_weather(journey: Piece) -> bool:
+    """Scattered rows may join by chance, but then they leave gaps, or their weather flickers."""
+    pairs = list(pairwise(journey.legs))
+    if not (changes := sum(leg[4] != later[4] for leg, later in pairs)) or not journey.is_timed:
+        return False
+    if journey.legs[0][3] == journey.legs[-1][3] != UNNAMED:
+        return True
+    unbroken = sum(abs(_gap_s(*pair)) < max(_doubt_s(*pair), _JUNCTION_S) for pair in pairs)
+    return 2 * unbroken > len(pairs) >= FEWEST_LEGS * changes
 
 
 def _is_across_a_stop(one: Piece, other: Piece) -> bool:
