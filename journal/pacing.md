@@ -36,3 +36,8 @@ change goes first, since erasing some of a road's trips only replaces its answer
 
 The pacer is two heaps. Filing contexts, reviewing zones and bringing them forward are done 2,000 at a time. A long backlog is named to
 the entry once, and not in each batch. One thing still grows with a device's zones: the check-in that lists them, and its hub's look at each while a box is missing.
+
+## A phone's dials
+
+With half of 32 boxes starved, a live phone reached 2.6 dials a second, over its ceiling of 2. On five seeds 0.7.0 had 1.0 to 2.0, so there was
+no margin. A phone that has dialled four times in 5 s now makes do with the homes that it has. Eight seeds then gave 1.2 to 2.0, so the margin is still thin.

@@ -1,6 +1,6 @@
 # 671. A device with many zones floods its own link
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the independent test of real sizes
 

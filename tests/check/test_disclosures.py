@@ -39,7 +39,7 @@ FIELDS = {
     "Elsewhere": "roster",
     "Deposit": "level records backlog news more",
     "Record": "zone node seal number items offers homes digest coming day calendar outdated "
-    "after_ms",
+    "after_ms blind",
     "Item": "segment slot version estimate day",
     "Estimate": "seconds low_s high_s confidence count variance entropy stops turns jam",
     "Stops": "share wait_s wait_deviation_s moving_s moving_spread",

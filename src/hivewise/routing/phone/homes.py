@@ -308,7 +308,7 @@ class Homes:
         return load >= FULL // 3 and self._parts.host.random.random() > _MOVERS
 
     def _wants_advice(self, home: Home, live: bool) -> bool:
-        if self.advised and self._stays_put(live):
+        if self.advised and (self._stays_put(live) or self.search.is_restless):
             return False
         kept = self.kept(live) or [home]
         have = {
@@ -348,7 +348,7 @@ class Homes:
             for address in self._wanted(live):
                 if self.search.dial(address, brief=now < sent_at + BRIEF_DIAL_S / 2):
                     self._moved_at = now
-        elif not self._stays_put(live):
+        elif not (self._stays_put(live) or self.search.is_restless):
             for seat, address in self.advised[: len(self._wanted(live))]:
                 if seat not in view.absent and not any(
                     one.link.session.address == address for one in self._proper()

@@ -29,6 +29,7 @@ _BURST: Final = 34
 """A longer roster is pinged a part at a time, or the answers could overflow a queue."""
 _DIALS: Final = 2
 """Of the hubs that answer a round of pings."""
+_MANY_DIALS: Final = 4
 _HEARD_S: Final = 1.5 * PING_S
 """If a hub has answered so lately, a round has only a few pings."""
 _KEEN_S: Final = 5.0
@@ -52,6 +53,7 @@ class Search:
         """Hubs that were dialled only as spares. They become homes if they are dialled again."""
         self._called = self._dials_left = self._turn = 0
         self._ping_at = self._others_at = -inf
+        self._dialled_at = [-inf] * _MANY_DIALS
         self._woke_for: Address | None = None
         self._backoffs: dict[Address, Backoff] = {}
 
@@ -161,6 +163,11 @@ class Search:
             # A second full handshake is mostly wasted, and a crowd's are dear.
             self._dials_left = self._dials_left - 1 if self._host.wire.has_ticket(address) else 0
 
+    @property
+    def is_restless(self) -> bool:
+        """Whether it has lately dialled about once a second, as when hubs keep coming and going."""
+        return self._agenda.now < self._dialled_at[0] + _MANY_DIALS + 1
+
     def set_aside(self, address: Address) -> None:
         """Before it is dialled as a spare."""
         if address not in self._links.endpoint.dialling:
@@ -180,5 +187,6 @@ class Search:
         backoff = self._backoffs.setdefault(address, Backoff(-inf, ROUND_S / 2))
         allowed = backoff.allows(self._agenda.now, self._host.random)
         if allowed:
+            self._dialled_at = [*self._dialled_at[1:], self._agenda.now]
             links.dial(address, brief)
         return allowed
