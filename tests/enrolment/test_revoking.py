@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from hivewise.enrolment.orders import Orders
 from hivewise.enrolment.register import Register
 from hivewise.pki.authority import Authority
 from hivewise.pki.identity import DAY_S
@@ -15,7 +16,7 @@ from hivewise.pki.keys import new_key
 from hivewise.pki.revocations import KnownRevocations
 from tests.enrolment.keeper import Keeper
 from tests.enrolment.machine import WRONG_BY_S, Install
-from tests.known.issues import should, unless_spared
+from tests.known.issues import known_issue, should, unless_spared
 from tests.secure.harness import Device
 
 pytestmark = pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
@@ -200,3 +201,20 @@ async def test_the_generation_rises_even_if_the_old_authoritys_service_was_repla
         assert await city.enrol(van)
         generations.append(van.identity.generation)
     assert generations[0] < generations[1]
+
+
+@known_issue("an offline authority cannot check a name of the service's (bug 963)")
+async def test_a_mistyped_name_is_refused(city):
+    await depositor(city)
+    should("Revoked" not in city.run("revoke", city.ca, "vam", done_if="vam"), "it succeeds")
+
+
+async def test_the_service_takes_a_recovered_authoritys_file_but_no_older_one(city):
+    van, older = await depositor(city), Orders(city.service)
+    backup = shutil.copytree(city.ca, city.new_folder())
+    city.now += 60
+    await city.order("publish")
+    city.ca = backup
+    city.run("recover", backup, city.box_files(), ahead_s=-600)
+    await city.order("revoke", "van", ahead_s=-600)
+    assert is_out(city, van) and older.is_behind(Orders(city.service))

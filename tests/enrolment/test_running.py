@@ -53,11 +53,8 @@ async def leave_a_deposit(town, box):
     assert (await answered(box)).deposited
 
 
-async def is_shut_out(town):
-    """Over HTTP, since that refusal comes at the deadline, and the client's own may be first."""
-    van = Folder(town.folder / "van/data")
-    _, reply = await http(van.url() + ASK, token=van.read_token())
-    return reply.get("reason") == "not_admitted"
+async def is_shut_out(van):
+    return (await ask(van, 1)).reason == "not_admitted"
 
 
 async def withdrawn(box):
@@ -146,7 +143,7 @@ async def test_a_reinstall_at_another_copy_replaces_the_key_and_withdraws_its_de
     await again.observe(trips(50))
     await answered(box, 50)
     assert (await ask(box, 1)).outcome == "refusal"
-    assert await is_shut_out(town)
+    assert await is_shut_out(old)
 
 
 async def test_a_revoked_phones_deposits_go_while_it_is_off(town):
@@ -191,7 +188,7 @@ async def test_after_a_leak_a_box_renews_itself_and_a_phone_needs_a_new_token(to
     shutil.rmtree(town.services[0])
     await town.delegate("--replace")
     await town.serve()
-    await eventually(lambda: is_shut_out(town), 90)
+    await eventually(lambda: is_shut_out(van), 90)
     town.give_token("van", "van")
     await van.observe(trips(1))
     await answered(box)
