@@ -6,21 +6,30 @@ from hivewise.links.agenda import Agenda
 from hivewise.model.aliases import alias
 from hivewise.pki.identity import key_mark
 from hivewise.routing.hub.seals import Seals, resealed
-from hivewise.routing.messages import Record
+from hivewise.routing.hub.table import Table
+from hivewise.routing.interface import Host, Settings
+from hivewise.routing.messages import Offered, Record
 from hivewise.routing.records import seal_of
+from hivewise.routing.rule import Standing
+
+_OFFER = Offered(segment=1, slot=0, confidence=500)
 
 
 class Keeper:
     def __init__(self, revocations):
         self.agenda, self.tables, self._ever = Agenda(0.0), {}, {}
-        wire, own = SimpleNamespace(revocations=revocations), SimpleNamespace(alias_key=b"own")
-        self.seals = Seals(SimpleNamespace(wire=wire, agenda=self.agenda, settings=own))
-        self.seals.watch(self.tables, lambda table, held: table.held.pop(held.record.node))
+        host = Host.__new__(Host)  # compiled code checks its type, and needs only these of it
+        host.wire, host.agenda = SimpleNamespace(revocations=revocations), self.agenda
+        host.settings = Settings("box", "fog", 1, None, (), alias_key=b"own")
+        self.seals = Seals(host)
+        self.seals.watch(self.tables, lambda table, held: table.remove(held))
 
     def deposit(self, device, zone=1, *, as_in_0_7_0=False):
         """From a hub that knows of no revocation. Returns whether it was taken."""
         mark = key_mark(device.alias_key)
-        record = Record(zone, _node(device, zone), seal_of(mark, zone), 1)
+        record = Record(
+            zone, _node(device, zone), seal_of(mark, zone), 1, offers=[_OFFER], homes=[0]
+        )
         if not as_in_0_7_0:
             record = resealed(record, mark, device.signer, device.pseudonym)
         return self._take(record)
@@ -29,8 +38,9 @@ class Keeper:
         self._ever[record.node] = record
         if self.seals.is_revoked(record, 0):
             return False
-        table = self.tables.setdefault(record.zone, SimpleNamespace(zone=record.zone, held={}))
-        table.held[record.node] = SimpleNamespace(record=record, contexts=[])
+        if record.zone not in self.tables:
+            self.tables[record.zone] = Table(record.zone, Standing(0.0, False), 0)
+        self.tables[record.zone].put(record, 1000.0)
         return True
 
     def serves(self, device, zone=1):

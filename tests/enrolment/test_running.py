@@ -15,8 +15,7 @@ from hivewise import NotAllowed, Unavailable, embed
 from hivewise.api.enrolment import News
 from hivewise.enrolment.register import Register
 from hivewise.node.config import ConfigError
-from hivewise.node.folder import Folder
-from tests.client.town import ASK, answered, confirmed, eventually, http, trips
+from tests.client.town import answered, confirmed, eventually, http, trips
 from tests.editions.publishing import ask, hivewise
 from tests.enrolment.served import ServedTown
 

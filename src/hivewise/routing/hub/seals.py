@@ -29,6 +29,9 @@ SLICE: Final = 100_000
 _HASH: Final = 16
 _OFFER: Final = 40
 """The steps that it takes to try a seal of 0.7.0's against one key, and to remove one offer."""
+_ZONE: Final = 500
+_FEW_TAGS: Final = 4
+"""Searching for one tag is about so many times faster than going through all the marks' tags."""
 _REST_S: Final = 0.005
 _CACHED_BYTES: Final = 8 << 20
 _BLOCK: Final = 16
@@ -68,8 +71,9 @@ class Seals:
         """Of the records that it has let in."""
         self._cached: dict[tuple[int, int], bytes] = {}
         self._cached_bytes = 0
-        self._owed: dict[int, int] = {}
-        """For a zone, the first mark that its records have yet to be tried against."""
+        self._owed: tuple[dict[int, int], dict[int, int]] = {}, {}
+        """For a zone, the first mark that its records have yet to be tried against. Short jobs are
+        apart and go first, so that a new revocation does not wait behind a refill."""
         self._is_resting = False
         self._as_of = self._revocations.digest()
         self._take_marks()
@@ -84,7 +88,7 @@ class Seals:
     @property
     def checked_by(self) -> int:
         """The checksum of the revocations that all the tables have been checked against."""
-        return self._sums[min(self._owed.values())] if self._owed else self.checksum
+        return self._sums[min([min(jobs.values()) for jobs in self._owed if jobs], default=-1)]
 
     @property
     def is_shut_out(self) -> bool:
@@ -98,7 +102,7 @@ class Seals:
             self._take_marks()
         if gone := {signer for signer in self._signers if self._revocations.disowns(signer)}:
             self._signers -= gone
-            self._owe(list(self._tables), len(self._in_order))
+            self._owe(self._filled(), len(self._in_order))
         if not self._is_resting:
             self._sweep()
 
@@ -111,6 +115,8 @@ class Seals:
         count, first = len(self._in_order), self._count(checked_by)
         latest = max(first, count - (AT_ONCE if len(record.seal) > _TAG else AT_ONCE // _HASH))
         if first < latest:
+            if not _offers(record):
+                return False
             self._owe([record.zone], first)
         return latest < count and self._binds(self._marks_of(record, latest), record)
 
@@ -120,13 +126,14 @@ class Seals:
             still = self.marks.intersection(marks)
             done = still.intersection(self._in_order[: self._count(self.checked_by)])
             first = next((at for at, mark in enumerate(marks) if mark not in done), len(marks))
-            self.marks, self._in_order, self._owed = set(), [], {}
+            self.marks, self._in_order, self._owed = set(), [], ({}, {})
             self._blocks, self._sums, new = b"", array("Q", [0]), marks
-            self._owe(list(self._tables), first)
-        elif new := marks[known:]:
-            self._owe(list(self._tables), known)
+        else:
+            new, first = marks[known:], known
         self.marks.update(new)
         self._in_order += new
+        if new:
+            self._owe(self._filled(), first)
         self._blocks += _blocks(new)
         self._sums.extend([each % _SUMS for each in accumulate(new, initial=self._sums.pop())])
         self._counts, self._cached, self._cached_bytes = {}, {}, 0
@@ -148,8 +155,7 @@ class Seals:
                 self._cached, self._cached_bytes = {}, 0
             seals = self._cached[key] = self._seals(record.zone, first, is_hashed)
             self._cached_bytes += len(seals) + 200
-        places = [seals.find(tag) for tag in _tags(record)]
-        return [self._in_order[first + at // _BLOCK] for at in places if at % _BLOCK == 0]
+        return [self._in_order[first + at] for at in _places(seals, set(_tags(record))).values()]
 
     def _seals(self, zone: int, first: int, hashed: bool) -> bytes:
         """A block for each mark from that one on, which starts with its seal."""
@@ -164,33 +170,38 @@ class Seals:
     # What is owed
 
     def _owe(self, zones: list[int], first: int) -> None:
+        short, long = self._owed
+        jobs = long if len(self._in_order) - first > AT_ONCE else short
         for zone in zones:
-            self._owed[zone] = min(first, self._owed.get(zone, first))
+            jobs[zone] = min(first, jobs.get(zone, first))
+
+    def _filled(self) -> list[int]:
+        return [zone for zone, table in self._tables.items() if table.held]
 
     def _sweep(self) -> None:
-        """The least work first, so that a new revocation does not wait behind a refill."""
         steps = 0
-        for zone in sorted(self._owed, key=self._owed.__getitem__, reverse=True):
-            if steps >= SLICE:
-                break
-            first, table = self._owed.pop(zone), self._tables.get(zone)
-            if table is not None and table.held:
-                steps += self._clear(table, first)
-        self._is_resting = bool(self._owed)
+        while steps < SLICE and (jobs := self._owed[0] or self._owed[1]):
+            zone = next(iter(jobs))
+            first, table = jobs.pop(zone), self._tables.get(zone)
+            steps += _ZONE + (0 if table is None else self._clear(table, first))
+        self._is_resting = any(self._owed)
         if self._is_resting:
             self._agenda.at(self._agenda.now + 2 * _REST_S * steps / SLICE, self._sweep)
 
     def _clear(self, table: Table, first: int) -> int:
         """Returns the steps that it took."""
         helds, steps = list(table.held.values()), _HASH * len(table.held)
-        tags = {held.record.seal: array("Q", b"".join(_tags(held.record))) for held in helds}
-        found: dict[int, int] = {}
-        for hashed in {len(seal) <= _TAG for seal in tags}:
-            seals = array("Q", self._seals(table.zone, first, hashed))[::2]
-            steps += len(seals) * (_HASH if hashed else 1)
-            if hits := {tag for both in tags.values() for tag in both}.intersection(seals):
-                found |= {s: self._in_order[at] for at, s in enumerate(seals, first) if s in hits}
         is_shut_out, revocations = self.is_shut_out, self._revocations
+        if len(self._in_order) - first > AT_ONCE and not is_shut_out:
+            helds = [held for held in helds if _offers(held.record)]
+        tags = {held.record.seal: _tags(held.record) for held in helds}
+        found: dict[bytes, int] = {}
+        for hashed in {len(seal) <= _TAG for seal in tags}:
+            seals = self._seals(table.zone, first, hashed)
+            wanted = {tag for both in tags.values() for tag in both}
+            steps += len(seals) // _BLOCK * (_HASH if hashed else 1)
+            for tag, at in _places(seals, wanted).items():
+                found[tag] = self._in_order[first + at]
         signers = {seal[_TAGS:] for seal in tags}
         gone = {each for each in signers if is_shut_out or (each and revocations.disowns(each))}
         removing = 0
@@ -204,6 +215,20 @@ class Seals:
                 removing += _OFFER * (1 + len(held.contexts))
                 self._remove(table, held)
         return steps + removing
+
+
+def _offers(record: Record) -> bool:
+    """A withdrawal serves nothing, so it is not worth a long check."""
+    return bool(record.items or record.offers)
+
+
+def _places(seals: bytes, tags: set[bytes]) -> dict[bytes, int]:
+    """The number of the block that starts with each of these tags, if any does."""
+    if len(tags) > _FEW_TAGS:
+        hits = set(array("Q", b"".join(tags))).intersection(array("Q", seals)[::2])
+        tags = {array("Q", [hit]).tobytes() for hit in hits}
+    places = {tag: seals.find(tag) for tag in tags}
+    return {tag: at // _BLOCK for tag, at in places.items() if at % _BLOCK == 0}
 
 
 def _tags(record: Record) -> list[bytes]:
