@@ -9,7 +9,7 @@ as `map build` does. The apps use permanent ids, or a CSV with ids and an origin
 import sys
 from cmath import rect
 from collections import Counter
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
 from itertools import accumulate, count, pairwise
 from random import Random
 
@@ -25,6 +25,7 @@ from hivewise.model.lines import DEGREE_M, STEPS, Line
 from hivewise.model.observation import Observation
 from hivewise.node.ids import AppIds
 from hivewise.node.store.database import stored_ids
+from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.store import Store
 from tests.store.machine import WEEKDAYS, main, name_of
 
@@ -64,6 +65,7 @@ class Life:
     def __init__(self, home, seed):
         self.home, self.random, self.serials = home, Random(seed), count()
         self.has_lines, self.has_own_ids = seed % 3 == 0, seed % 3 == 1
+        self.is_phone = seed % 4 == 2
         self.open = set(pairwise(accumulate([4, 7, 3, 9, 5, 8, 2, 6, 11, 4, 10, 3] * 2, initial=0)))
         self.first, self.closed, self.surveyed = sorted(self.open), [], 0j
         self.city = self.own = drawn(self.open, self.has_lines)
@@ -74,7 +76,14 @@ class Life:
         self.store = self.started("data")
 
     def started(self, folder):
-        return Store(self.home / folder, self.city, WEEKDAYS[-1], ids=AppIds(self.own, self.city))
+        ids, freshness = AppIds(self.own, self.city), Freshness(UTC, hide_ends=False)
+        return Store(
+            self.home / folder,
+            self.city,
+            WEEKDAYS[-1],
+            ids=ids,
+            freshness=freshness if self.is_phone else None,
+        )
 
     def step(self):
         acts = {self.drive: 6, self.publish: 4, self.erase: 2, self.kill: 1, self.hide: 1}
@@ -96,7 +105,7 @@ class Life:
         for _ in range(random.choice([1, 1, 3, 5])):
             n, source = next(self.serials), random.choice([None, "van", "bus"])
             time = datetime.combine(random.choice(WEEKDAYS), datetime.min.time())
-            time += timedelta(hours=8, seconds=1 + n)
+            time += timedelta(hours=8, minutes=15, seconds=1 + n)  # beyond a phone's shift
             for stretch, onward in pairwise(route):
                 seconds = (stretch[1] - stretch[0]) * (9 + 4 * (stretch[0] % 3) + random.random())
                 id, labels = f"{n}-{stretch[0]}", {"source": source, "journey": f"j{n}"}
