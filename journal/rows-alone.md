@@ -32,7 +32,9 @@ A vehicle's legs on the parts of a joined road make one trip, and may come in an
 - **Teach the difference that the leg makes among the rows round it.** Chosen. But the first leg of a third journey then makes a step at one part's pace,
   and its second leg would move the answer by one trip.
 - **So let a trip wait if it turned into a part on which the store has rows.** That depends on rows of other journeys, and 16 seeds of 60 then differed from a fresh store.
-- **Let it wait if its journey is named, and it turned into any further part.** Chosen: 0 of 60. The manual already asks that of an app that sends a leg at a time.
+- **Let it wait if its journey is named, and it turned into any further part.** 0 of 60, and the manual asks both of an app that sends a leg at a time.
+  But a box that times only one part lost every trip (743).
+- **Let it wait only until a leg from another hour arrives on that road.** Chosen: 0 of 60.
 
 A log with no journeys cannot say that more will come. Its part counts, scaled, and is corrected with the next step.
 

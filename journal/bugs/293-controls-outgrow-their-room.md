@@ -13,10 +13,10 @@ erase of 1,000 long ids. The call failed, and a restart then shared nothing and 
 
 **Cost.** Up to 32 KB more in each of two files, on a device with long controls.
 
-**Since then.** If the disk refuses a list of ids, the numbers of their rows are saved in its place, as compressed bits. By arithmetic, any list
+**Since then.** If the disk refuses a long erase, the numbers of its rows are saved in its place, as compressed bits. By arithmetic, any list
 then fits in a store of up to 160,000 rows. Another line of the store cannot use those numbers, so it stops sharing.
 
-**What is left.** Very many scattered rows of a larger store, or over 28 KB of journeys, segments or areas, still cannot be saved on a full disk.
+**What is left.** Very many scattered rows of a larger store, or over 28 KB of new private areas, still cannot be saved on a full disk.
 The call fails with the cause, and a restart shares nothing.
 
-**Test.** `tests/store/test_rider_control.py::test_an_erase_of_very_many_ids_on_a_full_disk_outlasts_a_restart`. The test after it is expected to fail.
+**Test.** `tests/store/test_rider_control.py::test_an_erase_of_very_many_ids_on_a_full_disk_outlasts_a_restart`. The next but one is expected to fail.

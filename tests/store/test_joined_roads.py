@@ -45,6 +45,27 @@ def test_one_vehicles_legs_are_one_trip_though_they_come_apart_and_have_no_name(
         assert times_of(store) == pytest.approx({14023: 150} if n >= 3 else {}, rel=0.05)
 
 
+@pytest.mark.parametrize("size", [1, 6])
+def test_journeys_whose_further_leg_never_comes_count_once_later_ones_have(start, size):
+    store = start(city=after(cut_at(JUNCTIONS | {22}), cut_at(JUNCTIONS)))
+    legs = [replace(o, journey=f"{o.time}") for o in on((14, 22), 80, next_segment=22023)]
+    for first in range(0, 6, size):
+        store.add([legs[first : first + size]])
+    assert times_of(store) == pytest.approx({14023: 90}, rel=0.05)
+
+
+def test_a_stream_of_vehicles_has_no_busy_road_learned_again(start, reads):
+    def vehicle(n):
+        times = [MORNINGS[0] + timedelta(seconds=50 * n)]
+        return on((14, 18), 200 + n % 9, 0, times) + on((18, 23), 40, 200 + n % 9, times)
+
+    store = start(city=after(cut_at(JUNCTIONS | {18}), cut_at(JUNCTIONS)))
+    store.add([[leg for n in range(400) for leg in vehicle(n)]])
+    for n in range(400, 404):
+        store.add([vehicle(n)])
+    assert not reads and times_of(store) == pytest.approx({14023: 244}, rel=0.05)
+
+
 def test_logs_that_come_a_road_at_a_time_are_added_up(start, monkeypatch):
     monkeypatch.setattr("hivewise.node.store.trip_table._ROWS_A_SCAN", 5)
     store = start(city=after(cut_at(JUNCTIONS | {18}), cut_at(JUNCTIONS)))

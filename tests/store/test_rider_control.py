@@ -5,7 +5,7 @@ import shutil
 import sqlite3
 import struct
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 from datetime import datetime, timedelta
 from random import Random
 from zoneinfo import ZoneInfo
@@ -19,6 +19,7 @@ from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
 from hivewise.node.store.database import FILE_NAME
 from hivewise.node.store.store import StoreUnwritable
+from tests.known.issues import known_issue, should
 from tests.store.trips import (
     MORNING,
     OTHER_ROAD,
@@ -237,12 +238,20 @@ def test_an_erase_of_very_many_ids_on_a_full_disk_outlasts_a_restart(store, star
     assert erase(store, ids=[f"{n:040}" for n in range(1, 2000, 2)]).erased == 1000
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a full disk has no room for so long a list")
 def test_an_erase_of_very_many_journeys_on_a_full_disk_outlasts_a_restart(store, start):
     store.add([[replace(trip(70), journey="clinic")]])
-    with full_disk(), suppress(StoreUnwritable):
+    with full_disk():
         erase(store, journeys=["clinic", *(f"{n:040}" for n in range(1000))])
     assert start().count == 6
+
+
+@known_issue("a full disk has no room for so many areas (293)")
+def test_a_hundred_areas_that_are_given_on_a_full_disk_outlast_a_restart(store, start, stop):
+    with full_disk():
+        store.set_private_areas([Area(9000.0, 0, 10 + n / 7) for n in range(100)])
+        stop()
+    store = start()
+    should(len(store.wishes.areas) == 100, "the areas are forgotten, and sharing is off")
 
 
 def test_erasing_everything_needs_no_room(store, start, data):

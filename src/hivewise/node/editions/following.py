@@ -238,7 +238,8 @@ class Following:
     async def _settle(self, own_map: CityMap) -> MapName | None:
         """Adopts the chosen edition, or else returns its map, which has to be fetched first."""
         chosen, ids, lacking = self._notices.chosen, self.ids, None
-        own_map = ids.map if name_of(own_map) == name_of(ids.map) else own_map
+        is_same = (name_of(own_map), own_map.is_csv) == (name_of(ids.map), ids.map.is_csv)
+        own_map = ids.map if is_same else own_map
         city: CityMap | None = ids.city
         if (chosen.map, chosen.number) != (self.held.map, self.held.number):
             city = await in_thread(self._find, chosen, ids.city, own_map)

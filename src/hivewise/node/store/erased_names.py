@@ -5,7 +5,7 @@ to 4 kept only that whole name, so such a row answers to each way in which it ca
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
 from hivewise.node.store.identity import hashed_id
 from hivewise.node.store.trip import Trip, name_of
@@ -43,7 +43,13 @@ class Names:
         return tests
 
 
-def in_full(ids: list[str], found: list[Trip], has_plain_ids: Callable[[], bool]) -> list[str]:
+def has_plain_ids(ids: list[str], found: list[Trip]) -> bool:
+    """Whether one of those rows was sent under such an id with no source."""
+    names = (name for trip in found for name in (trip.alias, None if trip.source else trip.id))
+    return not set(ids).isdisjoint(map(_text, filter(None, names)))
+
+
+def in_full(ids: list[str], found: list[Trip], may_be_plain: bool) -> list[str]:
     """For ids that came with no source. `found` are the rows that have them, in any source.
 
     Such an id names the row that has no source. Failing that it names the one source's, unless the
@@ -59,7 +65,6 @@ def in_full(ids: list[str], found: list[Trip], has_plain_ids: Callable[[], bool]
         for id in ids
         if id in sources and whole.isdisjoint((id, hashed_id(id)))
     }
-    may_be_plain = bool(sourced) and has_plain_ids()
     for id, some in sourced.items():
         if may_be_plain or len(some) > 1:
             raise ValueError(

@@ -15,6 +15,7 @@ from functools import cached_property, partial
 from typing import Final
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
+from msgspec import json
 from msgspec.structs import replace
 
 from hivewise.api.device import Erased, Erasure
@@ -22,7 +23,7 @@ from hivewise.node.ids import AppIds
 from hivewise.node.store import erased_roads
 from hivewise.node.store.controls import ControlFiles
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
-from hivewise.node.store.erased_names import Names, in_full
+from hivewise.node.store.erased_names import Names, has_plain_ids, in_full
 from hivewise.node.store.roads import RoadKey
 from hivewise.node.store.stored_model import StoredModel
 from hivewise.node.store.trip_table import Trip, microseconds
@@ -37,6 +38,7 @@ _SEARCHED_A_ROW: Final = 100
 _ZONES_APART_US: Final = 26 * 3_600_000_000
 _MOST_LISTED: Final = 400
 """Roads, of all the erasures that wait. So many fit in the room that the controls have reserved."""
+_LONG_BYTES: Final = 4096
 _MOST_UNPLACED: Final = 100
 _ROADS_A_STATEMENT: Final = 5000
 
@@ -109,13 +111,16 @@ class Eraser:
         erased_roads.check(erasure, ids, roads, zone)
         pinned, spared = erased_roads.pin(erasure, ids, roads, zone)
         keys = erased_roads.roads_of(pinned, ids, roads)
+        plain = controls.wishes.has_erased_plain_ids
         if erasure.ids is not None and erasure.sources is None:
             pinned = replace(pinned, in_any_source=True)
             with suppress(StoreError):  # the erasure then waits
                 found = self._find(_Job(pinned, keys), 0, 2**32)[0]
-                names = in_full(erasure.ids, found, stored.table.has_ids_with_no_source)
+                plain = plain or has_plain_ids(erasure.ids, found)
+                names = in_full(erasure.ids, found, plain or stored.table.has_ids_with_no_source())
                 pinned = replace(pinned, ids=names, in_any_source=False)
         wishes = controls.erasing(partial(erased_roads.for_any_store, pinned, ids))
+        wishes = replace(wishes, has_erased_plain_ids=plain and not erasure.everything)
         if erasure.everything:
             emptied_at = max(wishes.emptied_at, wishes.erased_at, stored.state.changed_at)
             wishes = replace(past_the_gap(wishes), emptied_at=emptied_at)
@@ -131,16 +136,23 @@ class Eraser:
             self._jobs = [*others, job := _Job(replace(pinned, given_at=given_at), keys)]
             job.is_answered = False
         self._wish(wishes)
-        if controls.unsaved and erasure.ids:
+        if controls.unsaved and len(json.encode(job.erasure)) > _LONG_BYTES:
             with suppress(StoreError):
-                job.numbers = sorted(trip.number for trip in self._find(job, 0, 2**32)[0])
-                rows = stored.state.line, _packed(job.numbers)
-                job.erasure = replace(job.erasure, ids=[], rows=rows)
-                self._wish(controls.wishes)
+                self._save_as_rows(job)
         unplaced = erased_roads.unplaced(erasure.area, ids, roads) if erasure.area else set()
         return partial(
             self._reply, job, unplaced.difference(keys or ()).union(roads.described(spared))
         )
+
+    def _save_as_rows(self, job: _Job) -> None:
+        """The controls have little room on a full disk, and a list may be of any length."""
+        numbers, done = list[int](), 0
+        while done < self._last_for(job):
+            trips, done = self._find(job, done, SLICE)
+            numbers += sorted(trip.number for trip in trips)
+        rows = self._stored.state.line, _packed(numbers)
+        job.erasure, job.numbers = Pinned(ids=[], given_at=job.erasure.given_at, rows=rows), numbers
+        self._wish(self._controls.wishes)
 
     def _reply(self, job: _Job, unplaced: set[RoadKey], delay: StoreError | None) -> Erased:
         job.is_answered, count, done = True, job.count, job.done
@@ -281,7 +293,7 @@ class Eraser:
             if trips:
                 # They must spare an equal row that stays, or that the filter would have spared.
                 by_label, roads = (
-                    erasure.ids or erasure.sources or erasure.journeys,
+                    erasure.ids or erasure.rows or erasure.sources or erasure.journeys,
                     self._stored.roads,
                 )
                 may_differ = by_label or any(

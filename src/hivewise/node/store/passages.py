@@ -2,9 +2,11 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from datetime import datetime
+from math import inf
 from typing import Final, NamedTuple
 
-from hivewise.model.citymap import Successor
+from hivewise.model.citymap import Successor, junctions
 from hivewise.model.observation import Observation
 from hivewise.model.pieces import LONGEST_LEG_S
 from hivewise.node.store.roads import Roads
@@ -14,6 +16,7 @@ _LEAST_COVERED: Final = 0.3
 """A smaller part of a joined road says too little of the whole, and its stops would be scaled."""
 _MOSTLY: Final = 2 / 3
 """A time that was mostly spent on another road says less still, and must cover so much."""
+_SEAMLESS_S: Final = 2
 _ROUNDING_S: Final = 60
 """Many logs give a leg's start in whole minutes."""
 _MOST_AT_ONCE: Final = 64
@@ -28,51 +31,86 @@ class Part(NamedTuple):
     heir: Successor
 
 
-def passages(parts: Iterable[Part], roads: Roads) -> Iterator[tuple[list[Part], float]]:
+def passages(parts: list[Part], roads: Roads) -> Iterator[tuple[list[Part], float]]:
     """Those that count, each with the time that it gives for the whole road."""
     groups: defaultdict[object, list[Part]] = defaultdict(list)
     for part in parts:
-        groups[part.heir.segment, vehicle_of(part.trip)].append(part)
+        groups[part.heir.segment, part.trip.source, part.trip.journey, part.trip.mode].append(part)
+    latest = _latest(parts)
     for passage in (one for group in groups.values() for one in _linked(group, roads)):
         covers = sum(part.heir.covers for part in passage)
         is_its_own = any(part.heir.share >= _MOSTLY for part in passage)
-        if covers >= (_LEAST_COVERED if is_its_own else _MOSTLY) and not _goes_on(passage, roads):
+        last = passage[0].heir.segment, max(part.trip.number for part in passage)
+        waits = last in latest and _goes_on(passage, roads)
+        if covers >= (_LEAST_COVERED if is_its_own else _MOSTLY) and not waits:
             yield passage, sum(part.leg.seconds * part.heir.share for part in passage) / covers
 
 
-def vehicle_of(trip: Trip) -> object:
-    """Legs that differ in this are never added up."""
-    return trip.source, trip.journey, trip.mode
-
-
 def _linked(parts: list[Part], roads: Roads) -> list[list[Part]]:
-    found: list[dict[object, Part]] = []
-    under_way: list[dict[object, Part]] = []
-    gap_s = LONGEST_LEG_S if parts[0].trip.journey else _ROUNDING_S
+    """Legs that follow each other exactly go first, or a stray one would shift every later pair."""
+    keys = {part.trip.road for part in parts}
+    names = {key: _road(key, roads) for key in keys}
+    if (whole := len(set(names.values()))) == 1:
+        return [[part] for part in parts]
+    upstream = _upstream(keys, roads)
 
-    def reaches(earlier: Part, part: Part) -> bool:
-        apart = part.leg.wall_time - earlier.leg.wall_time
-        return apart.total_seconds() <= earlier.leg.seconds + gap_s
+    def takes(passage: list[Part], part: Part) -> bool:
+        road, time = part.trip.road, part.leg.wall_time
+        return not any(
+            names[p.trip.road] == names[road]
+            or ((road, p.trip.road) in upstream and p.leg.wall_time < time)
+            for p in passage
+        )
 
-    for part in sorted(parts, key=lambda p: (p.leg.wall_time, p.leg.seconds, p.heir.covers)):
-        road = _road(part.trip.road, roads)
-        under_way = [
-            some
-            for some in under_way[-_MOST_AT_ONCE:]
-            if any(reaches(earlier, part) for earlier in some.values())
-        ]
-        if (passage := next((some for some in under_way if road not in some), None)) is None:
-            found.append(passage := {})
-            under_way.append(passage)
-        passage[road] = part
-    return [list(passage.values()) for passage in found]
+    def link(some: Iterable[Part], early_s: float, late_s: float) -> list[list[Part]]:
+        found: list[list[Part]] = []
+        ends_s: dict[int, float] = {}  # of those under way, by their places in `found`
+        for part in sorted(some, key=lambda p: (p.leg.wall_time, p.leg.seconds, p.heir.covers)):
+            now_s = (part.leg.wall_time - datetime.min).total_seconds()
+            ends_s = {n: s for n, s in list(ends_s.items())[-_MOST_AT_ONCE:] if now_s - s <= late_s}
+            nearest = sorted((abs(now_s - s), n) for n, s in ends_s.items() if s - now_s <= early_s)
+            place = next((n for _, n in nearest if takes(found[n], part)), len(found))
+            if place == len(found):
+                found.append([])
+            found[place].append(part)
+            ends_s[place] = max(ends_s.get(place, 0), now_s + part.leg.seconds)
+        return found
+
+    exact = link(parts, _SEAMLESS_S, _SEAMLESS_S)
+    left = (part for passage in exact if len(passage) < whole for part in passage)
+    loose = link(left, inf, LONGEST_LEG_S if parts[0].trip.journey else _ROUNDING_S)
+    return [passage for passage in exact if len(passage) == whole] + loose
+
+
+def _upstream(keys: set[RoadKey], roads: Roads) -> set[tuple[RoadKey, RoadKey]]:
+    """The pairs of which the first leads to the second, and not round a loop the other way too."""
+    rows = ((key, roads.row(key)) for key in keys)
+    ends = {key: junctions(row.described.road) for key, row in rows if row and row.described}
+    pairs = set[tuple[RoadKey, RoadKey]]()
+    for first in ends:
+        for key in (reached := [first]):
+            reached += [k for k in ends if ends[k][0] == ends[key][1] and k not in reached]
+        pairs.update((first, key) for key in reached[1:])
+    return {(a, b) for a, b in pairs if (b, a) not in pairs}
+
+
+def _latest(parts: list[Part]) -> set[tuple[int, int]]:
+    """The segment and number of each leg after which only legs of the same hour have arrived."""
+    found, spans = set[tuple[int, int]](), dict[int, tuple[int, int]]()
+    for part in sorted(parts, key=lambda part: -part.trip.number):
+        segment, time = part.heir.segment, part.trip.time
+        first, last = spans.get(segment, (time, time))
+        spans[segment] = min(first, time), max(last, time)
+        if max(time - first, last - time) <= LONGEST_LEG_S * 1_000_000:
+            found.add((segment, part.trip.number))
+    return found
 
 
 def _goes_on(passage: list[Part], roads: Roads) -> bool:
     """Whether a named journey turned into a further part, and lacks that leg.
 
-    It counts once it has. Otherwise one that is sent a leg at a time would first be published with
-    one part's pace, and then corrected.
+    While it is among the latest, it waits for that. Otherwise one that is sent a leg at a time
+    would first be published with one part's pace, and then corrected.
     """
     if not passage[0].trip.journey:
         return False

@@ -33,7 +33,6 @@ from hivewise.node.store.database import Database, StoreError, StoreUnwritable
 from hivewise.node.store.false_dates import after_day_change, after_erase
 from hivewise.node.store.freshness import Freshness, uptime_s
 from hivewise.node.store.identity import Arrival
-from hivewise.node.store.passages import vehicle_of
 from hivewise.node.store.placing import SET_ASIDE
 from hivewise.node.store.relearning import Samples
 from hivewise.node.store.roads import AppIds, RoadKey, Roads
@@ -403,7 +402,7 @@ class StoredModel:
             parts = (
                 [t for t in some if t.number < first_new and t.number not in held] for some in found
             )
-            if len(self.roads.parts_of(segment)) > 1:  # one vehicle's legs may lie far apart
+            if self.roads.parts_of(segment):  # one vehicle's legs may lie far apart
                 parts = (list(chain(*all_parts)) for all_parts in [parts])
             near = (samples_of(trips, *by) for trips in parts)
             if slots is None:
@@ -554,16 +553,17 @@ class StoredModel:
         parts = self.roads.parts_of(segment)
         own = [trip for trip in new if trip.road in parts and trip.content()]
         unlearned = {*HoldBack(self._secret, state.held).keys(), *(trip.number for trip in new)}
-        near, vehicles = (
-            self.table.near_in_time(own, parts if len(parts) > 1 else ()),
-            set(map(vehicle_of, own)),
-        )
-        earlier = [t for t in near if t.number not in unlearned and vehicle_of(t) in vehicles]
+        # It may also end the wait of the last named journeys, if they lack a leg.
+        last = self.table.last_on(parts, unlearned)
+        near = self.table.near_in_time(own + last[:1], parts)
+        earlier = list({t.number: t for t in near + last if t.number not in unlearned}.values())
         as_learned = (replace(t, exit=None) if t.number in given_exits else t for t in earlier)
         before = self._samples(as_learned, only=segment)
         samples, has_changed = gained(before, self._samples([*earlier, *new], only=segment))
-        if has_changed:
-            self._cache.revise([segment], withdraw=self._is_quick(segment))
+        if has_changed and (
+            (quick := self._is_quick(segment)) or self.table.worth_learning_again(own)
+        ):
+            self._cache.revise([segment], withdraw=quick)
         return samples
 
     def _is_quick(self, segment: int) -> bool:

@@ -179,7 +179,7 @@ class TripTable:
         return joined
 
     def worth_learning_again(self, joined: Iterable[Trip]) -> list[RoadKey]:
-        """Of the roads of legs that were learned before their exits were known.
+        """Of the roads of legs that change what was learned, as by showing an exit.
 
         A road waits for a step's worth of them, and a busy one for more, to bound the work.
         """
@@ -276,6 +276,16 @@ class TripTable:
         return self.numbered(
             sorted({n for road in roads for n in self._numbers_on(road, test=test)})
         )
+
+    def last_on(self, roads: Collection[RoadKey], but: Collection[int]) -> list[Trip]:
+        """The last row to arrive there, and the last that is over two hours from it."""
+        found: list[Trip] = []
+        test = f"number NOT IN ({','.join(map(str, but))}) AND typeof(time) = 'integer'"
+        for _ in range(2):
+            if numbers := [n for road in roads for n in self._numbers_on(road, test=test)]:
+                found += self.numbered([max(numbers)])
+                test += f" AND abs(time - {found[0].time}) > {2 * _HOUR_US}"
+        return found
 
     def has_fewer(self, roads: Iterable[RoadKey], rows: int) -> bool:
         return sum(len(self._numbers_on(road, rows)) for road in roads) < rows

@@ -67,7 +67,7 @@ class Pinned(Erasure, frozen=True, omit_defaults=True, forbid_unknown_fields=Fal
     in_any_source: bool = False
     """Whether its ids are, since the store could not be read to find their sources."""
     rows: tuple[int, bytes] | None = None
-    """In place of ids for which the disk had no room: a store's line, and the rows with them."""
+    """In place of filters for which the disk had no room: a store's line, and their rows."""
     map_digest: str = ""
     roads: list[tuple[int, int, int]] | None = None
     """Release 0.6.0 wrote these two: its map, and its roads' keys and checksums."""
@@ -104,6 +104,8 @@ class Wishes(msgspec.Struct, frozen=True):
     """When everything was last erased. A store that missed that, and changed later, ran on."""
     live: bool | None = None
     """Whether deposits are off. With None, the config decides."""
+    has_erased_plain_ids: bool = False
+    """Whether an erasure has named rows by ids with no source. It may be given again."""
 
     @property
     def folder(self) -> bytes:
