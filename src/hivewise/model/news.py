@@ -108,9 +108,10 @@ def judge(
         _allow_for_stops(dated, road)
         if (change := _plainest_change(dated, days, latest)) is not None:
             behind = sorted({*behind, *every})
-            unaware = sum([not change.is_known_to(one) for one in dated])
-            is_accepted = change.is_known_to(leader) and 2 * unaware <= len(dated)
-            if change.is_proved():
+            aware = sum([change.is_known_to(one) for one in dated])
+            is_common, is_proved = 2 * aware >= len(dated), change.is_proved()
+            is_accepted = is_common and change.is_known_to(leader) and (is_proved or aware > 1)
+            if is_common or is_proved:
                 theirs, rival, disputed = voted(change.witnesses, road)
                 consensus = replace(theirs, turns_s=consensus.turns_s)
                 if not change.witnesses[0].place:
