@@ -22,7 +22,7 @@ class Keeper:
         host.wire, host.agenda = SimpleNamespace(revocations=revocations), self.agenda
         host.settings = Settings("box", "fog", 1, None, (), alias_key=b"own")
         self.seals = Seals(host)
-        self.seals.watch(self.tables, lambda table, held: table.remove(held))
+        self.seals.watch(self.tables, lambda table, held: table.remove(held), self._withdraw)
 
     def deposit(self, device, zone=1, *, as_in_0_7_0=False):
         """From a hub that knows of no revocation. Returns whether it was taken."""
@@ -34,17 +34,24 @@ class Keeper:
             record = resealed(record, mark, device.signer, device.pseudonym)
         return self._take(record)
 
+    def _withdraw(self, table, held):
+        table.put(self.seals.shown(held.record), held.until)
+
     def _take(self, record):
         self._ever[record.node] = record
+        record = self.seals.shown(record)
         if self.seals.is_revoked(record, 0):
             return False
         if record.zone not in self.tables:
             self.tables[record.zone] = Table(record.zone, Standing(0.0, False), 0)
         self.tables[record.zone].put(record, 1000.0)
-        return True
+        return bool(record.offers)
 
     def serves(self, device, zone=1):
-        return zone in self.tables and _node(device, zone) in self.tables[zone].held
+        return bool((held := self.holds(device, zone)) and held.record.offers)
+
+    def holds(self, device, zone=1):
+        return zone in self.tables and self.tables[zone].held.get(_node(device, zone))
 
     def catch_up(self):
         self.seals.follow()

@@ -11,7 +11,7 @@ import pytest
 from hivewise.enrolment.orders import Orders
 from hivewise.enrolment.register import Register
 from hivewise.pki.authority import Authority
-from hivewise.pki.identity import DAY_S
+from hivewise.pki.identity import DAY_S, dated_mark
 from hivewise.pki.keys import new_key
 from hivewise.pki.revocations import KnownRevocations
 from tests.enrolment.keeper import Keeper
@@ -62,7 +62,7 @@ async def test_a_replaced_services_phones_go_and_a_revoked_key_stays_out(city):
     city.run("delegate", city.ca, new := city.new_folder(), "--replace")
     await city.serve(new, lambda: shutil.rmtree(city.service))
     await city.box_visits()
-    assert is_out(city, other)
+    assert is_out(city, other) and city.keeper.holds(other.identity)  # as a withdrawal
     assert not await city.enrol(Install("van", revoked.key))
     before = other.identity.generation
     assert await city.enrol(other) and city.admits(other) and other.identity.generation > before
@@ -218,3 +218,11 @@ async def test_the_service_takes_a_recovered_authoritys_file_but_no_older_one(ci
     city.run("recover", backup, city.box_files(), ahead_s=-600)
     await city.order("revoke", "van", ahead_s=-600)
     assert is_out(city, van) and older.is_behind(Orders(city.service))
+
+
+async def test_an_old_revocation_that_the_service_hears_of_late_spares_a_key_of_0_7_0s(city):
+    van = (await from_0_7_0(city))["van"]
+    with Authority(city.ca)._open() as ledger:
+        ledger.bar([dated_mark("van", van.identity.valid_from - 1000)])
+    await city.order("publish")
+    assert city.admits(van) and city.keeper.serves(van.identity) and await city.renew(van)

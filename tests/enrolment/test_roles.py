@@ -1,5 +1,6 @@
 """Changes of role, and what the service may do about hubs."""
 
+import msgspec
 import pytest
 
 from hivewise.enrolment.orders import Orders
@@ -54,3 +55,33 @@ async def test_a_new_key_does_not_count_in_quorums_as_the_old_box_which_may_stil
     city.run("revoke", city.ca, "other", "--keep-seat")
     city.sign(Install("other", new_key()), city.ca, "--role", "fog")
     should(Authority(city.ca).hubs().seat_of["other"] != old_seat, "both sides count that seat")
+
+
+@pytest.mark.parametrize("role", ["relay", "fog"])
+async def test_a_phone_of_the_services_that_gets_a_role_keeps_only_what_it_can_withdraw(city, role):
+    van = Install("van", new_key())
+    await city.enrol(van)
+    city.keeper.deposit(as_phone := van.identity)
+    city.sign(van, city.ca, "--role", role)
+    await city.order("publish")
+    assert city.keeper.serves(as_phone) == (role == "relay")
+    assert city.admits(van) and city.keeper.deposit(van.identity)
+    assert role == "fog" or van.identity.generation > as_phone.generation
+
+
+@pytest.mark.parametrize("unsaid_by", ["0.7.0", "a new authority"])
+async def test_a_relays_key_is_not_retired_while_the_delegation_does_not_name_it(city, unsaid_by):
+    Authority(city.ca).retire("box", switched_off=True)  # so that the relay is listed
+    van = Install("van", new_key())
+    await city.enrol(van)
+    city.sign(van, city.ca, "--role", "relay")
+    if unsaid_by == "0.7.0":
+        given = msgspec.msgpack.decode((city.ca / "delegation").read_bytes()) | {"devices": b""}
+        (city.ca / "delegation").write_bytes(msgspec.msgpack.encode(given))
+        await city.tell_service()
+    else:
+        city.run("create", heir := city.new_folder(), "--replaces", city.ca)
+        city.run("delegate", heir, folder := city.new_folder())
+        await city.serve(folder)
+    await city.enrol(Install("other", new_key()))
+    assert not city.register.retirement(key_mark(van.identity.alias_key))

@@ -201,6 +201,10 @@ async def test_callers_that_go_silent_do_not_stop_the_service(town):
         caller.sendall(b"POST /v1/renew HTTP/1.1\r\nHost: enrol\r\nContent-Length: 900\r\n\r\n")
     async with asyncio.timeout(30):
         status, _ = await http(f"{town.urls[0]}/v1/enrol", "POST", data=town.application("van"))
+        caller.close()  # which must log no error
+        assert (await http(f"{town.urls[0]}/v1/enrol", "POST", data=town.application("v")))[
+            0
+        ] == 200
     assert status == 200
 
 

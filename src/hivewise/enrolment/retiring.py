@@ -25,11 +25,18 @@ from hivewise.enrolment.orders import Orders
 from hivewise.enrolment.register import KEYS_PAGE, Batch, Phone, Register
 from hivewise.pki.bulletin import FOR_GOOD, LIST_ENTRIES, RevocationList
 from hivewise.pki.delegation import MARK_BYTES
-from hivewise.pki.identity import CertificateError, Identity, Listed, key_mark, read_identities
+from hivewise.pki.identity import (
+    CertificateError,
+    Identity,
+    Listed,
+    key_mark,
+    pseudonym_of,
+    read_identities,
+)
 from hivewise.pki.ledger import key_listed_until
 from hivewise.pki.warrants import whole_key
 
-_FIRST_MARKS: Final = "first marks"
+_FOLLOWED: Final = "followed marks"
 _CACHED_LISTS: Final = 8192
 
 
@@ -42,19 +49,11 @@ class Retiring:
         self._orders, self._register, self._clock = orders, register, clock
         self._signed = lru_cache(_CACHED_LISTS)(self._sign)
         self._unsaved: list[bytes] = []
-        first = register.noted(_FIRST_MARKS)
-        self._is_first = first is None
-        marks = orders.marks if first is None else set(map(int.from_bytes, _decode(first)))
-        self._known_at_first = Listed(marks)
 
     def is_revoked(self, device: Identity) -> bool:
         """By the authority, and not only along with its service."""
         if self._is_the_authoritys(device.name, device.alias_key):
             device = device._replace(after=self.after(device.name), pseudonym=b"")
-        elif device.service and not device.after and device.role == "phone":
-            # 0.7.0 signed it, so it came before any revocation that this release has been given.
-            known = self._known_at_first.revoked_until(device.name)
-            device = device._replace(after=min(int(device.valid_from), known + 1))
         return any(mark in self._orders.revoked for mark in device.own_marks)
 
     def after(self, name: str) -> int:
@@ -94,21 +93,34 @@ class Retiring:
                 return True
         return False
 
-    def follow_orders(self, followed: Orders | None = None) -> None:
+    def follow_orders(self) -> None:
         """Until `saved` is called, hubs are told from memory, so a full disk holds nothing up."""
         orders, register = self._orders, self._register
-        marks = orders.marks - followed.marks if followed else orders.marks
-        names = {each.name for mark in marks for each in register.marked(mark)}
-        names.update(
-            orders.given.hubs, register.names_with_several_keys() if self._is_first else ()
-        )
+        noted = register.noted(_FOLLOWED)
+        followed = set(map(int.from_bytes, _decode(noted))) if noted else set[int]()
+        revoked = [each for mark in orders.marks - followed for each in register.marked(mark)]
+        boxes = filter(None, map(register.with_key, orders.devices.boxes))
+        names = {each.name for each in [*revoked, *boxes]}.union(orders.given.hubs)
+        names.update(() if noted else register.names_with_several_keys())
         overdue = {mark: until for name in names for mark, until in self._overdue(name).items()}
+        before = Listed(followed)
+        for each in revoked if noted else ():
+            if self._came_before(each, before):
+                overdue[key_mark(each.key)] = FOR_GOOD
         lasting = [(mark, self._clock()) for mark in overdue if overdue[mark] == FOR_GOOD]
         self._unsaved = orders.signer.series(False, FOR_GOOD, lasting)
         self._retire(overdue)
-        if register.noted(_FIRST_MARKS) is None:
-            packed = [mark.to_bytes(MARK_BYTES) for mark in orders.marks]
-            register.note(_FIRST_MARKS, msgspec.msgpack.encode(packed))
+        packed = [mark.to_bytes(MARK_BYTES) for mark in sorted(orders.marks | followed)]
+        register.note(_FOLLOWED, msgspec.msgpack.encode(packed))
+
+    def _came_before(self, phone: Phone, followed: Listed) -> bool:
+        """A certificate of 0.7.0's has no pseudonym. It is judged by the one that it would have had
+        until now, since its date may be wrong."""
+        device, secret = phone.identity, self._orders.devices.name_secret
+        pseudonym = pseudonym_of(secret, phone.name, followed.revoked_until(phone.name) + 1)
+        is_undated = device.service and not device.after
+        is_spared = self._is_the_authoritys(phone.name, phone.key)
+        return bool(is_undated) and not is_spared and key_mark(pseudonym) in self._orders.marks
 
     def saved(self) -> None:
         self._unsaved = []
@@ -133,13 +145,14 @@ class Retiring:
         latest = max(
             [each for each, _ in phones] if is_inherited else rivals, key=rank, default=None
         )
-        holder = None if name in orders.given.hubs else latest
+        is_a_hubs_name = orders.given.hubs.get(name) and orders.devices.hubs
+        holder = None if is_a_hubs_name else latest
         for each, device in phones:
             is_replaced = each in rivals and each != holder and each.key not in orders.devices.hubs
             is_by_hand = not device.service or each.key in self._enrolled_by_hand(name)
             if self.is_revoked(device) or (is_replaced and is_by_hand):
                 found[key_mark(each.key)] = FOR_GOOD
-            elif is_replaced:
+            elif is_replaced or each.key in orders.devices.boxes:  # which has left its aliases
                 found[key_mark(each.key)] = key_listed_until(device)
         return {mark: until for mark, until in found.items() if self._lacks(mark, until)}
 

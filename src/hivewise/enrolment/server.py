@@ -211,7 +211,7 @@ class Service:
 
     async def _follow_orders(self) -> None:
         if (issuer := self._issuer).orders is not self._followed:
-            await self._durably(partial(issuer.retiring.follow_orders, self._followed))
+            await self._durably(issuer.retiring.follow_orders)
             issuer.retiring.saved()
             self._followed = issuer.orders
             for warning in issuer.retiring.warnings():
@@ -263,6 +263,7 @@ async def _whole(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         await request.read()
     except (ConnectionError, web.RequestPayloadError):
+        request.protocol.force_close()  # or aiohttp would read on, and log the same error
         return _reply(Failure("the request ends early"), 400)
     _note_progress(request)
     return await handler(request)

@@ -339,9 +339,15 @@ class Authority:
                 renews = name in listed or hub.role == "relay"
                 hubs[name] = Warrant.grant(self._key, key, hub) if renews else None
             hubs_keys = frozenset(hub.alias_key for hub in in_force.values())
+            boxes = frozenset(hub.alias_key for hub in in_force.values() if hub.role == "fog")
             secret = self._signer.name_secret(key)
             devices = Devices(
-                ledger.phone_keys(), hubs_keys, ledger.unchecked, secret, ledger.inherited_keys()
+                ledger.phone_keys(),
+                hubs_keys,
+                ledger.unchecked,
+                secret,
+                ledger.inherited_keys(),
+                boxes,
             )
             delegation = Delegation(
                 ledger.next_delegation(), self.certificate, self.revocations(),
@@ -537,7 +543,8 @@ class Authority:
             first=not known and ledger.whole and (role == "fog" or not ledger.service_key),
             days=days,
             starts_after=ledger.revoked_until(name),
-            generation=ledger.generation,
+            # Above the service's, so that a phone of that one's deposits again under this signer.
+            generation=ledger.generation + bool(ledger.service_key) * (1 + (role == "relay")),
         )
         pem = certificate.public_bytes(_PEM)
         ledger.record(Identity.of(certificate), public, pem)

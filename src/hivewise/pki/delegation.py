@@ -53,6 +53,8 @@ class Devices(msgspec.Struct, frozen=True):
     name_secret: bytes = b""
     inherited: dict[str, bytes] = {}
     """The `phones` of the authority that it replaces."""
+    boxes: frozenset[bytes] = frozenset()
+    """Those of the `hubs` that are no relays."""
 
     def sealed(self, own: ec.EllipticCurvePrivateKey, other: ec.EllipticCurvePublicKey) -> bytes:
         nonce = secrets.token_bytes(_NONCE_BYTES)

@@ -485,7 +485,7 @@ class Ledger:
     def succeed(self, old: "Ledger") -> None:
         """The generation is the day where it can be, so that even a restored ledger moves on."""
         keys = sorted({*self.earlier_services, *old.earlier_services, old.service_key} - {b""})
-        generation = max(self.generation + 1, old.generation + 1, int(self.now // DAY_S))
+        generation = max(max(self.generation, old.generation) + len(ROLES), int(self.now // DAY_S))
         self._set(earlier_services=msgspec.msgpack.encode(keys), generation=generation)
 
     @property

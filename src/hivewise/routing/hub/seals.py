@@ -62,6 +62,7 @@ class Seals:
         self._own_mark = key_mark(host.settings.alias_key)
         self._tables: dict[int, Table] = {}
         self._remove: Callable[[Table, Held], None] = lambda table, held: None
+        self._withdraw: Callable[[Table, Held], None] = self._remove
         self.marks: set[int] = set()
         self._in_order: list[int] = []
         self._blocks, self._sums = b"", array("Q", [0])
@@ -78,8 +79,12 @@ class Seals:
         self._as_of = self._revocations.digest()
         self._take_marks()
 
-    def watch(self, tables: dict[int, Table], remove: Callable[[Table, Held], None]) -> None:
-        self._tables, self._remove = tables, remove
+    def watch(
+        self, tables: dict[int, Table], remove: Callable[[Table, Held], None],
+        withdraw: Callable[[Table, Held], None] | None = None,
+    ) -> None:  # fmt: skip
+        """`withdraw` files the record anew, as `shown` gives it."""
+        self._tables, self._remove, self._withdraw = tables, remove, withdraw or remove
 
     @property
     def checksum(self) -> int:
@@ -106,12 +111,24 @@ class Seals:
         if not self._is_resting:
             self._sweep()
 
-    def is_revoked(self, record: Record, checked_by: int) -> bool:
-        """Of one that arrives. It may yet be removed from its table."""
-        if (signer := record.seal[_TAGS:]) and signer not in self._signers:
+    def shown(self, record: Record) -> Record:
+        """A fallen signer's is only a withdrawal. Its key may be good, and its device's earlier
+        records, under another signer, must not return."""
+        if not self._has_fallen(record.seal[_TAGS:]):
+            return record
+        return Record(record.zone, record.node, record.seal[:_TAGS], record.number)
+
+    def _has_fallen(self, signer: bytes) -> bool:
+        if signer and signer not in self._signers:
             if self._revocations.disowns(signer):
                 return True
             self._signers.add(signer)
+        return False
+
+    def is_revoked(self, record: Record, checked_by: int) -> bool:
+        """Of one that arrives. It may yet be removed from its table."""
+        if self._has_fallen(record.seal[_TAGS:]):
+            return True
         count, first = len(self._in_order), self._count(checked_by)
         latest = max(first, count - (AT_ONCE if len(record.seal) > _TAG else AT_ONCE // _HASH))
         if first < latest:
@@ -191,7 +208,7 @@ class Seals:
     def _clear(self, table: Table, first: int) -> int:
         """Returns the steps that it took."""
         helds, steps = list(table.held.values()), _HASH * len(table.held)
-        is_shut_out, revocations = self.is_shut_out, self._revocations
+        is_shut_out = self.is_shut_out
         if len(self._in_order) - first > AT_ONCE and not is_shut_out:
             helds = [held for held in helds if _offers(held.record)]
         tags = {held.record.seal: _tags(held.record) for held in helds}
@@ -202,18 +219,17 @@ class Seals:
             steps += len(seals) // _BLOCK * (_HASH if hashed else 1)
             for tag, at in _places(seals, wanted).items():
                 found[tag] = self._in_order[first + at]
-        signers = {seal[_TAGS:] for seal in tags}
-        gone = {each for each in signers if is_shut_out or (each and revocations.disowns(each))}
         removing = 0
         for held in helds:
             seal = held.record.seal
             marks = [found[tag] for tag in tags[seal] if tag in found]
-            if seal[_TAGS:] in gone or self._binds(marks, held.record):
+            is_revoked = is_shut_out or self._binds(marks, held.record)
+            if is_revoked or self._has_fallen(seal[_TAGS:]):
                 if removing >= SLICE:
                     self._owe([table.zone], first)
                     break
                 removing += _OFFER * (1 + len(held.contexts))
-                self._remove(table, held)
+                (self._remove if is_revoked else self._withdraw)(table, held)
         return steps + removing
 
 
