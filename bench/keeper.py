@@ -91,8 +91,8 @@ class Bench:
         until = story.now + 55
         measure("the next minute", lambda: story.now > until)
         story.kill("old")
-        gc.collect()
         story.start("old")
+        gc.collect()  # a real process would have taken the old tables with it
         measure("restart", partial(self.holds, "old", self.count))
         story.run(MIDNIGHT_S - 1 - story.now)
         measure("midnight", self.is_past_midnight)

@@ -55,7 +55,7 @@ def test_the_first_box_to_turn_deposits_off_labels_the_roads_of_phones_that_stil
     assert town.says("f2")[1] == "expert_lost"
 
 
-@pytest.mark.parametrize("pause_s", [0, 70])
+@pytest.mark.parametrize("pause_s", [0, 260])
 def test_a_receipt_for_a_longer_lease_holds_at_keepers_that_get_that_lease_later(pause_s):
     town = Town(3, lease_s=60)
     town.sever(["f1", "f2"], ["ann"])
@@ -65,6 +65,7 @@ def test_a_receipt_for_a_longer_lease_holds_at_keepers_that_get_that_lease_later
     town.until_receipt("ann", 20)
     town.pause("ann")
     town.run(pause_s)
+    assert town.says("f1") == (("bob", "expert_lost") if pause_s else ("ann", None))
     roll_out_lease(town, LEASE_S, ["f1", "f2"])
     town.run(260)
     assert {town.says(box) for box in town.all_boxes} == {("ann", None)}
