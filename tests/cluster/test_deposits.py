@@ -9,7 +9,6 @@ from hivewise import Client, Observation
 from hivewise.lab.check import check_run
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.options import Options
-from hivewise.routing import saved
 from tests.client.town import eventually
 from tests.cluster.launch import hivewise, rows, small_world
 
@@ -46,7 +45,11 @@ async def test_a_deposit_outlasts_every_box_until_its_rider_takes_it_back(tmp_pa
 
     async def is_founded():
         """A keeper that is killed before this cannot tell what it has missed."""
-        return boxes_that_hold(saved.key_of(saved.SOUND, world.city.zone_of[ROAD])) == boxes
+        for box in boxes:
+            async with client_of(box) as keeper:
+                if (await keeper.status()).gauges["zones_catching_up"]:
+                    return False
+        return True
 
     async def has_left_the_disks():
         return not boxes_that_hold(tag)

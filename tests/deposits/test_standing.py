@@ -120,6 +120,7 @@ def test_three_old_disks_of_six_are_too_few_though_the_list_has_shrunk_to_four_k
     erase_while_down(town, stale, [])
     town.retire(spare, via)
     town.run(30)
+    town.kill(spare)
     town.kill(*town.keepers())  # with its stand-in
     town.wipe(first)
     for box in stale:

@@ -10,6 +10,7 @@ from hivewise.routing.hub.messages import Store
 from hivewise.routing.params import GRACE_S, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD, assert_poor_answers_are_labelled, hubs, town
+from tests.deposits.operator import declare_lost
 from tests.sim.town import any_seed, both_ways, larger_city, lose, named, shares, vouched_for
 
 pytestmark = [any_seed, both_ways]
@@ -103,7 +104,11 @@ def test_hubs_with_different_maps_label_until_all_have_had_one_for_long_enough(s
         assert not vouched_for(story.load(boxes, ROADS, 10, 2))
     for name in "best", "low":  # real phones fetch it
         story.remap(name, edited)
-    story.run(UNAIDED_S + GRACE_S)
+    story.run(UNAIDED_S)
+    if deposit_s:  # the old map's deposits are lost
+        assert not vouched_for(story.load(boxes, ROADS, 50, 1))
+        declare_lost(story, "f0")
+    story.run(GRACE_S)
     asked = story.load(boxes, ROADS, 50, 2)
     assert all(one.vouched and one.outcome.answer.estimate.confidence == 0.9 for one in asked)
 

@@ -1,0 +1,33 @@
+"""Keepers' disks as 0.7.0 left them. To make the sample, run this module in that release's tree."""
+
+import json
+from pathlib import Path
+
+from tests.deposits.operator import LABELS_S, erase_while_down
+from tests.deposits.town import Town
+
+SAMPLE = Path(__file__).with_name("disks_of_0_7_0.json")
+
+
+def stopped_town():
+    """Bob has a deposit. Ann's erase has a receipt, but `f2` has missed it."""
+    town = Town(3)
+    erase_while_down(town, ["f2"], ["f0", "f1", "bob", "cat"])
+    return town
+
+
+def test_they_are_sound_and_keep_both_deposits_and_erases():
+    town = stopped_town()
+    for box, rows in json.loads(SAMPLE.read_text()).items():
+        town.devices[box].shelf = {bytes.fromhex(k): bytes.fromhex(v) for k, v in rows.items()}
+    town.run(60)
+    town.start("f0")
+    town.start("f2")
+    town.run(LABELS_S)
+    assert town.says("f0") == town.says("f2") == ("bob", None)
+
+
+if __name__ == "__main__":
+    old = stopped_town()
+    disks = {b: {k.hex(): v.hex() for k, v in old.devices[b].shelf.items()} for b in ("f0", "f2")}
+    SAMPLE.write_text(json.dumps(disks) + "\n")
