@@ -36,7 +36,7 @@ class Filing:
         self._agenda, self._disk, self._past = host.agenda, disk, past
         self._tables, self._table_for = tables, table_for
         self.log, self.slices, self.seals = Log(), Slices(host.agenda), Seals(host)
-        self.seals.watch(tables, self.remove)
+        self.seals.watch(tables, self.remove, self._withdraw)
         self._ahead: dict[int, float] = {0: -inf}
         """Checksums of other hubs' revocations, each with how long it waits to have the same."""
         self._waiting: list[tuple[int, Table, str]] = []
@@ -94,7 +94,7 @@ class Filing:
     def _file(
         self, table: Table, record: Record, left_s: float, checked_by: int, lease_s: float | None
     ) -> Held | None:
-        old, now = table.held.get(record.node), self._agenda.now
+        old, now, record = table.held.get(record.node), self._agenda.now, self.seals.shown(record)
         if not self.wants(old, record.number, is_cut(record) or not record.items):
             return None
         if self.seals.is_revoked(record, checked_by):
@@ -139,6 +139,11 @@ class Filing:
         self.log.remove(held)
         self._disk.delete(held.record)
         table.remove(held)
+
+    def _withdraw(self, table: Table, held: Held) -> None:
+        record, left_s = self.seals.shown(held.record), held.until - self._agenda.now
+        self.remove(table, held)
+        self.take(table, record, left_s, self.seals.checked_by, None)
 
     def _shelve(self, table: Table, held: Held, erases: bool = False) -> None:
         held.is_as_read = False
