@@ -9,8 +9,8 @@ from hivewise.model.revising import revise
 from hivewise.routing.hub.messages import Store
 from hivewise.routing.params import GRACE_S, TRUST_S
 from hivewise.routing.peer import Peer
-from tests.sim.poor_answers import ROAD, assert_poor_answers_are_labelled, hubs, town
 from tests.deposits.operator import declare_lost
+from tests.sim.poor_answers import ROAD, assert_poor_answers_are_labelled, hubs, town
 from tests.sim.town import any_seed, both_ways, larger_city, lose, named, shares, vouched_for
 
 pytestmark = [any_seed, both_ways]
