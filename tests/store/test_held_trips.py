@@ -284,6 +284,15 @@ def test_an_ongoing_journey_ends_though_the_clock_was_set_back_on_the_way(commut
         assert store.held_back == held
 
 
+def test_a_call_that_is_refused_ends_no_journey(commuter, set_clock):
+    store = commuter(ARRIVED)
+    legs = [replace(leg, id=str(leg.segment)) for leg in drive(range(LEGS), MORNING, LEG_S)]
+    store.add([under_way(legs)])
+    assert store.add([[replace(legs[-1], seconds=5)]])[0][0].conflict
+    wait(store, set_clock, 1200)
+    assert store.held_back == LEGS
+
+
 def test_the_legs_before_a_long_tunnel_wait_for_the_end_of_their_journey(start, set_clock):
     legs = drive(range(10, 15), MORNING) + drive(range(45, 50), MORNING + timedelta(minutes=25))
     set_clock(arrived := legs[-1].time.replace(tzinfo=UTC).timestamp() + 30)

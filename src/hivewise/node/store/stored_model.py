@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date, datetime, timedelta
-from itertools import chain
+from itertools import chain, compress
 from math import inf
 from typing import Final
 
@@ -182,7 +182,8 @@ class StoredModel:
                 if self._freshness is not None:
                     told = [(one.trip.number, _as_mapped(one)) for one in arrivals]
                     old = dict(self._freshness.hold(told, held, self.city, ends))
-                    self._freshness.end_journeys((o for some in batches for o in some), held)
+                    taken = compress(batches, (not (r.conflict or r.ambiguous) for r in receipts))
+                    self._freshness.end_journeys(chain(*taken), held)
                     free, ended = held.release(uptime_s())
                     legs = [trip for trip in new if trip.number in old]
                     more = ends.plus([legs + self.table.numbered(ended)])
