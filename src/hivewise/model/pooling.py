@@ -252,7 +252,7 @@ def _implied(one: Opinion, seen: Stops, moving_s: float, usual: float | None) ->
     Given the road's `usual` share of them, it allows for a lone trip of the other group.
     """
     share = stopped_share(one, seen)
-    unseen = 1.0 if one.count == COUNTS[0] else unseen_part(seen)
+    unseen = unseen_part(seen)
     if share < _NEARLY_NONE:
         share = 0.0 if usual is None else unseen * hidden_share(usual, one.count)
     elif share > 1 - _NEARLY_NONE:

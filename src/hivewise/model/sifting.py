@@ -58,12 +58,16 @@ def _credible(trips: list[Trip]) -> list[Trip]:
 
 
 def lone(values: Sequence[float]) -> float | None:
-    """Of a few sorted log times, one that lies far from all the others."""
+    """Of a few sorted log times, one that lies far from all the others.
+
+    A quick one must be further off. It is more often the road's own time, and the others' bad luck.
+    """
     if STEP <= len(values) < 2 * STEP:
         below, above = values[1] - values[0], values[-1] - values[-2]
-        gap = max(below, above)
-        if gap > min(_LEAST_DELAY + _LONE_RANGES * (values[-1] - values[0] - gap), FAR):
-            return values[0] if below > above else values[-1]
+        if below > max(above, FAR):
+            return values[0]
+        if above > min(_LEAST_DELAY + _LONE_RANGES * (values[-2] - values[0]), FAR):
+            return values[-1]
     return None
 
 
