@@ -178,3 +178,16 @@ def test_a_rider_who_takes_to_another_turn_keeps_the_time_of_the_first():
 def test_a_turn_that_is_freed_of_anothers_two_stops_shows_only_the_moving_time():
     said = rider({AHEAD: trips(10, 40, 0.05), LEFT: [170, 190]})
     assert said.turns[0].own.seconds == said.stops.moving_s and not said.turns[0].own.stops
+
+
+def test_a_turn_that_has_changed_keeps_its_figures_though_the_whole_missed_the_change():
+    lefts = {2: 2, 4: 1, 7: 2, 9: 1, 11: 1, 13: 2, 15: 1, 17: 2, 21: 1, 23: 1}
+    driven = [
+        (CONTEXT, DAY - 25 + n + k / 9, seconds, True, False, LEFT if left else AHEAD)
+        for n in range(25)
+        for k in range(3)
+        for left in [k < lefts.get(n, 0)]
+        for seconds in [(120 if left else 30) * (1 + (n >= 20)) * (0.9 + (9 * n + 3 * k) % 7 / 30)]
+    ]
+    said = Model.from_history(driven, TODAY).estimates[CONTEXT]
+    assert weigh([said], AHEAD)[0].seconds == pytest.approx(60, rel=0.1)

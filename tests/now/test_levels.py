@@ -20,12 +20,14 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.consensus import weigh
 from hivewise.model.context import context_of, slot_of
 from hivewise.model.now import LASTS_S, factor_over, of_all, with_vehicles
+from hivewise.model.now import Now as Timed
 from hivewise.model.publishing import Model
 from hivewise.node.store import timing
 from hivewise.node.store.store import Store
 from hivewise.routing import messages
 from hivewise.routing.interface import Answer, Outcome
 from hivewise.routing.now import Told, newest
+from tests.model.test_confidence import commuted, trips
 
 NOON = dt.datetime(2027, 1, 4, 12)
 NOON_S = NOON.replace(tzinfo=dt.UTC).timestamp()
@@ -214,3 +216,26 @@ def test_exits_keep_their_times_when_a_new_map_redraws_the_road(box):
     box.add([turning(23, 200.0, 1, 240)])
     said = {now.exit: now.seconds for _, _, now in box.timed() if now.exit}
     assert said == pytest.approx({8: 50, 23: 200}, rel=0.05)
+
+
+@pytest.mark.parametrize(("age_s", "seconds"), [(60, 20), (720, 150)])
+def test_a_turns_old_level_gives_way_to_the_roads_new_one(age_s, seconds):
+    nows = Timed(20.0, 6, 1000 * age_s, exit=3), Timed(150.0, 24, 0)
+    told = Told("box", 0, [(1, 0, now) for now in nows])
+    question = messages.Question(1, 0, 1, 0, 1, 0, 8, 0, exit=3)
+    assert newest([told], question, messages.Reply(1), 0).seconds == seconds
+
+
+@pytest.mark.parametrize("jammed", [6, 12, 20, 27, 40])
+@pytest.mark.parametrize("legs", [1, 3])
+async def test_a_jam_whose_trips_are_in_the_model_already_counts_once(jammed, legs):
+    said = commuted(trips(24, 50, 0.1) + trips(jammed, 200, 0.1))
+    reply = reply_to(1, Outcome([], Answer("box", 1, said), consensus=weigh([said])[0]))
+    reply.now = Now(200.0, 0, 24, "box")
+
+    async def ask_all(contexts):
+        return dict.fromkeys(contexts, reply)
+
+    route = list(grid_city().segments.values())[:legs]
+    trip = await ask_trip(route, NOON, "clear", ask_all, present_s=NOON_S)
+    assert 0.7 < trip.seconds / legs / 200 < 1.1

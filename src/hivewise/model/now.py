@@ -21,6 +21,8 @@ LASTS_S: Final = 900.0
 """A vehicle that left the road longer ago starts nothing, and a road this quiet has no `now`."""
 AHEAD_S: Final = 1800.0
 """It says nothing of a leg that begins later than this."""
+STALE_S: Final = 150.0
+"""An exit's level that is this much older than another's may have missed a jam's start or end."""
 FIRST_BATCH: Final = 5
 _GRID: Final = 0.1  # in log time, as are the next three
 _LONE: Final = 0.2
@@ -89,7 +91,11 @@ def with_vehicles(
 def of_all(levels: Levels, at: float) -> Now | None:
     """Whichever way the vehicles went."""
     lasting = [level for level in levels.values() if at < level.at + LASTS_S]
-    return reduce(_joined, lasting).as_of(at) if lasting else None
+    if not lasting:
+        return None
+    last = max(lasting, key=lambda level: level.at)
+    current = [o for o in lasting if o.at > last.at - STALE_S or abs(o.log_s - last.log_s) <= _LEAP]
+    return reduce(_joined, current).as_of(at)
 
 
 def for_its_turn(now: Now, pooled: Consensus | None) -> Now | None:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hivewise.model.cells import Cell, counted_in, drives, shown
 from hivewise.model.citymap import Segment
 from hivewise.model.history import EXIT, Trip, marks_of, trips_of
-from hivewise.model.moments import evidence_of
+from hivewise.model.moments import evidence_of, is_a_step
 from hivewise.model.posterior import STEP, Evidence
 from hivewise.model.rounding import rounded
 
@@ -34,13 +34,16 @@ def turns_of(
     by_place = {n: _drives(cell, road, trips_of(trips)) for n, trips in enumerate(cell.turns)}
     groups = [by_place.pop(place, []) for _, place in named]
     groups.append([trip for trips in by_place.values() for trip in trips])  # untold, or withheld
+    whole = drives(road, cell, counted_in(cell))
     turns: list[tuple[int, Evidence | None]] = []
     for (exit, _), own in zip(named, groups, strict=False):
         others = [trips for trips in groups if trips is not own]
         rest = [trip for trips in others for trip in trips]
         if len(own) < STEP:
             continue
-        if any(len(trips) >= STEP and _differ(own, trips) for trips in (rest, *others)):
+        # The whole may have missed a change that this exit shows, or have dropped this exit.
+        rivals = [rest, *others, whole if is_a_step(whole, own) else []]
+        if any(len(trips) >= STEP and _differ(own, trips) for trips in rivals):
             turns.append((exit, rounded(evidence_of(own))))
         else:
             turns.append((exit, _without_stops(cell, road, own, rest)))

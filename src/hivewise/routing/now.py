@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from typing import Final
 
 from hivewise.model.context import SLOTS_A_MODE
-from hivewise.model.now import LASTS_S, Now, for_its_turn
+from hivewise.model.now import LASTS_S, STALE_S, Now, for_its_turn
 from hivewise.routing.interface import Timed
 from hivewise.routing.messages import Question, Reply
 from hivewise.routing.params import OPINION_S
@@ -25,7 +25,7 @@ class Told:
 
 
 def newest(words: Iterable[Told], question: Question, reply: Reply, now: float) -> Now | None:
-    """Of the vehicles that took the question's turn, if a box has timed enough of those."""
+    """Of the vehicles that took the question's turn, if a box has lately timed enough."""
     segment, mode = question.segment, question.slot // SLOTS_A_MODE
     found = [
         Now(said.seconds, said.vehicles, age_ms, told.node, exit)
@@ -34,5 +34,5 @@ def newest(words: Iterable[Told], question: Question, reply: Reply, now: float) 
         if (said := told.by_road.get((segment, mode, exit))) is not None and told.stands(now)
         if (age_ms := said.age_ms + int(1000 * (now - told.asked_at))) < 1000 * LASTS_S
     ]
-    best = min(found, key=lambda one: (one.exit is None, one.age_ms), default=None)
-    return None if best is None else for_its_turn(best, reply.consensus)
+    found.sort(key=lambda one: one.age_ms + 1000 * STALE_S * (one.exit is None))
+    return next(filter(None, (for_its_turn(one, reply.consensus) for one in found)), None)
