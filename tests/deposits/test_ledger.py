@@ -195,3 +195,14 @@ def test_a_phone_deposits_again_what_its_hub_says_may_be_gone_and_only_once():
         town.start("ann")
     town.run(130)
     assert [by for by, _, one in said if isinstance(one, Deposit)] == ["ann", "bob"]
+
+
+@pytest.mark.parametrize("boxes", [2, 40])
+@pytest.mark.parametrize("round_trip_s", [0.6, 1.0])
+def test_a_phone_on_a_very_slow_link_can_still_erase(round_trip_s, boxes):
+    town = Town(boxes)
+    town.kill("ann")
+    town.impair("ann", delay_s=round_trip_s / 2)
+    town.models["ann"].publish({ROAD: 0})
+    town.start("ann")
+    town.until_receipt("ann", 15)

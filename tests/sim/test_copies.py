@@ -11,6 +11,7 @@ from hivewise.routing.greetings import Heartbeat
 from hivewise.routing.interface import LONGEST_LEASE_S
 from hivewise.routing.params import ACTIVE_S, ENOUGH_HUBS, GRACE_S, LEASE_S, PRESENT_S
 from hivewise.routing.peer import Peer
+from hivewise.routing.saved import OWN
 from tests.sim.town import any_seed, both_ways, entry_of, keepers, listen, named, vouched_for
 
 pytestmark = [any_seed, pytest.mark.long]
@@ -185,7 +186,7 @@ def test_a_better_offer_reaches_the_copies_and_so_does_its_erase(seed, deposit_s
         story.publish("rival", dict.fromkeys(ROAD, confidence))
         rush(story, 2)
         assert {one.node for one in served_by(rush(story, 0.5), volunteer)} == {best}
-    assert not story.devices[volunteer].shelf
+    assert list(story.devices[volunteer].shelf) == [OWN], "it has only its own ledger's head"
 
 
 def test_the_copies_remember_a_better_expert_that_has_died(seed):

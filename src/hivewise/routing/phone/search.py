@@ -6,7 +6,7 @@ A ping costs one small packet. Only its own homes, and hubs that answer a ping, 
 from math import inf
 from typing import Final
 
-from hivewise.links.wire import Address
+from hivewise.links.wire import BRIEF_DIAL_S, Address
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import PING_S
@@ -52,7 +52,9 @@ class Search:
         self.aside: set[Address] = set()
         """Hubs that were dialled only as spares. They become homes if they are dialled again."""
         self._called = self._dials_left = self._turn = 0
-        self._ping_at = self._others_at = -inf
+        self._ping_at = self._pinged_at = self._others_at = -inf
+        self._is_far = False
+        """Whether a brief dial would end before a reply came, to judge by the last pings."""
         self._dialled_at = [-inf] * _MANY_DIALS
         self._woke_for: Address | None = None
         self._backoffs: dict[Address, Backoff] = {}
@@ -142,7 +144,7 @@ class Search:
 
     def _ping(self, addresses: list[Address], wait_s: float) -> None:
         now = self._agenda.now
-        self._ping_at = now + wait_s
+        self._pinged_at, self._ping_at = now, now + wait_s
         self.answering = {to: at for to, at in self.answering.items() if now < at[1] + 2 * ROUND_S}
         for address in dict.fromkeys(addresses):
             self._links.ping(address)
@@ -150,6 +152,8 @@ class Search:
     def answered(self, address: Address) -> None:
         now, links = self._agenda.now, self._links.all.values()
         self.answering[address] = self.answering.get(address, (now, now))[0], now
+        if self._pinged_at > -inf:  # the first answer of a round
+            self._is_far, self._pinged_at = now > self._pinged_at + 0.75 * BRIEF_DIAL_S, -inf
         link = next((link for link in links if link.session.address == address), None)
         known = roster_of(self.roster)
         if address in known.standbys:
@@ -188,5 +192,5 @@ class Search:
         allowed = backoff.allows(self._agenda.now, self._host.random)
         if allowed:
             self._dialled_at = [*self._dialled_at[1:], self._agenda.now]
-            links.dial(address, brief)
+            links.dial(address, brief and not self._is_far)
         return allowed
