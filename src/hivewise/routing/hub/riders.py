@@ -77,10 +77,12 @@ class Riders:
         view.absent = self._absent(roster, check_in.former)
         if (count := mesh.directory.seating.count) > ROSTER_HUBS:
             view.missing = min(-(-1000 * mesh.missing.bit_count() // count), 999)
-        for loss in host.hubs.current.contents.losses:
-            view.loss = loss.number if not loss.zones or set(zones) & set(loss.zones) else view.loss
         # Keepers drop what a replaced signer admitted, so under the next all is deposited again.
-        view.loss += link.session.generation
+        # The sum must rise even if the phone has left a lost zone, so it counts every zone's loss.
+        view.loss = generation = link.session.generation
+        for loss in host.hubs.current.contents.losses:
+            if generation or not loss.zones or set(zones) & set(loss.zones):
+                view.loss = loss.number + generation
         view.voided_ms = min(1000 * self._tables.past.annals.voided_at, max(clock_ms, 0) + 1)
         self.add_load(view)
         if check_in.advise or self._advice.is_due():
