@@ -66,6 +66,14 @@ def test_a_stream_of_vehicles_has_no_busy_road_learned_again(start, reads):
     assert not reads and times_of(store) == pytest.approx({14023: 244}, rel=0.05)
 
 
+@pytest.mark.parametrize("label", ["journey", "source"])
+def test_one_drive_is_one_trip_though_each_leg_has_a_name_of_its_own(start, label):
+    store = start(city=after(cut_at(JUNCTIONS | {17, 20}), cut_at(JUNCTIONS)))
+    for n, a in enumerate((14, 17, 20)):
+        store.add([on((a, a + 3), 57, 57 * n, MORNINGS[:1], **{label: str(n)})])
+    assert not shown(store)
+
+
 def test_logs_that_come_a_road_at_a_time_are_added_up(start, monkeypatch):
     monkeypatch.setattr("hivewise.node.store.trip_table._ROWS_A_SCAN", 5)
     store = start(city=after(cut_at(JUNCTIONS | {18}), cut_at(JUNCTIONS)))

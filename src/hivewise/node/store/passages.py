@@ -1,7 +1,7 @@
 """Adds up the legs of one vehicle on roads that are now parts of one road."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime
 from math import inf
 from typing import Final, NamedTuple
@@ -37,7 +37,18 @@ def passages(parts: list[Part], roads: Roads) -> Iterator[tuple[list[Part], floa
     for part in parts:
         groups[part.heir.segment, part.trip.source, part.trip.journey, part.trip.mode].append(part)
     latest = _latest(parts)
-    for passage in (one for group in groups.values() for one in _linked(group, roads)):
+    found, alone = list[list[Part]](), defaultdict[object, list[Part]](list)
+    for group in groups.values():
+        for passage in _linked(
+            group, roads, LONGEST_LEG_S if group[0].trip.journey else _ROUNDING_S
+        ):
+            if len(passage) > 1:
+                found.append(passage)
+            else:  # a log may give each leg a journey of its own, or each road a source
+                alone[passage[0].heir.segment, passage[0].trip.mode] += passage
+    for group in alone.values():
+        found += _linked(group, roads, _ROUNDING_S, _may_be_rounded)
+    for passage in found:
         covers = sum(part.heir.covers for part in passage)
         is_its_own = any(part.heir.share >= _MOSTLY for part in passage)
         last = passage[0].heir.segment, max(part.trip.number for part in passage)
@@ -46,7 +57,13 @@ def passages(parts: list[Part], roads: Roads) -> Iterator[tuple[list[Part], floa
             yield passage, sum(part.leg.seconds * part.heir.share for part in passage) / covers
 
 
-def _linked(parts: list[Part], roads: Roads) -> list[list[Part]]:
+def _may_be_rounded(part: Part) -> bool:
+    return not (part.leg.time.second or part.leg.time.microsecond)
+
+
+def _linked(
+    parts: list[Part], roads: Roads, gap_s: float, is_loose: Callable[[Part], bool] = bool
+) -> list[list[Part]]:
     """Legs that follow each other exactly go first, or a stray one would shift every later pair."""
     keys = {part.trip.road for part in parts}
     names = {key: _road(key, roads) for key in keys}
@@ -77,9 +94,13 @@ def _linked(parts: list[Part], roads: Roads) -> list[list[Part]]:
         return found
 
     exact = link(parts, _SEAMLESS_S, _SEAMLESS_S)
-    left = (part for passage in exact if len(passage) < whole for part in passage)
-    loose = link(left, inf, LONGEST_LEG_S if parts[0].trip.journey else _ROUNDING_S)
-    return [passage for passage in exact if len(passage) == whole] + loose
+    settled, left = list[list[Part]](), list[Part]()
+    for passage in exact:
+        if len(passage) < whole and all(map(is_loose, passage)):
+            left += passage
+        else:
+            settled.append(passage)
+    return settled + link(left, inf, gap_s)
 
 
 def _upstream(keys: set[RoadKey], roads: Roads) -> set[tuple[RoadKey, RoadKey]]:
