@@ -1,5 +1,7 @@
 # A key that can sign only phones
 
+Superseded in part by [revoking-a-name.md](revoking-a-name.md), on how a name is revoked.
+
 Enrolment needed the authority's own key online. The service's key must sign phones, renew a listed
 box's existing key, retire a phone's key, and do nothing else. Only the chosen design was built.
 

@@ -446,6 +446,12 @@ def publish(
             edition = publishing.publish(signer, city, days, new_register=new_register)
             typer.echo(_described(edition))
             _say_where_editions_go(signer)
+            if new_register:
+                typer.echo(
+                    "Any deposits of a map with other ids are dropped. Answers are then labelled "
+                    "for a lease. To end that sooner, run `hivewise ca lost CA --all` once every "
+                    "box has this edition."
+                )
         if phones_know:
             signer.forget_earlier_lists()
         signer.revoke()

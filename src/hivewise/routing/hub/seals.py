@@ -81,10 +81,10 @@ class Seals:
 
     def watch(
         self, tables: dict[int, Table], remove: Callable[[Table, Held], None],
-        withdraw: Callable[[Table, Held], None] | None = None,
+        withdraw: Callable[[Table, Held], None],
     ) -> None:  # fmt: skip
         """`withdraw` files the record anew, as `shown` gives it."""
-        self._tables, self._remove, self._withdraw = tables, remove, withdraw or remove
+        self._tables, self._remove, self._withdraw = tables, remove, withdraw
 
     @property
     def checksum(self) -> int:
