@@ -50,7 +50,9 @@ class Renewing:
         self._credited_at = now
         experts.sort(key=lambda one: -one.leads)
         leaders = [one for one in experts[: 1 + int(0.6 * rate * _RENEW_S)] if one.leads]
-        for group, gap_s in (leaders, _RENEW_S), (experts, _OPINION_S):
+        # No reply is lent until its experts are heard or lost, and a busy home leaves neither.
+        unheard = [one for one in experts if one.asked_at == -inf and not one.lost]
+        for group, gap_s in (leaders, _RENEW_S), (unheard, _RENEW_S), (experts, _OPINION_S):
             for one in group:
                 if self._credit >= 1 and now >= one.sent_at + gap_s and one.held.contexts:
                     self._ask(one)
