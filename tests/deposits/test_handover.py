@@ -1,11 +1,15 @@
 """A hub holds a zone that it no longer keeps until the keepers have it."""
 
+from functools import partial
+
 import pytest
 from msgspec import msgpack
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import SLOTS, context_of
 from hivewise.pki.hublist import Contents, HubList
+from hivewise.routing.hub.messages import PROTOCOL
+from hivewise.routing.peer import Peer
 from hivewise.routing.ring import seating_of
 from tests.deposits.operator import listed_keepers, zone_of
 from tests.deposits.town import ROAD, Town
@@ -125,3 +129,12 @@ def test_a_box_that_is_only_refilling_does_not_say_that_disks_are_missing():
     town.wipe("f1")
     town.run(36)
     assert not is_caught_up(town, ["f1"]) and not town.status("f1").warnings
+
+
+def test_nor_does_one_whose_fellows_have_yet_to_be_upgraded():
+    town = Town(3)
+    for box in "f0", "f1":
+        town.network.wipe(town.devices[box])
+        town.network.start(town.devices[box], partial(Peer, protocol=PROTOCOL + 1))
+    town.run(45)
+    assert not is_caught_up(town, ["f0"]) and not town.status("f0").warnings

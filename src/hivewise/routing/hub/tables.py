@@ -306,8 +306,9 @@ class Tables:
         now, spell, found = self._agenda.now, self._hearing.spell, []
         since = max(spell.began_at, self.filled_at)
         stuck = [t.zone for t in self.unsure if now > max(since, t.standing.kept_at) + _STUCK_S]
-        is_reading = self._disk.is_dated and not self.is_loaded
-        if stuck and spell.lasts(now) and self.past.lease_s > LIVE_S and not is_reading:
+        # Keepers with another map or protocol have their disks, and `ca lost` would give those up.
+        waits = self._mesh.listening.shut or (self._disk.is_dated and not self.is_loaded)
+        if stuck and spell.lasts(now) and self.past.lease_s > LIVE_S and not waits:
             found.append(
                 f"answers in {len(stuck)} of this box's zones are labelled, since half of their "
                 "keepers' disks are missing. Start those boxes. If the disks are lost, wait a "
