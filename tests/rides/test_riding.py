@@ -176,17 +176,13 @@ async def test_a_ride_is_known_again_on_a_map_that_has_changed(city_map, box, id
     assert (await client.status()).observations == 8
 
 
-async def test_a_phone_keeps_a_ride_that_is_all_ends_to_itself(town, city_map):
-    _, phone = await town.start("phone", map=city_map, kind="phone")
+async def test_a_phone_keeps_a_ride_that_is_all_ends_to_itself(town, city_map, box):
+    """With no box it would use its whole deadline, and race the client's own timer."""
+    _, phone = await town.start("phone", map=city_map, seeds=(box[0].peer,))
     for fixes in past_mondays(ZIGZAG[:5]):
         assert (await phone.ride(fixes, "car")).stored == 2
     hidden = {row.segment for row in await phone.withheld() if row.why == "trip_end"}
     assert hidden == set(ROUTE[1:3]) and not await phone.shared()
-
-    async def is_ready():
-        return (await phone.status()).ready
-
-    await eventually(is_ready)
     reply = await phone.ask(ROUTE[1], "08:20", "clear", deadline_ms=5000)
     assert reply.seconds == pytest.approx(20, rel=0.2)
 
