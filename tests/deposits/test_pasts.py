@@ -150,7 +150,7 @@ def test_a_start_hashes_no_revoked_key(monkeypatch):
     town, hashed = Town(4), []
     revoke(town, "f0", range(1, 50))
     town.run(10)
-    monkeypatch.setattr(seals, "seal_of", lambda *pair: hashed.append(pair))
+    monkeypatch.setattr(seals.Seals, "_seals", lambda *given: hashed.append(given) or b"")
     town.start("f0")
     town.publish("bob", {ROAD: 0.95})
     town.run(10)

@@ -1,0 +1,18 @@
+# 670. A keeper worked on all its tables in one turn
+
+**Status:** partly fixed
+
+**Found by:** the independent test at real sizes
+
+**How it showed.** Boxes froze for 2 to 16 s after a restart, 3 s at midnight, and up to 4 s every 50 s while deposits came in.
+
+**Cause.** Reading the disk, passing midnight, saving again and deleting were each done whole.
+
+**Fix.** They are done in slices, and rows are hidden from the garbage collector. See [Slices](../slices.md). Uncompiled, the
+collector still visits them all.
+
+**Cost.** After a power cut, sleepers wait until the disks have been read.
+
+**What failed.** Nothing.
+
+**Test.** `tests/deposits/test_slices.py`, `tests/known/test_keepers_limits.py`.

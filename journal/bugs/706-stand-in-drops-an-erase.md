@@ -1,0 +1,18 @@
+# 706. A stand-in threw an erase away after the heal
+
+**Status:** fixed
+
+**Found by:** the independent test of the core
+
+**How it showed.** A box that was cut off took a withdrawal. After the heal the erased answer was served, and vouched for.
+
+**Cause.** It asked only its fellows to pull, and shared no zone with those keepers.
+
+**Fix.** It pulls from the keepers of each zone that it hands over, and holds the table until they have pulled from it, through a
+restart too.
+
+**Cost.** Those keepers read the names in its whole log once.
+
+**What failed.** Nothing.
+
+**Test.** `tests/deposits/test_handover.py::test_a_stand_in_that_shares_no_zone_with_the_keepers_gives_them_an_erase`.

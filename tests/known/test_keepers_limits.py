@@ -1,0 +1,68 @@
+"""What keepers cannot tell, or cannot do without a compiler."""
+
+import gc
+from functools import partial
+
+import pytest
+
+from hivewise.routing.hub.messages import PROTOCOL
+from hivewise.routing.hub.row import Row
+from hivewise.routing.peer import Peer
+from tests.deposits.operator import LABELS_S, erase_while_down, reinstall, set_lease
+from tests.deposits.town import LEASE_S, ROAD, Town
+from tests.known.issues import known_issue, should, unless_spared
+
+
+@unless_spared("801, reinstalled boxes pass for a new network")
+def test_an_erase_outlasts_the_reinstalling_of_most_keepers(struck):
+    town = Town(3)
+    erase_while_down(town, ["f2"], ["f0", "f1"])
+    for box in "f0", "f1":
+        reinstall(town, box) if struck else town.wipe(box)
+    town.run(15)
+    town.start("f2")
+    town.run(15)
+    should(town.says("f2")[0] != "ann", "the erased answer is served")
+
+
+@unless_spared("802, wiped boxes wait out only their own shorter lease")
+def test_an_erase_outlasts_a_wipe_that_comes_with_a_shorter_lease(struck):
+    town = Town(3)
+    erase_while_down(town, ["f2"], ["f0", "f1", "bob", "cat"])
+    for box in "f0", "f1":
+        set_lease(town, box, 100 if struck else LEASE_S)
+        town.wipe(box)
+    town.run(270)
+    town.start("f2")
+    town.run(15)
+    should(town.says("f2")[0] != "ann", "the erased answer is served")
+
+
+@unless_spared("618, a second upgrade looks like the first")
+def test_a_sleepers_deposit_counts_after_its_boxes_went_back_to_a_release_with_none(struck):
+    town = Town(2)
+    town.run(10)
+    town.kill(*town.devices)
+    for box in town.all_boxes:
+        if struck:
+            town.devices[box].shelf, town.devices[box].memory = {}, b"another release's"
+        town.start(box)
+    town.run(LABELS_S)
+    should(town.says("f0")[1] != "unknown", "its road is vouched for as unknown")
+
+
+@unless_spared("766, hubs of two protocols give no receipt together")
+def test_an_erase_has_its_receipt_while_half_of_the_boxes_are_upgraded(struck):
+    town = Town(4)
+    for box in "f0", "f1":
+        town.network.start(town.devices[box], partial(Peer, protocol=PROTOCOL + struck))
+    town.run(15)
+    town.publish("ann", {ROAD: 0})
+    town.run(15)
+    should(town.status("ann").shared_s is None, "it has none")
+
+
+@known_issue("670, the garbage collector visits every row of an uncompiled keeper")
+@pytest.mark.source
+def test_no_collection_grows_with_a_keepers_tables():
+    should(not gc.is_tracked(Row()), "rows are tracked")
