@@ -84,6 +84,12 @@ def test_a_break_within_a_gap_in_the_fixes_is_no_travel_time():
     assert [leg.stops for leg in legs] == [0, 0, 0, 1, 1]
 
 
+def test_nor_is_a_wait_of_four_minutes_and_a_drive_round_the_block():
+    corners = [*EAST[:2], (1.5, 1), (2, 1), (2, 2), (1.5, 2), (1, 2), *EAST[1:]]
+    legs = legs_of(drive(corners, waits={(1.5, 1): 240, (1.5, 2): 150}))
+    assert len(legs) == 11 and not legs[-1].stops
+
+
 def test_a_queue_that_creeps_for_five_minutes_is_no_stop():
     assert matched(drive(EAST, block_s=330, every_s=3)) == (segments(EAST), inner(5, 330))
 

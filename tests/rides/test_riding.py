@@ -183,6 +183,7 @@ async def test_a_phone_keeps_a_ride_that_is_all_ends_to_itself(town, city_map, b
         assert (await phone.ride(fixes, "car")).stored == 2
     hidden = {row.segment for row in await phone.withheld() if row.why == "trip_end"}
     assert hidden == set(ROUTE[1:3]) and not await phone.shared()
+    await phone.wait_until_ready()
     reply = await phone.ask(ROUTE[1], "08:20", "clear", deadline_ms=5000)
     assert reply.seconds == pytest.approx(20, rel=0.2)
 

@@ -17,12 +17,15 @@ from hivewise.model.holdback import STOP_S
 
 _PLACE_M: Final = 2 * SPACING_M
 """Two fixes that are so close may be of one place."""
-_SPELLS_S: Final = (60.0, 15.0)
-"""A spell's place is its middle fix. Long ones outvote poor fixes, and short ones time a stop."""
+_LONG_SPELL_S: Final = 60.0
+_SHORT_SPELL_S: Final = 15.0
+"""A spell's place is its middle fix. Long ones outvote poor fixes, and short ones show a walk."""
 _NEARBY_M: Final = 150.0
 """A rider who has parked may go so far and come back. Further, they must go at a walking pace."""
 _ERRAND_M: Final = 500.0
 _WALKING_M_S: Final = 2.0
+_DRIVING_M_S: Final = 4.0
+"""One step as fast as this is no walk, however long the rider had stood before."""
 _SLOWEST_M_S: Final = 1.0
 _DETOUR: Final = 1.2
 """The way across a gap in the fixes, over the straight line."""
@@ -44,9 +47,9 @@ def find_stops(
 ) -> Steps[list[Stop]]:
     """In order, and apart from each other. `kept` are the numbers of the spaced fixes."""
     found = yield from _in_gaps(points, times, kept)
-    for spell_s in _SPELLS_S:
-        spells = _Spells(points, times, _NEARBY_M if mode == "walk" else _ERRAND_M)
-        found += yield from spells.stops(spell_s)
+    found += yield from _Spells(points, times, _NEARBY_M).stops(_LONG_SPELL_S)
+    reach_m = _NEARBY_M if mode == "walk" else _ERRAND_M
+    found += yield from _Spells(points, times, reach_m).stops(_SHORT_SPELL_S)
     stops = list[Stop]()
     for came, left in sorted(found):
         if stops and came <= stops[-1][1]:
@@ -98,12 +101,14 @@ class _Spells:
         return stops
 
     def _last_in_the_place_of(self, first: int) -> Steps[int]:
-        places, last, way_m = self._places, first, 0.0
+        places, last, way_m, reach_m = self._places, first, 0.0, self._reach_m
         for spell in range(first + 1, len(places)):
             away_m = dist(places[first], places[spell])
-            way_m += dist(places[spell - 1], places[spell])
+            way_m += (step_m := dist(places[spell - 1], places[spell]))
+            step_s = self._times[self._starts[spell]] - self._times[self._starts[spell - 1]]
+            reach_m = reach_m if step_m <= _DRIVING_M_S * step_s else _PLACE_M
             since_s = self._times[self._starts[spell]] - self._times[self._starts[first]]
-            if away_m > (self._reach_m if way_m <= _WALKING_M_S * since_s else _NEARBY_M):
+            if away_m > (reach_m if way_m <= _WALKING_M_S * since_s else min(reach_m, _NEARBY_M)):
                 break
             last = spell if away_m <= _PLACE_M else last
             if not spell % _AT_ONCE:
