@@ -1,6 +1,7 @@
 """A gap in a journey is no end of it, and each leg's exit is the journey's next road."""
 
 from datetime import UTC, datetime, timedelta
+from itertools import product
 from random import Random
 
 import pytest
@@ -57,6 +58,17 @@ def test_legs_with_no_name_are_a_journey_though_its_short_links_are_left_out(way
     legs = [replace(leg, time=leg.time.replace(second=0)) for leg in legs] if in_minutes else legs
     roads = Ends(b"s", city).plus(map(driven, legs)).hidden
     assert {5, 54} <= roads and not roads & set(range(12, 48))
+
+
+def test_scattered_rows_on_winding_roads_that_never_meet_are_no_journey():
+    places = enumerate(product(range(0, 2000, 400), range(0, 1600, 400)))
+    city = CityMap(Segment(n, 2 * n, 2 * n + 1, x, y, 700.0, 50.0) for n, (x, y) in places)
+    mistaken = 0
+    for random in map(Random, range(100)):
+        times = (MORNING + timedelta(seconds=random.randrange(1080)) for _ in range(20))
+        legs = [leg for road, time in enumerate(times) for leg in drive([road], time, 60)]
+        mistaken += bool(Ends(b"s", city).plus(map(driven, legs)).hidden)
+    assert mistaken <= 5  # three may follow each other to the second by chance
 
 
 def test_two_legs_after_a_long_stop_are_the_end_of_a_named_journey():

@@ -29,6 +29,9 @@ _WIDEST_HOLE_M: Final = 1500.0
 """The most that is hidden round a stop. A wider gap in a route cannot point to one within it."""
 _LINK_M: Final = 60.0
 """An app may leave out roads as short as this, such as those across a junction."""
+_FEWEST_LINKS: Final = ((MOST_AT_ONCE, 4), (1, 2))
+"""Among so many runs of legs at once, so many such links in a row make a journey. Scattered rows
+have fewer by chance."""
 _JUNCTION_S: Final = 15.0
 """An app may leave out so much time between two legs of one drive."""
 _MINUTE: Final = timedelta(minutes=1)
@@ -60,7 +63,9 @@ def find_journeys(legs: Iterable[Driven], city: Streets) -> list[Piece]:
                 found.append(part)
             else:  # a log that gives each leg a name of its own must still have its ends hidden
                 unnamed += part.legs
-    linked = _across_gaps(find_pieces(unnamed, city.segments), city, _skipped_a_link)
+    linked = find_pieces(unnamed, city.segments)
+    for at_once, links in _FEWEST_LINKS:
+        linked = _across_gaps(linked, city, _skipped_a_link, fewest_gaps=links, at_once=at_once)
     found += _across_gaps(linked, city, _had_no_time_to_stop, fewest_legs=2)
     return [part for journey in found for part in _between_pauses(journey, city)]
 
@@ -107,27 +112,38 @@ def _across_gaps(
     city: Streets,
     went_on: Callable[[Driven, Driven, Streets], bool],
     fewest_legs: int = 1,
+    fewest_gaps: int = 1,
+    at_once: int = MOST_AT_ONCE,
 ) -> list[Piece]:
     """Joins those that have enough legs, and whose times tell which way they went."""
-    apart, timed, joined = list[Piece](), list[Piece](), list[Piece]()
+    apart, timed, rows = list[Piece](), list[Piece](), list[list[Piece]]()
     for piece in sorted(pieces, key=lambda piece: piece.legs[0]):
         may_join = len(piece.legs) >= fewest_legs and (piece.is_timed or len(piece.legs) == 1)
         (timed if may_join else apart).append(piece)
     for _, group in groupby(timed, lambda piece: piece.legs[0][0]):
         together = list(group)
-        if joined and 1 < len(together) <= MOST_AT_ONCE:  # in one minute, the nearest came first
-            together.sort(key=lambda piece: between_m(city, joined[-1].legs[-1], piece.legs[0]))
+        if rows and 1 < len(together) <= MOST_AT_ONCE:  # in one minute, the nearest came first
+            together.sort(key=lambda piece: between_m(city, rows[-1][-1].legs[-1], piece.legs[0]))
         for piece in together:
-            for earlier in joined[-MOST_AT_ONCE:]:
-                leg, later = earlier.legs[-1], piece.legs[0]
-                is_next = leg[0] < later[0] or (leg[0] == later[0] and earlier.is_timed)
+            for row in rows[-at_once:]:
+                leg, later = row[-1].legs[-1], piece.legs[0]
+                is_next = row[0].legs[0][0] < later[0] >= leg[0]
                 if is_next and went_on(leg, later, city) and _can_follow(leg, later, city):
-                    earlier.legs += piece.legs
-                    earlier.destination = piece.destination
+                    row.append(piece)
                     break
             else:
-                joined.append(piece)
-    return apart + joined
+                rows.append([piece])
+    return apart + [one for row in rows for one in ([_whole(row)] if row[fewest_gaps:] else row)]
+
+
+def _whole(row: list[Piece]) -> Piece:
+    whole = Piece(row[0].origin, row[-1].destination)
+    whole.legs = [leg for piece in row for leg in piece.legs]
+    return whole
+
+
+def _pace_m_s(leg: Driven, later: Driven, city: Streets) -> float:
+    return max(min(city.segments[one[1]].length_m / one[2] for one in (leg, later)), _CRAWL_M_S)
 
 
 def _gap_s(leg: Driven, later: Driven) -> float:
@@ -150,7 +166,8 @@ def _had_no_time_to_stop(leg: Driven, later: Driven, _: Streets) -> bool:
 
 def _skipped_a_link(leg: Driven, later: Driven, city: Streets) -> bool:
     return (
-        -_doubt_s(leg, later) <= _gap_s(leg, later) < STOP_S
+        -(doubt_s := _doubt_s(leg, later)) <= (gap_s := _gap_s(leg, later))
+        and gap_s <= doubt_s + _LINK_M / _pace_m_s(leg, later, city)
         and city.segments[leg[1]].segment != city.segments[later[1]].segment
         and between_m(city, leg, later) <= _LINK_M
     )
@@ -158,10 +175,9 @@ def _skipped_a_link(leg: Driven, later: Driven, city: Streets) -> bool:
 
 def _kept_moving(leg: Driven, later: Driven, city: Streets) -> bool:
     """An app may leave out the road of a stop, so a narrow gap is judged by the rider's pace."""
-    gap_m, pace_m_s = max(between_m(city, leg, later), 0), 0.0
-    if gap_m <= _WIDEST_HOLE_M:
-        pace_m_s = min(city.segments[one[1]].length_m / one[2] for one in (leg, later))
-    return _gap_s(leg, later) - gap_m / max(pace_m_s, _CRAWL_M_S) < STOP_S
+    gap_m = max(between_m(city, leg, later), 0)
+    pace_m_s = _pace_m_s(leg, later, city) if gap_m <= _WIDEST_HOLE_M else _CRAWL_M_S
+    return _gap_s(leg, later) - gap_m / pace_m_s < STOP_S
 
 
 def with_exits(batch: Sequence[Observation], city: Streets) -> list[Observation]:
