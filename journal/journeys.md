@@ -29,6 +29,8 @@ The same four riders, still with no names, now share as many roads after the thr
 The first version also crossed the hole that an erase leaves, so the edges of what was shared gave the erased area exactly. An independent
 test found that. An erase knows that it made the hole, so it now notes the legs round it as ends.
 
+A narrow gap is now judged by the rider's own pace: see [one definition of a journey](one-journey.md).
+
 What is left: legs that all carry the time of departure have no order, so a gap among them still makes two ends.
 
 ## Under way

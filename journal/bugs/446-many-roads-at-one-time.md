@@ -24,7 +24,11 @@ These are single starts on a busy machine, with 100,000 roads on the map:
 | Within a minute | 33 s | 20 s | 5.7 s |
 | Within 50 minutes | 5.6 s | 25 s | 11 s |
 
+The search round an end has since been given boxes of its own shape, wide in time and narrow in place. On a log like the last,
+that took the distances measured from 117 a row to 66, and a start from 8.7 s of processor time to 6.0 s (single runs).
+Storing the ends would mend it, and has not been tried.
+
 **What failed.** Boxes of 16 or 32 legs, in place of 8, gained nothing on the last of those logs.
 
-**Test.** `tests/model/test_loose_legs.py`, which counts the distances measured. The log of 50 minutes is an
-expected failure there.
+**Test.** `tests/model/test_loose_legs.py`, which counts the distances measured. That a start finds the ends again is an
+expected failure in `tests/store/test_trip_ends.py`.

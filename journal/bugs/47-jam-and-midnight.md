@@ -1,6 +1,6 @@
 # 47. A jam showed a trip under way, and midnight placed one
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the independent test of the model
 
@@ -27,5 +27,5 @@ by 08:20. So it does in the second, 30 minutes or more before the trip ends, whi
 app can tell the two apart. It now does, by marking legs [`ongoing`](../journeys.md#under-way), or by sending the trip on arrival.
 
 **Test.** `tests/store/test_trip_ends.py`: `test_the_hour_changes_once_in_a_trip_across_midnight`.
-`tests/store/test_held_trips.py`: `test_a_jam_on_a_daily_route_shows_nothing_until_the_trip_is_over`, whose legs
-are so marked.
+`tests/store/test_held_trips.py`: `test_a_jam_on_a_daily_route_shows_nothing_until_the_trip_is_over`, which passes
+with its legs so marked, and is an expected failure without.
