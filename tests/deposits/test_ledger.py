@@ -206,3 +206,13 @@ def test_a_phone_on_a_very_slow_link_can_still_erase(round_trip_s, boxes):
     town.models["ann"].publish({ROAD: 0})
     town.start("ann")
     town.until_receipt("ann", 15)
+
+
+def test_a_phone_whose_certificate_has_a_new_signer_owes_all_its_deposits_again():
+    town = Town(1)
+    ann, said = town.devices["ann"], listen(town)
+    ann.router.parts.host.signer = lambda: b"the next service"
+    town.network.call(ann, lambda router: router.published(()))
+    assert town.status("ann").shared_s
+    town.until_receipt("ann")
+    assert any(isinstance(one, Deposit) and one.records[0][0].items for _, _, one in said)

@@ -266,3 +266,15 @@ async def test_a_suspended_box_deletes_riders_figures_when_they_lapse(street):
     os.utime(file, (0, 0))
     async with embed(street.town.folder / "box/node.toml"):
         await eventually(is_deleted)
+
+
+async def test_a_phone_that_is_reinstalled_with_a_new_key_sweeps_no_zones(street):
+    home = street.town.folder / "ann"
+    async with street.box() as box:
+        await street.deposit(box)
+        shutil.rmtree(home / "data")
+        street.town.authority.revoke("ann")
+        street.town.authority.provision("ann", home / "new", role="phone")
+        shutil.copytree(home / "new", home / "credentials", dirs_exist_ok=True)
+        ann, _ = await street.town.start("ann", seeds=(street.address,))
+        assert ann.device.desk.router.parts.depositing.zones_version <= 2  # its probe came and went

@@ -101,7 +101,7 @@ class Depositing:
         self._filed_at, self._voided_at = host.agenda.now, 0.0
         self._needy: list[int] = []
         self._terms: tuple[float, list[int]] | None = None
-        self._went_by = host.calendar(), host.outdated()
+        self._went_by = host.calendar(), host.outdated(), host.signer()
         self._jobs: deque[tuple[Callable[[int], None], list[int]]] = deque()
         """What is to be done for each of some zones or contexts, the last first."""
         self._unreviewed: dict[int, float] = {}
@@ -172,7 +172,8 @@ class Depositing:
     # The model's changes
 
     def published(self, contexts: Iterable[Context]) -> None:
-        if (goes_by := (self._host.calendar(), self._host.outdated())) != self._went_by:
+        host = self._host
+        if (goes_by := (host.calendar(), host.outdated(), host.signer())) != self._went_by:
             self._went_by = goes_by
             self._for_each(self._ledger.entries, self._suspect)
         self._file_all(contexts)
@@ -239,7 +240,7 @@ class Depositing:
         for context in new:
             own.contexts[context] = _mark(host.model, context)
         marks = sum(own.contexts.values()) % (1 << 63)
-        said = encode((host.city.register, marks, self._coming(own), host.outdated()))
+        said = encode((host.city.register, marks, self._coming(own), self._went_by[1:]))
         digest = int.from_bytes(blake2s(said, key=host.settings.alias_key, digest_size=7).digest())
         day, calendar = own.dating
         if digest != own.digest or calendar != digest_until(host.calendar(), day):

@@ -71,8 +71,8 @@ class Settings:
     """The network's lease on deposits. With 0, every phone is asked live."""
     live: bool = False
     """Whether this phone has chosen to be asked live all the same."""
-    may_be_reinstalled: bool = False
-    """Whether a `newcomer`'s credentials may be a copy from before a first run."""
+    new_key: bool = False
+    """Whether a phone's key is so new that keepers would still know of any earlier run under it."""
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -199,6 +199,8 @@ class Host:
     """The one in force. It is the same object until it changes."""
     today: Callable[[], int] = lambda: 0
     """The city's date, as an ordinal."""
+    signer: Callable[[], bytes] = bytes
+    """Of its certificate. Keepers drop its deposits when that one is replaced."""
     timed: Callable[[], list[Timed]] = list
     """The roads on which this device has just timed vehicles. Only a fog box is asked."""
 

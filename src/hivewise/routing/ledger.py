@@ -83,7 +83,7 @@ class Ledger:
         self.is_guessing = not (doubted or (head is not None and head.number > 0))
         """Whether it has no sign of a lost past, and merely cannot rule one out."""
         self.is_sound = not has_lost_its_past(
-            doubted, settings.newcomer, host.memory, bool(shelved)
+            doubted, settings.newcomer or settings.new_key, host.memory, bool(shelved)
         )
         """Whether the receipts that it found on the shelf can be trusted."""
         if not self.is_sound or (head is not None and head.digest < 0):
@@ -97,7 +97,7 @@ class Ledger:
             self.is_sound = f"{head.digest:012x}" in host.city.lineage
         self.probe = -1
         """The zone, until that has a receipt."""
-        if settings.newcomer and settings.may_be_reinstalled and self.is_sound and host.city.zones:
+        if settings.new_key and self.is_sound and host.city.zones and not shelved:
             self.probe = host.city.zone_from(crc32(settings.alias_key))
             self._note_head(-1)  # so that it sweeps, should it stop first
         self._noted_map = -1 if head is None else head.digest

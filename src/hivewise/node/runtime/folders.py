@@ -15,9 +15,12 @@ from hivewise.pki.disk import write_over
 _FILE: Final = "data-folder"
 
 
-def take_up_folder(data: Path, credentials: Path, kept: list[Path]) -> bool:
-    """Returns whether another was in use. The `kept` files then count as copies."""
-    name, last = _read(data / f"{_FILE}.name"), _read(credentials / _FILE)
+def take_up_folder(data: Path, credentials: Path, key: int, kept: list[Path]) -> bool:
+    """Returns whether it has lost a past under this `key`. `kept` files then count as copies."""
+    name, note = _read(data / f"{_FILE}.name"), _read(credentials / _FILE)
+    last, _, last_key = note.partition(b" ")
+    if not name and last_key != b"%d" % key:  # a new key in a new folder has no past
+        last = b""
     # A note that cannot be brought up to date would say so at every start.
     is_behind = last not in (b"", name) and os.access(credentials, os.W_OK)
     with suppress(OSError):  # either folder may be full
@@ -25,8 +28,8 @@ def take_up_folder(data: Path, credentials: Path, kept: list[Path]) -> bool:
             remove_notes(path)
         if not name:
             write_over(data / f"{_FILE}.name", name := os.urandom(8).hex().encode())
-        if name != last:
-            write_over(credentials / _FILE, name)
+        if note != (new := b"%s %d" % (name, key)):
+            write_over(credentials / _FILE, new)
     return is_behind
 
 

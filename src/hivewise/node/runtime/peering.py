@@ -44,7 +44,8 @@ from hivewise.node.runtime.shelving import DiskShelf
 from hivewise.node.store.archive import Archive
 from hivewise.node.threads import in_thread
 from hivewise.pki.certs import Credentials, stamp_files
-from hivewise.pki.identity import CertificateError, date_text
+from hivewise.pki.identity import KEY_FILE, CertificateError, date_text, key_mark
+from hivewise.pki.keys import is_new_key
 from hivewise.pki.known_hubs import KnownHubs
 from hivewise.pki.revocations import KnownRevocations
 from hivewise.routing import interface as routing
@@ -94,7 +95,7 @@ class Peering:
         self._credentials_stamp = credentials.stamp
         self._reloading = asyncio.Lock()
         self._reload_failure = self.service_failure = ""
-        self._newcomer, self._first_joined_at = False, inf
+        self._newcomer, self._new_key, self._first_joined_at = False, False, inf
         self._check_paths_at = self._wake_again_at = 0.0
         desk.on_strange_road = self._stay_linked
         editions.on_long_fetch = self._stay_linked
@@ -148,10 +149,13 @@ class Peering:
             _log.warning("running as a plain phone: %s", self._why_not_relay())
         first_run = await claim_first_run(self._config.credentials, self.credentials)
         data, folder = self._config.data, self._config.credentials
+        mark = key_mark(self.credentials.identity.alias_key)
         kept = [data / _MEMORY_FILE, data / _SHELF_FILE]
-        self._was_elsewhere = await in_thread(take_up_folder, data, folder, kept)
+        self._was_elsewhere = await in_thread(take_up_folder, data, folder, mark, kept)
         self._memory = self._memory_file.load()
         self._newcomer = first_run and not (self._memory or self._was_elsewhere)
+        if self._config.kind == "phone" and not self._memory:
+            self._new_key = self._newcomer or is_new_key((folder / KEY_FILE).read_bytes())
         await self._open_shelf()
         self._stops_keeping(self._shelf.age_s)
         # So that an older file in the credentials, later on, undoes nothing.
@@ -177,7 +181,10 @@ class Peering:
             has_rows = bool(shelf.own) or shelf.has_others
             # The first router notes that in the rows.
             lost_past = self._first_joined_at == inf and ledger.has_lost_its_past(
-                self._is_restored() or shelf.lacks_own, self._newcomer, self._memory, has_rows
+                self._is_restored() or shelf.lacks_own,
+                self._newcomer or self._new_key,
+                self._memory,
+                has_rows,
             )
             out_s = ledger.out_s(shelf.own, lost_past, self._config.kind)
             return None if self._has_withdrawn else out_s
@@ -325,6 +332,7 @@ class Peering:
         return None
 
     def _switch_to(self, credentials: Credentials) -> None:
+        has_new_signer = credentials.identity.signer != self.credentials.identity.signer
         self.credentials = credentials
         if self.wire is None:
             self._tickets.belong_to(credentials.identity)
@@ -334,6 +342,18 @@ class Peering:
             with self._driver:
                 self.wire.reload(credentials)
                 self._hubs.reload(credentials)
+            if has_new_signer:
+                self._deposit_anew(self.wire)
+
+    def _deposit_anew(self, wire: SecureWire) -> None:
+        """By new links, since a hub takes the signer from the certificate that began a link."""
+        if (router := self._driver.router) is not None:
+            endpoint, is_leaf = wire.listener, self._is_leaf()
+            with self._driver:
+                if is_leaf and isinstance(endpoint, Endpoint):
+                    for link in list(endpoint.links.values()):
+                        endpoint.drop(link)
+                router.published(())
 
     # Joining and leaving
 
@@ -361,9 +381,9 @@ class Peering:
             restored=self._is_restored(),
             deposit_s=config.deposit_s,
             live=controls.live,
-            may_be_reinstalled=config.kind == "phone",
+            new_key=self._new_key,
         )
-        self._newcomer = self._was_elsewhere = self._has_withdrawn = False
+        self._newcomer = self._new_key = self._was_elsewhere = self._has_withdrawn = False
         agenda = Agenda(clock())
         self._first_joined_at = min(self._first_joined_at, agenda.now)
         wire = self.wire = SecureWire(
@@ -394,6 +414,7 @@ class Peering:
             wall=time.time,
             calendar=lambda: self._desk.calendar,
             today=lambda: self._desk.today.toordinal(),
+            signer=lambda: self.credentials.identity.signer,
             timed=lambda: [] if host.model is _NO_MODEL else self._archive.store.timed(),
         )
         router = self._make_router(host)
