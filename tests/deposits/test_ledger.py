@@ -216,3 +216,20 @@ def test_a_phone_whose_certificate_has_a_new_signer_owes_all_its_deposits_again(
     assert town.status("ann").shared_s
     town.until_receipt("ann")
     assert any(isinstance(one, Deposit) and one.records[0][0].items for _, _, one in said)
+
+
+def test_an_image_that_is_rolled_back_uses_no_number_twice_though_the_clock_is_behind():
+    town = Town(1)
+    town.kill("f0")
+    town.devices["f0"].wall_ahead_s = -9000
+    town.start("f0")
+    town.run(30)
+    image = dict(town.devices["ann"].shelf)
+    town.publish("ann", {ROAD: 0.9})
+    town.until_receipt("ann")
+    town.kill("ann")
+    town.devices["ann"].shelf = image
+    town.models["ann"].publish({ROAD: 0})
+    town.start("ann")
+    town.until_receipt("ann")
+    assert town.says("f0")[0] == "bob"

@@ -9,11 +9,11 @@ from tests.deposits.town import ROAD, Town
 
 @pytest.mark.parametrize("settings", [{"live": True}, {"lease_s": 0}, {"boxes": 0}])
 def test_a_live_phone_is_asked_and_its_answer_repeated_for_a_second(settings):
-    town = Town(**settings, links="none")  # a slow reply would draw a second try, and its visit
+    town = Town(**settings)
     town.run(20)
     first, second = town.ask("cat", ROAD), town.ask("cat", ROAD)
     assert (first.node, first.vouched, first.outcome.deposited) == ("ann", True, False)
-    assert (first.visits[-1], first.outcome.age_ms) == ("ann", 0)
+    assert (first.path[-1], first.outcome.age_ms) == ("ann", 0) and "ann" in first.visits
     assert "ann" not in second.visits and 0 < second.outcome.age_ms < 1000
     assert second.outcome.consensus.experts == 2
     town.run(1)

@@ -139,7 +139,8 @@ def test_a_phone_takes_back_deposits_in_zones_that_its_disk_does_not_remember(ho
 
 
 @pytest.mark.long
-def test_she_does_so_in_a_city_of_any_size_and_through_a_restart():
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_she_does_so_in_a_city_of_any_size_and_through_a_restart(is_restored):
     story = Story(Peer, city=grid_city(102))
     story.fog("box")
     story.phone(
@@ -149,7 +150,8 @@ def test_she_does_so_in_a_city_of_any_size_and_through_a_restart():
     story.kill("ann")
     story.devices["ann"].shelf.clear()
     story.models["ann"].estimates.clear()
-    story.start("ann", memory=b"")
+    story.devices["ann"].restored = is_restored
+    story.start("ann", memory=None if is_restored else b"")
     story.run(0.5)
     story.start("ann")
     assert story.status("ann").shared_s > LEASE_S / 2

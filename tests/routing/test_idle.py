@@ -23,6 +23,7 @@ def test_idle_phones_let_their_radios_sleep(seed):
     assert max(radio.megabytes_a_day for radio in experts) <= 1.1
     assert share_of_time_in(experts, 20) >= 0.95
     assert share_of_time_in(others[::2], 235) >= 0.95, "with no offer they only follow editions"
+    assert max(radio.megabytes_a_day for radio in others[::2]) <= 0.5
     assert max(radio.megabytes_a_day for radio in others) <= 1.1
     assert share_of_time_in(others[1::2], 55) >= 0.95
     assert mean(2 * len(radio.silences_s) for radio in others) <= 60  # wakings an hour
