@@ -223,7 +223,7 @@ def test_an_image_that_is_rolled_back_uses_no_number_twice_though_the_clock_is_b
     town.kill("f0")
     town.devices["f0"].wall_ahead_s = -9000
     town.start("f0")
-    town.run(30)
+    town.run(70)  # so that she has heard of that
     image = dict(town.devices["ann"].shelf)
     town.publish("ann", {ROAD: 0.9})
     town.until_receipt("ann")
