@@ -10,6 +10,6 @@
 
 **Fix.** So does a change of a row's hour, mode, pause or journey. New trips on such a road have it learned again, so the correction comes with the next step. An erase drops the guard.
 
-**Cost.** Up to two trips go on counting where they were until then. On a road with over 2,000 rows they stay until it is next learned again.
+**Cost.** Up to two trips go on counting where they were until then, beside two new ones that may wait. On a road with over 2,000 rows they stay until it is next learned again.
 
 **Test.** `tests/store/test_joined_roads.py::test_a_journey_elsewhere_in_the_same_hour_moves_no_answer`, and the two tests before it.
