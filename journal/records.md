@@ -38,6 +38,8 @@ One hole is left: an entry that lacks the zone drops the record. If it fails to 
 
 ## Sifting
 
+This [lost deposits](bugs/622-popular-road-forgets-phones.md), and keepers no longer do it.
+
 A row that has grown to 96 offers is cut down, and again after every 48 more. It keeps those whom some question would hear, those who would be heard if all of
 them withdrew, and the 16 most confident of the rest. The others stay as bare confidences, so that a withdrawal also ends the label that it might cause.
 In a test with 3,003 riders on one road, under 150 kept their figures.

@@ -1,5 +1,7 @@
 # Tables that no fellow can make whole
 
+These inferences revived erases, and [blank tables](blank-tables.md) have replaced most of them.
+
 ## The problem
 
 A table is whole once it has merged a whole fellow, or over half of the zone's sound disks. An empty disk was never sound. So these labelled

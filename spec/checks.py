@@ -37,6 +37,7 @@ SWAPPED = tables("012", "013", hubs=6, faults=("new list",))
 KEEPER, RELAY, ASKER = map(witnesses, ("keeper", "relay", "asker"))
 FEW_RESET, MOST_RESET = {"keepers": 3, "reset": 1}, {"keepers": 3, "reset": 2}
 
+HURRIED = FEW_RESET | {"hurried": True}
 NEW = pasts("012", begins="new", faults=("wipe", "reinstall"))
 GROWN, EDITION = pasts("0", "01", "12", begins="new"), pasts("012", begins="edition")
 MOVED, LOST = pasts("01", "12", "23"), pasts("012", "012")
@@ -59,7 +60,7 @@ SIZES: dict[type, list[Size]] = {
     Pasts: [GROWN, NEW, EDITION, MOVED, LOST, REINSTALLED],
     Races: [{}, DEAF],
     Sides: [{}],
-    Clocks: [FEW_RESET, MOST_RESET, {"keepers": 4, "reset": 1}, {"keepers": 2, "reset": 1}],
+    Clocks: [FEW_RESET, MOST_RESET, {"keepers": 4, "reset": 1}, HURRIED, HURRIED | {"keepers": 2}],
     Witnesses: [RELAY, KEEPER, ASKER],
 }
 """The quick one comes first."""

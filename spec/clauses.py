@@ -7,6 +7,7 @@ from spec.checks import (
     EDITION,
     FEW_RESET,
     GROWN,
+    HURRIED,
     KEEPER,
     LEASE,
     LOST,
@@ -119,7 +120,11 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
         FEW_RESET,
     ),
     "clocks that do not leave a doubt": (
-        Clocks, Without("voters[-1][0] - voters[0][0]", "0.0"), FEW_RESET,
+        Clocks, Without("voters[-1][0] - voters[0][0]", "0.0"), HURRIED,
+    ),
+    "a majority leaves none": (
+        Clocks, Without("self.ahead_s = middle_s", "self.ahead_s, self.doubt_s = middle_s, 1.0"),
+        FEW_RESET,
     ),
     "an earlier era wins": (
         Clocks, Without("(-era, ahead_s) > (-self.era, self.ahead_s)", "ahead_s > self.ahead_s"),

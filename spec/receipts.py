@@ -299,8 +299,9 @@ class Clocks:
         doubt_s: float = 0.0
         stopped: bool = False
 
-    def __init__(self, rule: Rule, keepers: int, reset: int) -> None:
-        self.rule, self.reset = rule, reset
+    def __init__(self, rule: Rule, keepers: int, reset: int, hurried: bool = False) -> None:
+        """Unless they are `hurried` they wait for a majority, and then may have no doubt."""
+        self.rule, self.reset, self.hurried = rule, reset, hurried
         self.start = (self.Keeper(),) * keepers, ()
         marks = product((False, True), repeat=keepers)
         self.groups = [tuple(n for n in range(keepers) if mark[n]) for mark in marks][1:]
@@ -325,11 +326,13 @@ class Clocks:
         for other in group:
             if other != n:
                 clock.hear(other, *keepers[other][:4], 0.0)
-        clock.guess(len(keepers), 2 * clock.voices > len(keepers))
+        clock.guess(len(keepers), self.hurried and 2 * clock.voices > len(keepers))
         return self.Keeper(clock.ahead_s, clock.era, clock.known, clock.doubt_s, keepers[n].stopped)
 
     def broken(self, s: tuple) -> bool:
         keepers, group = s
+        if 2 * self.reset < len(keepers) and not self.hurried:
+            return any(k.known and (k.error_s or k.doubt_s) for k in keepers)
         if 2 * self.reset <= len(keepers):
             return any(k.known and not -k.doubt_s <= k.error_s <= 0 for k in keepers)
         met = [keepers[n] for n in group]

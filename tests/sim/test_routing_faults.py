@@ -412,7 +412,7 @@ def test_a_keeper_back_from_the_small_side_is_not_sure_just_because_everyone_is_
     story.run(5)
     heal()
     asked = story.load(["asker"], [SPARE], 2, 60)
-    assert any(one.node for one in asked)
+    assert {one.node for one in asked} - {None} == {"learner" if deposit_s else "ann"}
     assert all(one.outcome.reason not in (None, "unknown") for one in asked)
 
 
