@@ -176,6 +176,8 @@ class Run:
         rows = self.read("replies.csv", {"question": int}, {"deposited": str, "age_ms": float})
         ages_ms = rows.filter(pl.col("deposited") == "true")["age_ms"].drop_nulls().to_numpy()
         lease_s = min(ages_ms.max(initial=0) / 1000, LONGEST_LEASE_S)
+        if lease_s:
+            self.needs("nodes.csv", "whether deposited answers' ages are their leases")
         return np.array([lease_s * (d.kind != "fog" and not d.live) for d in self.world.devices])
 
     @cached_property
