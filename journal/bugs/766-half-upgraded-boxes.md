@@ -7,14 +7,15 @@
 **How it showed.** With two of four boxes upgraded from 0.7.0, an erase had no receipt, `hivewise wait` failed, and `status`
 advised `ca lost`.
 
-**Cause.** Hubs of different protocols do not work together, so neither half has two thirds.
+**Cause.** Neither half has two thirds. A phone can join two sides by carrying their notes, but those bore the new protocol's
+number, though they had not changed.
 
-**Fix.** `status` no longer gives that advice, and the guide says to restart all boxes together. Receipts still wait, and `fleet`
-calls the other half down.
+**Fix.** Notes have a number of their own, and `status` no longer gives that advice. No box vouches until all are upgraded, so
+`hivewise wait` still fails between batches, and `fleet` calls the other half down. The guide says to restart all boxes together.
 
 **Cost.** None.
 
-**What failed.** Counting the other half would need both protocols in one release.
+**What failed.** Vouching meanwhile would need both protocols in one release.
 
-**Test.** `tests/deposits/test_handover.py::test_nor_does_one_whose_fellows_have_yet_to_be_upgraded`,
+**Test.** `tests/deposits/test_handover.py::test_an_erase_has_its_receipt_while_half_of_the_boxes_run_0_7_0`,
 `tests/known/test_keepers_limits.py`.

@@ -1,6 +1,6 @@
 # 916. Keepers vouched for new zones whose records an entry was dropping
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an earlier audit of deposits, which recorded it as a limit
 
@@ -8,8 +8,8 @@
 
 **Cause.** An entry drops the records of a zone that its map lacks.
 
-**Fix.** A keeper labels a zone that it saw an edition add, while any neighbour has had an earlier map for 5 s. With over 128
-hubs, not every hub is a neighbour.
+**Fix.** A keeper labels a zone that it saw an edition add, while any hub has had an earlier map for 5 s. Heartbeats
+carry the earliest.
 
 **Cost.** Those zones are labelled until 130 s after the last hub has the edition.
 

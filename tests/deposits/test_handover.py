@@ -8,11 +8,13 @@ from msgspec import msgpack
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import SLOTS, context_of
 from hivewise.pki.hublist import Contents, HubList
-from hivewise.routing.hub.messages import PROTOCOL
+from hivewise.routing.hub.messages import PROTOCOL, Note
+from hivewise.routing.messages import Carry
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import seating_of
 from tests.deposits.operator import listed_keepers, zone_of
 from tests.deposits.town import ROAD, Town
+from tests.sim.town import listen
 
 FIGURE = msgpack.encode(0.8)
 
@@ -138,3 +140,15 @@ def test_nor_does_one_whose_fellows_have_yet_to_be_upgraded():
         town.network.start(town.devices[box], partial(Peer, protocol=PROTOCOL + 1))
     town.run(45)
     assert not is_caught_up(town, ["f0"]) and not town.status("f0").warnings
+
+
+def test_an_erase_has_its_receipt_while_half_of_the_boxes_run_0_7_0():
+    town = Town(4)
+    for box in "f0", "f1":
+        town.network.start(town.devices[box], partial(Peer, protocol=1))
+    town.run(15)
+    said = listen(town)
+    town.publish("ann", {ROAD: 0})
+    town.until_receipt("ann", 15)
+    notes = [msgpack.decode(one.note, type=Note) for _, _, one in said if isinstance(one, Carry)]
+    assert {note.protocol for note in notes} == {1}  # that release drops any other

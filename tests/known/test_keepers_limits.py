@@ -9,7 +9,7 @@ from hivewise.routing.hub.messages import PROTOCOL
 from hivewise.routing.hub.row import Row
 from hivewise.routing.peer import Peer
 from tests.deposits.operator import LABELS_S, erase_while_down, reinstall, set_lease
-from tests.deposits.town import LEASE_S, ROAD, Town
+from tests.deposits.town import LEASE_S, Town
 from tests.known.issues import known_issue, should, unless_spared
 
 
@@ -51,18 +51,15 @@ def test_a_sleepers_deposit_counts_after_its_boxes_went_back_to_a_release_with_n
     should(town.says("f0")[1] != "unknown", "its road is vouched for as unknown")
 
 
-@unless_spared("766, hubs of two protocols give no receipt together")
-def test_an_erase_has_its_receipt_while_half_of_the_boxes_are_upgraded(struck):
-    town = Town(4)
-    for box in "f0", "f1":
-        town.network.start(town.devices[box], partial(Peer, protocol=PROTOCOL + struck))
-    town.run(15)
-    town.publish("ann", {ROAD: 0})
-    town.run(15)
-    should(town.status("ann").shared_s is None, "it has none")
-
-
 @known_issue("670, the garbage collector visits every row of an uncompiled keeper")
 @pytest.mark.source
 def test_no_collection_grows_with_a_keepers_tables():
     should(not gc.is_tracked(Row()), "rows are tracked")
+
+
+@unless_spared("766, no box vouches until all have one protocol")
+def test_the_first_batch_of_an_upgrade_comes_to_vouch(struck):
+    town = Town(4)
+    town.network.start(town.devices["f0"], partial(Peer, protocol=PROTOCOL + struck))
+    town.run(LABELS_S)
+    should(town.says("f0") == ("ann", None), "it labels")

@@ -120,6 +120,7 @@ class Epoch(Part, frozen=True):
     passed_over: Marks = b""
     """Keepers that some hub is giving receipts without."""
     first_list: Count = 0
+    oldest_map: Count = 0
 
 
 class Roster(Part, frozen=True):

@@ -13,7 +13,7 @@ from hivewise.routing.greetings import Members, encode, pack_seats, unpack_seats
 from hivewise.routing.hub.intake import Intake, Pending
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
-from hivewise.routing.hub.messages import PROTOCOL, Note, Poll, Tally, Word
+from hivewise.routing.hub.messages import NOTES, Note, Poll, Tally, Word
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Carry
 from hivewise.routing.neighbour import Neighbour
@@ -99,7 +99,7 @@ class Gathering:
         return any(self._hearing.awaits(seat, self._agenda.now, POLL_S) for seat in lacking)
 
     def _note(self, body: Poll | Word | Tally) -> bytes:
-        return encode(Note(PROTOCOL, self._list_number(), body))
+        return encode(Note(NOTES, self._list_number(), body))
 
     def _list_number(self) -> int:
         """0 unless all of this side has the same list."""
@@ -115,7 +115,7 @@ class Gathering:
         elif note is not None and 0 < note.list_number < own and self._agenda.now > self._list_at:
             self._list_at = self._agenda.now + POLL_S  # the phone may be the only way to that side
             link.send(Carry(encode(Members([], self._host.hubs.current.signed))))
-        if note is None or not own or (note.protocol, note.list_number) != (PROTOCOL, own):
+        if note is None or not own or (note.protocol, note.list_number) != (NOTES, own):
             return
         if isinstance(note.body, Poll):
             self._on_poll(link, note.body)

@@ -12,6 +12,8 @@ from hivewise.routing.interface import Answer, Timed
 from hivewise.routing.messages import Ask, Leased, Message, Question, Reading, Request
 
 PROTOCOL: Final = 2
+NOTES: Final = 1
+"""The last protocol in which a `Note` changed. Hubs that share it give receipts together."""
 MAX_POST_HOPS: Final = 16
 
 Seats: TypeAlias = Annotated[list[Seat], Meta(max_length=MAX_POST_HOPS)]

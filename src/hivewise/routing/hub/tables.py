@@ -21,7 +21,7 @@ from hivewise.routing.hub.past import Past
 from hivewise.routing.hub.table import Held, Table, is_cut
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Record
-from hivewise.routing.params import GRACE_S
+from hivewise.routing.params import GRACE_S, PRESENT_S
 from hivewise.routing.records import LIVE_S
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import EVERYTHING, NOTHING
@@ -275,7 +275,9 @@ class Tables:
         now, own, annals = self._agenda.now, revision_of(self._host.city), self.past.annals
         peers = [link.hello for link in self._mesh.peers if link.usable and not link.foreign]
         revisions = [own, *[hello.map.revision for hello in peers if hello is not None]]
-        annals.newest_map, oldest = max(annals.newest_map, *revisions), min(revisions)
+        annals.newest_map, self._mesh.revision = max(annals.newest_map, *revisions), own
+        epochs = self._mesh.presence.since(now - PRESENT_S)
+        oldest = min([own, *[epoch.oldest_map for epoch in epochs]])
         if oldest == own:
             self._maps_agreed_at = now
         for table in self.all.values() if now > self._maps_agreed_at + GRACE_S / 2 else ():

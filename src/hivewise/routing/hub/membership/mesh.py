@@ -26,6 +26,7 @@ from hivewise.routing.params import (
     PRESENT_S,
 )
 from hivewise.routing.pressure import STRAINED
+from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, Ring
 from hivewise.routing.saved import Memory
 
@@ -65,6 +66,7 @@ class Mesh:
         """Whether this volunteer has found the listed hubs again, and lacks their map."""
         # The hub sets these before each tick.
         self.load = self.phones = self.owed = self.passed_over = self.first_list = 0
+        self.revision = revision_of(host.city)
         self.troubled = self.door_shut = self.other_protocols = False
         self.changes = 0
         """Rises whenever its links to hubs may have changed."""
@@ -204,7 +206,7 @@ class Mesh:
 
     def _enter(self, epoch: Epoch) -> None:
         epoch.owed, epoch.passed_over = marks_of(self.owed), marks_of(self.passed_over)
-        epoch.first_list = self.first_list
+        epoch.first_list, epoch.oldest_map = self.first_list, self.revision
         epoch.troubled = int(self.troubled) << self.seat % 64
         epoch.other_maps = self.other_protocols or any(link.foreign for link in self.peers)
 

@@ -39,15 +39,15 @@ def marks_of(hubs: int) -> int:
 
 class Epoch:
     __slots__ = (
-        "began_at", "first_list", "hubs", "newest_list", "number", "oldest_list", "other_maps",
-        "owed", "passed_over", "sources", "troubled",
+        "began_at", "first_list", "hubs", "newest_list", "number", "oldest_list", "oldest_map",
+        "other_maps", "owed", "passed_over", "sources", "troubled",
     )  # fmt: skip
 
     def __init__(self, number: int, began_at: float, list_number: int) -> None:
         self.number, self.began_at = number, began_at
         self.oldest_list = self.newest_list = list_number
         self.hubs = self.owed = self.passed_over = self.troubled = self.first_list = 0
-        self.other_maps = False
+        self.other_maps, self.oldest_map = False, 0
         self.sources: list[tuple[Neighbour, int]] = []
         """Each neighbour that told of new hubs, with all that were known after that. Followed from
         hub to hub, these lead to each."""
@@ -56,7 +56,7 @@ class Epoch:
         return m.Epoch(
             self.number, m.in_ms(now - self.began_at), hubs, self.oldest_list, self.newest_list,
             m.pack_seats(self.owed), m.pack_seats(self.troubled), self.other_maps,
-            m.pack_seats(self.passed_over), self.first_list,
+            m.pack_seats(self.passed_over), self.first_list, self.oldest_map,
         )  # fmt: skip
 
 
@@ -106,6 +106,7 @@ class Presence:
                 epoch.newest_list = max(epoch.newest_list, theirs.newest_list)
                 epoch.other_maps |= theirs.other_maps
                 epoch.first_list = min(epoch.first_list, theirs.first_list)
+                epoch.oldest_map = min(epoch.oldest_map, theirs.oldest_map)
                 if theirs.owed or theirs.passed_over or theirs.troubled:
                     epoch.passed_over |= m.unpack_seats(theirs.passed_over)
                     epoch.owed |= m.unpack_seats(theirs.owed)
