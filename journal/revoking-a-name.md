@@ -27,6 +27,11 @@ revoked too. That costs a rider another key, where the other choice would leave 
 
 A key that a revoked service had only replaced may return with a new token, since a thief may have replaced it.
 
+## Cost
+
+In `bench.enrolment.rate` with 3,000 phones, on two cores of a busy machine, 0.7.0 enrolled 751 and 701 phones a second, and this code
+420 and 498. How much of that is the new listener (682) was not measured. When it was released, 0.7.0 measured 1,146 to 1,186, and 184 to 257 with its own TLS.
+
 ## What the state machine found
 
 `tests/enrolment/machine.py` runs the real commands and service through 50 random steps. With its keeper reduced to 0.7.0's

@@ -40,14 +40,16 @@ A tag must join no aliases until its key is revoked. So it has no index, and eac
 A record that arrives is tried against the latest 2,048 marks that its sender had not checked. The rest is done in slices.
 So a record from a hub that is further behind than that may be served until its slice comes.
 
-On two boxes that shared two cores of a busy machine, with 18,000 zones and deposits in 2,000 of them, uncompiled:
+On two boxes that shared two cores of a busy machine, with 18,000 zones and deposits in 2,000 of them:
 
 | | Memory | Ready after a restart, three times | Worst reply in the next 8 s |
 | --- | ---: | --- | ---: |
-| No retired key | 137 to 180 MB | 1.5 to 2.4 s | 0.23 s |
-| 100,000 | 198 to 224 MB | 3.9 to 6.3 s | 0.65 s |
+| No retired key, uncompiled | 137 to 180 MB | 1.5 to 2.4 s | 0.23 s |
+| 100,000, uncompiled, at first | 198 to 224 MB | 3.9 to 6.3 s | 0.65 s |
+| 100,000, compiled, as it is now | 208 to 258 MB | 1.9 to 2.4 s | 0.15 s |
 
-Those restarts came while the checks of all 100,000 were still owed, mostly for zones that held only withdrawals. Long checks now skip those.
+In the second row the checks of all 100,000 were probably still owed, mostly for zones that held only withdrawals. Long checks now skip those.
+In the third, the box had 211 MB before it heard of any key. A wiped box was ready in 3.6 s, and no reply was late.
 
 ## Wrong guesses
 
