@@ -216,11 +216,14 @@ def test_a_fleet_may_turn_it_off_and_stored_trips_are_covered_when_it_is_on(phon
 
 
 @pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("may_wait", [0, 4])  # two that moved, and two new ones
 def test_neither_order_nor_pieces_nor_a_restart_change_what_is_hidden_or_its_hour(
-    phone, seed, monkeypatch
+    phone, seed, monkeypatch, may_wait
 ):
     """The trips cross 09:00, and a leg may be learned before it is known to be part of one."""
-    monkeypatch.setattr("hivewise.node.store.cache.too_like", lambda *_: False)  # nothing waits
+    if not may_wait:  # otherwise legs that change their hour wait for a step
+        monkeypatch.setattr("hivewise.node.store.cache.too_like", lambda *_: False)
+    monkeypatch.setattr("secrets.token_bytes", Random(seed).randbytes)
     random, store = Random(seed), phone()
     legs = [replace(leg, time=leg.time + timedelta(minutes=38)) for leg in COMMUTES]
     random.shuffle(legs)
@@ -230,7 +233,8 @@ def test_neither_order_nor_pieces_nor_a_restart_change_what_is_hidden_or_its_hou
     expected = Counter(whole.shifted(leg).context for leg in legs)
     for _ in ("running", "restarted"):
         cells = store._stored.model.cells.items()
-        assert {c: cell.evidence.count + cell.waiting for c, cell in cells} == expected
+        counts = Counter({c: cell.evidence.count + cell.waiting for c, cell in cells})
+        assert max(abs(counts[c] - expected[c]) for c in counts | expected) <= may_wait
         assert {road.segment for road in store.withheld()} == whole.hidden
         store = phone()
 
