@@ -1,6 +1,9 @@
 """What a device's trips, or a file's bytes, cannot settle."""
 
 import os
+import re
+import subprocess
+import sys
 from math import log
 from pathlib import Path
 from random import Random
@@ -119,3 +122,16 @@ def test_the_best_of_a_hundred_experts_claims_no_more_than_it_achieves():
     claimed = sum(one.confidence for one in best) / len(best)
     right = sum(abs(log(one.seconds) - 4) < TOLERANCE for one in best) / len(best)
     should(claimed < right + 0.1, f"it claims {claimed:.2f}, and {right:.2f} are right")
+
+
+@pytest.mark.long
+@pytest.mark.skipif("HIVEWISE_PORTO" not in os.environ, reason="needs the data's folder")
+@known_issue("a taxi's meter runs while it stands at either end, and most roads are guessed (951)")
+def test_arrive_by_is_on_time_for_nine_in_ten_of_portos_trips():
+    files = [
+        Path(os.environ["HIVEWISE_PORTO"], n) for n in ("porto-2022-11.osm.pbf", "trips.csv.gz")
+    ]
+    said = subprocess.check_output([sys.executable, "-m", "bench.rides.predicting", *files])
+    whole, on_the_road = map(float, re.findall(rb"on time ([\d.]+)%", said))
+    assert on_the_road >= 90
+    should(whole >= 90, f"{whole}% are")

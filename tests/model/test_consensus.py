@@ -99,8 +99,11 @@ def test_an_old_answer_that_newer_ones_contradict_is_disputed():
     old, new = expert(60, 96, 0.1, idle=4), expert(100, 6)
     pooled, reply, disputed = by_age([old, old, new])
     assert (pooled.seconds, reply, disputed) == (60, 0, True)
-    pooled, reply, disputed = by_age([old, old, new, new, new])
-    assert (pooled.seconds, disputed) == (100, True)
+    pooled, reply, disputed = by_age([old, old, expert(100, 12)])
+    assert (pooled.seconds, reply, disputed) == (100, 0, True)
+    for newer in 2, 3:
+        pooled, reply, disputed = by_age([old, old, *[new] * newer])
+        assert (pooled.seconds, reply, disputed) == (100, 2, True)
 
 
 def test_old_opinions_that_a_new_one_confirms_still_vote():

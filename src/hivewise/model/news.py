@@ -114,8 +114,10 @@ def judge(
             if is_common or is_proved:
                 theirs, rival, disputed = voted(change.witnesses, road)
                 consensus = replace(theirs, turns_s=consensus.turns_s)
-                if not change.witnesses[0].place:
-                    reply = rival
+                surest = change.witnesses[0].place
+                has_left = 0 < days[0] <= days[surest] - 2 * PERIOD_DAYS and not leader.place
+                if not surest or (has_left and aware > 1 and not change.is_known_to(leader)):
+                    reply = rival or surest
                 elif reply and not change.is_known_to(every[reply]):
                     reply = 0
             disputed = disputed or not is_accepted

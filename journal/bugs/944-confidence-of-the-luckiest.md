@@ -1,0 +1,17 @@
+# 944. Confidence is too high for the best of a crowd, and too low on a first day
+
+**Status:** open
+
+**Found by:** the project's own benchmark
+
+**How it showed.** The best of 100 experts claims up to 0.28 too much. On steady roads, a device with no prior claims 0.27 and achieves 0.73.
+
+**Cause.** A device cannot know that it will be picked from a crowd, and a reply must carry the device's own tag. A few steady trips may be luck.
+
+**Fix.** None.
+
+**Cost.** None.
+
+**What failed.** [A more modest formula](../pool.md#what-failed) and [a prior that follows each trip](../history.md#the-devices-prior) were both measured, and each broke more than it mended.
+
+**Test.** Both are expected to fail in `tests/known/test_model_limits.py`.
