@@ -1,0 +1,11 @@
+# 937. One run of `weak-hubs` had two missing labels
+
+**Status:** open
+
+**Found by:** the project's own measurements of 0.7.0
+
+**How it showed.** Two poor answers had no label, in [one run on real processes](../deposits-left.md).
+
+**Cause.** Not traced. A likely cause was mended before 0.7.0, but nothing confirms that it was this one.
+
+**Test.** None. It was seen once, and there is no known way to bring it about.

@@ -1,0 +1,13 @@
+# 971. Answers are missed when resting phones all begin to ask
+
+**Status:** open
+
+**Found by:** the project's own measurements of 0.7.0
+
+**How it showed.** On 1,000 processes, the first seconds of `rush-hour` were [40, 61 and 79% good](../fair-rivals.md#on-the-final-code). The run was 93.7% good, against 98.4% in 0.6.0.
+
+**Cause.** Slow first replies [seem to draw pings](../second-tries.md), and each ping a resumption.
+
+**What failed.** No fix was tried.
+
+**Test.** None. It was measured on 1,000 real processes, by `bench.targets rush-hour` with seed 8301.
