@@ -221,7 +221,8 @@ def test_a_phone_whose_certificate_has_a_new_signer_owes_all_its_deposits_again(
 def test_an_image_that_is_rolled_back_uses_no_number_twice_though_the_clock_is_behind():
     town = Town(1)
     town.devices["f0"].router.role.tables.clock.ahead_s -= 9000
-    town.run(70)  # so that she has heard of that
+    town.start("ann")  # so that she hears of that
+    town.run(5)
     image = dict(town.devices["ann"].shelf)
     town.publish("ann", {ROAD: 0.9})
     town.until_receipt("ann")
