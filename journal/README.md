@@ -55,6 +55,12 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [second-tries](second-tries.md) | A second try that visits no node twice | |
 | [short-buffer](short-buffer.md) | Letting the kernel drop a surge | |
 | [slow-keepers-round-trip](slow-keepers-round-trip.md) | An entry never learned a slow keeper's round trip | |
+| [pulling-news](pulling-news.md) | Hubs pull revocations and lists | |
+| [blank-tables](blank-tables.md) | Blank tables, and handing a zone over | |
+| [ends-of-records](ends-of-records.md) | The sender fixes when a record ends | |
+| [slices](slices.md) | A keeper's work in slices | |
+| [ledger](ledger.md) | One ledger of what a device has out | |
+| [pacing](pacing.md) | Pacing a device's records | |
 | **Links and certificates** | | |
 | [transport](transport.md) | UDP, a TLS handshake, then bare AES-GCM | In part, by resumption |
 | [packets](packets.md) | The cost of a packet, a handshake and an idle hub | |
@@ -66,6 +72,8 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [revoked-keys](revoked-keys.md) | Revocations that outlast restores and wrong clocks | |
 | [first-packet](first-packet.md) | A question in the first packet | |
 | [quiet-sessions](quiet-sessions.md) | Sessions with no heartbeats | |
+| [what-keepers-match](what-keepers-match.md) | How keepers find a revoked device's records | |
+| [revoking-a-name](revoking-a-name.md) | Revoking a name with no clock | |
 | **Maps and editions** | | |
 | [comparing-maps](comparing-maps.md) | One strict comparison of two maps | |
 | [map-file](map-file.md) | A map that is read in part | |
@@ -85,6 +93,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [turns](turns.md) | Exits in the estimate, and not in the context | |
 | [news](news.md) | Three newer riders against a road's veterans | |
 | [now](now.md) | A road's present time, from fog boxes | |
+| [recency](recency.md) | Who is newer, and one judge of it | |
 | **Privacy** | | |
 | [publishing](publishing.md) | Publishing without giving away a trip | |
 | [hold-back](hold-back.md) | Holding fresh trips back | |
@@ -93,6 +102,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [restores](restores.md) | Controls after a restore or a new map | |
 | [journeys](journeys.md) | Journeys with gaps, and journeys under way | |
 | [erases](erases.md) | Erases in slices, and by permanent ids | |
+| [one-journey](one-journey.md) | One definition of a journey | |
 | **The node** | | |
 | [store](store.md) | The store, and controls that fail closed | In part, by losses and restores |
 | [losses](losses.md) | The write-ahead log, and converting a store | In part, by bugs 1 to 3 |
@@ -113,7 +123,10 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [csv-rows](csv-rows.md) | A CSV row is judged by itself | |
 | [half-closed](half-closed.md) | Callers that stop sending, and headers that only trace | |
 | [stalls-and-tests](stalls-and-tests.md) | A stall of the machine is no overload | |
+| [rows-alone](rows-alone.md) | Offers and erases from the rows alone | |
 | **The lab** | | |
+| [replaced-tests](replaced-tests.md) | An independent check of the tests that 0.8.0's fixes changed | |
+| [failing-schedules](failing-schedules.md) | What the schedules that failed on 0.7.0 were showing | |
 | [cluster](cluster.md) | A thousand processes on one machine | |
 | [packed](packed.md) | Many devices to a process, on real sockets | Its pacing of joins and its estimate for the city; in part, by runner |
 | [runner](runner.md) | One runner, and judging a city | |

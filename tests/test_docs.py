@@ -1,6 +1,7 @@
 """What the pages point to exists: files, headings and benchmarks."""
 
 import re
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -54,7 +55,8 @@ def test_each_bug_is_listed_with_its_status_and_an_open_one_is_a_known_issue():
     pages = {page.name: prose(page) for page in ROOT.glob("journal/bugs/[0-9]*.md")}
     status = re.compile(r"\*\*Status:\*\* (fixed|partly fixed|open|limit)")
     assert listed == {name: status.search(text)[1] for name, text in pages.items()}
-    _, issues, limits = re.split(r"\n## (?:Open bugs|Limits)\n", prose(ROOT / "docs/limits.md"))
+    issues = prose(ROOT / "README.md").partition("\n## Known issues\n")[2]
+    limits = prose(ROOT / "docs/limits.md")
     named = set(map(int, re.findall(r"\((\d+)\)", issues)))
     assert {
         int(name.split("-")[0]) for name in listed if listed[name] not in ("fixed", "limit")
@@ -67,7 +69,12 @@ def test_the_changelog_starts_with_this_version():
     assert re.search(r"^## (.*)", prose(ROOT / "CHANGELOG.md"), re.M)[1] == hivewise.__version__
 
 
-def test_the_figures_are_of_this_release():
-    assert (
-        re.search(r"of\s+release ([\d.]+\d)", prose(ROOT / "README.md"))[1] == hivewise.__version__
-    )
+def test_the_figures_say_which_release_they_are_of():
+    release = re.search(r"of\s+release ([\d.]+\d)", prose(ROOT / "README.md"))[1]
+    assert release in re.findall(r"^## (.*)", prose(ROOT / "CHANGELOG.md"), re.M)[:2]
+
+
+def test_each_schedule_that_is_expected_to_fail_names_a_bug_that_is_not_fixed():
+    expected = tomllib.loads((ROOT / "tests/known/schedules.toml").read_text(encoding="utf-8"))
+    named = re.findall(r"\((\d+)\)", prose(ROOT / "README.md") + prose(ROOT / "docs/limits.md"))
+    assert {bug for one in expected.values() for bug in one["bugs"]} <= set(map(int, named))

@@ -1,6 +1,6 @@
 # 115. Erased trips come back with a longer export
 
-**Status:** limit
+**Status:** open
 
 **Found by:** the independent test of the clients
 

@@ -1,6 +1,6 @@
 # 246. One trip moves an answer when a road that 0.5.0 set aside returns
 
-**Status:** limit
+**Status:** open
 
 **Found by:** the independent test of the model's later fixes
 

@@ -1,6 +1,6 @@
 # 952. Ways that an editor had deleted were read
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the list of the map reader's limits
 

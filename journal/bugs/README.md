@@ -1,8 +1,8 @@
 # Bugs
 
-One file for each bug found in 0.5.0 or in its fixes: who found it, how it showed, its cause, the fix, what that
+One file for each bug found since 0.5.0: who found it, how it showed, its cause, the fix, what that
 cost, what failed, and its test. A bug with several causes may have a file for each. Those that are still open are
-among the [open bugs](../../docs/limits.md#open-bugs), and those that no design can mend among the [limits](../../docs/limits.md#limits).
+among the [known issues](../../README.md#known-issues), and those that no design can mend among the [limits](../../docs/limits.md).
 
 A *script* is an independent tester's own reproduction on real processes. The scripts are not part of the project.
 
@@ -62,7 +62,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [45](45-opinions-outlive-a-restart.md) | Erased opinions shaped replies for up to 47 s after a quick restart | fixed |
 | [46](46-new-ids-publish-one-trip.md) | A map with new ids published the one trip that was waiting | fixed |
 | [46](46-walks-make-up-steps.md) | Two walks let one drive move an answer, and walks swelled `count` | fixed |
-| [47](47-jam-and-midnight.md) | A jam showed a trip under way, and midnight placed one | fixed |
+| [47](47-jam-and-midnight.md) | A jam showed a trip under way, and midnight placed one | partly fixed |
 | [48](48-suspend-waits.md) | `--suspend` waited behind another control | fixed |
 | [49](49-signs-of-a-proxy.md) | A proxy was known by only two headers | fixed |
 | [50](50-revoke-after-recover.md) | After a restore, `ca revoke NAME` said "Revoked" and revoked nothing | fixed |
@@ -125,7 +125,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [105](105-cancelled-close.md) | A cancelled close let two stores use one folder | fixed |
 | [106](106-comments-misread.md) | Rows that were commented out were stored, and a quote in a comment stopped the import | fixed |
 | [107](107-rows-between-quotes.md) | Two ditto marks dropped the rows between them | fixed |
-| [108](108-half-written-line.md) | A log's half-written last line was stored | limit |
+| [108](108-half-written-line.md) | A log's half-written last line was stored | partly fixed |
 | [109](109-walks-and-a-drive.md) | A few walks and one or two drives published a time that nobody drives | fixed |
 | [110](110-long-erase.md) | The client gave up on an erase after 300 s | fixed |
 | [111](111-root-makes-the-token.md) | A command run as root made the token, and the node could not start | fixed |
@@ -156,7 +156,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [136](136-hole-in-the-fingerprints.md) | A later erase hid that earlier fingerprints were gone | fixed |
 | [137](137-failed-read-called-damage.md) | One failed read had a sound store called damaged | fixed |
 | [138](138-journal-bit-flip.md) | A bad bit in the journal, after a kill inside a commit, can stop the store from opening | fixed |
-| [139](139-first-id-after-the-upgrade.md) | An erase by its first id misses a trip that 0.5.0 gave a source | limit |
+| [139](139-first-id-after-the-upgrade.md) | An erase by its first id misses a trip that 0.5.0 gave a source | fixed |
 | [140](140-doubted-roads-vouched-past.md) | Offers for roads in doubt were dropped in silence, and hubs vouched past them | fixed |
 | [141](141-one-way-road-match.md) | A road matched from the old map to the new but not back, and hubs vouched past its expert | fixed |
 | [142](142-lengths-rollout-hides-experts.md) | A map that corrected lengths hid experts while it rolled out | fixed |
@@ -268,7 +268,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [290](290-a-column-of-text-was-taken-for-a-measure.md) | Short rows were refused under a column named `district` or `account` | fixed |
 | [291](291-ids-written-as-fractions-counted-twice.md) | An export that wrote its ids as `1.0` counted every trip twice | fixed |
 | [292](292-one-road-under-two-maps-made-a-trip.md) | After a new map, passes of one road were taken for a trip | fixed |
-| [293](293-controls-outgrow-their-room.md) | On a full disk, controls outgrew the room kept for them | limit |
+| [293](293-controls-outgrow-their-room.md) | On a full disk, controls outgrew the room kept for them | partly fixed |
 | [294](294-erase-on-a-locked-store.md) | An erase on a locked store failed, and was carried out later | fixed |
 | [295](295-commented-row-stored.md) | A row that was commented out with no space was stored | fixed |
 | [296](296-missed-erase-takes-later-trips.md) | An erase that a store had missed took the trips that it got later | fixed |
@@ -406,7 +406,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [541](541-many-bad-rows-while-a-map-waits.md) | While a new map waited for its reload, over 100 bad rows stopped an import | fixed |
 | [542](542-row-taken-for-a-header.md) | A sound map's row was taken for a header | fixed |
 | [543](543-a-pause-ended-roadworks.md) | A pause of four days in roadworks dropped their trips | fixed |
-| [544](544-other-comment-marks.md) | A row that `//`, `--`, `%` or `;` comments out is stored, if its first cell is text | limit |
+| [544](544-other-comment-marks.md) | A row that `//`, `--`, `%` or `;` comments out is stored, if its first cell is text | partly fixed |
 | [545](545-smooth-legs-ruled-out-lights.md) | Smooth legs ruled out lights on legs that nobody knew | fixed |
 | [546](546-an-area-round-one-road-took-two.md) | The erase that a refusal advised took both roads, if they meet | fixed |
 | [547](547-a-waiting-erase-set-the-usual-spread.md) | An erase that waited for room set the usual spread on a device's first day | fixed |
@@ -435,3 +435,219 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [592](592-a-low-opinion-taken-for-an-old-one.md) | The checker took an opinion from far down a row for an outdated one | fixed |
 | [595](595-a-calendar-heard-through-another-volunteer-seems-too-old.md) | A calendar heard through another volunteer seems older than it is | fixed |
 | [596](596-a-relay-that-relays-again-drops-its-calendar.md) | A listed relay that relays again drops the calendar that it followed as a leaf | fixed |
+| [601](601-growth-deletes-deposits.md) | Adding or retiring boxes at the guide's pace deleted deposits | fixed |
+| [602](602-empty-tables-count-as-sound.md) | A wiped or restored box took its empty tables for sound | fixed |
+| [603](603-lists-rewrite-their-past.md) | Striking a box or changing sectors revived an erase | fixed |
+| [604](604-changing-the-lease.md) | Changing the lease revived erases and broke receipts | fixed |
+| [605](605-restored-phone-misses-added-zones.md) | A restored phone never withdraws from zones that an edition added | fixed |
+| [606](606-backups-controls-decide-the-sweep.md) | A backup's controls decide what a restored phone withdraws | fixed |
+| [607](607-live-and-back-loses-deposits.md) | Turning `live` on and off loses a phone's deposits | fixed |
+| [608](608-full-disk-stops-a-hubs-own-records.md) | A full disk stops a hub from sending its own changes | fixed |
+| [609](609-volunteer-is-given-deposits.md) | Riders' deposits are given to other riders' phones | fixed |
+| [610](610-wiped-live-device-stays-in-consensus.md) | A wiped live device stays in `consensus` on a large map | fixed |
+| [611](611-suspension-after-live-is-not-sent.md) | A suspension just after a change of `live` goes unsent | fixed |
+| [612](612-loss-makes-box-trust-its-clock.md) | After any `ca lost`, a returning box trusted its own clock | fixed |
+| [613](613-one-fast-clock-deletes-deposits.md) | One fast clock of two deleted deposits on both boxes | fixed |
+| [614](614-box-takes-its-own-disk-for-a-copy.md) | A box takes its own disk for a copy | fixed |
+| [615](615-forked-map-serves-another-road.md) | A forked map was given another road's time | fixed |
+| [616](616-new-register-hides-sleepers.md) | A new register dropped deposits with no label | fixed |
+| [617](617-phone-made-a-box-cannot-erase.md) | A phone that is made a box is pooled twice, and cannot erase | fixed |
+| [618](618-second-upgrade-hides-a-phone.md) | Going back to 0.6.0 and upgrading again hid a running phone | partly fixed |
+| [619](619-only-sixteen-losses.md) | Only the last 16 `ca lost` commands reached a sleeper | fixed |
+| [620](620-lapse-leaves-no-label.md) | A lapsed deposit left no label | fixed |
+| [621](621-erased-figures-stay-on-disks.md) | Erased figures stayed on keepers' disks | fixed |
+| [622](622-popular-road-forgets-phones.md) | A busy road forgot its lesser experts | fixed |
+| [623](623-new-boxes-ignore-ca-lost.md) | Replacement boxes ignored `ca lost` | fixed |
+| [624](624-edition-at-start-labels-for-days.md) | A box that found an edition at its start left the new zones labelled | fixed |
+| [625](625-refilling-box-advises-ca-lost.md) | A box that was only refilling advised `ca lost` | fixed |
+| [626](626-erase-by-area-took-far-roads.md) | An erase by area destroyed trips kilometres away | fixed |
+| [627](627-trips-before-their-edition.md) | Trips that came before their road's edition never counted | fixed |
+| [628](628-ride-sent-again-under-a-new-map.md) | A ride that came again under a new map was doubled, refused or half stored | fixed |
+| [629](629-erases-that-missed-rows.md) | Four kinds of erase missed rows and reported success | fixed |
+| [630](630-short-ride-dropped.md) | A short ride's timed legs were confirmed and dropped | fixed |
+| [631](631-gpx-half-read.md) | Valid GPX is half read, or refused for a false reason | fixed |
+| [632](632-two-tracks-called-an-overlap.md) | A file of two tracks was refused as overlapping a ride between them | fixed |
+| [633](633-reopened-road-lost-its-trips.md) | A closed road that returned 1 m off lost its trips | fixed |
+| [634](634-configs-mode-written-into-rows.md) | The config's mode was written into rows | fixed |
+| [635](635-two-slips-over-equal-rows.md) | An equal row with no id was dropped, and a longer export doubled a row | fixed |
+| [636](636-erased-trips-called-missing.md) | A restored box called erased trips missing | fixed |
+| [637](637-erase-returned-with-format-1.md) | An erased road returned with a copy of a store of 0.3.0 | fixed |
+| [638](638-conversion-needed-more-room.md) | A conversion needed more room than it asked for | fixed |
+| [639](639-midnight-drops-dates.md) | Midnight dropped sleepers' dates | fixed |
+| [640](640-rounded-dates.md) | Rounded dates made stale riders the newest | fixed |
+| [641](641-one-rider-overrules-eight.md) | One new rider overruled eight, and a sure one hid a change | fixed |
+| [642](642-trip-hides-a-lost-hour.md) | A trip hid that the next hour's answer was lost | fixed |
+| [643](643-nearby-with-another-consensus.md) | A device's own `nearby` kept another hour's consensus | fixed |
+| [644](644-now-against-the-wrong-time.md) | `now` was compared with a time of another kind | fixed |
+| [645](645-joined-road-learned-by-batch.md) | A joined road's legs were added up only within a batch | fixed |
+| [646](646-wrong-turns-time.md) | A route got the wrong turn's time | fixed |
+| [647](647-brief-run-deposits-no-midnights.md) | A run of under a minute deposits no midnights | fixed |
+| [648](648-moved-junction.md) | A moved junction gave a road its neighbour's time | fixed |
+| [649](649-now-for-another-road.md) | `now` was given for another road | fixed |
+| [650](650-turn-misses-a-change.md) | A turn kept its time from before a change | fixed |
+| [651](651-third-exit.md) | With three exits, the way straight on got the left turn's queue | fixed |
+| [652](652-guessed-exits-dropped-red-lights.md) | Exits that were guessed from a log of several cars dropped half of the red lights | fixed |
+| [653](653-jam-depends-on-batches.md) | The same rows gave another route, by how they were batched | partly fixed |
+| [654](654-interval-ignores-riders.md) | The interval left out how riders differ | fixed |
+| [655](655-red-lights-go-missing.md) | Riders who met red lights went missing | fixed |
+| [656](656-two-figures-of-the-manual.md) | A changed week was not followed, and a lone stop moved the time | partly fixed |
+| [657](657-break-in-a-gap-was-travel-time.md) | A break within a gap in the fixes was stored as travel time | fixed |
+| [658](658-line-lost-a-side-street.md) | A line lost its way into a side street and back | fixed |
+| [659](659-unknown-field-dropped.md) | An observation's unknown field is dropped | fixed |
+| [660](660-overpass-download.md) | A broken download from Overpass built a wrong map | fixed |
+| [661](661-exported-speeds.md) | The export rounds slow roads' times, can leave an empty file, and leaves old speeds in OSRM | fixed |
+| [662](662-private-area-missed-new-roads.md) | A private area did not hide new roads after a survey | fixed |
+| [663](663-private-area-pinpointed-home.md) | A private area let a reader name the home at its centre | fixed |
+| [664](664-long-journey-showed-at-once.md) | A long journey, or a ride with a stop, was published as it ended | fixed |
+| [665](665-stop-was-the-only-hole.md) | A stop was the only hole in a published route | fixed |
+| [666](666-another-journey-ended-an-ongoing-one.md) | Another journey ended an ongoing one, and a finished one was held for hours | fixed |
+| [667](667-first-wet-road-placed-a-trip.md) | The first wet road placed a trip | fixed |
+| [668](668-turn-moves-by-one-trip.md) | A turn's time moved by one trip | fixed |
+| [669](669-skipped-links-showed-ends.md) | Legs that skipped short links had no ends hidden | fixed |
+| [670](670-keepers-freeze.md) | A keeper worked on all its tables in one turn | partly fixed |
+| [671](671-many-zones-flood-their-own-link.md) | A device with many zones floods its own link | partly fixed |
+| [672](672-big-box-spins.md) | A box that knows 40,000 roads spins | fixed |
+| [673](673-one-rider-freezes-a-box.md) | One rider's calls freeze a box | fixed |
+| [674](674-reinstalls-swell-boxes.md) | Reinstalls swell and stall every box | fixed |
+| [675](675-first-ask-many-after-a-rest-is-late.md) | An embedded phone's first `ask_many` after a rest is late | fixed |
+| [676](676-map-copied-over.md) | Copying in a map kills a box that had no room for its own copy | fixed |
+| [677](677-shipped-edition-on-full-disk.md) | A phone does not start on a full disk once its app ships a newer edition | fixed |
+| [678](678-one-bad-bit-stopped-the-node.md) | One flipped bit gave 500s, and then a traceback at the start | fixed |
+| [679](679-second-outage-gets-no-volunteer.md) | A second outage gets no volunteer for a minute | fixed |
+| [680](680-embedded-second-loop.md) | An embedded node with no HTTP refuses a second event loop | fixed |
+| [681](681-mistakes-called-unavailable.md) | A forbidden stream, or a numpy float, is called `unavailable` | fixed |
+| [682](682-silent-callers-stop-the-service.md) | Callers that go silent stop the enrolment service | fixed |
+| [683](683-revoked-phones-are-still-served.md) | A revoked phone is still served, or gets back in | fixed |
+| [684](684-revoking-depends-on-a-clock.md) | Revoking a name depends on the authority's clock | fixed |
+| [685](685-ban-ends-with-the-authority.md) | A ban ends when the authority is replaced | fixed |
+| [686](686-service-silences-a-box.md) | The service's tokens can silence a box | fixed |
+| [687](687-killed-box-loses-retirements.md) | A box that is killed just after revocations serves those phones on | fixed |
+| [688](688-bad-credential-keeps-token-key.md) | A bad credential file keeps a removed token key in force | fixed |
+| [689](689-node-calls-only-when-told.md) | A node calls the service only at a saved time | fixed |
+| [690](690-rightful-phones-are-not-renewed.md) | The service turns away a lapsed phone of the authority's, and a former relay's name | fixed |
+| [691](691-one-copy-stops-enrolment.md) | One copy's wrong clock fails half of the enrolments | fixed |
+| [692](692-killed-command-misses-the-service.md) | A killed `ca` command, run again, never reaches the service | fixed |
+| [693](693-publish-names-the-wrong-edition.md) | While the authority is replaced, `ca publish` names an edition that stops new phones | fixed |
+| [694](694-reload-ignores-enrolment-trust.md) | `reload` ignores a new `enrolment_trust` | fixed |
+| [695](695-idle-phone-misses-an-edition.md) | A running phone with no deposits misses an edition for an hour | fixed |
+| [696](696-no-alert-with-every-box-down.md) | No alert fires when every box is down | fixed |
+| [697](697-monitoring-hides-labels.md) | `fleet` and the metrics hide labelled answers | fixed |
+| [699](699-repeated-metric-gone.md) | The metric `repeated` is gone, with no upgrade step | fixed |
+| [700](700-ride-off-the-map-showed-at-once.md) | A ride that ended off the map was published as it ended | fixed |
+| [701](701-revoked-box-stays-sound.md) | A box that heard its own revocation emptied its tables, but kept them sound | fixed |
+| [702](702-failing-disk-keeps-an-erase-unsent.md) | A phone whose disk fails never sends its erase | fixed |
+| [703](703-own-folder-returns-after-another.md) | A node's own folder returns after it has run on another | fixed |
+| [704](704-revocation-after-recovery-keeps-deposits.md) | After a recovery, revoking a phone leaves its deposits | fixed |
+| [705](705-phone-back-on-0-6-0-never-sweeps.md) | A phone that goes back to 0.6.0 and is upgraded again never sweeps | fixed |
+| [706](706-stand-in-drops-an-erase.md) | A stand-in threw an erase away after the heal | fixed |
+| [707](707-reused-address-hides-a-side.md) | A phone never looks for a box where it once met another | fixed |
+| [708](708-half-back-reads-no-disk.md) | After a power cut, keepers read no disk until most of all their fellows were back | fixed |
+| [709](709-reset-clock-stops-receipts.md) | One reset clock and one dead box ended all receipts | fixed |
+| [710](710-join-then-split.md) | A join and a later split gave a road's trips to one 1.8 km away | fixed |
+| [711](711-going-back-ended-permanent-ids.md) | After going back to the first map, nodes that had it lost permanent ids | fixed |
+| [712](712-frozen-fixes-gave-wrong-times.md) | A receiver that repeated its place in a tunnel gave wrong times | fixed |
+| [713](713-going-back-lost-loops.md) | Going back to an earlier extract did not bring loops back | fixed |
+| [714](714-unread-tags.md) | Unread tags put rides on the next street | fixed |
+| [715](715-errand-was-travel-time.md) | An errand beside the road was stored as travel time | fixed |
+| [716](716-barred-road-vouched-for.md) | A route over a street that was closed to cars was vouched for | fixed |
+| [717](717-unsaved-number-revives-an-erase.md) | A record whose number was never saved outbids a later erase | fixed |
+| [718](718-reversed-one-way.md) | Reversing a one-way street closed it for cyclists and walkers | fixed |
+| [719](719-trimmed-ride-was-doubled.md) | A trimmed ride under the same id was stored twice | fixed |
+| [720](720-stop-on-foot-was-the-only-hole.md) | A stop on foot was the only hole in a published route | fixed |
+| [721](721-old-table-of-ids-dropped.md) | Three later editions dropped the table for a node's CSV | partly fixed |
+| [722](722-four-files-fail-a-sound-run.md) | `lab check` fails a sound run that has only the four documented files | fixed |
+| [723](723-generate-overwrites-files.md) | `lab generate` writes over the user's map and observations | fixed |
+| [724](724-nineteenth-box-revives-an-erase.md) | A list that shrank to four keepers let three old disks revive an erase | fixed |
+| [725](725-restart-during-growth.md) | A power cut while the list grew silenced sleepers for a lease | fixed |
+| [726](726-kept-seat-lets-a-cut-off-box-vouch.md) | A box that is cut off goes on vouching once its name has a new key | open |
+| [727](727-restored-box-founds-again.md) | A restored or wiped box founded the network again | fixed |
+| [728](728-phone-reinstalled-on-its-first-day.md) | A phone that is set up again from its issued credentials withdraws nothing | fixed |
+| [729](729-revoking-an-expired-phone.md) | Revoking a phone whose certificate has just ended leaves its deposits | fixed |
+| [730](730-recovered-delegation-is-ignored.md) | The service ignores a recovered authority's `delegation` | fixed |
+| [731](731-failed-handshake-hides-a-side.md) | One failed handshake makes a phone ignore a box's side | fixed |
+| [732](732-reinstalled-phone-confirms-no-erase.md) | On a large map a reinstalled phone confirms no erase for three days | fixed |
+| [733](733-new-list-on-one-side-stops-receipts.md) | No receipt is gathered while one side of a cut has a newer list | fixed |
+| [734](734-unused-try-reaches-another-side.md) | A question's unused try reaches a box from the other side of a healed cut | open |
+| [740](740-unknown-segment-stopped-a-phone.md) | A leg on a road that no map had stopped a phone | fixed |
+| [741](741-repeated-erase-took-another-sources-row.md) | An erase by id, given twice, took another source's rows | fixed |
+| [742](742-now-swaps-turns.md) | After an edition, `now` swapped a road's turns | fixed |
+| [743](743-journeys-that-went-on-never-counted.md) | After a join, journeys that were timed on only its first part never counted | fixed |
+| [744](744-two-newer-riders.md) | Two newer riders got the old consensus, with no label | fixed |
+| [745](745-upgrade-left-a-journey-ongoing.md) | An upgrade left a journey ongoing | fixed |
+| [746](746-changed-turn-gets-the-old-whole.md) | A turn that had changed got the whole road's old time | fixed |
+| [747](747-old-turn-hides-a-jam.md) | A turn's old `now` hid a jam of the whole road | fixed |
+| [748](748-one-drive-with-named-legs-on-a-join.md) | One drive whose legs each had a name was published on a joined road | fixed |
+| [749](749-jam-counted-twice.md) | A route counted a jam twice | fixed |
+| [760](760-upgraded-service-retires-a-relay.md) | The upgraded service retires the key of a relay that it once enrolled | fixed |
+| [761](761-new-service-revives-an-erase.md) | Replacing the service revives an erase | fixed |
+| [762](762-phone-that-saw-a-loss-never-deposits-again.md) | A phone that once heard of a lost zone does not deposit again for a new service | fixed |
+| [763](763-upgrade-shuts-out-a-new-key.md) | The upgraded service shuts out the new key of a rider who was once revoked | fixed |
+| [764](764-new-service-hides-a-relay.md) | Replacing the service hides a phone that has just become a relay | fixed |
+| [765](765-token-phone-made-a-box.md) | A phone of the service's that is made a box leaves its deposits behind | fixed |
+| [766](766-half-upgraded-boxes.md) | With half of the boxes upgraded, nobody gets receipts | partly fixed |
+| [767](767-new-certificate-deposits-late.md) | A phone with a new authority's certificate loses its deposits | fixed |
+| [768](768-unjoined-legs-were-hidden.md) | Scattered rows on roads that never meet were hidden as ends | fixed |
+| [800](800-volunteers-stand-idle.md) | Volunteers served almost nothing for the first 7 s of a rush | fixed |
+| [801](801-reinstalled-boxes-look-new.md) | Reinstalled boxes can pass for a new network | open |
+| [802](802-wiped-boxes-wait-out-a-short-lease.md) | Wiped boxes with a shorter lease wait out only their own | open |
+| [810](810-slow-link-never-joins.md) | A phone with a round trip of 0.6 s never reaches a hub | fixed |
+| [820](820-refused-call-was-stored.md) | A call that got 507 had been stored | fixed |
+| [821](821-impossible-walk-published.md) | With `mode = "walk"`, a time that is impossible on foot was published | fixed |
+| [822](822-relearning-moved-an-answer-by-one-trip.md) | A later journey, or a pause told later, moved an answer by one trip | fixed |
+| [823](823-exit-to-an-erased-road-stayed.md) | An exit to an erased road could stay in the store | fixed |
+| [830](830-late-news-after-a-power-cut.md) | Old news that first arrives after a power cut is taken for new | open |
+| [850](850-refused-call-ended-a-journey.md) | A call that was refused still ended an ongoing journey | fixed |
+| [851](851-ride-in-the-repeated-hour.md) | In autumn's repeated hour, a ride with no offsets got wrong legs | fixed |
+| [901](901-revocation-floods-links.md) | Revoking one box stalls a network of thousands | fixed |
+| [902](902-collapsed-network-stays-down.md) | A large network that has collapsed does not recover under load | open |
+| [903](903-phones-with-no-box-swamp-their-hubs.md) | With no box, a thousand phones swamp their hubs | fixed |
+| [904](904-crowd-livelocks-slow-boxes.md) | A crowd of new phones livelocks slow boxes | fixed |
+| [905](905-batches-are-not-bounded-in-bytes.md) | Two large deposits end the link between hubs | fixed |
+| [906](906-large-csv-map-starts-late.md) | A box with a large CSV map starts late | open |
+| [911](911-erase-blanks-in-one-step.md) | An erase in a large store holds up observations | open |
+| [913](913-memory-of-visits-is-unbounded.md) | A hub's memory of visits has no bound | fixed |
+| [914](914-edited-map-hides-sleepers.md) | Editing an unpublished map dropped deposits with no label | fixed |
+| [915](915-deposits-off-and-on.md) | Turning deposits off and on hid sleepers for a day | fixed |
+| [916](916-entry-without-the-edition.md) | Keepers vouched for new zones whose records an entry was dropping | fixed |
+| [917](917-replaced-answers-served.md) | A phone that reaches only boxes that it has not heard of leaves its old answers in service | open |
+| [918](918-cut-off-keeper-looks-dead.md) | A rollback revives an erase while another keeper is only cut off | open |
+| [919](919-ca-lost-revives-an-erase.md) | After `ca lost`, a keeper that had missed an erase served it | fixed |
+| [921](921-restored-phone-leaves-far-deposits.md) | On a map of over 2,500 zones, a restored phone's far deposits stay | fixed |
+| [922](922-lost-register-misses-phones.md) | A service that has lost its register misses phones | partly fixed |
+| [927](927-suspended-box-stops-withdrawing.md) | A suspended box stops withdrawing, and `live` is lost with the data folder | fixed |
+| [929](929-half-as-long-again.md) | A road that takes half as long again often keeps its old time | partly fixed |
+| [930](930-wiped-phone-is-pooled-twice.md) | A wiped phone was pooled twice for up to 2 s | fixed |
+| [932](932-idle-phone-hears-late-of-a-move.md) | An idle phone takes 70 s to hear that a box has moved | open |
+| [936](936-gaps-in-a-block-hide-an-offer.md) | Brief gaps in a block hide a box's new offer | open |
+| [937](937-two-missing-labels-in-weak-hubs.md) | One run of `weak-hubs` had two missing labels | open |
+| [938](938-false-tags-among-4000-boxes.md) | The run of 4,000 boxes has false tags that nobody has explained | open |
+| [939](939-quorum-of-an-older-list.md) | Boxes that go back to an older list vouch without the rest | open |
+| [940](940-queue-reaches-back.md) | A turn's queue that reaches back past one road is pooled over both turns | open |
+| [944](944-confidence-of-the-luckiest.md) | Confidence is too high for the best of a crowd, and too low on a first day | open |
+| [948](948-ragged-row-takes-the-next-cell.md) | With `--ragged`, a row that lost its seconds takes the next column's number | open |
+| [949](949-slid-road-passes-to-the-next.md) | A short road that slid along itself gives its trips to the next | open |
+| [950](950-old-log-read-in-present-ids.md) | An old log that was never imported is read in the present map's ids | open |
+| [951](951-arrive-by-in-porto.md) | `arrive_by` is on time for only 79% of Porto's trips | open |
+| [952](952-deleted-ways-were-read.md) | Ways that an editor had deleted were read | fixed |
+| [954](954-disks-link-riders.md) | The boxes' disks link riders from home to work | open |
+| [958](958-withdrawals-show-a-first-stop.md) | Withdrawn roads show where a trip first ended | open |
+| [959](959-now-times-a-vehicle.md) | A box's `now` times one vehicle for a reader who knows the others | open |
+| [963](963-authority-and-service-lack-each-others-phones.md) | The authority and the service do not know each other's phones | partly fixed |
+| [965](965-proxy-with-no-header.md) | A proxy that adds no header passes for a local app | limit |
+| [966](966-late-receipts-in-a-fast-storm.md) | A storm at five times its speed has thousands of late receipts | open |
+| [967](967-late-receipts.md) | Receipts are late when faults follow each other | open |
+| [968](968-erases-beyond-a-cut.md) | A side serves what phones have erased beyond a cut | limit |
+| [969](969-unexplained-asks.md) | After a surge, a repeat seems to have started an ask that no hop counts | open |
+| [971](971-resting-phones-begin-at-once.md) | Answers are missed when resting phones all begin to ask | open |
+| [972](972-overload-misses-its-aims.md) | Overloaded networks miss their aims | open |
+| [975](975-replacing-all-keepers.md) | Replacing all of a zone's keepers labelled it for three days | fixed |
+| [977](977-needless-labels-linger.md) | Labels begin or linger with no need | open |
+| [978](978-live-experts-are-served-worse.md) | Live experts are served worse than in 0.6.0 | open |
+| [979](979-seen-once.md) | Four faults were each seen once, and not traced | open |
+| [980](980-silent-ipv4.md) | A phone never tries IPv6 where IPv4 is silently dropped | open |
+| [981](981-one-wrong-calendar-labels-all.md) | With no edition, one box's wrong calendar has all answers labelled | open |
+| [985](985-deposit-precedes-the-calendar.md) | A phone deposits under its own time-zone rules before it has its box's | limit |
+| [986](986-not-admitted-comes-too-late.md) | A shut-out phone's `not_admitted` comes too late for the Python client | fixed |
+| [987](987-large-model-deposits-no-midnights.md) | A phone with over 10,000 contexts deposits nothing for midnight | fixed |
+| [989](989-half-closed-tls.md) | A caller that closes its sending side gets no reply over TLS | open |
+| [992](992-checks-pass-with-a-breach.md) | A run can pass though nodes broke their word | open |
