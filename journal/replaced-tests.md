@@ -1,0 +1,48 @@
+# Are the tests that changed after 0.7.0 as strict?
+
+A fault test may be replaced only by one as strict, checked by a reader who did not write the change. So every change to an existing
+test, mutation, judge or the simulator was read, by a model that wrote none. In doubt, the old form was played on both releases,
+and stories on up to ten seeds. Added assertions, renamed functions and new fields are left out here.
+
+## Replaced
+
+| Test | What changed | Why | As strict? |
+| --- | --- | --- | --- |
+| `routing/test_leases.py`, one ask renews all | At most 20 asks became 16 after the first reply, and one a road before it | The old form failed 7 seeds of 10 on 0.7.0 too | Yes for renewals. The total may now be 32; 24 was the most seen. |
+| `sim/test_shares.py`, a silent hub | Waits 0.5 s before the pause | The old form failed 4 of 10 on 0.7.0 too | Yes, with the same limit. A hub that stops just after a reply is no longer told, and can draw 20 resends. |
+| `deposits/test_live.py` | The expert must end the path, not the visits | A second try may visit a hub later | Yes* |
+| `sim/test_routing_faults.py`, the small side | With deposits the better expert now answers. Every reply needs a label. | Its deposit now survives | Yes* |
+| `deposits/test_withdrawals.py`, a large city | Demands withdrawals, not a warning | Bug 921 | Stricter* |
+| `deposits/test_sifting.py` | Became `test_crowded_rows.py` | Keepers drop no figures | Stricter |
+| `store/test_trip_ends.py`, any order | Exact counts only without the guard on steps, and within four with it | Bug 822 | Yes* for hidden roads. The counts' slack is that fix's cost. |
+| `store/test_durability.py`, three ways | A send with no id is another trip | The manual of 0.7.0 said so | Yes |
+| `store/machine.py` | Its oracle follows stretches, not every successor | Bug 710 | Yes. It works from the roads' places. |
+| `store/test_journal.py` | Fails two other calls, and demands the undo | The spare is spoilt, not emptied | Stricter |
+| `store/test_former_releases.py`, a first id | A passing test, in which the erase is refused until it names the source | Bug 139 | It asks less than the expected failure did, but no erase misses silently. |
+| `model/test_turns.py`, a road left by two ways | Became a test in `client/test_own_knowledge.py` | Each pass has its own turn | Stricter |
+| `secure/test_list.py`, `test_restores.py`, `test_upgrade.py` | No phone becomes a box under its old key | Bug 617 | Yes, with the same assertions |
+| `secure/test_revocations.py` | Entries last three days longer | Deposits outlast a certificate | Yes |
+| `cluster/test_deposits.py` | Waits by a gauge, not by a key on the disk | That key is gone | Yes |
+| `client/test_embedded.py`, `enrolment/test_running.py`, `deposits/test_real_midnights.py`, `files/test_sound_logs.py`, `rides/test_riding.py`, `model/test_loose_legs.py` | Demand the mended behaviour | The old forms pinned or avoided a bug | Stricter |
+| 14 mutations | Follow the new code | It was rewritten | Yes*. Each one that changed was played, and is caught. |
+| `Clocks`, in `spec` | Keepers that cannot wait for a majority may be wrong within a stated doubt | Bug 709 | Yes* where they wait. The doubt is that fix's cost. |
+| `lab check`, leases | Does without `nodes.csv` and `receipts.csv` | A run needs only four files | Yes* with them. Without, it says what it did not check. |
+| `lab check`, trips' ends | Allows for a shifted weather and for skipped links | Phones now hide both | Wider by just that. A test shows that too long a shift is caught. |
+| `bench.schedules` | Passes if the failures are just those listed | So that CI can play open bugs | Yes. A listed seed that passes fails it too. |
+| The simulator's revocations | Credentials hold them through a wipe or a restore | Real ones did in 0.7.0 too | Yes. It has one signer and no pseudonyms, so schedules do not try those. |
+
+\* Only after this reading. The first replacements had dropped a fault, a network, a mutation or the expected expert, had switched off shipped code,
+or passed a rule that doubted every clock. One mutation was no longer caught.
+
+## Tests that now accept a worse result
+
+These old assertions were not wrong. Each loss is the price of a fix.
+
+| Test | Before | Now |
+| --- | --- | --- |
+| `model/test_consensus.py`, a daily rider against two who left long ago | No label | `disputed`, though the answer is right |
+| The same file, one newer rider of six trips against two older | The newer time, labelled | The older time, labelled. It takes 12 trips. |
+| `deposits/test_news.py` | A disk has the exact day only of a rider who disagrees | Also of the other newer riders on that road |
+| `deposits/test_sleepers.py` | No label once a deposit has lapsed | Up to 130 s of `expert_lost` for an asker that was given it |
+| `deposits/test_pasts.py`, `sim/test_hidden_offers.py`, `sim/test_volunteers_maps.py` | Labels end by themselves after a new register | They last a lease, or until `ca lost` |
+| `routing/test_idle.py` | A phone with no offer sends nothing | Up to 0.5 MB a day |
