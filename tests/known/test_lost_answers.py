@@ -34,7 +34,7 @@ def test_the_first_question_after_two_live_experts_die_is_answered_by_the_third(
 
 @unless_spared("a keeper sends the runner-up's answer only once, at the last moment (978)")
 def test_a_runner_up_stands_in_for_a_dozing_expert_though_the_last_reply_is_lost(seed, struck):
-    story = street(seed, cat=0.5)
+    story = street(seed, links="none", cat=0.5)
     ask_idle(story)
     doze(story)
     story.devices["cat"].radio, lost_from = None, story.now + 0.3
