@@ -1,5 +1,6 @@
 """No turn of a keeper's loop grows with its tables. Work is counted in answers handled."""
 
+import gc
 from collections import Counter
 from functools import partialmethod
 
@@ -100,3 +101,9 @@ def test_a_question_just_after_midnight_has_the_new_figures_before_the_records_d
     assert {offer.confidence for offer in table.rows[KNOWN[-1]].offers.values()} == {850}
     town.run(0.1)
     assert asked.outcome.answer.estimate.confidence == 0.85
+
+
+def test_the_garbage_collector_walks_no_deposits_answers(town):
+    tables = town.devices[town.keepers()[0]].router.role.tables.all.values()
+    helds = [held for table in tables for held in table.held.values() if held.record.items]
+    assert helds and not any(gc.is_tracked(h.record.items) for h in helds)

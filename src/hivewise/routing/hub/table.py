@@ -3,6 +3,7 @@
 A deposit that may not be served is *cut down* to its confidences, which still count for labels.
 """
 
+import ctypes
 from heapq import heappop, heappush
 from math import inf
 
@@ -72,6 +73,7 @@ class Table:
             if record.number > held.record.number:  # so its device is running
                 held.failed_at = -inf
             held.record, held.until = record, until
+            _hide(held)
         else:
             left = [] if held is None else self._take_out(held)
             held = self.held[record.node] = Held(record, until)
@@ -117,6 +119,7 @@ class Table:
             self._add(one, Offer(held, one.confidence, one.day, said, None))
         if is_cut(record):
             self._withhold(record.offers, 1)
+        _hide(held)
 
     def _offer(self, held: Held, item: Item) -> Offer | None:
         answer = Answer(held.record.node, item.version, item.estimate, held.record.outdated)
@@ -311,6 +314,14 @@ def cut_down(record: Record) -> Record:
     sound = [item for item in record.items if 0 < item.estimate.confidence <= 1]
     bare = [Offered(i.segment, i.slot, round(1000 * i.estimate.confidence)) for i in sound]
     return replace(record, items=[], coming=[], offers=[*record.offers, *bare])
+
+
+def _hide(held: Held) -> None:
+    """A deposit's lists are in no cycle, and the garbage collector would walk every answer."""
+    record = held.record
+    if record.items:
+        for one in record.items, held.contexts, *[items for _, items in record.coming]:
+            ctypes.pythonapi.PyObject_GC_UnTrack(ctypes.py_object(one))
 
 
 def _context(one: Item | Offered) -> Context:
