@@ -29,6 +29,11 @@ _LAGGING_S: Final = 0.08
 _PAGE: Final = 400
 _PAGE_ITEMS: Final = 2 * SLICE
 """Its records may all be fetched in one message, and filed in one turn."""
+_STRANGERS: Final = 2
+"""Of the hubs that share no zone with it, it pulls from so many in a tick. They may be all."""
+_FEW_ZONES: Final = 256
+_SCANNED: Final = 10 * _PAGE
+_MOST_WAIT_S: Final = 4 * _PULL_S
 _LAST_READING: Final = 1 << 50
 _BACKLOG_BYTES: Final = 100_000
 _GUESS_AFTER_S: Final = 2.0
@@ -41,6 +46,9 @@ class Fellow:
     def __init__(self) -> None:
         self.run = self.cursor = 0
         self.pulled_at = -inf
+        self.tries = 0
+        """The pulls since it last got anywhere."""
+        self.has_more = True
         self.fetching: Changes | None = None
         self.guest_until = -inf
         """Until when to pull from it, though it shares no zone with this hub."""
@@ -65,7 +73,10 @@ class Merging:
 
     def _start_over(self) -> None:
         """Earlier pulls passed over the zones that it did not yet keep."""
-        self._fellows, self._gained_at = {}, self._agenda.now
+        self._gained_at = self._agenda.now
+        for fellow in self._fellows.values():
+            fellow.run, fellow.cursor, fellow.fetching, fellow.is_apart = 0, 0, None, False
+            fellow.pulled_at, fellow.has_more = fellow.pulled_at if fellow.tries else -inf, True
 
     def _fellow(self, seat: int) -> Fellow:
         if seat not in self._fellows:
@@ -76,17 +87,26 @@ class Merging:
         now, tables = self._agenda.now, self._tables
         if not tables.clock.known:
             self._find_clock()
-        hopeful = bool(tables.unsure or tables.leaving) and self._hearing.spell.lasts(now)
+        hopeful = bool(tables.unsure) and self._hearing.spell.lasts(now)
         gap_s = _UNSURE_PULL_S if hopeful or not tables.clock.known else _PULL_S
         if (succession := self._hearing.lists.told()) != self._succession:
             self._succession, gap_s = succession, 0.0  # other hubs' receipts may wait for that
         elif self._agenda.lag_s > _LAGGING_S:
             gap_s = 2 * _PULL_S
         guests = [seat for seat, fellow in self._fellows.items() if now < fellow.guest_until]
-        for seat in {*tables.fellows, *tables.others, *guests} - {self._mesh.seat}:
+        seats = {*tables.fellows, *tables.others, *guests} - {self._mesh.seat}
+        room = 1 if self._agenda.behind else _STRANGERS
+        for seat in sorted(seats, key=lambda seat: self._fellow(seat).pulled_at):
             fellow = self._fellow(seat)
             wait_s = gap_s if fellow.fetching is None else _PULL_S
-            if now >= fellow.pulled_at + wait_s and self._mesh.is_present(seat):
+            if seat not in tables.fellows:
+                wait_s = max(wait_s, _UNSURE_PULL_S if fellow.tries else _PULL_S)
+            if gap_s:  # a page that it could not use would only come again
+                wait_s = max(wait_s, min(2.0 ** (min(fellow.tries, 8) - 2), _MOST_WAIT_S))
+            if not self._mesh.is_present(seat):
+                fellow.tries = 0
+            elif now >= fellow.pulled_at + wait_s and (room > 0 or seat in tables.fellows):
+                room -= seat not in tables.fellows
                 self._pull(seat, fellow)
 
     def _find_clock(self) -> None:
@@ -109,7 +129,10 @@ class Merging:
         fellow.pulled_at, unsure = now, [table.zone for table in tables.unsure]
         stamp = int(now * 1000)
         pull = Pull(stamp, fellow.run, fellow.cursor, unsure, self._clock(), self._succession)
-        pull.handing_over, pull.first_disk = bool(tables.leaving), tables.past.first_disk_of(seat)
+        pull.handing_over, pull.first_disk = seat in tables.heirs, tables.past.first_disk_of(seat)
+        fellow.tries += 1
+        if fellow.has_more and len(tables.all) <= _FEW_ZONES and tables.is_loaded:
+            pull.zones = list(tables.all)
         if tables.is_loaded and tables.saving and not tables.writing.stuck:
             pull.saves_by = self._mesh.directory.seating.number, revision_of(self._host.city)
         self._ways.post(seat, pull)
@@ -138,7 +161,7 @@ class Merging:
         cursor = pull.cursor if pull.run == self._run else 0
         tables.handover.pulled(seat, cursor, pull.unsure, pull.saves_by)
         is_reading = tables.load()
-        changes, annals = self._page(pull.stamp, cursor), tables.past.annals
+        changes, annals = self._page(pull, cursor), tables.past.annals
         changes.loss, changes.lapsed_by = tables.past.come_through, annals.lapsed_by or 0
         changes.is_reading, changes.disk = is_reading, annals.disk
         if pull.unsure and not (changes.more or changes.is_reading):
@@ -149,16 +172,18 @@ class Merging:
         fellow.is_behind = changes.more
         self._ways.post(seat, changes)
 
-    def _page(self, stamp: int, cursor: int) -> Changes:
+    def _page(self, pull: Pull, cursor: int) -> Changes:
         log, room = self._tables.filing.log, _PAGE_ITEMS
-        changes = Changes(stamp, self._run, log.cursor, self._clock(), self._succession)
-        for held in log.since(cursor):
-            if room <= 0 or len(changes.heads) == _PAGE:
+        zones = None if pull.zones is None else set(pull.zones)
+        changes = Changes(pull.stamp, self._run, log.cursor, self._clock(), self._succession)
+        for count, held in enumerate(log.since(cursor)):
+            if room <= 0 or len(changes.heads) == _PAGE or count == _SCANNED:
                 changes.cursor, changes.more = cursor, True
                 break
             one, cursor = held.record, held.logged
-            changes.heads.append((one.zone, one.node, one.number, is_cut(one) or not one.items))
-            room -= size_of(one)
+            if zones is None or one.zone in zones:
+                changes.heads.append((one.zone, one.node, one.number, is_cut(one) or not one.items))
+                room -= size_of(one)
         return changes
 
     def _say_how_tables_stand(self, changes: Changes, zones: list[int]) -> None:
@@ -239,8 +264,11 @@ class Merging:
         """It now has all that those changes named. Times count from when it asked for them."""
         fellow, asked_at = self._fellow(seat), changes.stamp / 1000
         fellow.run, fellow.cursor, fellow.fetching = changes.run, changes.cursor, None
-        if changes.more:
+        fellow.tries, fellow.has_more = 0, changes.more
+        if changes.more and (seat in self._tables.fellows or not self._agenda.behind):
             self._pull(seat, fellow)
+        elif changes.more:
+            fellow.pulled_at -= _PULL_S  # in its turn
         if changes.loss != self._tables.past.come_through:
             return
         kept, hearing = self._tables.kept, self._hearing

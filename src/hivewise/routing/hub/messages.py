@@ -92,6 +92,8 @@ class Pull(Message, tag=101):
     """The sender's list and its map's revision, unless what it takes does not reach its disk."""
     first_disk: Count = 0
     """The one that the receiver had when the sender first met it."""
+    zones: list[Zone] | None = None
+    """All of the sender's, if it is behind and they are few. It wants no others' records."""
 
 
 class Changes(Message, tag=102):

@@ -46,8 +46,9 @@ class Tables:
         self.leaving: list[Table] = []
         """Those that it no longer keeps."""
         self.fellows: set[int] = set()
+        self.heirs: set[int] = set()
         self.others: set[int] = set()
-        """Keepers of the zones that it is handing over, and former keepers that it needs."""
+        """Those that it is handing zones over to, and the same with the former keepers that it needs."""
         self.range: Range = NOTHING
         self.filled_at = -inf
         """When it last had more to read or to fetch."""
@@ -79,7 +80,6 @@ class Tables:
         gained = [zone for zone in zones if self.kept(zone) is None]
         for zone in gained if number == self._list_number else zones:
             self._take_on(zone)
-        self.handover.keepers_changed()
         self._list_number, self.range = number, NOTHING
         if run := keepers.own_run():
             everything = len(run) == len(self._host.city.zones)
@@ -218,7 +218,8 @@ class Tables:
                 disk = 1 << own if self.is_sound(table) else 0
                 standing.merged(hearing, now, -inf, disk, table.keepers)
                 standing.review(hearing, lease_s, now)
-        self.others = {seat for table in self.leaving for seat in self.handover.heirs(table.zone)}
+        self.heirs = {seat for table in self.leaving for seat in self.handover.to_pull_from(table)}
+        self.others = set(self.heirs)
         if not self.is_loaded:
             return
         if self.gave_up_at < inf and (lost := past.giving_up([*self.unsure, *self.leaving])):
