@@ -14,7 +14,7 @@ Keepers froze for seconds at a restart, at midnight, and every 50 s while deposi
 | Dating the whole disk anew when the clock moves | The header holds the difference. |
 | Compacting the log of changes | It is in pages, from which entries are removed. |
 | A new calendar | Each row is judged when it is next ranked. |
-| The garbage collector | Compiled rows, offers and records are in no cycle, and are hidden from it. Freezing the heap was rejected, since every link then alive could leak. |
+| The garbage collector | Compiled rows and offers are in no cycle, and are hidden from it. It still took 0.3 s to walk deposits' lists, so those are too. Freezing the heap was rejected, since every link then alive could leak. |
 
 [The manual](../docs/scale.md#a-boxs-deposits) has the figures for 300 MB. The changes were not measured one by one.
 

@@ -8,10 +8,10 @@
 
 **Cause.** It asked only its fellows to pull, and shared no zone with those keepers.
 
-**Fix.** It pulls from the keepers of each zone that it hands over, and holds the table until they have pulled from it, through a
+**Fix.** It pulls from a keeper of each zone that it hands over, and holds the table until that has pulled from it, through a
 restart too.
 
-**Cost.** Those keepers read the names in its whole log once.
+**Cost.** A few more pulls. The first version had far too many: bug 803.
 
 **What failed.** Nothing.
 
