@@ -48,7 +48,7 @@ class Tables:
         self.fellows: set[int] = set()
         self.heirs: set[int] = set()
         self.others: set[int] = set()
-        """Those that it is handing zones over to, and the same with the former keepers that it needs."""
+        """Those that it hands zones to, and the same with the former keepers that it needs."""
         self.range: Range = NOTHING
         self.filled_at = -inf
         """When it last had more to read or to fetch."""
