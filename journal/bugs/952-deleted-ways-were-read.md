@@ -13,3 +13,5 @@
 **Cost.** Such a file is parsed twice.
 
 **Test.** `tests/maps/test_osm.py::test_a_way_that_was_deleted_in_an_editor_is_left_out`
+
+**What is left.** Barriers, turn restrictions and conditional tags are still not read. `tests/known/test_wrong_rows.py` has an expected failure for a barrier.
