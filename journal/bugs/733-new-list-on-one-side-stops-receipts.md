@@ -14,3 +14,5 @@ those of 0.7.0 do this too.
 
 **Test.** `test_a_phone_carries_a_new_list_between_two_sides_so_that_they_can_give_a_receipt` in
 `tests/deposits/test_ledger.py`.
+
+**What failed.** At first a box also took a list that retired it. A side of retired boxes then stepped down and answered nobody. Such a box leaves the list alone, so no receipt is gathered with it.

@@ -8,6 +8,8 @@
 
 **Cause.** All its dials were brief, and a brief dial ends after 0.6 s.
 
-**Fix.** It makes full dials while the first answer to its last pings took over 0.45 s.
+**Fix.** A phone with no link makes full dials while the first answer to its last pings took over 0.45 s.
+
+**What failed.** At first any phone did. A live one whose link had only slowed then replaced it, and missed asks.
 
 **Test.** `test_a_phone_on_a_very_slow_link_can_still_erase` in `tests/deposits/test_ledger.py`.

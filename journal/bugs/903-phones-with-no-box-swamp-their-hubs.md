@@ -1,6 +1,6 @@
 # 903. With no box, a thousand phones swamp their hubs
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** the project's own measurements of 0.7.0
 
@@ -15,3 +15,7 @@ can show that this was all.
 
 **Test.** `test_phones_check_in_about_once_with_each_home_when_their_hubs_turn_steady` in
 `tests/deposits/test_pacing.py`.
+
+**That did not mend it.** On 1,000 real processes, `python -m bench.targets no-fog --seed 8301 --seconds 15` then gave 47.6% good answers in one run, where 0.7.0 gave 46%.
+It had 2,399 late receipts and 4 missing labels, and the phones took 22 cores. So the check-ins were not the whole cause, and the rest is not traced.
+No test shows it, since the simulator does not.

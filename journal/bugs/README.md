@@ -132,7 +132,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [112](112-other-calendar-or-zone.md) | Nothing noticed a node with another `time_zone`, `weekend` or `holidays` | fixed |
 | [113](113-corrected-time-zone.md) | After `time_zone` is corrected, trips stay in the wrong hour | limit |
 | [114](114-past-holiday.md) | A past holiday moved two answers by one trip | fixed |
-| [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | limit |
+| [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | open |
 | [116](116-short-row.md) | A row that lacked a cell took the next column's | fixed |
 | [117](117-map-on-disk.md) | `observe` judged rows by a map that the node had not loaded | fixed |
 | [118](118-long-cell.md) | A cell of over 131,072 characters stopped an import | fixed |
@@ -241,7 +241,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [243](243-other-comment-marks.md) | Rows were read by a header that was commented out with another mark | fixed |
 | [244](244-misdated-trips-come-back.md) | Trips from a clock that was ahead turn an answer back when their dates come | limit |
 | [245](245-disputed-at-lights.md) | Honest answers are often disputed on roads with a light | limit |
-| [246](246-upgrade-forgets-a-waiting-trip.md) | One trip moves an answer when a road that 0.5.0 set aside returns | limit |
+| [246](246-upgrade-forgets-a-waiting-trip.md) | One trip moves an answer when a road that 0.5.0 set aside returns | open |
 | [247](247-ferry-at-walking-pace.md) | A ferry's waits at walking pace are taken for walks | limit |
 | [250](250-refusals-bring-more.md) | One refused row got most of a sound log refused | fixed |
 | [251](251-comment-after-a-byte-order-mark.md) | Rows were read by a header that was commented out after a byte-order mark, or with a word | fixed |
@@ -590,6 +590,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [800](800-volunteers-stand-idle.md) | Volunteers served almost nothing for the first 7 s of a rush | fixed |
 | [801](801-reinstalled-boxes-look-new.md) | Reinstalled boxes can pass for a new network | open |
 | [802](802-wiped-boxes-wait-out-a-short-lease.md) | Wiped boxes with a shorter lease wait out only their own | open |
+| [803](803-handover-swamps-slow-boxes.md) | Handing zones over swamped slow boxes after a mass wipe | fixed |
 | [810](810-slow-link-never-joins.md) | A phone with a round trip of 0.6 s never reaches a hub | fixed |
 | [820](820-refused-call-was-stored.md) | A call that got 507 had been stored | fixed |
 | [821](821-impossible-walk-published.md) | With `mode = "walk"`, a time that is impossible on foot was published | fixed |
@@ -600,7 +601,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [851](851-ride-in-the-repeated-hour.md) | In autumn's repeated hour, a ride with no offsets got wrong legs | fixed |
 | [901](901-revocation-floods-links.md) | Revoking one box stalls a network of thousands | fixed |
 | [902](902-collapsed-network-stays-down.md) | A large network that has collapsed does not recover under load | open |
-| [903](903-phones-with-no-box-swamp-their-hubs.md) | With no box, a thousand phones swamp their hubs | fixed |
+| [903](903-phones-with-no-box-swamp-their-hubs.md) | With no box, a thousand phones swamp their hubs | open |
 | [904](904-crowd-livelocks-slow-boxes.md) | A crowd of new phones livelocks slow boxes | fixed |
 | [905](905-batches-are-not-bounded-in-bytes.md) | Two large deposits end the link between hubs | fixed |
 | [906](906-large-csv-map-starts-late.md) | A box with a large CSV map starts late | open |
@@ -628,7 +629,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [949](949-slid-road-passes-to-the-next.md) | A short road that slid along itself gives its trips to the next | open |
 | [950](950-old-log-read-in-present-ids.md) | An old log that was never imported is read in the present map's ids | open |
 | [951](951-arrive-by-in-porto.md) | `arrive_by` is on time for only 79% of Porto's trips | open |
-| [952](952-deleted-ways-were-read.md) | Ways that an editor had deleted were read | fixed |
+| [952](952-deleted-ways-were-read.md) | Ways that an editor had deleted were read | partly fixed |
 | [954](954-disks-link-riders.md) | The boxes' disks link riders from home to work | open |
 | [958](958-withdrawals-show-a-first-stop.md) | Withdrawn roads show where a trip first ended | open |
 | [959](959-now-times-a-vehicle.md) | A box's `now` times one vehicle for a reader who knows the others | open |

@@ -83,7 +83,8 @@ FIELDS = {
     "Post": "to seats body way",
     "Store": "records checked_by",
     "Stored": "held saved",
-    "Pull": "stamp run cursor unsure clock succession handing_over only_clock saves_by first_disk zones",
+    "Pull": "stamp run cursor unsure clock succession handing_over only_clock saves_by first_disk "
+    "zones",
     "Changes": "stamp run cursor clock succession heads more is_reading list_number sound former "
     "whole blank watermark_ms intact_from loss lapsed_by disk",
     "Fetch": "stamp wanted",

@@ -111,7 +111,10 @@ class Gathering:
         """A note bears only on its carrier's own records, so a forged one harms nobody else."""
         note, own = saved.read(carry.note, Note), self._list_number()
         if note is None and (members := saved.read(carry.note, Members)) is not None:
-            self._host.hubs.accept(members.signed_list)
+            # A box that it retires would step down, and could leave its side with no hub.
+            hubs, name = self._host.hubs, self._host.settings.name
+            if (newer := hubs.verify(members.signed_list)) is not None and name in newer.seat_of:
+                hubs.accept(members.signed_list)
         elif note is not None and 0 < note.list_number < own and self._agenda.now > self._list_at:
             self._list_at = self._agenda.now + POLL_S  # the phone may be the only way to that side
             link.send(Carry(encode(Members([], self._host.hubs.current.signed))))

@@ -192,5 +192,6 @@ class Search:
         allowed = backoff.allows(self._agenda.now, self._host.random)
         if allowed:
             self._dialled_at = [*self._dialled_at[1:], self._agenda.now]
-            links.dial(address, brief and not self._is_far)
+            # A link that has merely slowed recovers, and a new one would lose the asks under way.
+            links.dial(address, brief and not (self._is_far and not links.all))
         return allowed
