@@ -1,7 +1,7 @@
 # The schedules that failed on 0.7.0
 
 CI played 1,600 schedules with no erase, and never turned deposits off. Fresh ones failed about once in a hundred, untraced.
-It now also plays 400 with `--sleep`, 200 with `--sleep --routes` and 400 with `--deposit-s 0`. One that shows an open bug is listed in
+It now also plays about 400 with `--sleep`, 200 with `--sleep --routes` and 400 with `--deposit-s 0`: those of three ranges of seeds that draw up to 40 boxes, since the larger take most of the time. One that shows an open bug is listed in
 `tests/known/schedules.toml` by its seed and kinds of breach, and must fail in just that way. The judge gained no excuse.
 
 These were shrunk on 0.7.0.

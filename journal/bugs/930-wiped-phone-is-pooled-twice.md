@@ -1,6 +1,6 @@
 # 930. A wiped phone was pooled twice for up to 2 s
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a random fault schedule
 
@@ -10,8 +10,6 @@
 
 **Fix.** A new alias from a hub that has other revocations is withheld until the keeper has the same, for at most 3 s. It counts
 for labels meanwhile.
-
-It still happens if the entry had the revocation from another hub, in the half second before its tables follow it.
 
 **Cost.** Such a deposit is served up to 3 s later.
 

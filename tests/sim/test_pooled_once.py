@@ -8,7 +8,6 @@ from hivewise.model.context import SLOT_BITS, split
 from hivewise.pki.identity import key_mark
 from hivewise.routing.messages import Offered, Record
 from hivewise.routing.peer import Peer
-from tests.known.issues import known_issue, should
 from tests.sim.town import both_ways, mesh_of
 
 pytestmark = both_ways
@@ -43,7 +42,7 @@ def test_a_wiped_box_gives_up_its_place_in_the_consensus(deposit_s, wiped):
     assert {one.outcome.consensus.experts for one in asked[1:]} == {4}
 
 
-@pytest.mark.parametrize("seed", [1, pytest.param(2, marks=known_issue("930, pooled twice")), 3])
+@pytest.mark.parametrize("seed", [1, 2, 3])
 def test_a_wiped_phones_new_key_is_never_pooled_with_its_old_one(deposit_s, seed):
     story, boxes = Story(Peer, seed=seed, deposit_s=deposit_s), [f"f{n}" for n in range(8)]
     story.boxes(boxes)
@@ -54,8 +53,7 @@ def test_a_wiped_phones_new_key_is_never_pooled_with_its_old_one(deposit_s, seed
     story.wipe("ann")
     story.publish("ann", {ROAD: 0.7})
     pools = [one.outcome.consensus for one in story.load(boxes, [ROAD], 100, 5)]
-    assert pools[-1]
-    should({pool.experts for pool in pools if pool} == {1}, "both keys are pooled")
+    assert {pool.experts for pool in pools if pool} == {1} and pools[-1]
 
 
 def test_an_ask_of_a_lost_run_does_not_hide_the_opinion_of_the_present_one(deposit_s):

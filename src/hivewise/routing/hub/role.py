@@ -262,8 +262,7 @@ class Hub:
             self._has_roster = roster.quorate
 
     def _on_deposit(self, link: Neighbour, deposit: m.Deposit) -> None:
-        if self._agenda.now < link.revoked_at + EPOCH_S:  # of its old key, which keepers await
-            self.tables.seals.follow()
+        self.tables.seals.follow()  # its old key may just have been revoked, which keepers await
         self._riders.on_deposit(link, deposit)
 
     def _on_route(self, link: Neighbour, route: m.Route) -> None:
