@@ -16,6 +16,8 @@ from hivewise.routing.rosters import roster_of
 SPARES: Final = 6
 """With 60% of the boxes lost, one phone in 36 has lost these and its entry."""
 _REVIEW_S: Final = 600.0
+"""Phones that found the hubs slow also fetch their spares over this long. A crowd that joined
+together would otherwise make all its handshakes as soon as the hubs had room again."""
 _SPREAD: Final = 2654435761
 
 
@@ -67,10 +69,12 @@ class Spares:
         hubs = self._review()
         if len(self._held) > SPARES or self._agenda.now < self._resume_at:
             return None
-        if not self._homes.has_room():
-            return None
         absent = self._homes.absent()
-        return next((to for to in hubs if to not in self._held and hubs[to] not in absent), None)
+        wanted = next((to for to in hubs if to not in self._held and hubs[to] not in absent), None)
+        if wanted is not None and self._homes.are_slow():
+            share = crc32(self._host.settings.name.encode()) * _SPREAD % 65521 / 65521
+            self._resume_at = self._agenda.now + share * _REVIEW_S
+        return wanted if self._homes.has_room() else None
 
     def _review(self) -> dict[Address, int]:
         now, source = self._agenda.now, (self._homes.search.roster, self._homes.advised)
