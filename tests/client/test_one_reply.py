@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from hivewise import BadRequest, NotAllowed, Unavailable
+from hivewise import BadRequest, Client, NotAllowed, Unavailable
 from hivewise.api import stream
 from hivewise.api.asker import MAX_UNHEARD
 from tests.client.town import answered, eventually, trips
@@ -36,16 +36,19 @@ async def test_a_paused_dead_or_restarted_node_gives_each_question_one_reply(tow
     await answered(client)
     assert len({reply.id for reply in replies}) == len(replies) == 50  # no late second replies
 
+    # The node may have fallen behind with that backlog, and then the first client sheds questions.
+    other = await town.closing.enter_async_context(Client.from_config(config))
+    await other.connect()
     process.send_signal(signal.SIGSTOP)
-    in_flight = asyncio.ensure_future(client.ask(1, "08:10", "rain", deadline_ms=5000))
+    in_flight = asyncio.ensure_future(other.ask(1, "08:10", "rain", deadline_ms=5000))
     await asyncio.sleep(0.01)
     process.kill()
     process.wait()
     assert (await in_flight).reason == "unavailable"
-    assert "cannot reach" in (await client.ask(1, "08:10", "rain")).detail
+    assert "cannot reach" in (await other.ask(1, "08:10", "rain")).detail
 
     await town.spawn(config)
-    assert (await answered(client)).node == "box"
+    assert (await answered(client)).node == (await answered(other)).node == "box"
     assert (await client.status()).observations == 6
 
 
