@@ -47,3 +47,9 @@ These old assertions were not wrong. Each loss but the last is the price of a fi
 | `deposits/test_pasts.py`, `sim/test_hidden_offers.py`, `sim/test_volunteers_maps.py` | Labels end by themselves after a new register | They last a lease, or until `ca lost` |
 | `routing/test_idle.py` | A phone with no offer sends nothing | Up to 0.5 MB a day |
 | `test_docs.py` | The README's figures are of this release | They may be of the one before, and must say so |
+
+## A test that failed by chance
+
+`client/test_one_reply.py` once got `busy` where it wanted `unavailable`. A node that wakes to a backlog may report lag, and its client then rightly sheds questions for 2.5 s.
+The node is now killed under a second client, and both must reconnect. In an independent check with the throttle forced, the old form failed 3 times of 3 and the new passed as often.
+Every assertion stands. What is lost is a kill under a client that had met a stall before.

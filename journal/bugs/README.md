@@ -532,6 +532,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [695](695-idle-phone-misses-an-edition.md) | A running phone with no deposits misses an edition for an hour | fixed |
 | [696](696-no-alert-with-every-box-down.md) | No alert fires when every box is down | fixed |
 | [697](697-monitoring-hides-labels.md) | `fleet` and the metrics hide labelled answers | fixed |
+| [698](698-upgrade-labels-for-too-long.md) | An upgrade from 0.6.0 labels for over three minutes | fixed |
 | [699](699-repeated-metric-gone.md) | The metric `repeated` is gone, with no upgrade step | fixed |
 | [700](700-ride-off-the-map-showed-at-once.md) | A ride that ended off the map was published as it ended | fixed |
 | [701](701-revoked-box-stays-sound.md) | A box that heard its own revocation emptied its tables, but kept them sound | fixed |
