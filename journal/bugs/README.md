@@ -571,6 +571,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [734](734-unused-try-reaches-another-side.md) | A question's unused try reaches a box from the other side of a healed cut | open |
 | [735](735-crowd-fetches-spares-together.md) | A crowd that joined slow hubs overloads them again a minute later | fixed |
 | [736](736-receipted-erase-is-not-retold.md) | A box that missed an erase is not told by the phone, once that has its receipt | open |
+| [737](737-usual-traffic-lowers-a-route.md) | Forty usual vehicles lower a route with lights by about a seventh | open |
 | [740](740-unknown-segment-stopped-a-phone.md) | A leg on a road that no map had stopped a phone | fixed |
 | [741](741-repeated-erase-took-another-sources-row.md) | An erase by id, given twice, took another source's rows | fixed |
 | [742](742-now-swaps-turns.md) | After an edition, `now` swapped a road's turns | fixed |
