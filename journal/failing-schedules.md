@@ -18,3 +18,5 @@ These were shrunk on 0.7.0.
 | `20747`, `9700215`, with `--deposit-s 0` | A surge | [Bug 969](bugs/969-unexplained-asks.md) |
 
 The other seeds in [deposits-left](deposits-left.md), and `9500255`, `9500417`, `9800078`, `9800204` and `9800263`, are not traced yet.
+
+Four of the 1,600 passed on 0.7.0 and fail now. 21350 is traced. 20862, 21279 and 21469 are listed by their faults alone: a lossy keeper beside a retired one, and phones that start among a crowd of wiped, slow boxes.
