@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise import BadRequest, Conflict, Unavailable, bridge, embed
+from hivewise.node.store.archive import Archive
 from tests.client.town import answered, eventually, trips
 
 QUESTION = {"segment": 1, "time": "08:10", "weather": "rain"}
@@ -107,3 +108,30 @@ async def test_without_http_nothing_listens_and_a_caller_out_of_reach_is_told_wh
         assert (await asyncio.to_thread(asyncio.run, answered(client))).seconds
     reply = await client.ask(**QUESTION, deadline_ms=5000)
     assert reply.reason == "unavailable" and "http=False" in reply.detail
+
+
+async def test_a_call_that_a_stop_cuts_short_is_told_so(town, monkeypatch):
+    begun, stopped = asyncio.Event(), asyncio.Event()
+
+    async def slowly(_):
+        begun.set()
+        await stopped.wait()
+
+    monkeypatch.setattr(Archive, "finish_erasing", slowly)
+    async with embed(town.configure("box"), http=False) as client:
+        await client.observe(trips(1))
+        erasing = asyncio.create_task(client.erase(segments=[1]))
+        await begun.wait()
+    stopped.set()
+    with pytest.raises(Unavailable, match="stopped during this call"):
+        await erasing
+
+
+async def test_a_suspended_device_lists_nothing_as_shared(town):
+    async with embed(town.configure("box"), http=False) as client:
+        await client.observe(trips(1))
+        shared = await eventually(client.shared)
+        await client.control(suspended=True)
+        assert await client.shared() == []
+        await client.control(suspended=False)
+        assert await client.shared() == shared

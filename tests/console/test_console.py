@@ -8,7 +8,8 @@ import time
 from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
-from itertools import pairwise
+from datetime import datetime
+from itertools import pairwise, product
 from unittest.mock import AsyncMock
 
 import aiohttp
@@ -18,7 +19,7 @@ import pytest_asyncio
 from playwright.async_api import async_playwright, expect
 
 from hivewise.api.meanings import REASONS
-from hivewise.api.replies import Reply, Step
+from hivewise.api.replies import Leg, Reply, Step, Trip
 from hivewise.cli.show import describe_reply
 from hivewise.lab.console import serve
 from hivewise.lab.console import show as show_module
@@ -506,6 +507,66 @@ async def test_a_refusal_names_the_cut_only_if_that_may_be_its_cause(console):
     assert await cause(with_a_hub, "unknown", "03:00") is None
     assert await cause(set(), "timeout") is None
     await survey.close()
+
+
+@pytest_asyncio.fixture(loop_scope="module")
+async def surveyed(console):
+    cluster, _ = console
+    survey = Survey(cluster)
+    async with asyncio.timeout(60):
+        while len(survey.statuses) < len(cluster.nodes):
+            await survey.refresh_all()
+    yield survey, Show(cluster, Layout(cluster.world), survey)
+    await survey.close()
+
+
+async def test_time_that_nobody_watched_is_no_part_of_a_hubs_load(surveyed):
+    survey, _ = surveyed
+    survey.loads["fog-0"], survey._arrived["fog-0"] = 50.0, (0, time.monotonic() - 1e6)
+    await survey.refresh_all()
+    assert survey.loads["fog-0"] == 50
+
+
+async def test_no_link_is_drawn_across_a_partition(console, surveyed):
+    (_, show), cut_off = surveyed, console[0].world.index_of["fog-0"]
+    assert any(cut_off in link for link in show.state("08:10", "clear")["links"])
+    show._parted, show._west = True, {"fog-0"}
+    assert not any(cut_off in link for link in show.state("08:10", "clear")["links"])
+
+
+async def test_dead_keepers_are_not_said_to_answer(surveyed):
+    survey, show = surveyed
+    show._asleep, survey.hubs = {"phone-1"}, dict
+    assert "no keeper runs" in show.state("08:10", "clear")["story"][0]
+
+
+@pytest.mark.long
+async def test_a_short_degraded_route_has_its_length_and_its_reason(page, surveyed):
+    survey, show = surveyed
+    leg = Leg(8812, datetime.min, "answer", 5, 4, 6, Reply(1, "answer", [], "catching_up"))
+    survey.clients["phone-1"].trip = AsyncMock(return_value=Trip(5, 4, 6, 0, 0, True, [leg]))
+    show._an_asker = lambda: "phone-1"
+    body = msgspec.json.encode(await show.route("8812", "08:10", "rain") | {"length_m": 22.2})
+    await page.route("**/api/route", lambda route: route.fulfill(body=body))
+    await page.click("#route")
+    await expect(page.locator("#meaning")).to_contain_text(REASONS["catching_up"])
+    await expect(page.locator("#facts")).to_contain_text("22 m")
+
+
+@pytest.mark.long
+async def test_an_overlong_segment_is_not_blamed_on_the_city(page):
+    await page.fill("#segment", "9" * 5000)
+    await page.click("#ask")
+    await expect(page.locator("#meaning")).to_contain_text("too long")
+
+
+@pytest.mark.long
+async def test_every_plot_has_room_in_any_window(page):
+    await expect(page.locator("#replies")).to_contain_text(re.compile(r"refused \d+%"))
+    for width, height in product([390, 861, 960, 1100, 1201, 1366], [600, 800, 900]):
+        await page.set_viewport_size({"width": width, "height": height})
+        for plot in await page.locator("figure canvas").all():
+            assert (await plot.bounding_box())["height"] >= 30, (width, height)
 
 
 async def test_a_reader_watches_the_city_and_makes_trouble(console, page):

@@ -1,6 +1,8 @@
 """Logs that are odd but sound are read whole, at once or with the option that is named."""
 
+from base64 import b64encode, urlsafe_b64encode
 from datetime import UTC
+from random import Random
 
 import pytest
 
@@ -364,3 +366,35 @@ def test_a_jams_time_that_has_lost_a_digit_is_not_stored(tmp_path):
     (path := tmp_path / "log.csv").write_text(f"{HEAD}\n1,2027-01-04T08:10,clear,486"[:-1])
     city = CityMap([Segment(1, 1, 2, 0, 0, 500, 36)])
     should(not list(read_rows(path, city, UTC, lambda _: None)), "48 s is stored for 486")
+
+
+@pytest.mark.parametrize("size", [8, 12, 16, 20, 24, 32, 64])
+@pytest.mark.parametrize(("mark", "encode"), [("//", b64encode), ("--", urlsafe_b64encode)])
+@pytest.mark.parametrize("padding", ["", "="])
+def test_a_random_id_is_told_from_one_that_is_commented_out(tmp_path, size, mark, encode, padding):
+    id = "0aZ" + encode(Random(size).randbytes(size)).decode().rstrip(padding)[3:]
+    ids = [id, f"{mark}aZ{id[4:]}", mark + id]
+    found, errors = read(tmp_path, [f"id,{HEAD}", *map(",".join, zip(ids, ROWS, strict=False))])
+    assert ([o.id for o in found], [error.line for error in errors]) == (ids[:2], [4])
+
+
+def test_a_ragged_row_that_lost_its_seconds_does_not_take_the_next_columns(tmp_path):
+    rows = [f"{ROWS[0]},12", ROWS[1], "1,2027-01-04T08:40:00,clear,12"]
+    (path := tmp_path / "log.csv").write_text("\n".join([f"{HEAD},satellites", *rows, ""]))
+    city, errors = CityMap([Segment(1, 1, 2, 0, 0, 500, 36)]), []
+    found = read_rows(path, city, UTC, errors.append, ragged=True)
+    assert [o.seconds for _, o in found] == [60, 61]
+    assert [(error.line, "another column's" in error.cause) for error in errors] == [(4, True)]
+
+
+@known_issue("an id of 20 characters with a mark before it is also one of 22 (544)")
+def test_a_row_with_any_base64_id_can_be_commented_out_with_slashes(tmp_path):
+    found, _ = read(tmp_path, [f"id,{HEAD}", f"//9kQz+bX0aLr2TtYw8CFg,{ROWS[0]}"])
+    should(not found, "the comment is stored")
+
+
+@known_issue("a row that lost its seconds has the bytes of one that left out its last cell (948)")
+def test_a_ragged_row_does_not_take_a_likely_number_from_the_next_column(tmp_path):
+    (path := tmp_path / "log.csv").write_text(f"{HEAD},kmh\n1,2027-01-04T08:40:00,clear,50\n")
+    city = CityMap([Segment(1, 1, 2, 0, 0, 500, 36)])
+    should(not list(read_rows(path, city, UTC, lambda _: None, ragged=True)), "50 s is stored")

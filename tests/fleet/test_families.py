@@ -2,13 +2,14 @@
 
 import asyncio
 import socket
+from random import Random
 
 import msgspec
 import pytest
 
 from hivewise.node.config import ConfigError, load_config, split_address
 from hivewise.node.runtime.addresses import Names
-from hivewise.node.runtime.datagrams import open_socket
+from hivewise.node.runtime.datagrams import Datagrams, open_socket
 from hivewise.node.runtime.families import Families
 from hivewise.node.runtime.nat64 import KNOWN_NAME, Gateway
 from hivewise.routing.greetings import Dialable
@@ -135,9 +136,52 @@ def test_a_sender_is_known_by_the_name_that_it_was_last_sent_to():
     for families in Families(False), Families(True):
         assert families.for_router(families.for_socket(pair)) == pair
         assert families.for_router(families.for_socket(plain)) == plain
-    assert families.over_ipv6(families.for_socket(pair)) == ("2001:db8::1", 7)
+    assert families.other_way(families.for_socket(pair)) == ("2001:db8::1", 7)
     assert families.for_router(("2001:db8::1", 7)) == pair
-    assert families.over_ipv6(("2001:db8::1", 7)) is None
+    assert families.other_way(("2001:db8::1", 7)) == ("::ffff:192.0.2.1", 7)
+    assert families.other_way(("2001:db8::2", 7)) is None
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_whichever_family_is_dropped_three_calls_find_the_other_and_the_link_stays_on_it(seed):
+    pair, families, random = ("192.0.2.1+2001:db8::1", 7), Families(True), Random(seed)
+
+    def call():
+        families.note_call(pair)
+        return families.for_socket(pair)
+
+    for _ in range(10):
+        for _ in range(random.randrange(8)):  # while the hub is down
+            call()
+        works = random.choice(["::ffff:192.0.2.1", "2001:db8::1"]), 7
+        assert works in [call() for _ in range(3)]
+        assert families.for_router(works) == pair
+        assert families.for_socket(pair) == call() == works
+        families.for_router(works)
+
+
+@pytest.mark.long
+@pytest.mark.source
+async def test_a_phone_whose_ipv4_is_dropped_in_silence_reaches_a_hub_that_is_no_seed(
+    town, monkeypatch
+):
+    first, owner = await town.start("a", **BOTH)
+    await owner.init()
+    await owner.observe(trips(1))
+    seeds = (f"127.0.0.1:{split_address(first.peer)[1]}",)
+    process, seed = await town.spawn(town.configure("b", seeds=seeds, **BOTH))
+    await answered(seed)
+    seeds = ((await seed.status()).advertised.split()[1],)
+    node, client = await town.start("both", bind="[::]:0", seeds=seeds)
+    port, receive = split_address(node.peer)[1], Datagrams.receive
+    over_ipv4 = "127.0.0.1", port
+    monkeypatch.setattr(
+        Datagrams, "receive", lambda *args: [one for one in receive(*args) if one[1] != over_ipv4]
+    )
+    await answered(client)
+    process.kill()
+    await owner.observe(trips(2))
+    assert (await answered(client, 2)).node == "a"
 
 
 async def test_a_name_with_both_kinds_of_address_is_advertised_as_a_pair(town, dns):

@@ -3,32 +3,15 @@
 import asyncio
 import socket
 import ssl
-from collections import Counter
 from contextlib import suppress
 from urllib.parse import urlsplit
 
 import pytest
 
-from hivewise.node.runtime.datagrams import Datagrams, open_socket, portable_receive
 from tests.client.test_other_calendars import OTHERS, ask, boxes, is_vouched, reply_that, warned
-from tests.client.town import ASK, MONDAY, eventually
+from tests.client.town import ASK, MONDAY
 from tests.fleet.test_browsers import public_box, signed
 from tests.known.issues import known_issue, should, unless_spared
-
-
-@known_issue("IPv6 is tried only when a send over IPv4 fails (980)")
-async def test_a_hub_that_stays_silent_over_ipv4_is_called_over_ipv6():
-    with open_socket(("::", 0)) as hub, open_socket(("::", 0), called=False) as own:
-        phone, callers = Datagrams(own, Counter()), []
-
-        async def has_called_often():
-            phone.queue(b"call", ("127.0.0.1+::1", hub.getsockname()[1]))
-            phone.flush()
-            callers.extend(sender[0] for _, sender, *_ in portable_receive(hub, 10))
-            return len(callers) >= 20
-
-        await eventually(has_called_often)
-    should("::1" in callers, f"all came from {set(callers)}")
 
 
 @pytest.mark.long

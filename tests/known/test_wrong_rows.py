@@ -1,7 +1,6 @@
 """Trips that count though they should not, or for a road that is not theirs."""
 
 from hivewise.maps.osm import read_extract
-from tests.files.test_sound_logs import HEAD, ROWS, read
 from tests.known.issues import known_issue, should, unless_spared
 from tests.maps.extracts import way, write_extract
 from tests.maps.test_overlaying import NODES, WAYS, ends, updated
@@ -33,22 +32,6 @@ def test_an_old_log_that_was_never_imported_goes_to_no_other_road(start, city, o
     assert observe(start(), SIXTH) == (30, 0)
     old_log = [(road, minute + (60 if struck else -60), s) for road, minute, s in SIXTH]
     should(observe(start(city=raised(city, 1)), old_log) == REFUSED, "the fifth road has it")
-
-
-@known_issue("a random id may start with such a mark (544)")
-def test_a_row_with_a_base64_id_can_be_commented_out_with_slashes(tmp_path):
-    ids = "aX9kQz+bX0aLr2TtYw8CFg==", "//bY9kQz+bX0aLr2TtYw8CFg=="
-    found, _ = read(tmp_path, [f"id,{HEAD}", f"{ids[0]},{ROWS[0]}", f"{ids[1]},{ROWS[1]}"])
-    assert found[0].id == ids[0]
-    should(len(found) == 1, "the comment is stored")
-
-
-@unless_spared("`--ragged` takes a short row's missing cells to be its last (948)")
-def test_a_row_that_lost_its_seconds_does_not_take_the_next_columns(tmp_path, struck):
-    rows = [f"{row},12" for row in ROWS] + ["1,2027-01-04T08:40:00,clear,12"]
-    found, _ = read(tmp_path, [f"{HEAD},satellites", *rows], ragged=struck)
-    assert len(found) >= len(ROWS)
-    should(len(found) == len(ROWS), f"it is stored with {found[-1].seconds} s")
 
 
 @known_issue("barriers, turn restrictions and conditional tags are not read, as the manual says")

@@ -190,3 +190,10 @@ def test_a_whole_mondays_departures_tell_its_last_hour_from_sundays():
     when = When.of(Route(weather="clear", time="00:00", also_at=["23:30"]), MONDAY, dt.UTC)
     contexts = [context_of(1, slot_of(days, 23, "clear")) for days in ("weekend", "weekday")]
     assert [(when.date_of(USUAL, context) - MONDAY).days for context in contexts] == [-1, 0]
+
+
+async def test_a_time_to_leave_in_the_second_pass_of_autumns_hour_has_its_offset(box):
+    trip = await box[1].trip(segments(ZIGZAG), arrive_by="2027-10-31T03:01", **OWN)
+    assert (trip.leave_at.hour, trip.leave_at.utcoffset()) == (2, dt.timedelta(hours=1))
+    usual = await box[1].trip(segments(ZIGZAG), arrive_by="2027-10-30T03:01", **OWN)
+    assert usual.leave_at.tzinfo is None

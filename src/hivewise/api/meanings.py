@@ -42,6 +42,8 @@ REPLY_FIELDS: Final = {
 def step_in_words(step: Step, reply: Reply) -> str:
     """A keeper notes its own verdict, and a node on the way back may still add a label."""
     verdict = step.why.removeprefix("replies: ")
+    if reply.outcome == "refusal" and verdict in (*REASONS, "vouched for"):
+        return "replies with no answer"
     if verdict in REASONS:
         return "replies, and marks it degraded"
     if verdict == "vouched for" and reply.reason:

@@ -11,6 +11,7 @@ from typing import Annotated, Any, Final
 import msgspec
 import typer
 
+from hivewise.api.encoding import encode
 from hivewise.api.errors import BadRequest
 from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT
 from hivewise.api.replies import Reply
@@ -78,7 +79,8 @@ def ask(
     with errors_reported():
         reply = asyncio.run(question())
     if as_json:
-        print_json(reply, msgspec.json.encode)  # its id stays a number, though it is a long one
+        # Its id stays a number, though it is a long one.
+        print_json(msgspec.json.decode(encode(reply)) | {"id": reply.id}, msgspec.json.encode)
     else:
         typer.echo(describe_reply(reply))
     if reply.reason == "unavailable":

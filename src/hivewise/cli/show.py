@@ -60,7 +60,7 @@ def describe_trip(trip: Trip) -> str:
     if trip.off_map_m:
         lines.append(f"  {trip.off_map_m:,.0f} m of the line are off the map, so only guessed")
     if trip.leave_at:
-        lines.append(f"Leave at {trip.leave_at:%H:%M on %Y-%m-%d} to be on time 9 days in 10.")
+        lines.append(f"Leave at {trip.leave_at:%H:%M%z on %Y-%m-%d} to be on time 9 days in 10.")
     for other in trip.also:
         lines += _whole(f"At {other.legs[0].enters:%H:%M}", other)
     return "\n".join(map(printable, lines))

@@ -89,7 +89,7 @@ def read_rows(
     def refuse(error: FileError) -> None:
         on_error(_with_remedy(error))
 
-    def seems_cut(column: str, cells: list[str]) -> bool:
+    def is_unlikely(column: str, cells: list[str]) -> bool:
         """A whole number that has lost a digit is at most a tenth of itself."""
         with suppress(ValueError):
             if column == "seconds" and city and (road := city.segments.get(integer(cells[0], ""))):
@@ -102,7 +102,7 @@ def read_rows(
         rows = read_table(
             path, COLUMNS, optional, refuse, measures=["seconds"], decimal=decimal,
             may_be_cut={*COLUMNS, *optional} - {"weather", "mode", "paused", "ongoing"},
-            seems_cut=seems_cut, ragged=ragged, hash_rows=hash_rows,
+            is_unlikely=is_unlikely, ragged=ragged, hash_rows=hash_rows,
         )  # fmt: skip
     seen = _EqualRows()
     try:

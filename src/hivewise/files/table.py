@@ -26,7 +26,9 @@ _BLOCK: Final = 4096
 _MARK: Final = re.compile(r'[\s"\ufeff]*((?:[^\w\s"\ufeff]|_)*)')
 """Any punctuation at the start of a line may comment it out."""
 _OTHER_MARKS: Final = ("//", "--", "/*", "%", ";")
-_BASE64: Final = re.compile(r"(?=.*[a-z])(?=.*[A-Z])([A-Za-z0-9+/]{11,}|[A-Za-z0-9_-]{11,})=*")
+_BASE64: Final = re.compile(r"(?=.*[a-z])(?=.*[A-Z])([A-Za-z0-9+/]+|[A-Za-z0-9_-]+)=*")
+_ID_LENGTHS: Final = (11, 16, 21, 22, 27, 32, 43, 86)
+"""Of 8 to 64 random bytes in base64, and of a Nano ID. None is another with a mark before it."""
 _MAY_BE_COMMENT: Final = "{!r} may start a comment or be a cell; delete or quote it"
 _HASH_ROWS: Final = ", or read all such rows with --hash-rows"
 _SPREADSHEET_ERROR: Final = re.compile(r"#N/A|#[A-Z/0]+[!?]")
@@ -99,7 +101,7 @@ def read_table(
     measures: Collection[str] | None = None,
     decimal: DecimalMark | None = None,
     may_be_cut: Collection[str] = (),
-    seems_cut: Callable[[str, list[str]], bool] = lambda column, cells: False,
+    is_unlikely: Callable[[str, list[str]], bool] = lambda column, cells: False,
     ragged: bool = False,
     hash_rows: bool = True,
 ) -> Iterator[tuple[int, list[str]]]:
@@ -108,7 +110,7 @@ def read_table(
     An absent optional column reads as empty. A row of the wrong shape goes to `on_error`.
     `measures` names the columns that may hold fractions, which is all of them by default.
     `may_be_cut` names those that would still be valid if a running writer had left them short.
-    `seems_cut` judges a last row that ends, with no line break, in that column.
+    `is_unlikely` judges that column's cell where it may have been cut short, or be another's.
     `ragged` is the user's word that a row of another width differs only in its empty last cells.
     Without `hash_rows`, a whole row that starts as a comment does is refused.
     """
@@ -157,8 +159,10 @@ def read_table(
                     header.check_unmarked(row)
                 whole = [*(row if fits else header.padded(row, ragged)), ""]
                 cells = [whole[column].strip() for column in header.columns]
-                if rows.is_unended and fits and seems_cut(header.names[-1], cells):
+                if rows.is_unended and fits and is_unlikely(header.names[-1], cells):
                     header.check_uncut(row, may_be_cut)
+                if not fits and is_unlikely(header.names[header.needed - 1], cells):
+                    header.check_unshifted(row)
                 for index in unsettled:
                     cells[index] = with_decimal_point(cells[index], names[index], decimal)
             except ValueError as error:
@@ -202,7 +206,7 @@ class _Header:
         """Other formats' marks comment a row out too. Random ids in base64 may start with some."""
         first = row[0].strip()
         is_marked = self.names[0] not in self._required and first.startswith(_OTHER_MARKS)
-        if is_marked and not _BASE64.fullmatch(first):
+        if is_marked and not ((id := _BASE64.fullmatch(first)) and len(id[1]) in _ID_LENGTHS):
             raise ValueError(_MAY_BE_COMMENT.format(first[:40]) + _HASH_ROWS)
 
     def padded(self, row: list[str], ragged: bool) -> list[str]:
@@ -214,6 +218,14 @@ class _Header:
         if not ragged and self._may_be_shifted(row):
             raise ValueError(f"{cause}; {_IF_LONG if len(row) > width else _IF_SHORT} {_RAGGED}")
         return [*row, *[""] * (width - len(row))]
+
+    def check_unshifted(self, row: list[str]) -> None:
+        if self._may_be_shifted(row):
+            name, cell = self.names[self.needed - 1], row[self.needed - 1]
+            raise ValueError(
+                f"{name} {cell[:40]!r} is unlikely, and may be another column's;"
+                f" give the row its {len(self.names)} cells"
+            )
 
     def _may_be_shifted(self, row: list[str]) -> bool:
         """Whether a lost or split cell may have put another number in the last required column."""

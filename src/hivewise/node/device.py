@@ -297,6 +297,8 @@ class Device:
 
     async def shared_json(self) -> msgspec.Raw:
         """A list of `Shared`. A fog box's is so long that it is written off the event loop."""
+        if self._store.wishes.suspended:
+            return msgspec.Raw(b"[]")
         return await self.archive.call(self._shared_json)
 
     def _shared_json(self) -> msgspec.Raw:

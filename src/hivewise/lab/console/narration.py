@@ -6,6 +6,7 @@ from math import ceil
 from typing import Final
 
 from hivewise.api.meanings import REASONS
+from hivewise.api.replies import Trip
 from hivewise.routing.params import GRACE_S, TRUST_S
 
 _NOTICEABLE: Final = 0.03
@@ -14,7 +15,7 @@ _MANY_REFUSED: Final = 0.25
 
 
 def about_trouble(
-    killed: Sequence[str], cut_off: int, healed: bool, raining: bool, asleep: int
+    killed: Sequence[str], cut_off: int, healed: bool, raining: bool, asleep: int, hubs: int
 ) -> str:
     said = ["The cut has healed."] if healed else []
     if killed:
@@ -22,7 +23,8 @@ def about_trouble(
     if cut_off:
         said.append(f"{cut_off} western devices are cut off, and each side is on its own.")
     if asleep:
-        said.append(f"{asleep} phones are asleep, and keepers give the answers that they left.")
+        keepers = "the keepers that run give" if hubs else "no keeper runs to give"
+        said.append(f"{asleep} phones are asleep, and {keepers} the answers that they left.")
     if raining:
         said.append("It is raining, and phones are learning the wet roads.")
     return " ".join(said) or "Every device is in reach. Phones keep asking about random roads."
@@ -38,6 +40,17 @@ def about_the_cut(asker: str, is_west: bool, hubs: int, here: int, beyond: int) 
     if beyond:
         return f"{opening}, and every device that knows this road is on the other side."
     return f"{opening}, so it cannot tell whether a device on the other side knows this road."
+
+
+def about_a_route(trip: Trip) -> str:
+    """Why it is degraded, by the commonest reason among its legs."""
+    if not trip.degraded:
+        return ""
+    reasons = Counter(leg.reply.reason for leg in trip.legs)
+    for reason, legs in reasons.most_common():
+        if reason is not None and reason != "unknown":
+            return f"It is degraded. For {legs} of them, {REASONS.get(reason, reason)}."
+    return "It is degraded, since a part of its time is not vouched for."
 
 
 def about_labels(

@@ -135,6 +135,8 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         response = await handler(request)
     except (msgspec.DecodeError, HivewiseError) as error:
         response = _json({"error": str(error)}, 400)
+    except web.HTTPRequestEntityTooLarge:
+        response = _json({"error": "what was typed is too long"}, 413)
     response.headers.update(_HEADERS)
     return response
 

@@ -21,7 +21,7 @@ from hivewise.api.replies import Reply
 from hivewise.lab.console.commutes import route_through
 from hivewise.lab.console.journey import describe, hops_of
 from hivewise.lab.console.layout import Layout
-from hivewise.lab.console.narration import about_labels, about_the_cut, about_trouble
+from hivewise.lab.console.narration import about_a_route, about_labels, about_the_cut, about_trouble
 from hivewise.lab.console.survey import Survey
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.world import leases_s
@@ -105,14 +105,14 @@ class Show:
         self._watched_until = time.monotonic() + WATCHED_S
         self._watched.set()
         world, survey, running = self._world, self._survey, self._cluster.running
-        index_of, hubs = world.index_of, survey.hubs()
+        index_of, hubs, west = world.index_of, survey.hubs(), self._west
         present = running | self._asleep
         roles = dict.fromkeys(present, "asleep") | dict.fromkeys(running, "leaf")
         links = {
             tuple(sorted((index_of[name], index_of[other])))
             for name in present & survey.statuses.keys()
             for other in survey.statuses[name].neighbours
-            if other in running
+            if other in running and not (self._parted and (name in west) != (other in west))
         }
         return {
             "seen": Seen(self.run_id, time.time()),
@@ -135,10 +135,9 @@ class Show:
         replies = sum(len(tally.waits_ms) for tally in self._latest)
         refused = sum(tally.refused for tally in self._latest)
         (button, at), cut_off = self._trouble, len(self._west) * self._parted
+        asleep, hubs = len(self._asleep), len(self._survey.hubs())
         return [
-            about_trouble(
-                self._killed, cut_off, button == "heal", self._raining, len(self._asleep)
-            ),
+            about_trouble(self._killed, cut_off, button == "heal", self._raining, asleep, hubs),
             about_labels(labels, replies, None if cut_off else time.monotonic() - at, refused),
         ]
 
@@ -189,13 +188,14 @@ class Show:
             "length_m": sum(road.length_m for road in roads),
             "free_flow_s": sum(road.free_flow_s for road in roads),
             "trip": msgspec.structs.replace(trip, legs=[]),
+            "why_degraded": about_a_route(trip),
         }
 
     def _segment(self, typed: str) -> int:
         try:
             return self._world.city.segments[int(typed)].segment
         except (ValueError, KeyError):
-            raise BadRequest(f"segment {typed.strip()!r} is not on the map") from None
+            raise BadRequest(f"segment {typed.strip()[:40]!r} is not on the map") from None
 
     def _an_asker(self) -> str:
         if not (askers := self._askers()):

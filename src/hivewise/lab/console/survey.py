@@ -44,6 +44,8 @@ class Survey:
         return max((offer for name, offer in offers.items() if name in among), default=0.0)
 
     async def refresh_all(self) -> None:
+        """Loads are counted from now, since nobody asked anything while it was unwatched."""
+        self._arrived.clear()
         for _ in range(0, len(self._turns), _LEAVES_A_ROUND):
             await self.refresh_some()
 

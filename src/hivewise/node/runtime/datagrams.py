@@ -175,6 +175,8 @@ class Datagrams:
     def queue(self, data: bytes, address: AnyAddress) -> None:
         """A call goes from whichever address the system chooses. The one that was last called
         may be on an interface that is down, from which Linux sends without an error."""
+        if self._families.translates and is_call(data):
+            self._families.note_call(address)
         source, address = None, self._families.for_socket(address)
         if self._sources is not None and not is_call(data):
             source = self._sources.get(address) or self._older_sources.get(address)
@@ -186,10 +188,10 @@ class Datagrams:
             self._outbox.clear()
             if failed:
                 lost = self._send_from_any_address(self._send_from_reserve(failed))
-                self._counters["send_errors"] += len(lost) - self._send_over_ipv6(lost)
+                self._counters["send_errors"] += len(lost) - self._send_the_other_way(lost)
 
     def network_changed(self) -> None:
-        self._families.gateway.forget()
+        self._families.network_changed()
         self._sources, self._older_sources = None, {}
 
     def close(self) -> None:
@@ -222,13 +224,13 @@ class Datagrams:
                 self._older_sources.pop(peer, None)
         return [each for each in failed if not each[2]] + lost
 
-    def _send_over_ipv6(self, failed: list[Outgoing]) -> int:
-        """This machine may have no route for IPv4. Returns how many went."""
+    def _send_the_other_way(self, failed: list[Outgoing]) -> int:
+        """This machine may have a route for one family only. Returns how many went."""
         if not self._families.translates or self._reserve.is_needed():
             return 0
         again: list[Outgoing] = []
         for data, peer, _ in failed:
-            if (other := self._families.over_ipv6(peer)) is not None:
+            if (other := self._families.other_way(peer)) is not None:
                 again.append((data, other, None))
         return len(again) - len(_send(self._handle, again))
 

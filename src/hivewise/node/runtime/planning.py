@@ -62,7 +62,8 @@ async def _plan(
             )  # fmt: skip
         except OverflowError:
             raise BadRequest("the trip must lie within the years 1 to 9999") from None
-        if trip.leave_at and when.has_zone:
+        # The second pass of the hour that repeats in autumn can be told only by its offset.
+        if trip.leave_at and (when.has_zone or trip.leave_at.fold):
             trip = replace(trip, leave_at=trip.leave_at.replace(tzinfo=calendar.clock))
         same_ids = desk.ids.city.shares_ids_with(ids.city.lineage)
         same_date = when.has_date or desk.config.today_by(calendar) == desk.today

@@ -62,6 +62,7 @@ class Archive:
         self._committing: asyncio.Task[None] | None = None
         self._may_be_busy = asyncio.Event()
         self._one_slice = asyncio.Lock()
+        self._closed = False
         self._working = asyncio.create_task(self._work())
 
     @classmethod
@@ -93,13 +94,17 @@ class Archive:
         try:
             if self._committing is not None:
                 await self._committing
-            await self.call(self.store.close)
+            self._closed = True
+            await asyncio.wrap_future(self._worker.submit(self.store.close))
         finally:
+            self._closed = True
             self._worker.submit(self.store.close)
             self._worker.shutdown()
 
     async def call(self, work: Callable[[], Result]) -> Result:
         """For work that publishes nothing."""
+        if self._closed:
+            raise Unavailable("the node stopped during this call; make it again once it is back")
         return await asyncio.wrap_future(self._worker.submit(work))
 
     async def change(self, work: Callable[[], Result]) -> Result:

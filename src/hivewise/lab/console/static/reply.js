@@ -25,16 +25,16 @@ export function showFailure(question, message) {
 
 export const duration = (seconds) => (seconds < 120 ? `${Math.round(seconds)} s` : `${(seconds / 60).toFixed(1)} min`);
 
-export function showRoute({ question, trip, segments, length_m, free_flow_s, asker, wait_ms }) {
+export function showRoute({ question, trip, segments, length_m, free_flow_s, asker, wait_ms, why_degraded }) {
   const filled = trip.from_nearby + trip.from_free_flow;
   show(question, {
     subject: "A route through",
     headline: `${duration(trip.seconds)} to drive`,
     label: trip.degraded ? "degraded" : "vouched for",
-    meaning: `It follows the roads that riders drive most. Devices answered for ${segments.length - filled} of its ${count(segments.length, "segment")}.`,
+    meaning: `It follows the roads that riders drive most. Devices answered for ${segments.length - filled} of its ${count(segments.length, "segment")}. ${why_degraded}`,
     facts: {
       "80% of trips": `${duration(trip.low_s)} to ${duration(trip.high_s)}`,
-      Length: `${(length_m / 1000).toFixed(1)} km`,
+      Length: length_m < 1000 ? `${Math.round(length_m)} m` : `${(length_m / 1000).toFixed(1)} km`,
       "On empty roads": duration(free_flow_s),
       "From other hours": trip.from_nearby && count(trip.from_nearby, "segment"),
       "From the map": trip.from_free_flow && count(trip.from_free_flow, "segment"),
