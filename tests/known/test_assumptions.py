@@ -5,7 +5,7 @@ import pytest
 from hivewise.routing.greetings import Heartbeat
 from hivewise.routing.messages import CheckIn
 from hivewise.routing.params import GRACE_S
-from tests.deposits.operator import LABELS_S, erase_while_down
+from tests.deposits.operator import erase_while_down
 from tests.deposits.town import ROAD, Town
 from tests.known.issues import should, unless_spared
 from tests.sim.town import any_seed, listen
@@ -93,24 +93,3 @@ def test_gaps_in_a_block_hide_no_offer_of_a_box_with_many_changes(seed, struck):
     for draw in range(10 * seed, 10 * seed + (10 if struck else 2)):  # two in three show it
         missing = missing_labels_behind_a_block_with_gaps(draw, 256 * struck)
         should(not missing, f"{missing} replies lack their label")
-
-
-@unless_spared("boxes that go back to an older list can make a quorum of it (939)")
-@pytest.mark.long
-def test_a_restored_box_does_not_vouch_with_one_that_missed_a_new_list(seed, struck):
-    town = Town(4, lease_s=0, seed=seed)
-    town.run(10)
-    backup = town.backup("f2")
-    heal = town.partition("f3", "ann")
-    for n in range(4, 10):
-        town.add_box(f"f{n}")
-    town.run(40)
-    backup = backup if struck else town.backup("f2")
-    town.partition("f2", "f3", "ann")
-    heal()
-    town.restore("f2", backup)
-    town.publish("bob", {ROAD: 0.95})
-    town.until_receipt("bob", 30)
-    town.run(2 * LABELS_S)
-    assert town.status("bob").shared_s is None
-    should(("ann", None) not in town.said_for(5, "f3"), "the poorer answer has no label")

@@ -121,6 +121,8 @@ class Epoch(Part, frozen=True):
     """Keepers that some hub is giving receipts without."""
     first_list: Count = 0
     oldest_map: Count = 0
+    forgetful: Folded = b""
+    """Hubs that have had no quorum since they lost their disks."""
 
 
 class Roster(Part, frozen=True):

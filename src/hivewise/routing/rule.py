@@ -63,6 +63,13 @@ def has_two_thirds(hubs: int, lists: list[int]) -> bool:
     return bool(lists) and all(3 * (one & ~hubs).bit_count() <= one.bit_count() for one in lists)
 
 
+def is_a_quorum(hubs: int, forgetful: int, lists: list[int]) -> bool:
+    """Those that have lost their disks may have been the only ones to hold a newer list."""
+    if has_a_third(hubs & ~forgetful, lists):
+        return True
+    return has_a_third(hubs, lists) and has_two_thirds(hubs, lists[:1])
+
+
 def are_half(saved: set[int], keepers: list[int]) -> bool:
     return bool(keepers) and 2 * len(saved.intersection(keepers)) >= len(keepers)
 

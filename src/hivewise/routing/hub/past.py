@@ -76,9 +76,8 @@ class Past:
             annals.loss = max([0, *[at for at in losses if at <= (annals.quorum_list or at)]])
         annals.disk = annals.disk or host.random.getrandbits(48) + 1
         hearing.lists.hear(annals.succession)
-        mesh.first_list = annals.first_list
-        for epoch in mesh.presence.epochs:
-            epoch.first_list = mesh.first_list
+        has_lost_disk = not (annals.first_list or annals.quorum_list)
+        mesh.begin_with(annals.first_list, has_lost_disk and host.settings.kind == "fog")
         self._spell: Spell | None = None
         self._spell_at = -inf
         """The spell in which it last had a quorum, and when that was first reviewed."""
@@ -93,6 +92,7 @@ class Past:
     def save(self) -> None:
         annals = self.annals
         annals.succession, self._mesh.first_list = self._hearing.lists.told(), annals.first_list
+        self._mesh.forgetful &= not self._hearing.spell.lasts(self._agenda.now)
         annals.saw_init |= self._hearing.born_at >= self._started_at
         if annals != self._on_disk:
             self._on_disk = replace(annals)

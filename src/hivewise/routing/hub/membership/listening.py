@@ -3,9 +3,9 @@
 from math import inf
 
 from hivewise.routing.hub.membership.directory import Directory
-from hivewise.routing.hub.membership.presence import Presence, marks_of
+from hivewise.routing.hub.membership.presence import Presence, marks_of, unfolded
 from hivewise.routing.params import GRACE_S, PRESENT_S, ROSTER_HUBS
-from hivewise.routing.rule import Hearing, has_a_third
+from hivewise.routing.rule import Hearing, is_a_quorum
 
 
 class Listening:
@@ -20,7 +20,11 @@ class Listening:
 
     def hear(self, now: float, present: int, door_shut: bool) -> None:
         seating, presence = self._directory.seating, self._presence
-        third_at = presence.heard_at(lambda hubs: has_a_third(hubs, seating.lists))
+        folded = 0
+        for epoch in presence.since(now - PRESENT_S):
+            folded |= epoch.forgetful
+        forgetful = unfolded(folded)
+        third_at = presence.heard_at(lambda hubs: is_a_quorum(hubs, forgetful, seating.lists))
         most_at = presence.heard_at(lambda hubs: self.hearing.lists.has_most(hubs, seating))
         self.most_at, self.shut = max(self.most_at, most_at), door_shut
         if door_shut:

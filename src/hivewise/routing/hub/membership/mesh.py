@@ -67,7 +67,7 @@ class Mesh:
         # The hub sets these before each tick.
         self.load = self.phones = self.owed = self.passed_over = self.first_list = 0
         self.revision = revision_of(host.city)
-        self.troubled = self.door_shut = self.other_protocols = False
+        self.troubled = self.door_shut = self.other_protocols = self.forgetful = False
         self.changes = 0
         """Rises whenever its links to hubs may have changed."""
         self.on_presence: Callable[[int], None] = lambda lost: None
@@ -128,6 +128,11 @@ class Mesh:
             self._judge()
 
     # What happens to it
+
+    def begin_with(self, first_list: int, forgetful: bool) -> None:
+        """What its disk says. Call it before any heartbeat."""
+        self.first_list, self.forgetful = first_list, forgetful
+        self._enter(self.presence.epochs[0])
 
     def adopt_list(self) -> None:
         self.directory.adopt_list()
@@ -208,6 +213,7 @@ class Mesh:
         epoch.owed, epoch.passed_over = marks_of(self.owed), marks_of(self.passed_over)
         epoch.first_list, epoch.oldest_map = self.first_list, self.revision
         epoch.troubled = int(self.troubled) << self.seat % 64
+        epoch.forgetful = int(self.forgetful and not self.age.founding) << self.seat % 64
         epoch.other_maps = self.other_protocols or any(link.foreign for link in self.peers)
 
     def _judge(self) -> None:

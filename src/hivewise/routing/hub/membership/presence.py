@@ -20,8 +20,9 @@ _BYTES: Final = 1108
 """Of epochs in one heartbeat, which then fits a packet."""
 _WHOLE_SEATS: Final = FIRST_LISTED + 4096
 """With more seats two epochs do not fit, and the newest is sent in pieces."""
-_PIECE_SEATS: Final = 7880
+_PIECE_SEATS: Final = 7800
 _ALL: Final = (1 << m.SEATS) - 1
+_EVERY_64TH: Final = sum([1 << seat for seat in range(0, m.SEATS, 64)])
 _LEAP: Final = 1 << 40
 """No honest count of epochs is further ahead. One at the end of its range could not go on."""
 
@@ -37,17 +38,22 @@ def marks_of(hubs: int) -> int:
     return marks
 
 
+def unfolded(bits: int) -> int:
+    """Every seat that has one of these bits, modulo 64."""
+    return bits * _EVERY_64TH
+
+
 class Epoch:
     __slots__ = (
-        "began_at", "first_list", "hubs", "newest_list", "number", "oldest_list", "oldest_map",
-        "other_maps", "owed", "passed_over", "sources", "troubled",
+        "began_at", "first_list", "forgetful", "hubs", "newest_list", "number", "oldest_list",
+        "oldest_map", "other_maps", "owed", "passed_over", "sources", "troubled",
     )  # fmt: skip
 
     def __init__(self, number: int, began_at: float, list_number: int) -> None:
         self.number, self.began_at = number, began_at
         self.oldest_list = self.newest_list = list_number
         self.hubs = self.owed = self.passed_over = self.troubled = self.first_list = 0
-        self.other_maps, self.oldest_map = False, 0
+        self.other_maps, self.oldest_map, self.forgetful = False, 0, 0
         self.sources: list[tuple[Neighbour, int]] = []
         """Each neighbour that told of new hubs, with all that were known after that. Followed from
         hub to hub, these lead to each."""
@@ -57,6 +63,7 @@ class Epoch:
             self.number, m.in_ms(now - self.began_at), hubs, self.oldest_list, self.newest_list,
             m.pack_seats(self.owed), m.pack_seats(self.troubled), self.other_maps,
             m.pack_seats(self.passed_over), self.first_list, self.oldest_map,
+            m.pack_seats(self.forgetful),
         )  # fmt: skip
 
 
@@ -107,7 +114,8 @@ class Presence:
                 epoch.other_maps |= theirs.other_maps
                 epoch.first_list = min(epoch.first_list, theirs.first_list)
                 epoch.oldest_map = min(epoch.oldest_map, theirs.oldest_map)
-                if theirs.owed or theirs.passed_over or theirs.troubled:
+                if theirs.owed or theirs.passed_over or theirs.troubled or theirs.forgetful:
+                    epoch.forgetful |= m.unpack_seats(theirs.forgetful)
                     epoch.passed_over |= m.unpack_seats(theirs.passed_over)
                     epoch.owed |= m.unpack_seats(theirs.owed)
                     epoch.troubled |= m.unpack_seats(theirs.troubled)
