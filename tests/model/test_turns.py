@@ -191,3 +191,12 @@ def test_a_turn_that_has_changed_keeps_its_figures_though_the_whole_missed_the_c
     ]
     said = Model.from_history(driven, TODAY).estimates[CONTEXT]
     assert weigh([said], AHEAD)[0].seconds == pytest.approx(60, rel=0.1)
+
+
+@pytest.mark.parametrize("green", [3, 4, 6])
+def test_a_turn_whose_few_trips_all_met_green_keeps_the_roads_light(green):
+    driven = [(ago, 20 + ago % 4 + 60 * (ago % 3 == 1), AHEAD) for ago in range(60)]
+    driven += [(9 * n, 20 + n % 4, LEFT) for n in range(green)]
+    driven = [(CONTEXT, DAY - ago, seconds, True, False, exit) for ago, seconds, exit in driven]
+    said = Model.from_history(driven, TODAY).estimates[CONTEXT]
+    assert weigh([said], LEFT)[0].stops.share > 0.25

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from hivewise import Observation
-from hivewise.model.journeys import with_exits
+from hivewise.model.exits import with_exits
 from tests.rides.grid import ZIGZAG, grid, segments
 
 CITY = grid()

@@ -1,25 +1,20 @@
-"""Puts a device's legs together into journeys, and finds the turn at the end of each leg.
+"""Puts a device's legs together into journeys.
 
 A journey ends where the app says that it does, or where the rider may have stood for 5 minutes. A
 stop shows as a gap in time, or as a `paused` leg that lasted so long. A gap in its legs is no end,
 as long as the rider seems to have been on the way throughout.
 """
 
-from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from datetime import datetime, timedelta
+from collections.abc import Callable, Iterable, Iterator
 from itertools import groupby, pairwise
-from math import inf, nextafter
 from typing import Final
 from zlib import crc32
 
-from msgspec.structs import replace
-
-from hivewise.model.citymap import Segment, junctions
+from hivewise.model.citymap import junctions
+from hivewise.model.exits import SEAMLESS_S
 from hivewise.model.holdback import FEWEST_LEGS, STOP_S
 from hivewise.model.loose_legs import FASTEST_M_S, Streets, between_m
-from hivewise.model.observation import Observation
 from hivewise.model.pieces import LONGEST_LEG_S, MINUTE_S, MOST_AT_ONCE, Driven, Piece, find_pieces
 
 UNNAMED: Final = 0
@@ -34,9 +29,6 @@ _FEWEST_LINKS: Final = ((MOST_AT_ONCE, 4), (1, 2))
 have fewer by chance."""
 _JUNCTION_S: Final = 15.0
 """An app may leave out so much time between two legs of one drive."""
-_MINUTE: Final = timedelta(minutes=1)
-_SEAMLESS_S: Final = 2.0
-"""With no name, only a leg that begins as another ends is surely the same vehicle's."""
 
 
 def journey_of(source: str | None, journey: str | None, is_ride: bool = False) -> int:
@@ -151,7 +143,7 @@ def _gap_s(leg: Driven, later: Driven) -> float:
 
 
 def _doubt_s(leg: Driven, later: Driven) -> float:
-    return _SEAMLESS_S if leg[0] % MINUTE_S or later[0] % MINUTE_S else MINUTE_S
+    return SEAMLESS_S if leg[0] % MINUTE_S or later[0] % MINUTE_S else MINUTE_S
 
 
 def _can_follow(leg: Driven, later: Driven, city: Streets) -> bool:
@@ -178,103 +170,3 @@ def _kept_moving(leg: Driven, later: Driven, city: Streets) -> bool:
     gap_m = max(between_m(city, leg, later), 0)
     pace_m_s = _pace_m_s(leg, later, city) if gap_m <= _WIDEST_HOLE_M else _CRAWL_M_S
     return _gap_s(leg, later) - gap_m / pace_m_s < STOP_S
-
-
-def with_exits(batch: Sequence[Observation], city: Streets) -> list[Observation]:
-    """The same, with `next_segment` filled in wherever the next leg is in the batch too."""
-    by_journey: defaultdict[object, list[int]] = defaultdict(list)
-    for place, o in enumerate(batch):
-        by_journey[o.source, o.journey, o.mode].append(place)
-    filled, times = list(batch), [o.wall_time for o in batch]
-    for places in by_journey.values():
-        ways = [_following_by_name]
-        if batch[places[0]].journey is None:
-            in_minutes = all(_is_whole_minute(times[place]) for place in places)
-            ways = [_following_by_seconds, *[_following_by_minutes] * in_minutes]
-        for place, after in (pair for way in ways for pair in way(batch, places, times, city)):
-            if batch[place].next_segment is None:
-                filled[place] = replace(batch[place], next_segment=batch[after].segment)
-    return filled
-
-
-def _following_by_name(
-    batch: Sequence[Observation], places: list[int], times: list[datetime], city: Streets
-) -> Iterator[tuple[int, int]]:
-    for place, after in pairwise(sorted(places, key=times.__getitem__)):
-        gap_s = (times[after] - times[place]).total_seconds() - batch[place].seconds
-        if gap_s < STOP_S and _meet(city, batch[place], batch[after]):
-            yield place, after
-
-
-def _following_by_seconds(
-    batch: Sequence[Observation], places: list[int], times: list[datetime], city: Streets
-) -> Iterator[tuple[int, int]]:
-    """The next leg begins at its junction as it ends, and no other road's does.
-
-    Other vehicles' rows may come between the two, and the more so the slower the leg was.
-    """
-    legs = [
-        ((times[place] - datetime.min).total_seconds(), place, road)
-        for place in sorted(places, key=times.__getitem__)
-        if (road := city.segments.get(batch[place].segment))
-    ]
-    touching: defaultdict[int, list[tuple[float, int, Segment]]] = defaultdict(list)
-    for leg in legs:
-        for junction in junctions(leg[2]):
-            touching[junction].append(leg)
-    choices = []
-    for starts_s, place, road in legs:
-        ends_s = starts_s + batch[place].seconds
-        ahead, around = dict[int, int](), dict[int, int]()
-        for there in (touching[junction] for junction in junctions(road)):
-            first = bisect_left(there, (max(ends_s - _SEAMLESS_S, nextafter(starts_s, inf)),))
-            for at_s, after, onward in there[first : first + MOST_AT_ONCE]:
-                if at_s > ends_s + _SEAMLESS_S:
-                    break
-                if onward.segment != road.segment:
-                    (ahead if onward.from_node == road.to_node else around)[onward.segment] = after
-        choices.append((place, set(ahead.values()), set(around.values())))
-    # A map may give a street once for both directions, so a leg that follows no other may do.
-    taken = {after for _, straight, _ in choices for after in straight}
-    for place, straight, others in choices:
-        if len(found := straight or others - taken) == 1:
-            yield place, found.pop()
-
-
-def _is_whole_minute(time: datetime) -> bool:
-    return not (time.second or time.microsecond)
-
-
-def _following_by_minutes(
-    batch: Sequence[Observation], places: list[int], times: list[datetime], city: Streets
-) -> Iterator[tuple[int, int]]:
-    """Each leg and its next. Whole minutes do not put legs in order, so the map must.
-
-    The next is the only one that leaves its junction in a minute in which it may have ended.
-    """
-    leaving: dict[tuple[int, int], int | None] = {}
-    endings = []
-    for place in places:
-        if road := city.segments.get(batch[place].segment):
-            minute = (times[place] - datetime.min) // _MINUTE
-            start = road.from_node, minute
-            leaving[start] = None if start in leaving else place
-            endings.append((place, road.to_node, minute + int(batch[place].seconds // MINUTE_S)))
-    following: dict[int, int] = {}
-    for place, junction, minute in endings:
-        found = {leaving.get((junction, minute), place), leaving.get((junction, minute + 1), place)}
-        if len(found := found - {place}) == 1 and (after := found.pop()) is not None:
-            following[place] = after
-    for first in sorted(following.keys() - following.values()):
-        row = [first]
-        while row[-1] in following:
-            row.append(following.pop(row[-1]))
-        if times[first] < times[row[-1]]:  # legs that all have one time may be several vehicles'
-            yield from pairwise(row)
-
-
-def _meet(city: Streets, one: Observation, other: Observation) -> bool:
-    road, next_road = city.segments.get(one.segment), city.segments.get(other.segment)
-    if road is None or next_road is None or one.segment == other.segment:
-        return False
-    return not set(junctions(road)).isdisjoint(junctions(next_road))

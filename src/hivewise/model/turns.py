@@ -5,6 +5,7 @@ plainly differ from a step's worth of others, by one exit or by all. Otherwise t
 trips, less those of one exit, would show the one or two that are left. See journal/turns.md.
 """
 
+from bisect import bisect_left
 from collections.abc import Callable
 from math import log, sqrt
 from typing import Final
@@ -36,14 +37,15 @@ def turns_of(
     groups.append([trip for trips in by_place.values() for trip in trips])  # untold, or withheld
     whole = drives(road, cell, counted_in(cell))
     turns: list[tuple[int, Evidence | None]] = []
-    for (exit, _), own in zip(named, groups, strict=False):
+    for (exit, place), own in zip(named, groups, strict=False):
         others = [trips for trips in groups if trips is not own]
         rest = [trip for trips in others for trip in trips]
         if len(own) < STEP:
             continue
         # The whole may have missed a change that this exit shows, or have dropped this exit.
         rivals = [rest, *others, whole if is_a_step(whole, own) else []]
-        if any(len(trips) >= STEP and _differ(own, trips) for trips in rivals):
+        has_changed = bisect_left(trips_of(cell.history, EXIT, place), own[0]) >= STEP
+        if any(len(trips) >= STEP and _differ(own, trips, has_changed) for trips in rivals):
             turns.append((exit, rounded(evidence_of(own))))
         else:
             turns.append((exit, _without_stops(cell, road, own, rest)))
@@ -69,10 +71,14 @@ def _without_stops(
     return shown(replace(cell, evidence=replace(cell.evidence, waits=None)), None)
 
 
-def _differ(one: list[Trip], other: list[Trip]) -> bool:
-    means, doubt = [], 0.0
+def _differ(one: list[Trip], other: list[Trip], has_changed: bool) -> bool:
+    """A few trips may all have met green, so they are taken to vary no less than both kinds do."""
+    means, squares, doubt = [], 0.0, 0.0
     for trips in (one, other):
         means.append(mean := sum([value for _, value in trips]) / len(trips))
-        doubt += sum([(value - mean) ** 2 for _, value in trips]) / len(trips) / (len(trips) - 1)
+        squares += (own := sum([(value - mean) ** 2 for _, value in trips]))
+        doubt += own / len(trips) / (len(trips) - 1)
+    if not has_changed:  # a change is already shown to be no luck
+        doubt = max(doubt, squares / (len(one) + len(other) - 2) * (1 / len(one) + 1 / len(other)))
     errors, least = _APART
     return abs(means[0] - means[1]) > max(errors * sqrt(doubt), least)

@@ -22,8 +22,8 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.confidence import NO_PRIOR
 from hivewise.model.context import Context, Mode, describe_slot, split
 from hivewise.model.ends import MOST_SHIFT_S
+from hivewise.model.exits import with_exits
 from hivewise.model.holdback import HoldBack
-from hivewise.model.journeys import with_exits
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Cell, Model, Publication, nowhere
 from hivewise.model.rounding import REVISION

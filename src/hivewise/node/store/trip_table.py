@@ -15,7 +15,7 @@ from zlib import crc32
 from msgspec.structs import astuple, replace
 
 from hivewise.model.citymap import CityMap
-from hivewise.model.journeys import with_exits
+from hivewise.model.exits import with_exits
 from hivewise.model.observation import Observation
 from hivewise.model.posterior import STEP
 from hivewise.node.store.database import Database, Row
