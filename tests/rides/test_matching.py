@@ -1,5 +1,7 @@
 """Which roads a ride took and how long each lasted, and that trouble costs only its own legs."""
 
+from math import hypot
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +9,7 @@ from hivewise.maps.mapfile import write_map
 from hivewise.matching.course import finished
 from hivewise.matching.rides import match_ride
 from hivewise.matching.roads import Roads
+from hivewise.model.lines import offset_m
 from tests.rides.grid import START, ZIGZAG, drive, grid, place, segment, segments
 from tests.rides.test_sent_again import avenue
 
@@ -50,6 +53,23 @@ def test_a_wait_at_a_light_counts_for_the_road_before_it():
     corners = [*EAST[:3], (2.94, 1), *EAST[3:]]
     _, seconds = matched(drive(corners, waits={(2.94, 1): 60}, error_m=3))
     assert seconds[1:4] == pytest.approx([20, 80, 20], abs=1.5)
+
+
+@pytest.mark.parametrize("error_m", [0, 2])
+@pytest.mark.parametrize("filter_m", [10, 15, 50, 80])
+@pytest.mark.parametrize(("mode", "block_s"), [("car", 20), ("bike", 45), ("walk", 140)])
+def test_a_recorder_that_writes_only_on_the_move_keeps_the_waits(mode, block_s, filter_m, error_m):
+    waits = {(1.96, 1): 30, (3.96, 1): 70, (4.96, 1): 150}
+    fixes, kept = drive(sorted([*EAST, *waits]), block_s, waits=waits, error_m=error_m), []
+    for fix in fixes:
+        if (
+            not kept
+            or hypot(*offset_m((kept[-1].lon, kept[-1].lat), (fix.lon, fix.lat))) > filter_m
+        ):
+            kept.append(fix)
+    seconds = matched(kept, mode=mode)[1][1:-1]
+    assert None not in seconds and seconds[3] > block_s + 100
+    assert sum(seconds) == pytest.approx(5 * block_s + 250, abs=5)
 
 
 def test_a_road_on_which_the_rider_parked_is_not_timed():

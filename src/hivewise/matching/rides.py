@@ -10,7 +10,7 @@ from typing import Final, NamedTuple, TypeAlias
 from hivewise.matching.course import Point, Run, Steps, follow, spaced
 from hivewise.matching.paths import FASTEST_M_S, REACH_M, SPACING_M
 from hivewise.matching.roads import Road, Roads
-from hivewise.matching.stops import Stop, find_stops, without_frozen
+from hivewise.matching.stops import Stop, find_stops, pace_around, without_frozen
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Mode
 from hivewise.model.observation import MAX_SECONDS
@@ -18,7 +18,7 @@ from hivewise.model.plausibility import is_possible
 
 _GAP_S: Final = (20.0, 65.0)
 """A junction is timed between fixes that are up to `_GAP_INTERVALS` apart, but within these limits.
-If a poor fix lies between the two, the lower limit holds."""
+If a poor fix lies between the two, the lower limit holds. Time spent standing does not count."""
 _GAP_INTERVALS: Final = 3
 _CLOSE_S: Final = 3.0
 """Within a longer gap, a junction is timed only this close to a fix, as at a tunnel's mouth."""
@@ -113,11 +113,20 @@ class _Trace:
         for (one_m, from_s), (other_m, to_s) in pairwise(past):
             if one_m <= 0 and other_m <= 0:
                 time_s += to_s - from_s
+            elif (
+                one_m <= 0 and to_s - from_s > gap_s
+                and other_m - one_m <= max(gap_s * (pace := self._pace(following)), SPACING_M)
+            ):  # fmt: skip
+                # A recorder may write nothing while the rider waits, which is before a junction.
+                time_s += max(to_s - from_s - other_m / pace, 0.0)
             elif one_m <= 0 or other_m <= 0:
                 short_s = (to_s - from_s) * -min(one_m, other_m) / abs(other_m - one_m)
                 is_close = min(short_s, to_s - from_s - short_s) <= _CLOSE_S
                 time_s, is_sure = time_s + short_s, is_sure and (is_close or to_s - from_s <= gap_s)
         return time_s, is_sure
+
+    def _pace(self, fix: int) -> float:
+        return pace_around(self._points, self._times, self._kept, bisect_left(self._kept, fix))
 
     def stops_before(self, time_s: float) -> int:
         return bisect_left(self._left_s, time_s)

@@ -64,17 +64,24 @@ def _in_gaps(points: list[Point], times: list[float], kept: list[int]) -> Steps[
     stops = []
     for place, (one, later) in enumerate(pairwise(kept), 1):
         if (gap_s := times[later] - times[one]) >= STOP_S:
-            before = kept[max(place - _PACE_STEPS, 0) : place]
-            after = kept[place : place + _PACE_STEPS]
-            speeds = list(_speeds(points, times, [*pairwise(before), *pairwise(after)]))
-            pace_m_s = max(median(speeds or [0]), _SLOWEST_M_S)
+            pace_m_s = pace_around(points, times, kept, place)
             # A receiver's last fixes in a garage, and its first after a rest, may be far off.
-            edges = before[-_MOST_WILD - 1 :], after[: _MOST_WILD + 1]
+            edges = _either_side(kept, place, _MOST_WILD + 1)
             gap_m = min(dist(points[a], points[b]) for a in edges[0] for b in edges[1])
             stops += [(one, later)] * (gap_s - _DETOUR * gap_m / pace_m_s >= STOP_S)
         if gap_s >= STOP_S or not place % _AT_ONCE:
             yield
     return stops
+
+
+def pace_around(points: list[Point], times: list[float], kept: list[int], place: int) -> float:
+    """In m/s, on both sides of the gap that ends at this place among the `kept` fixes."""
+    steps = [step for side in _either_side(kept, place, _PACE_STEPS) for step in pairwise(side)]
+    return max(median(list(_speeds(points, times, steps)) or [0]), _SLOWEST_M_S)
+
+
+def _either_side(kept: list[int], place: int, most: int) -> tuple[list[int], list[int]]:
+    return kept[max(place - most, 0) : place], kept[place : place + most]
 
 
 class _Spells:
