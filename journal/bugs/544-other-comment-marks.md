@@ -13,6 +13,11 @@
 would refuse sound rows: one id in 4,096 starts with `//` in base64, and with `--` in its form for URLs.
 
 **Fix.** A whole row that starts with `//`, `--`, `/*`, `%` or `;` is refused, as one with `#` is, unless its first cell is quoted or
-looks like random base64. `--hash-rows` reads them all. So `//` or `--` before an id that is itself base64 still passes.
+looks like random base64. `--hash-rows` reads them all. Such an id must also have the length of 8, 12, 16, 20, 24, 32 or 64 bytes,
+or of a Nano ID, and no mark turns one of those lengths into another. An id of another length that starts with a mark needs the option.
 
-**Test.** `tests/files/test_sound_logs.py::test_another_formats_comment_mark_needs_the_users_word`, and the test after it.
+**What is left.** A mark before an id of 9, 14, 19, 20, 25, 30, 41 or 84 characters still passes. Refusing all such rows would end that,
+but would refuse one sound row in 4,096 of the commonest ids.
+
+**Test.** `tests/files/test_sound_logs.py::test_another_formats_comment_mark_needs_the_users_word`, and `test_a_random_id_is_told_from_one_that_is_commented_out`.
+`test_a_row_with_any_base64_id_can_be_commented_out_with_slashes` is expected to fail.

@@ -629,7 +629,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [939](939-quorum-of-an-older-list.md) | Boxes that go back to an older list vouch without the rest | open |
 | [940](940-queue-reaches-back.md) | A turn's queue that reaches back past one road is pooled over both turns | open |
 | [944](944-confidence-of-the-luckiest.md) | Confidence is too high for the best of a crowd, and too low on a first day | open |
-| [948](948-ragged-row-takes-the-next-cell.md) | With `--ragged`, a row that lost its seconds takes the next column's number | open |
+| [948](948-ragged-row-takes-the-next-cell.md) | With `--ragged`, a row that lost its seconds takes the next column's number | limit |
 | [949](949-slid-road-passes-to-the-next.md) | A short road that slid along itself gives its trips to the next | open |
 | [950](950-old-log-read-in-present-ids.md) | An old log that was never imported is read in the present map's ids | open |
 | [951](951-arrive-by-in-porto.md) | `arrive_by` is on time for only 79% of Porto's trips | open |
@@ -649,10 +649,20 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [977](977-needless-labels-linger.md) | Labels begin or linger with no need | open |
 | [978](978-live-experts-are-served-worse.md) | Live experts are served worse than in 0.6.0 | open |
 | [979](979-seen-once.md) | Four faults were each seen once, and not traced | open |
-| [980](980-silent-ipv4.md) | A phone never tries IPv6 where IPv4 is silently dropped | open |
+| [980](980-silent-ipv4.md) | A phone never tried IPv6 where IPv4 is silently dropped | fixed |
 | [981](981-one-wrong-calendar-labels-all.md) | With no edition, one box's wrong calendar has all answers labelled | open |
 | [985](985-deposit-precedes-the-calendar.md) | A phone deposits under its own time-zone rules before it has its box's | limit |
 | [986](986-not-admitted-comes-too-late.md) | A shut-out phone's `not_admitted` comes too late for the Python client | fixed |
 | [987](987-large-model-deposits-no-midnights.md) | A phone with over 10,000 contexts deposits nothing for midnight | fixed |
 | [989](989-half-closed-tls.md) | A caller that closes its sending side gets no reply over TLS | open |
 | [992](992-checks-pass-with-a-breach.md) | A run can pass though nodes broke their word | open |
+| [1100](1100-erase-by-a-retired-id.md) | An erase by a road's old id missed later rides over it | fixed |
+| [1101](1101-trace-with-three-decimals.md) | A trace with semicolons was refused if one fix had three decimals | fixed |
+| [1102](1102-python-erase-hides-unplaced.md) | Python's `erase` returned as done when an area may have missed trips | fixed |
+| [1103](1103-gpx-in-other-encodings.md) | Valid GPX in ISO-8859-1 or UTF-16 was refused | fixed |
+| [1104](1104-sent-trips-imported-twice.md) | Importing the log of trips that were sent stored them again | fixed |
+| [1105](1105-console-shows-false-things.md) | The console showed eight false things | fixed |
+| [1106](1106-long-successors-as-numbers.md) | `ask --json` printed long `successors` as numbers | fixed |
+| [1107](1107-stop-during-a-call.md) | The bridge's `stop` during an erase gave 500 | fixed |
+| [1108](1108-leave-at-in-autumn.md) | In autumn's repeated hour, `leave_at` could be read an hour early | fixed |
+| [1109](1109-suspended-phone-lists-offers.md) | `/v1/shared` listed a suspended phone's offers | fixed |

@@ -254,6 +254,8 @@ class Client(AskingClient[CallLine]):
             raise BadRequest(str(error)) from None
         erasure = Erasure(_names(ids, "ids"), segments, area, start, end, everything, *told)
         result = await self.erase_fully(erasure)
+        if result.unplaced:
+            raise HivewiseError(f"Withdrew {result.erased:,} observations. {result.about_unplaced}")
         if result.pending:
             raise Unavailable(
                 f"{result.erased:,} observations are withdrawn but still on the disk:"

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hivewise import BadRequest, Conflict, Unavailable, bridge, embed
+from hivewise import Area, BadRequest, Conflict, HivewiseError, Unavailable, bridge, embed
 from hivewise.node.store.archive import Archive
 from tests.client.town import answered, eventually, trips
 
@@ -135,3 +135,11 @@ async def test_a_suspended_device_lists_nothing_as_shared(town):
         assert await client.shared() == []
         await client.control(suspended=False)
         assert await client.shared() == shared
+
+
+async def test_an_erase_that_may_have_missed_trips_does_not_return_as_done(town):
+    async with embed(town.configure("box"), http=False) as client:
+        await client.observe([*trips(1), *trips(777)])
+        with pytest.raises(HivewiseError, match=r"Withdrew 6 .* by segment: 777"):
+            await client.erase(area=Area(100, 0, 10))
+        assert await client.erase(segments=[777]) == 6

@@ -205,6 +205,7 @@ class Machine:
         if "segments" in kinds:
             ids = random.sample(sorted(self.every_road if self.publishes else self.open), 2)
             filters["segments"], named = [id + self.offset for id in ids], self.leading_to(ids)
+            named = named.union(*map(self.descendants, ids))
             tests.append(lambda row: row.segment in named)
         elif "area" in kinds:
             filters["area"] = area = self.some_area()

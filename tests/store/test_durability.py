@@ -104,7 +104,10 @@ WAYS = [SENT, replace(SENT, repeat=1), replace(SENT, id="t-17")]
 @pytest.mark.parametrize("ways", list(permutations(WAYS)))
 def test_a_logged_trip_counts_once_and_a_send_with_no_id_is_always_another(start, ways):
     stored = {way: start().add([[way]])[0][0].stored for way in ways}
-    assert stored.pop(SENT) == 1 and list(stored.values()) == [1, 0]
+    _, logged, named = WAYS
+    is_listed_later = ways[:2] == (SENT, logged)
+    assert stored.pop(SENT) == 1 and list(stored.values()) == [not is_listed_later, 0]
+    assert not any(start().add([[way]])[0][0].stored for way in (logged, named))
     assert erase(start(), ids=["t-17"]).erased == 1
 
 

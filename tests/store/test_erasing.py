@@ -92,6 +92,15 @@ def cut_in_two(city, id):
     return revise(city, others + halves, {id: [Successor(half, 0.5) for half in ids]})
 
 
+def test_an_erase_by_a_retired_id_reaches_later_rides_over_that_road(start, city):
+    add(start(), 60, 61, 62)
+    store = start(city=cut_in_two(cut_in_two(city, 1), 12))
+    for segment in 11, 121, 122, 2:
+        add(store, 30, 31, 32, segment=segment)
+    assert erase(store, segments=[1]).erased == 12
+    assert offered(store) == {2}
+
+
 @pytest.mark.parametrize(
     "filters", [{"segments": [1]}, {"segments": [12]}, {"area": Area(920, 0, 5)}], ids=str
 )

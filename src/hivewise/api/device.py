@@ -114,6 +114,13 @@ class Erased(msgspec.Struct, frozen=True, omit_defaults=True):
     shared_until: dt.datetime | None = None
     """If the keepers have yet to confirm it: until when they may serve the old answers."""
 
+    @property
+    def about_unplaced(self) -> str:
+        return (
+            "There are also trips on roads that are not on the map, and may lie in that area."
+            f" Erase them with a wider area, or by segment: {' '.join(map(str, self.unplaced))}"
+        )
+
 
 class Status(msgspec.Struct, frozen=True):
     """`settled` is ready with no link, offer or catching up left to do."""

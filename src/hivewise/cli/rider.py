@@ -160,7 +160,7 @@ def erase(
 ) -> None:
     """Erase the observations that match every filter, from the disk and the network.
 
-    It cannot be undone. A file that still has them would bring them back if it were imported.
+    No command undoes it. A backup, or a file that is imported, may still bring them back.
     The exit status is 1 if some may still be on the disk.
     """
     with connect(config, api, token) as client:
@@ -182,11 +182,7 @@ def erase(
         typer.echo(f"Erased {erased.erased:,} observations.")
     _tell_if_unconfirmed(erased.shared_until)
     if erased.unplaced:
-        typer.echo(
-            "There are also trips on roads that are not on the map, and may lie in that area."
-            " Erase them with a wider area, or with --segment:"
-            f" {' '.join(map(str, erased.unplaced))}"
-        )
+        typer.echo(erased.about_unplaced)
     if erased.pending or erased.unplaced:
         raise typer.Exit(1)
 

@@ -64,11 +64,11 @@ def open_lines(path: Path) -> Iterator[Iterator[str]]:
 
 
 @contextmanager
-def open_text(path: Path) -> Iterator[TextIO]:
-    """UTF-8, gzipped if the name says so. A failure to open or read it is a `FileError`."""
+def open_text(path: Path, encoding: str = "utf-8-sig") -> Iterator[TextIO]:
+    """Gzipped if the name says so. A failure to open or read it is a `FileError`."""
     opener = gzip.open if path.suffix.lower() == ".gz" else open
     try:
-        with opener(path, "rt", encoding="utf-8-sig", newline="") as text:
+        with opener(path, "rt", encoding=encoding, newline="") as text:
             yield text
     except UnicodeDecodeError:
         raise FileError(path, None, "not UTF-8 text; save it as UTF-8") from None
@@ -120,7 +120,8 @@ def read_table(
         header = _Header(path, above, found, required, optional)
         # A comma as the delimiter implies a decimal point. Other delimiters imply nothing.
         in_doubt = decimal is not None or delimiter != ","
-        unsettled = [i for i, n in enumerate(names) if in_doubt and n in (measures or names)]
+        fractional = names if measures is None else measures
+        unsettled = [i for i, name in enumerate(names) if in_doubt and name in fractional]
 
         def is_comment(row: list[str]) -> bool:
             try:

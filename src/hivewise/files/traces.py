@@ -1,5 +1,6 @@
 """Reads GPS fixes from GPX, or from a CSV with `time,lat,lon`."""
 
+import codecs
 import datetime as dt
 from pathlib import Path
 from typing import Final, TypeAlias
@@ -11,7 +12,9 @@ from hivewise.files.times import written_time
 
 MAX_FIXES: Final = 100_000
 TOO_MANY: Final = f"a ride may have at most {MAX_FIXES:,} fixes; split it"
-_MAX_GPX_CHARS: Final = 64 << 20
+_MAX_GPX_BYTES: Final = 64 << 20
+_BEFORE_XML: Final = "\xef\xbb\xbf\xfe\xff\0 \t\r\n"
+"""The bytes of a byte order mark and of white space."""
 
 Read: TypeAlias = tuple[dt.datetime, float, float]
 """A fix's time, latitude and longitude."""
@@ -19,10 +22,10 @@ Read: TypeAlias = tuple[dt.datetime, float, float]
 
 def read_fixes(path: Path) -> list[Read]:
     """Gzipped or not. Raises `FileError`."""
-    with open_text(path) as file:
-        start = file.read(4096).lstrip()
-        xml = start + file.read(_MAX_GPX_CHARS) if start.startswith("<") else None
-    fixes = _from_csv(path) if xml is None else _from_gpx(path, xml)
+    with open_text(path, "latin-1") as file:  # byte for byte
+        start = file.read(4096)
+        xml = start + file.read(_MAX_GPX_BYTES) if start.lstrip(_BEFORE_XML)[:1] == "<" else None
+    fixes = _from_csv(path) if xml is None else _from_gpx(path, xml.encode("latin-1"))
     if all(fix[0] == fixes[0][0] for fix in fixes):
         raise FileError(path, None, too_few(len(fixes)))
     return fixes
@@ -55,9 +58,12 @@ def _from_csv(path: Path) -> list[Read]:
     return fixes
 
 
-def _from_gpx(path: Path, xml: str) -> list[Read]:
-    if len(xml) >= _MAX_GPX_CHARS:
-        raise FileError(path, None, f"a GPX file may have at most {_MAX_GPX_CHARS >> 20} MiB")
+def _from_gpx(path: Path, content: bytes) -> list[Read]:
+    """Places and times are ASCII, so the encoding that it declares, often wrongly, is no matter."""
+    if len(content) >= _MAX_GPX_BYTES:
+        raise FileError(path, None, f"a GPX file may have at most {_MAX_GPX_BYTES >> 20} MiB")
+    is_wide = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    xml = content.decode("utf-16" if is_wide else "utf-8-sig", "ignore").lstrip()
     gpx, parser = _Gpx(), expat.ParserCreate()
     parser.StartElementHandler, parser.EndElementHandler = gpx.start, gpx.end
     parser.CharacterDataHandler = gpx.text

@@ -147,7 +147,10 @@ def roads_of(erasure: Pinned, ids: AppIds, roads: Roads) -> set[RoadKey] | None:
         if (permanent := erasure.permanent) is None:  # an earlier release wrote it
             permanent, others = others, [id for id in others if id not in ids.city.segments]
         aside = roads.described(others if _has_ids(erasure, ids) else ())
-        keys &= _named(erasure, permanent, ids, roads) | {k for k in aside if roads.now(k) is None}
+        named = _named(erasure, permanent, ids, roads) | {k for k in aside if roads.now(k) is None}
+        if _has_ids(erasure, ids):
+            named |= _become(permanent, others, ids, roads)
+        keys &= named
     marks = {*erasure.marks, *(_mark(place.road) for place in erasure.places if not erasure.area)}
     listed = {(sent_as, generation): crc for sent_as, generation, crc in erasure.roads or ()}
     told = is_told(erasure, ids)
@@ -197,6 +200,13 @@ def _named(erasure: Pinned, segments: Iterable[int], ids: AppIds, roads: Roads) 
 
     earlier = {key for key in _off_map(roads) if leads_there(roads.now(key))}
     return earlier.union(*map(roads.filed, named))
+
+
+def _become(permanent: list[int], others: list[int], ids: AppIds, roads: Roads) -> set[RoadKey]:
+    """Rides over a retired road are stored under its successors, which the app may not know."""
+    later = {heir.segment for id in others for heir in ids.successors(id)}
+    later.update(heir.segment for id in [*permanent, *later] for heir in ids.city.descendants(id))
+    return {key for key in roads.in_use() if roads.now(key) in later} if later else set()
 
 
 def _reached(erasure: Pinned, ids: AppIds, roads: Roads) -> set[RoadKey]:

@@ -1,7 +1,8 @@
 """When an arriving observation is one that the store has already.
 
 Its sender says who it is: by `(source, id)`, or for a file's row with no id, by its source, its
-content and which of the equal rows it is. A send with neither is always another observation.
+content and which of the equal rows it is. A send with neither is always another observation,
+though a log that is imported later may list it.
 
 One leg may come with several labels, as when a log is imported again with a source. So a
 stored row has room for one label of each way, and an observation with a new label takes an equal
@@ -252,10 +253,8 @@ def _has_room(trip: Trip, o: Observation) -> bool:
     takes_source = trip.source == o.source or (trip.source is None and trip.id is None)
     if not _modes_agree(trip, o) or ((o.id or o.source) and not takes_source):
         return False
-    if trip.sent and not (trip.id or trip.repeat or trip.nth):
-        return False
     if o.id:
-        return trip.id is None
+        return trip.id is None and bool(trip.repeat or trip.nth or not trip.sent)
     return bool(o.repeat) and not (trip.nth if o.source else trip.repeat)
 
 
