@@ -42,6 +42,7 @@ _NOTED: Final[dict[str, dict[str, type]]] = {
     "volunteers.csv": {"hub": bool},
     "receipts.csv": {"zone": int, "sent_s": float, "until_s": float},
     "served.csv": {"id": int, "pooled": str},
+    "renewals.csv": {"zone": int},
     "held.csv": {"zone": int, "contexts": int},
     "keepers.csv": {"zone": int, "devices": str},
 }
@@ -290,6 +291,8 @@ def _cells(note: Note, at_s: float, resolver: Resolver | None) -> tuple[str, lis
                 for node, version in note.answers
             )
             return "served.csv", [(note.id, " ".join(models))]
+        case records.Renewal():
+            return "renewals.csv", [(note.zone,)]
         case records.Held():
             return "held.csv", [(note.zone, note.contexts)]
     assert isinstance(note, records.Keepers)

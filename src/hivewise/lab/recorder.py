@@ -128,6 +128,9 @@ class Recorder(Observer):
         models = [(answer.node, answer.version) for answer in answers]
         self._write(records.Pooled(self._clock(), query_id, zone, models))
 
+    def renews(self, zone: int) -> None:
+        self._write(records.Renewal(self._clock(), zone))
+
     def holds(self, zone: int, contexts: int) -> None:
         self._write(records.Held(self._clock(), zone, contexts))
 

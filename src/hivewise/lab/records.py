@@ -138,6 +138,13 @@ class Pooled(msgspec.Struct, tag=True):
     """Each one's node, or its alias, and its model's version."""
 
 
+class Renewal(msgspec.Struct, tag=True):
+    """A keeper asked a live expert, unprompted by any query."""
+
+    at_s: float
+    zone: int
+
+
 class Held(msgspec.Struct, tag=True):
     at_s: float
     zone: int
@@ -152,7 +159,8 @@ class Keepers(msgspec.Struct, tag=True):
 
 Note: TypeAlias = (
     Acknowledged | Erased | Snapshot | Opaque | Linked | Hub | Receipt | Pooled | Held | Keepers
-)
+    | Renewal
+)  # fmt: skip
 
 
 class Tapes(NamedTuple):

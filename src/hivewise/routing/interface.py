@@ -144,6 +144,9 @@ class Observer:
     def pooled(self, query_id: int, zone: int, answers: list[Answer]) -> None:
         """This hub made a reply from these answers."""
 
+    def renews(self, zone: int) -> None:
+        """This keeper asks a live expert for the sake of the copies that it lends."""
+
     def holds(self, zone: int, contexts: int) -> None:
         """For so many contexts it holds others' offers. Call each minute, for each such zone."""
 

@@ -35,6 +35,7 @@ def check_slice(folder: Path, world: World, index: int, slices: int, out: Path) 
     run.unchecked += [
         "privacy: a world in parts keeps no record of what messages disclose",
         "durability: packed devices have no disks",
+        "late offers and a central index: no slice has all of a device's records",
     ]
     service.misses(run, judge.scores).write_csv(out / f"misses-{index}.csv")
     write_tally(judge.tally(index, slices), out)
@@ -51,16 +52,15 @@ def _whole(run: Run) -> Section:
     findings = {
         "privacy": privacy.check(run, offers, observed, clocks) | traces.check(run, offers),
         "durability": durability.check(run, observed),
-        "warnings": {
-            "late_offer": late_offers,
-            "clocks_apart": clocks_apart,
-            "central_index": central,
-        },
+        "quality": {"late_offer": late_offers, "central_index": central},
+        "warnings": {"clocks_apart": clocks_apart},
     }
     if snapshots.hide_messages:
         run.unchecked.append("privacy of the messages sent: the router showed its observer none")
     if run.info.hold_back:
         findings["privacy"]["late_step"] = late_steps
+    else:
+        run.unchecked.append("privacy of trips' times and ends: played without --hold-back")
     shape = Overlay(run, offers, snapshots.is_hub).shape(judge.journeys)
     accuracy = knowledge.accuracy(run, offers, scores)
     report = add_up([judge.tally()], findings)

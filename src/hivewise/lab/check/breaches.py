@@ -64,7 +64,7 @@ class Breaches:
         if not cuts or not self._poor_periods():
             return Counter()
         self._supposed += cuts
-        return self._excuse_poor(~self._with(self._supposed).scores.low)
+        return self.excuse_poor(~self._with(self._supposed).scores.low)
 
     def excuse_unpooled(self, cuts: Sequence[Event]) -> Counter[str]:
         """The replies that leave out only offers which these cuts would hide."""
@@ -78,7 +78,7 @@ class Breaches:
     def _with(self, cuts: Sequence[Event]) -> Judge:
         return Judge(Run(self._run.folder, supposed=cuts))
 
-    def _excuse_poor(self, excused: Bools) -> Counter[str]:
+    def excuse_poor(self, excused: Bools) -> Counter[str]:
         periods = self._poor_periods().keys()
         self._low &= ~excused
         return +Counter({PERIOD: len(periods - self._poor_periods().keys())})

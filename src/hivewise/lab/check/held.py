@@ -19,6 +19,7 @@ _ONE_COUNT_S: Final = 1.0
 
 def check(run: Run, offers: Offers) -> tuple[float | None, Finding]:
     """The largest share of the contexts on offer, and the devices that held too large a one."""
+    run.needs("held.csv", "a central index")
     columns = {"at_s": float, "device": str, "zone": int, "contexts": int}
     rows, contexts = run.read("held.csv", columns).sort("device", "at_s"), pl.col("contexts")
     number = (pl.col("at_s").diff().abs() > _ONE_COUNT_S).fill_null(False).cum_sum()

@@ -31,8 +31,6 @@ _HELD_UP_S: Final = PAGING_S + RADIO_WAKE_S
 _LOST_ASKS: Final = 2 * PHONE_LOSS
 """The share of packets that is lost between two phones."""
 _BY_CHANCE: Final = 0.001
-_LENT_S: Final = 20.0
-"""How long copies outlast the surge of a random schedule."""
 
 
 class Journeys:
@@ -185,19 +183,19 @@ class Journeys:
         """Repeats that seem to have started their own ask, under no id or another.
 
         Their expert may have been asked after they were due, when no other question about the zone
-        was open. Only a keeper that asks unprompted does so lawfully, so this is no proof.
+        was open, and no keeper recorded an ask of its own. An ask that was held up looks the same,
+        so this is no proof.
         """
         scores = self._scores
         young = (scores.age_s > 0) & (scores.age_s < scores.wait_s)
         unexplained = self._from_afar & young & ~self._node_recorded
-        for event in self._run.timeline.events:  # a keeper renews the leases of the copies it lends
-            if event.action == "surge":
-                ends_s = [e.at_s for e in self._run.timeline.events if e.action == "end_surge"]
-                until_s = min([at_s for at_s in ends_s if at_s > event.at_s]) + _LENT_S
-                unexplained &= (scores.asked.due_s < event.at_s) | (scores.asked.due_s > until_s)
         window = scores.asked.due_s - scores.age_s, scores.column("replied_s") - scores.age_s
-        alone = self._unprompted(unexplained, window, self._run.zones(scores.asked.context))
-        return found(alone, scores.describe)
+        zones = self._run.zones(scores.asked.context)
+        rows = self._run.read("renewals.csv", {"at_s": float, "zone": int})
+        renewals = History(rows["zone"].to_numpy(), rows["at_s"].to_numpy())
+        before = renewals.count(zones, window[0] - CLOCK_ERROR_S)
+        unexplained &= renewals.count(zones, window[1] + CLOCK_ERROR_S) == before
+        return found(self._unprompted(unexplained, window, zones), scores.describe)
 
     def _unprompted(self, among: Bools, window: tuple[Floats, Floats], zones: Ints) -> Bools:
         """Those whose expert's ask no other question about the zone can have led to.

@@ -18,7 +18,7 @@ from hivewise.lab.world import CUTS, Floats, Ints
 from hivewise.model.choosing import MOST_POOLED
 
 NO_OFFERS: Final = "no hub recorded whose they were"
-_TELLING_S: Final = 1.0
+TELLING_S: Final = 1.0
 """What an online device may take to tell a hub "at once", with its radio's waking and a resend."""
 _SURELY_POOLED: Final = 4
 _CHANCES: Final = 3
@@ -78,14 +78,14 @@ class News:
         # A revoked device tells nobody. The operator tells the seeds, and the first box is one.
         if len(rows := rows[offers.revoked_s[rows] < inf]) and self._run.is_fog.any():
             from_s = self._calm(offers.revoked_s[rows])
-            seed = np.full(len(rows), self._run.is_fog.argmax()), from_s, from_s + _TELLING_S
+            seed = np.full(len(rows), self._run.is_fog.argmax()), from_s, from_s + TELLING_S
             near = timeline.reach.throughout(offers.device[rows], *seed)
             by_s = np.where(near & (timeline.running_since(*seed) <= 0), seed[2], inf)
             told_s[rows] = np.minimum(told_s[rows], by_s)
         return told_s
 
     def _told_by(self, devices: Ints, from_s: Floats) -> Floats:
-        timeline, to_s = self._run.timeline, from_s + _TELLING_S
+        timeline, to_s = self._run.timeline, from_s + TELLING_S
         tells = timeline.running_since(devices, from_s, to_s) < inf
         # No phone stands in as a hub for one that deposits, so that needs a box.
         alone = np.flatnonzero(tells & (from_s < inf) & (self._run.deposit_s[devices] > 0))
@@ -102,7 +102,7 @@ class News:
         calm_s, boxes = from_s.copy(), set(np.flatnonzero(self._run.is_fog).tolist())
         for event in self._run.timeline.disturbances if len(calm_s) else ():
             if event.action in CUTS or not boxes.isdisjoint(event.devices):
-                upset = event.at_s < calm_s + _TELLING_S
+                upset = event.at_s < calm_s + TELLING_S
                 calm_s[upset] = np.maximum(calm_s[upset], event.at_s + STABLE_AFTER_S)
         return calm_s
 
@@ -121,33 +121,70 @@ class News:
     def _is_overdue(self, replies: Ints, offered: Ints) -> Bools:
         """Whether each offer's end was known for over 10 s on the side that made each reply."""
         due_s, hubs = self._scores.asked.due_s[replies], self._side[replies]
-        told_s = take(self._told_s, offered, inf)
-        overdue: Bools = due_s > told_s + NEWS_S
+        overdue: Bools = due_s > take(self._offers.changed_s, offered, inf) + NEWS_S
+        if overdue.any():
+            each = hubs[overdue], offered[overdue], due_s[overdue]
+            overdue[overdue] = self._was_told(*each) | self._had_time_to_tell(*each)
+        return overdue
+
+    def _was_told(self, hubs: Ints, offered: Ints, due_s: Floats) -> Bools:
+        overdue: Bools = due_s > self._told_s[offered] + NEWS_S
         rows = np.flatnonzero(overdue)
-        devices, due_s = self._offers.device[offered[rows]], due_s[rows]
-        ends, timeline = (hubs[rows], devices), self._run.timeline
-        since_s = told_s[rows] - _TELLING_S
-        overdue[rows] = timeline.reach.throughout(*ends, since_s, due_s)
+        hubs, offered, due_s = hubs[rows], offered[rows], due_s[rows]
+        devices, timeline = self._offers.device[offered], self._run.timeline
+        since_s = self._told_s[offered] - TELLING_S
+        overdue[rows] = timeline.reach.throughout(hubs, devices, since_s, due_s)
         # After a cut between the two, the hubs on that side are yet to be told.
         if len(cut := np.flatnonzero(~overdue[rows])):
-            joined = timeline.reach.spans(hubs[rows[cut]], devices[cut])
+            joined = timeline.reach.spans(hubs[cut], devices[cut])
             kept, from_s, to_s = joined.within(np.arange(len(cut)), since_s[cut], due_s[cut])
             cut, from_s = cut[kept[to_s == due_s[cut[kept]]]], from_s[to_s == due_s[cut[kept]]]
             overdue[rows[cut]] = (
                 due_s[cut] > self._told_by(devices[cut], self._calm(from_s)) + NEWS_S
             )
-        # So is a hub that was not running. One that has stopped since may have lost the only copy.
-        # `revived` judges both, once the change has a receipt.
-        back_s = timeline.running_since(hubs[rows], due_s, due_s).clip(min=since_s)
-        told_s = self._told_by(devices, self._calm(back_s))
-        knew = self._kept(hubs[rows], devices, since_s, due_s)
-        overdue[rows] &= knew | (back_s <= since_s) | (due_s > told_s + NEWS_S)
+        # So is a hub that was not running, unless a keeper that was told still runs beside it.
+        back_s = timeline.running_since(hubs, due_s, due_s).clip(min=since_s)
+        retold = due_s > self._told_by(devices, self._calm(back_s)) + NEWS_S
+        beside = self._beside_a_keeper(hubs, offered, since_s, due_s)
+        overdue[rows] &= (back_s <= since_s) | retold | beside
+        overdue[rows] |= self._kept(hubs, devices, since_s, due_s)
         return overdue
+
+    def _beside_a_keeper(self, hubs: Ints, offered: Ints, since_s: Floats, due_s: Floats) -> Bools:
+        """Whether one of the zone's keepers has run in each hub's reach since it was told."""
+        run, timeline = self._run, self._run.timeline
+        lists, keepers = run.keepers
+        listed = History(lists["zone"].fill_null(-1).to_numpy(), lists["at_s"].to_numpy())
+        its = listed.latest(run.zones(self._offers.context[offered]), since_s)
+        beside = np.zeros(len(hubs), bool)
+        for column in keepers.T:
+            rows = np.flatnonzero(take(column, its, -1) >= 0)
+            keeper = column[its[rows]], since_s[rows], due_s[rows]
+            runs = timeline.running_since(*keeper) < inf
+            beside[rows] |= runs & timeline.reach.throughout(hubs[rows], *keeper)
+        return beside
+
+    def _had_time_to_tell(self, hubs: Ints, offered: Ints, due_s: Floats) -> Bools:
+        """Whether a device that had no receipt yet then ran with the hub for all of its time.
+
+        That holds amid any other faults, since it must tell a hub again until it has one.
+        """
+        timeline, devices = self._run.timeline, self._offers.device[offered]
+        rows, from_s, to_s = timeline.together(
+            devices, hubs, self._offers.changed_s[offered], due_s
+        )
+        had_time = to_s - from_s > TELLING_S + NEWS_S
+        safe_s = self.receipts.replaced_s(offered[rows])
+        # One that got a receipt in that time did tell a hub, but perhaps only just before.
+        was_slow = safe_s > from_s + TELLING_S + NEWS_S
+        had_time &= (from_s < safe_s) & (was_slow | (due_s[rows] > safe_s + NEWS_S))
+        had_time &= timeline.next_disk(hubs[rows], from_s) > due_s[rows]
+        return np.bincount(rows[had_time], minlength=len(hubs)) > 0
 
     def _kept(self, hubs: Ints, devices: Ints, since_s: Floats, due_s: Floats) -> Bools:
         """Whether each hub had all its time to learn of a change, and still has the same disk."""
-        timeline, window = self._run.timeline, (since_s, since_s + _TELLING_S + NEWS_S)
-        lost_s = np.minimum(timeline.next_loss(hubs, since_s), timeline.next_wipe(hubs, since_s))
+        timeline, window = self._run.timeline, (since_s, since_s + TELLING_S + NEWS_S)
+        lost_s = timeline.next_disk(hubs, since_s)
         kept: Bools = (timeline.running_since(hubs, *window) < inf) & (lost_s > due_s)
         return kept & timeline.reach.throughout(hubs, devices, *window)
 
@@ -171,7 +208,7 @@ class News:
         rows = np.flatnonzero(superseded & (self.hub >= 0))
         changed_s = self._offers.changed_s[self._answers[rows]]
         superseded[rows] = self._run.timeline.reach.throughout(
-            self._scores.node[rows], self.hub[rows], changed_s, changed_s + _TELLING_S
+            self._scores.node[rows], self.hub[rows], changed_s, changed_s + TELLING_S
         )
         return superseded
 
@@ -207,10 +244,6 @@ class News:
             overdue = self._is_overdue(replies, offered)
             found[kind] = replies[overdue], offered[overdue]
         return found
-
-    def pooled_twice(self) -> tuple[Ints, Ints]:
-        replies, offered, twice = self._pools
-        return replies[twice], offered[twice]
 
     def faults(self) -> dict[str, Bools]:
         scores = self._scores
@@ -255,7 +288,7 @@ class News:
         """
         offers, scores, timeline = self._offers, self._scores, self._run.timeline
         due_s, askers, contexts = scores.asked
-        since_s = due_s - NEWS_S - _TELLING_S
+        since_s = due_s - NEWS_S - TELLING_S
         judged = scores.says("degraded", "false") & (scores.column("consensus_experts") > 0)
         judged &= (self._answers >= 0) & np.isin(contexts, offers.context[offers.at_s > 0])
         replies = np.flatnonzero(

@@ -28,6 +28,14 @@ from hivewise.lab.check.scoring import Scores
 from hivewise.lab.check.snapshots import Sizes, Snapshots, sizing
 
 PROMISES: Final = ("one_reply", "loops", "privacy", "durability", "quality")
+_UNRECORDED: Final = (
+    "what keepers' files hold, and how soon they delete it",
+    "that GPS fixes are neither sent nor stored",
+    "durability through a power cut",
+    "a status's `shared_until`, a reply's `now`, and modes other than `car`",
+    "figures that a deposit sets ahead for midnight",
+)
+"""The promises of which no run keeps a record."""
 _FILES: Final = "score-*.json"
 _TIMES: Final = ("due_s", "wait_s", "age_s")
 
@@ -113,8 +121,9 @@ def add_up(tallies: Sequence[Tally], more: dict[str, Findings]) -> Section:
     """`more` is what else was found, for any promise or as warnings."""
     course = tallies[0].course
     assert course is not None
-    findings = _joined([*(t.findings for t in tallies), more])
-    warnings = findings.pop("warnings") | {"late_ready": course.late_ready}
+    starts = {"quality": {"late_ready": course.late_ready}}
+    findings = _joined([*(t.findings for t in tallies), more, starts])
+    warnings = findings.pop("warnings")
     promises = {promise: findings.get(promise, {}) for promise in PROMISES}
     table = pl.concat([t.questions for t in tallies]).sort("due_s", maintain_order=True)
     served, missing = service.Service(table), Counter[str]()
@@ -122,8 +131,8 @@ def add_up(tallies: Sequence[Tally], more: dict[str, Findings]) -> Section:
         missing.update(tally.missing_labels)
     headline, load = served.headline(), network.added([t.load for t in tallies])
     due, late = sum(t.receipts_due for t in tallies), promises["quality"]["late_receipt"]["count"]
-    _allow_a_few(promises["quality"]["late_receipt"], due)
-    _allow_a_few(promises["one_reply"]["superseded"], headline["answered"])
+    allow_a_few(promises["quality"]["late_receipt"], due)
+    allow_a_few(promises["one_reply"]["superseded"], headline["answered"])
     headline["late"] |= course.stalls
     ungraced_share = share(missing["missing_without_grace"], headline["answered"])
     headline["labels"] |= {**missing, "missing_without_grace_share": ungraced_share}
@@ -156,11 +165,12 @@ def add_up(tallies: Sequence[Tally], more: dict[str, Findings]) -> Section:
         "periods": periods,
         "per_second": served.per_second(),
         "unchecked": list(dict.fromkeys(what for t in tallies for what in t.unchecked)),
+        "never_checked": list(_UNRECORDED),
         "run": course.info,
     }
 
 
-def _allow_a_few(finding: Finding, among: int) -> None:
+def allow_a_few(finding: Finding, among: int) -> None:
     """One in 1,000, rounded up, breaks no promise."""
     if finding["count"] <= -(-among // 1000):
         finding["count"], finding["examples"] = 0, []

@@ -102,6 +102,18 @@ class Timeline:
         """When each was next erased or restored, and so may have lost observations."""
         return self._next(("erase", "restore"), devices, after_s)
 
+    def next_disk(self, devices: Ints, after_s: Floats) -> Floats:
+        """When each was next wiped or restored, and so forgot what it had been told."""
+        return self._next(("wipe", "restore"), devices, after_s)
+
+    def together(self, one: Ints, other: Ints, from_s: Floats, to_s: Floats) -> Parts:
+        """The parts of each window in which both of a pair ran, and were in reach."""
+        rows, from_s, to_s = self.reach.spans(one, other).within(np.arange(len(one)), from_s, to_s)
+        for devices in one, other:
+            kept, from_s, to_s = self.running.within(devices[rows], from_s, to_s)
+            rows = rows[kept]
+        return rows, from_s, to_s
+
     def unsaved(self, devices: Ints, at_s: Floats) -> Bools:
         """Whether a restore put back a copy from before each moment."""
         return self._next(("restore",), devices, at_s) < self._next(("save",), devices, at_s)

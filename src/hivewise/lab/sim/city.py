@@ -24,7 +24,6 @@ from hivewise.lab.world.blocks import Block, blocks_after
 from hivewise.links.wire import Address
 from hivewise.model.holdback import Leg
 from hivewise.model.observation import Sample
-from hivewise.pki.identity import key_mark
 from hivewise.routing.interface import LONGEST_LEASE_S, Router, Settings
 
 SEEDS: Final = 4
@@ -39,15 +38,6 @@ class _Recorder(Recorder):
         super().sent(to, message)
         if self.city.on_sent is not None:
             self.city.on_sent(self._device, to, message)
-
-
-def _load_revoked(revoked: dict[str, bool], device: Device, _: Router) -> None:
-    for item, hub in revoked.items():
-        device.wire.revocations.revoke(item, hub)
-
-
-def _mark(device: Device) -> str:
-    return f" {key_mark(device.alias_key):x}"
 
 
 class City:
@@ -74,7 +64,6 @@ class City:
         self._recorders: dict[Device, Recorder] = {}
         self._saved: dict[Device, tuple[Backup, list[str], bool]] = {}
         """Its files, the observations that it had acknowledged, and whether it had been emptied."""
-        self._revoked: dict[str, bool] = {}
         self._emptied: set[Device] = set()
         self._hold_back = False
         addresses: list[Address] = []
@@ -86,7 +75,7 @@ class City:
         for listed, device in zip(world.devices, self.devices.values(), strict=True):
             device.role, device.wall_ahead_s = listed.role, listed.clock_s
             device.settings = replace(device.settings, deposit_s=deposit_s, live=listed.live)
-            self._give_key(device)
+            device.alias_key = self._new_key(device)
         absent = {name for e in world.events if e.action == "absent" for name in e.devices}
         self._in_order = sorted(network.devices, key=lambda d: (d.nat is not None, d.kind != "fog"))
         self.present = [device for device in self._in_order if device.name not in absent]
@@ -98,11 +87,12 @@ class City:
         self._unenrolled = {self.devices[name] for name in absent}
         self._runs_here = np.zeros(len(self.devices), bool)
 
-    def _give_key(self, device: Device) -> None:
+    def _new_key(self, device: Device) -> bytes:
         """Every shard does this for every device, since a session shows its peer's key."""
         disks = len(self.names.keys.get(device.name, ()))
-        device.alias_key = blake2s(f"{self.network.seed}/{device.name}/{disks}".encode()).digest()
-        self.names.add(device.name, device.alias_key)
+        key = blake2s(f"{self.network.seed}/{device.name}/{disks}".encode()).digest()
+        self.names.add(device.name, key)
+        return key
 
     def adopt(self, shard: Shard, hold_back: bool = False) -> None:
         """Take on this shard's devices, and train their models."""
@@ -170,7 +160,7 @@ class City:
                 heals.pop()()
         elif action == "revoke":
             for device in devices:
-                self._revoke(device.name, _mark(device), hub=device.kind == "fog")
+                network.revoke(self.seeds, device.name, device.mark, hub=device.kind == "fog")
         elif action != "absent":
             to_each: Callable[[Device], None] = {
                 "leave": network.leave,
@@ -186,11 +176,7 @@ class City:
             }[action]
             for device in devices:
                 if action == "wipe":  # every shard plays the authority, for every device
-                    self._revoke(_mark(device), hub=False)
-                    own = {_mark(device): False}
-                    device.revoked_file |= own if device.role == "phone" else self._revoked
-                    self._give_key(device)
-                    network.wipe(device)
+                    network.wipe(device, self.seeds, self._new_key(device))
                 elif action == "start" and device in self._unenrolled:
                     network.enrol(device)
                 if action in ("wipe", "start"):
@@ -215,14 +201,6 @@ class City:
         self.disks[device] = self.disks[device].wiped(device.alias_key)
         self._emptied.add(device)
         self._restart(device)
-
-    def _revoke(self, *items: str, hub: bool) -> None:
-        """The operator hands the list to the seeds, whether or not they run."""
-        self._revoked |= (revoked := dict.fromkeys(items, hub))
-        for seed in self.seeds:
-            seed.revoked_file |= revoked
-            if seed.state != "down":
-                self.network.call(seed, partial(_load_revoked, revoked, seed))
 
     def _erase(self, device: Device) -> None:
         def erase(router: Router) -> None:
@@ -261,7 +239,7 @@ class City:
         """Each start has its own recorder, which a reload with another map keeps."""
         if self._recorders[device] is not life or device.state == "down" or device.leaving:
             return
-        if device.state == "running" and self.network.status(device).ready:
+        if self.network.status(device).ready:  # a stalled one's is that of its last turn
             self.readied.append((self.network.now - self.zero_s, device.name))
         else:
             again = partial(self._watch_until_ready, device, life)

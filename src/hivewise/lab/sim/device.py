@@ -11,6 +11,7 @@ from hivewise.links.agenda import Agenda
 from hivewise.model.citymap import CityMap
 from hivewise.model.estimate import Published
 from hivewise.pki.hublist import HubList, KnownList
+from hivewise.pki.identity import key_mark
 from hivewise.routing.interface import Observer, Router, Settings
 
 
@@ -68,6 +69,11 @@ class Device(Station):
     @property
     def may_relay(self) -> bool:
         return self.settings.relay and self.nat is None
+
+    @property
+    def mark(self) -> str:
+        """Its key, as a revocation names it."""
+        return f" {key_mark(self.alias_key):x}"
 
     def backup(self) -> Backup:
         files = deepcopy(self.wire_disk), dict(self.shelf)

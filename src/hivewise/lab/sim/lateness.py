@@ -18,25 +18,16 @@ def late_without_cause(
     folder: Path, late: Finding, faults: Sequence[Fault], unknown_ways: Sequence[Event],
     known: Counter[str],
 ) -> Finding:  # fmt: skip
-    """Counts the others in `known`, by their limit. journal/late-receipts.md has the proofs."""
-    changing, cuts = list(_changes_of_list(Run(folder), faults)), list[Event]()
-    for limit, more in (
+    """Counts the others in `known`, by their limit. journal/excuses.md has the proofs."""
+    changing = list(_changes_of_list(Run(folder), faults))
+    for limit, cuts in (
         ("a new list that two thirds of the old one have yet to hear of", []),
-        ("85, heavy loss", _as_cuts(faults, "burst")),
-        ("87, a stalled process", _as_cuts(faults, "starve")),
         ("86, a box that a phone has not heard of", list(unknown_ways)),
     ):
-        cuts += more
         if before := late["count"]:
             late, _ = Judge(Run(folder, supposed=cuts)).receipts.late(changing)
             known += Counter({f"{limit}: late_receipt": max(before - late["count"], 0)})
     return late
-
-
-def _as_cuts(faults: Sequence[Fault], kind: str) -> list[Event]:
-    struck = [(fault, (name,)) for fault in faults if fault.kind == kind for name in fault.names]
-    cuts = [Event(fault.at_s, "partition", names) for fault, names in struck]
-    return cuts + [Event(fault.end_s, "heal", names) for fault, names in struck]
 
 
 def _changes_of_list(run: Run, faults: Sequence[Fault]) -> Iterator[tuple[float, float]]:

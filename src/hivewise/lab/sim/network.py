@@ -61,6 +61,11 @@ class _Shelf(Shelf):
             self._network.call(device, lambda _: saved())
 
 
+def _load_revoked(revoked: dict[str, bool], device: Device, _: Router) -> None:
+    for item, hub in revoked.items():
+        device.wire.revocations.revoke(item, hub)
+
+
 class Network(Medium):
     """Devices, with all that can happen to them. A fault that does not apply does nothing."""
 
@@ -85,6 +90,7 @@ class Network(Medium):
         self.devices: list[Device] = []
         self.authority = Authority()
         self._router = router
+        self._revoked: dict[str, bool] = {}
         self._order = count()
 
     def add(self, settings: Settings, dialable: bool = True) -> Device:
@@ -132,8 +138,18 @@ class Network(Medium):
         else:
             self.call(device, accept)
 
-    def wipe(self, device: Device) -> None:
-        """Kill it, empty its disk and enrol it again."""
+    def revoke(self, seeds: Iterable[Device], *items: str, hub: bool) -> None:
+        """The operator hands the list to the seeds, whether or not they run."""
+        self._revoked |= (revoked := dict.fromkeys(items, hub))
+        for seed in seeds:
+            seed.revoked_file |= revoked
+            self.call(seed, partial(_load_revoked, revoked, seed))
+
+    def wipe(self, device: Device, seeds: Iterable[Device], new_key: bytes) -> None:
+        """Kill it, empty its disk, revoke its key and enrol it again under the same name."""
+        self.revoke(seeds, device.mark, hub=False)
+        device.revoked_file |= {device.mark: False} if device.role == "phone" else self._revoked
+        device.alias_key = new_key
         self.kill(device)
         device.memory, device.restored, device.shelf = b"", False, {}
         self.enrol(device)

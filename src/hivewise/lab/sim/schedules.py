@@ -14,10 +14,10 @@ from typing import Final, NamedTuple
 from hivewise.lab.check import check_run
 from hivewise.lab.check.breaches import LABEL, PERIOD, UNPOOLED, Breaches
 from hivewise.lab.check.durability import READY_WITHIN_S, describe_start, late_starts
-from hivewise.lab.check.findings import Finding, Findings, listed
-from hivewise.lab.check.news import NO_OFFERS
+from hivewise.lab.check.findings import Finding, Findings, found, listed
+from hivewise.lab.check.news import NO_OFFERS, TELLING_S, News
 from hivewise.lab.check.run import Run
-from hivewise.lab.sim import untold
+from hivewise.lab.check.tally import Judge, allow_a_few
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.device import Device as Machine
 from hivewise.lab.sim.faults import Fault, brief, draw_fault, next_edition, seeds_of, some
@@ -27,6 +27,7 @@ from hivewise.lab.sim.plots import draw_plot
 from hivewise.lab.sim.routes import in_routes
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.traffic import CALM_S, Traffic
+from hivewise.lab.sim.untold import untold
 from hivewise.lab.world import Device, Event, write_world
 from hivewise.lab.world.blocks import ARROW
 from hivewise.model.citymap import CityMap
@@ -57,6 +58,9 @@ _SURGED_CAPACITY: Final = 400
 """Of all the boxes together, where there is a surge, so that it takes few questions."""
 _BUSY_START_S: Final = 0.3, 8.0
 """The longest stall of a box that is busy as the city starts, and how long that goes on."""
+_OUTDATED: Final = "superseded", "outdated_deposit", "outdated_pool", "outdated_nearby"
+_UNHEARD_OF: Final = "86, a box that a phone has not heard of"
+_UNTOLD: Final = "968, a change that had no way to that hub"
 
 
 class Verdict(NamedTuple):
@@ -216,14 +220,6 @@ class Schedule:
                 if fault.kind not in ("roam", "clock_step"):  # these take no time
                     yield fault.end_s, f"end_{fault.kind}", fault.names
 
-    def lossy_links(self) -> dict[str, list[Event]]:
-        """Each device whose link loses most packets, as if it were cut off for that long."""
-        cuts = defaultdict[str, list[Event]](list)
-        for fault in (fault for fault in self.happening if fault.kind == "burst"):
-            for name in fault.names:
-                cuts[name] += _alone(name, fault.at_s, fault.end_s)
-        return cuts
-
     def mute_phones(self, beside_a_box: bool = False) -> Iterator[Event]:
         """A phone on a side where it knows nobody who can be dialled, as if it were alone there.
 
@@ -272,12 +268,13 @@ class Schedule:
     def unknown_ways(self) -> Iterator[Event]:
         """A phone that is blocked from all older boxes cannot learn a new one's address.
 
-        So it is as if it were blocked from that box too.
+        Behind a NAT, it is as if it were blocked from that box too.
         """
         new = [(name, f.end_s) for f in self.happening if f.kind == "add" for name in f.names]
         kinds = {device.name: device.kind for device in self.devices}
+        hidden = {device.name for device in self.devices if not device.dialable}
         for cut in (f for f in self.happening if f.is_cut and f.others):
-            phones = [name for name in (*cut.names, *cut.others) if kinds[name] == "phone"]
+            phones = [name for name in (*cut.names, *cut.others) if name in hidden]
             for (box, added_s), phone in product(new, phones):
                 until_s = min(self.heard_of_at(box, phone, -inf), cut.end_s)
                 if kinds[box] == "fog" and (from_s := max(added_s, cut.at_s)) < until_s:
@@ -288,19 +285,20 @@ class Schedule:
         return self.verdict(run).wrong
 
     def verdict(self, run: Path) -> Verdict:
-        """The run is judged as it happened. Then each breach is tried against the known issues."""
+        """The run is judged as it happened. Then each breach is tried against the limits that
+        journal/excuses.md proves.
+        """
         report, known = check_run(run), Counter[str]()
         parts = report["warnings"], *report["promises"].values()
         findings: Findings = {name: finding for part in parts for name, finding in part.items()}
-        del findings["central_index"]  # among two dozen contexts, one phone's are a large share
         findings["late_ready"] = self._late_without_cause(Run(run), known)
         if (late := findings["late_receipt"])["count"]:
-            ways = [*self.unknown_ways(), *self.mute_phones(beside_a_box=True)]
+            ways = self._unheard_of()
             findings["late_receipt"] = late_without_cause(run, late, self.happening, ways, known)
         if any(findings[kind]["count"] for kind in (LABEL, PERIOD, UNPOOLED)):
-            findings |= self._without_cause(Breaches(run), known)
-        losses = [cut for cuts in self.lossy_links().values() for cut in cuts]
-        findings |= untold.without_cause(run, findings, losses, known)
+            findings |= self._without_cause(run, known)
+        if any(findings[kind]["count"] for kind in _OUTDATED):
+            findings |= self._outdated_without_cause(run, findings, known)
         wrong = [
             f"{name}: {finding['count']}, such as {finding['examples'][0]}"
             for name, finding in findings.items()
@@ -315,18 +313,32 @@ class Schedule:
             wrong.append(f"unrecovered: {good} good answers to the last {answerable} questions")
         return Verdict(wrong, known)
 
-    def _without_cause(self, breaches: Breaches, known: Counter[str]) -> Findings:
-        """Each issue has its number in docs/limits.md, and excuses no more than its line there."""
-        unheard_of, ways = "86, a box that a phone has not heard of", [*self.unknown_ways()]
+    def _unheard_of(self) -> list[Event]:
+        return [*self.unknown_ways(), *self.mute_phones(beside_a_box=True)]
+
+    def _outdated_without_cause(self, run: Path, before: Findings, known: Counter[str]) -> Findings:
+        judge, left = Judge(Run(run, supposed=self._unheard_of())), Findings()
+        news = News(judge.run, judge.offers, judge.scores, judge.receipts)
+        faults = news.faults() | {"superseded": news.superseded() & ~untold(judge)}
+        for kind in (kind for kind in _OUTDATED if before[kind]["count"]):
+            left[kind] = found(faults[kind], judge.scores.describe)
+            if kind == "superseded":
+                allow_a_few(left[kind], int(judge.scores.answered.sum()))
+            issue = _UNTOLD if kind == "superseded" else _UNHEARD_OF
+            known += Counter({f"{issue}: {kind}": before[kind]["count"] - left[kind]["count"]})
+        return left
+
+    def _without_cause(self, run: Path, known: Counter[str]) -> Findings:
+        breaches, ways = Breaches(run), [*self.unknown_ways()]
         ways_of = {
             way.devices[0]: [w for w in ways if w.devices[0] == way.devices[0]] for way in ways
         }
         for issue, ended in (
-            ("85, heavy loss at an expert", breaches.excuse_unheard(self.lossy_links())),
-            (unheard_of, breaches.excuse_unheard(ways_of)),
-            (unheard_of, breaches.excuse_unpooled(ways)),
-            (unheard_of, breaches.excuse_cuts([*ways, *self.mute_phones(beside_a_box=True)])),
+            (_UNHEARD_OF, breaches.excuse_unheard(ways_of)),
+            (_UNHEARD_OF, breaches.excuse_unpooled(ways)),
+            (_UNHEARD_OF, breaches.excuse_cuts(self._unheard_of())),
             ("84, phones with nobody to dial", breaches.excuse_cuts([*self.mute_phones()])),
+            (_UNTOLD, breaches.excuse_poor(untold(Judge(Run(run, supposed=self._unheard_of()))))),
         ):
             known.update({f"{issue}: {kind}": count for kind, count in ended.items()})
         return breaches.findings()
@@ -337,28 +349,17 @@ class Schedule:
             earlier = (s for s in run.timeline.starts if s.device == start.device and s.ready)
             ready_s = max((s.to_s for s in earlier if s.to_s <= start.from_s), default=-inf)
             to_s = min(start.to_s, run.end_s)
-            name = run.names[start.device]
-            if any(  # the lab sees that it is ready only while it runs
-                f.kind == "starve" and name in f.names and f.at_s < start.from_s + READY_WITHIN_S
-                for f in self.happening
-                if f.end_s > start.from_s and to_s <= f.end_s + READY_WITHIN_S
-            ):
-                known["87, a stalled process: late_ready"] += 1
-            elif self.strands(name, start.from_s, to_s, ready_s):
+            if self.strands(run.names[start.device], start.from_s, to_s, ready_s):
                 known["79, a new device with no seed in reach: late_ready"] += 1
-            elif self.strands(name, start.from_s, to_s, ready_s, stalls=True):
-                known["87, a stall between a new device and its seeds: late_ready"] += 1
             else:
                 late.append(describe_start(run, start))
         return listed(late)
 
-    def strands(
-        self, name: str, from_s: float, to_s: float, ready_s: float = -inf, stalls: bool = False
-    ) -> bool:
-        """Whether a device was new or wiped, and then had no seed in reach for long enough to join.
+    def strands(self, name: str, from_s: float, to_s: float, ready_s: float = -inf) -> bool:
+        """Whether a device was new or wiped, and had no seed in reach for a second in time.
 
         It knows nobody else, so it must not say that it is ready. `ready_s` is when it last did.
-        With `stalls`, a seed is out of reach too while either of the two gets no processor time.
+        Once a seed is in reach, it has the usual 5 s.
         """
         wipes = (f for f in self.happening if f.kind in ("wipe", "add") and name in f.names)
         wiped_s = max((wipe.end_s for wipe in wipes if wipe.end_s < from_s + 1e-3), default=None)
@@ -368,11 +369,10 @@ class Schedule:
         seeds = seeds_of([device for device in self.devices if device.name not in late])
         for seed in (seed for seed in seeds if seed != name):
             cuts = [f.span_s for f in self.happening if f.separates(name, seed)]
-            starved = (f for f in self.happening if stalls and f.kind == "starve")
-            cuts += [f.span_s for f in starved if name in f.names or seed in f.names]
             reached_s = wiped_s
             for cut_s, healed_s in [*sorted([*cuts, *self._knows_no_quorum(seed)]), (to_s, to_s)]:
-                if min(cut_s, to_s) - reached_s > READY_WITHIN_S:
+                in_time = min(cut_s, from_s + READY_WITHIN_S) - reached_s > TELLING_S
+                if in_time or min(cut_s, to_s) - reached_s > READY_WITHIN_S:
                     return False
                 reached_s = max(reached_s, healed_s)
         return True

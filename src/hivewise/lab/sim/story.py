@@ -16,7 +16,8 @@ Every question is also held to two promises: one reply from its node, and no loo
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import islice
+from hashlib import blake2s
+from itertools import chain, islice
 from random import Random
 from typing import Any
 
@@ -147,6 +148,7 @@ class Story:
         self._founders: list[Device] = []
         self._founded = 0
         self._unenrolled: set[Device] = set()
+        self._former_keys: list[tuple[bytes, Device]] = []
         self.served: Counter[str] = Counter()
         """How many queries each node has served for others."""
         self.on_served: Callable[[str], None] = lambda name: None
@@ -190,7 +192,7 @@ class Story:
         With `nat_s` it cannot be dialled, and its NAT forgets a peer after so long.
         """
         if seeds is None:
-            seeds = list(islice((d.name for d in self.network.devices if d.nat is None), 3))
+            seeds = [seed.name for seed in self._seeds()]
         addresses = [self.devices[seed].address for seed in seeds]
         capacity = capacity or DEFAULT_CAPACITY[kind]
         deposit_s = self.deposit_s if deposit_s is None else deposit_s
@@ -211,6 +213,9 @@ class Story:
         if start:
             self.start(name)
         return device
+
+    def _seeds(self) -> list[Device]:
+        return list(islice((d for d in self.network.devices if d.nat is None), 3))
 
     def fog(self, name: str, knows: Mapping[Context, float] | None = None, **more: Any) -> Device:
         return self.add(name, "fog", knows, **more)
@@ -275,11 +280,12 @@ class Story:
 
     def resolve(self, name: str, context: Context) -> str:
         """The device that goes by this name or alias in a context's zone."""
-        for device in () if name in self.devices else self.devices.values():
+        keys = chain(((one.alias_key, one) for one in self.devices.values()), self._former_keys)
+        for key, device in () if name in self.devices else keys:
             zones = {
                 c.zone_of.get(context >> SLOT_BITS) for c in (device.city, self.network.city) if c
             }
-            if any(zone is not None and alias(device.alias_key, zone) == name for zone in zones):
+            if any(zone is not None and alias(key, zone) == name for zone in zones):
                 return device.name
         return name
 
@@ -366,10 +372,12 @@ class Story:
         self.network.start(device)
 
     def wipe(self, name: str) -> None:
-        """Start it with an empty disk, enrolled again."""
+        """Start it with an empty disk, enrolled again with a new key. The seeds hear of that."""
         self._found()
-        self.network.wipe(self.devices[name])
-        self.devices[name].model = self.models[name] = GivenModel(self.models[name].version + 1)
+        device = self.devices[name]
+        self._former_keys.append((device.alias_key, device))
+        self.network.wipe(device, self._seeds(), blake2s(device.alias_key).digest())
+        device.model = self.models[name] = GivenModel(self.models[name].version + 1)
         self.start(name)
 
     def backup(self, name: str) -> Backup:

@@ -61,6 +61,8 @@ class Renewing:
         now, segment = self._agenda.now, one.held.contexts[0] >> SLOT_BITS
         ask = Ask(self._host.random.getrandbits(63), 0, segment, 0, digest=one.digest)
         one.sent_at, done = now, partial(self._answered, one, now)
+        if self._host.observer is not None:
+            self._host.observer.renews(one.held.record.zone)
         if self._own.goes_by(one.held.record.node, segment):
             done(self._own.reply_to(ask))
         elif self._live.carry(one.held, ask, now + _RENEW_S, done):
