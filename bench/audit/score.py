@@ -200,7 +200,7 @@ def checkers(run: Path) -> dict[str, float]:
             "loops": report["violations"]["loops"],
             "missing_labels": kinds["missing_label"],
             "stale": report["stale"]["answers"],
-            "slow_starts": report["warnings"]["late_ready"]["count"],
+            "slow_starts": report["promises"]["quality"]["late_ready"]["count"],
         }
     )
 

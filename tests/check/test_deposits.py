@@ -95,6 +95,7 @@ def test_more_than_one_superseded_answer_in_a_thousand_is_a_breach(run, times, c
 def test_a_revocation_or_a_wipe_supersedes_a_deposit(run, action):
     answer = sleeper(run)
     run.event(20, action, "b")
+    run.event(22, "ready", "b")
     for at_s in 29, 31, 32:
         serve(run, at_s, answer)
     run.ask(33, None, "unknown")
@@ -220,4 +221,4 @@ def test_a_box_that_holds_most_offers_is_a_central_index(tmp_path, zones, centra
             run.node("fog", at_s).holds(zone + at_s, 1)
     report = run.check()
     assert report["max_held_share"] == zones / 4
-    assert report["warnings"]["central_index"]["count"] == central
+    assert report["promises"]["quality"]["central_index"]["count"] == central

@@ -3,7 +3,12 @@
 import pytest
 
 from hivewise.lab.check.breaches import LABEL, PERIOD, UNPOOLED, Breaches
-from hivewise.lab.world import Event, write_world
+from hivewise.lab.check.run import Run
+from hivewise.lab.check.tally import Judge
+from hivewise.lab.sim.untold import untold
+from hivewise.lab.world import Device, Event, write_world
+from tests.check.runs import Script
+from tests.check.test_deposits import change, serve
 from tests.check.test_new_offers import ask_after_a_new_offer
 
 
@@ -60,3 +65,29 @@ def test_a_supposed_cut_excuses_only_the_unpooled_offer_that_it_hides(run, struc
     left = breaches(run)
     assert left.excuse_unpooled(cut(struck, 0, to_s))[UNPOOLED] == 3 - count
     assert left.findings()[UNPOOLED]["count"] == count
+
+
+@pytest.mark.parametrize(
+    ("events", "excused"),
+    [
+        ([(20.9, "pause", "b")], True),
+        ([(21.1, "pause", "b")], False),
+        ([(1, "partition", "b fog2")], True),
+        ([(1, "partition", "b fog2"), (25, "pause", "b"), (30, "heal", "b fog2")], False),
+        ([(1, "partition", "b fog2"), (25, "pause", "b"), (50, "heal", "b fog2")], True),
+        ([(25, "pause", "b"), (30, "wipe", "fog"), (31, "ready", "fog")], False),
+        ([(25, "pause", "b"), (30, "wipe", "fog fog2"), (31, "ready", "fog fog2")], True),
+    ],
+    ids=["asleep at once", "asleep later", "cut off", "carried", "too lately", "kept", "lost"],
+)
+def test_a_superseded_answer_is_excused_only_if_no_hubs_could_have_passed_the_change_on(
+    tmp_path, events, excused
+):
+    boxes = [Device(name, "fog", 10) for name in ("fog", "fog2")]
+    run = Script(tmp_path, boxes + [Device(name, "phone", 2, False) for name in "ab"])
+    old = run.offer("b", 0.9)
+    change(run, "b", 20)
+    for event in events:
+        run.event(*event)
+    serve(run, 60, old)
+    assert untold(Judge(Run(tmp_path, run.finish()))).tolist() == [excused]

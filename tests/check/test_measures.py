@@ -105,7 +105,7 @@ def test_the_time_to_find_a_new_expert_is_read_from_the_answers(run):
     assert (report["labels"]["missing"], report["labels"]["missing_without_grace"]) == (0, 12)
 
 
-def test_slow_offers_and_slow_starts_are_warned_of(run):
+def test_slow_offers_and_slow_starts_break_a_promise(run):
     for name, published_s in (("b", 6.9), ("c", 7.1), ("d", None), ("e", None)):
         run.observe(name, 2)
         run.observe(name, 1, at_s=5)
@@ -116,9 +116,9 @@ def test_slow_offers_and_slow_starts_are_warned_of(run):
     run.event(5.9, "ready", "f")
     run.event(6, "kill", "e")
     run.event(6.1, "ready", "g")
-    warnings = run.check()["warnings"]
-    assert [example[0] for example in warnings["late_offer"]["examples"]] == ["c", "d"]
-    assert [example[0] for example in warnings["late_ready"]["examples"]] == ["g", "h"]
+    quality = run.check()["promises"]["quality"]
+    assert [example[0] for example in quality["late_offer"]["examples"]] == ["c", "d"]
+    assert [example[0] for example in quality["late_ready"]["examples"]] == ["g", "h"]
 
 
 def test_no_offer_is_demanded_of_walks(run):
@@ -127,7 +127,7 @@ def test_no_offer_is_demanded_of_walks(run):
     run.publish("b", 0.5, at_s=5)
     world = run.finish()
     world.observations.seconds[6:] = 400
-    late = check_run(run.folder, world)["warnings"]["late_offer"]
+    late = check_run(run.folder, world)["promises"]["quality"]["late_offer"]
     assert {example[0] for example in late["examples"]} == {"c"}
 
 
@@ -136,7 +136,7 @@ def test_an_offer_that_comes_well_before_its_acknowledgement_is_not_late(run):
         run.observe(name, 3)
         run.observe(name, 3, at_s=5, lag_s=1.0)
         run.publish(name, 0.5, at_s=published_s, count=count)
-    late = run.check()["warnings"]["late_offer"]
+    late = run.check()["promises"]["quality"]["late_offer"]
     assert late["count"] == 6 and not any(example[0] == "b" for example in late["examples"])
 
 

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from hivewise.model.citymap import zone_at
 from hivewise.model.consensus import weigh
 from hivewise.model.context import context_of, slot_of
 from hivewise.model.estimate import Stops
@@ -70,11 +71,11 @@ def test_a_dispute_must_end_with_the_opinion_behind_it(run):
 @pytest.mark.parametrize(
     ("expert", "events", "seen_s", "due_s"),
     [
-        ("c", [(19, "kill", "fog3")], None, 45),
+        ("c", [(19, "kill", "fog3")], None, 31),
         ("fog2", [(19, "kill", "fog3")], None, 31),
-        ("c", [(19, "kill", "fog3")], 22.9, 33),
-        ("c", [(20.5, "pause", "c"), (40, "resume", "c")], None, 66),
-        ("c", [(10, "partition", "c"), (40, "heal", "c")], None, 66),
+        ("c", [(19, "kill", "fog3"), (24, "pause", "c")], 22.9, 33),
+        ("c", [(20.5, "pause", "c"), (40, "resume", "c")], None, 51),
+        ("c", [(10, "partition", "c"), (40, "heal", "c")], None, 51),
     ],
     ids=["a box died", "a box knows its own", "a hub vouched for it", "paused", "cut off"],
 )
@@ -133,7 +134,7 @@ def test_a_change_that_no_hub_can_have_heard_of_is_not_overdue(run, cut_off):
     run.event(1, "partition", cut_off)
     change(run, "c")
     run.event(40, "heal", cut_off)
-    for at_s in 40.3, 66.1:
+    for at_s in 50.9, 51.1:
         run.ask(at_s, best, **pooled(best, old))
     assert faults(run.check()) == {"outdated_pool": 1}
 
@@ -155,3 +156,16 @@ def test_a_hub_must_record_every_expert_of_its_consensus(run):
     best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
     run.ask(40, best, **pooled(best, old) | {"pooled": [best]})
     assert faults(run.check()) == {"false_pool": 1}
+
+
+@pytest.mark.parametrize("also_down", ["", "fog2"])
+def test_a_hub_that_is_back_must_know_what_a_running_keeper_was_told(run, also_down):
+    best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
+    run.node("fog", -30).keeps(zone_at(0, 0), ["fog", "fog2"])
+    run.event(1, "kill", "fog")
+    change(run, "c")
+    run.event(30, "pause", f"c {also_down}")
+    run.event(50, "start", "fog")
+    run.event(51, "ready", "fog")
+    run.ask(52, best, **pooled(best, old))
+    assert faults(run.check()) == ({} if also_down else {"outdated_pool": 1})

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hivewise.lab.check import broken, check_run, render
 from hivewise.lab.records import Outage
+from hivewise.model.citymap import zone_at
 from hivewise.routing import messages
 from tests.check.runs import context, deposit, faults, passed_on
 
@@ -18,6 +19,13 @@ def test_a_clean_run_keeps_every_promise(run):
     report = run.check()
     assert broken(report) == [] and report["unchecked"] == []
     assert render(report).count("kept") == 5
+    unjudged = render(report).partition("Not checked")[2]
+    assert "power cut" in unjudged and "--hold-back" in unjudged
+
+
+def test_a_run_fails_if_acknowledged_observations_are_never_offered(run):
+    run.observe("b", 3, at_s=5)
+    assert broken(run.check()) == ["quality"]
 
 
 def test_missing_late_repeated_and_unexplained_replies_are_found(run):
@@ -84,6 +92,7 @@ def test_a_repeat_is_at_most_a_second_old_and_its_expert_could_be_asked_then(run
 def test_a_version_may_not_return_after_a_wipe(run):
     run.offer("b", 0.8)
     run.event(2, "wipe", "b")
+    run.event(3, "ready", "b")
     run.observe("b", 3, at_s=5, road=1)
     run.version = 0
     run.publish("b", 0.5, at_s=5, road=1)
@@ -147,6 +156,17 @@ def test_a_young_repeat_in_a_quiet_zone_is_warned_of(run):
     run.ask(9.01, answer, path="a fog", age_ms=40)  # merged
     report = run.check()
     assert broken(report) == [] and report["warnings"]["unexplained_ask"]["count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("renewed_s", "zones_off", "warned"), [(5.06, 0, 0), (4.9, 0, 1), (5.06, 1, 1)]
+)
+def test_only_a_keeper_s_own_ask_explains_a_repeat_in_a_surge(run, renewed_s, zones_off, warned):
+    run.event(4, "surge", "a")
+    run.event(6, "end_surge", "a")
+    run.node("fog", renewed_s).renews(zone_at(0, 0) + zones_off)
+    run.ask(5, run.offer("b", 0.8), path="a fog", age_ms=40)
+    assert run.check()["warnings"]["unexplained_ask"]["count"] == warned
 
 
 @pytest.mark.parametrize(
@@ -222,8 +242,8 @@ def test_a_stale_answer_tells_its_true_age_and_tags(run):
         (31.1, 60, None, {}),  # the same figures again
         (31.1, 70, (21.5, "pause", "b"), {"outdated_stale": 1}),
         (31.1, 70, (20.5, "pause", "b"), {}),
-        (44.9, 70, (19, "kill", "fog"), {}),
-        (45.1, 70, (19, "kill", "fog"), {"outdated_stale": 1}),
+        (30.9, 70, (19, "kill", "fog"), {}),
+        (31.1, 70, (19, "kill", "fog"), {"outdated_stale": 1}),
         (31.1, 70, (25, "kill", "fog"), {"outdated_stale": 1}),
         (31.1, 70, (1, "partition", "c"), {"outdated_stale": 1}),
     ],
@@ -282,6 +302,7 @@ def test_publishing_needs_three_observations_on_the_present_disk(run):
     run.publish("b", 0.3)
     run.offer("c", 0.5)
     run.event(1, "wipe", "c")
+    run.event(2, "ready", "c")
     run.observe("c", 1, at_s=3)
     run.publish("c", 0.3, at_s=3)
     assert faults(run.check()) == {"too_few": 2}
@@ -362,6 +383,7 @@ def test_a_box_s_own_record_is_held_to_its_model_once_it_has_made_one_in_this_li
 def test_only_a_later_wipe_excuses_a_lost_observation(run):
     run.observe("b", 1, at_s=1, kept=False)
     run.event(2, "wipe", "b")
+    run.event(2.5, "ready", "b")
     run.observe("b", 1, at_s=3, kept=False)
     run.observe("c", 1, at_s=1, kept=False)
     run.event(2, "kill", "c")
@@ -374,7 +396,7 @@ def test_an_erasure_excuses_only_what_it_erased_until_that_is_stored_again(run):
         run.node(name, 1).acknowledged([(id_, context()) for id_ in ("erased", "again", "lost")])
     run.node("b", 2).erased(["erased", "again"])
     run.node("b", 3).acknowledged([("again", context())])
-    assert faults(run.check()) == {"lost": 2 + 3}
+    assert faults(run.check()) == {"lost": 2 + 3, "late_offer": 6}
 
 
 def test_a_cut_off_expert_calls_for_a_label_for_two_minutes(run):

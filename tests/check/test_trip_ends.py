@@ -41,7 +41,9 @@ def play(tmp_path):
             rows = "".join(f"{erased_s},{phone.name},trip\n" for phone in phones)
             (tmp_path / "erased.csv").write_text("at_s,device,id\n" + rows)
         report = check_run(tmp_path, world)
-        findings = report["promises"]["privacy"] | report["warnings"]
+        findings = (
+            report["promises"]["privacy"] | report["promises"]["quality"] | report["warnings"]
+        )
         return {name for name, found in findings.items() if found["count"]}
 
     return play

@@ -5,7 +5,6 @@ import pytest
 from hivewise.lab.sim.story import Story
 from hivewise.model.aliases import alias
 from hivewise.model.context import SLOT_BITS, split
-from hivewise.pki.identity import key_mark
 from hivewise.routing.messages import Offered, Record
 from hivewise.routing.peer import Peer
 from tests.sim.town import both_ways, mesh_of
@@ -20,7 +19,6 @@ def test_a_wiped_volunteer_is_the_only_expert(deposit_s):
         story.phone(f"p{n}", {ROAD: 0.8} if n == 1 else {})
     story.settle()
     story.run(140)
-    story.devices["p1"].alias_key = b"new key!" * 4
     story.wipe("p1")
     story.run(15)
     story.publish("p1", {ROAD: 0.7})
@@ -46,10 +44,9 @@ def test_a_wiped_box_gives_up_its_place_in_the_consensus(deposit_s, wiped):
 def test_a_wiped_phones_new_key_is_never_pooled_with_its_old_one(deposit_s, seed):
     story, boxes = Story(Peer, seed=seed, deposit_s=deposit_s), [f"f{n}" for n in range(8)]
     story.boxes(boxes)
-    ann = story.phone("ann", {ROAD: 0.8}, dialable=False)
+    story.phone("ann", {ROAD: 0.8}, dialable=False)
     story.settle()
     story.load(boxes, [ROAD], 20, 5)
-    ann.revoked_file, ann.alias_key = {f" {key_mark(ann.alias_key):x}": False}, b"new key!" * 4
     story.wipe("ann")
     story.publish("ann", {ROAD: 0.7})
     pools = [one.outcome.consensus for one in story.load(boxes, [ROAD], 100, 5)]

@@ -1,5 +1,7 @@
 """Every promise holds under random faults. `bench.schedules` plays thousands more."""
 
+from dataclasses import replace
+
 import pytest
 
 from hivewise.lab.check import check_run
@@ -40,7 +42,12 @@ def test_a_seed_is_out_of_reach_only_if_it_is_cut_off_or_stopped(kind):
     devices = [Device("f0", "fog", 5000), Device("p", "phone", 200, False)]
     schedule = Schedule(0, devices, [Fault("wipe", 1, 1, ("p",)), Fault(kind, 1, 14, ("f0",))])
     assert schedule.strands("p", 2, 10) == (kind == "crash")
-    assert schedule.strands("p", 2, 10, stalls=True) == (kind in ("crash", "starve"))
+
+
+@pytest.mark.parametrize(("healed_s", "excused"), [(5.9, False), (6.1, True)])
+def test_a_late_start_is_not_excused_if_a_seed_was_in_reach_for_a_second(healed_s, excused):
+    schedule = small_city(Fault("wipe", 1, 1, ("p0",)), Fault("partition", 0, healed_s, ("p0",)))
+    assert schedule.strands("p0", 2, 7.5) == excused
 
 
 def test_a_seed_that_was_wiped_on_an_island_is_no_way_to_join_until_it_can_have_been_told():
@@ -158,7 +165,7 @@ def test_a_run_is_judged_though_its_editions_have_roads_that_the_world_lacks(tmp
 
 def test_a_breach_that_a_known_issue_accounts_for_is_counted_under_its_name(tmp_path):
     phones = tuple(f"p{n}" for n in range(8))
-    schedule = small_city(Fault("partition", 5, 80, phones))
+    schedule = replace(small_city(Fault("partition", 5, 80, phones)), deposit_s=0)
     run = schedule.play(tmp_path)
     assert schedule.verdict(run) == ([], {"84, phones with nobody to dial: poor_stable_period": 1})
     unexcused = small_city(Fault("partition", 5, 80, (*phones, "f0"))).verdict(run)

@@ -59,8 +59,6 @@ def _whole(run: Run) -> Section:
         run.unchecked.append("privacy of the messages sent: the router showed its observer none")
     if run.info.hold_back:
         findings["privacy"]["late_step"] = late_steps
-    else:
-        run.unchecked.append("privacy of trips' times and ends: played without --hold-back")
     shape = Overlay(run, offers, snapshots.is_hub).shape(judge.journeys)
     accuracy = knowledge.accuracy(run, offers, scores)
     report = add_up([judge.tally()], findings)

@@ -36,6 +36,7 @@ _UNRECORDED: Final = (
     "figures that a deposit sets ahead for midnight",
 )
 """The promises of which no run keeps a record."""
+_DEFENCES: Final = "privacy of trips' times and ends, without --hold-back"
 _FILES: Final = "score-*.json"
 _TIMES: Final = ("due_s", "wait_s", "age_s")
 
@@ -165,7 +166,7 @@ def add_up(tallies: Sequence[Tally], more: dict[str, Findings]) -> Section:
         "periods": periods,
         "per_second": served.per_second(),
         "unchecked": list(dict.fromkeys(what for t in tallies for what in t.unchecked)),
-        "never_checked": list(_UNRECORDED),
+        "never_checked": [*_UNRECORDED, *[_DEFENCES] * (not course.info["hold_back"])],
         "run": course.info,
     }
 

@@ -140,8 +140,8 @@ def _lines(report: Section) -> Iterator[str]:
         yield from ("\nPeriods", *(form.format(_PERIOD, **period) for period in periods))
     if warnings := list(_findings(report["warnings"])):
         yield from ("\nWarnings", *warnings)
-    yield from ("\nNot checked", *(f"  {what}" for what in report["unchecked"]))
-    yield from (f"  {what}: no run records it" for what in report["never_checked"])
+    yield "\nNot checked"
+    yield from (f"  {what}" for what in report["unchecked"] + report["never_checked"])
 
 
 def _findings(findings: Findings) -> Iterator[str]:

@@ -176,7 +176,8 @@ class City:
             }[action]
             for device in devices:
                 if action == "wipe":  # every shard plays the authority, for every device
-                    network.wipe(device, self.seeds, self._new_key(device))
+                    network.rekey(device, self.seeds, self._new_key(device))
+                    network.wipe(device)
                 elif action == "start" and device in self._unenrolled:
                     network.enrol(device)
                 if action in ("wipe", "start"):

@@ -145,11 +145,14 @@ class Network(Medium):
             seed.revoked_file |= revoked
             self.call(seed, partial(_load_revoked, revoked, seed))
 
-    def wipe(self, device: Device, seeds: Iterable[Device], new_key: bytes) -> None:
-        """Kill it, empty its disk, revoke its key and enrol it again under the same name."""
+    def rekey(self, device: Device, seeds: Iterable[Device], new_key: bytes) -> None:
+        """Revoke its key, for a wipe."""
         self.revoke(seeds, device.mark, hub=False)
         device.revoked_file |= {device.mark: False} if device.role == "phone" else self._revoked
         device.alias_key = new_key
+
+    def wipe(self, device: Device) -> None:
+        """Kill it, empty its disk and enrol it again."""
         self.kill(device)
         device.memory, device.restored, device.shelf = b"", False, {}
         self.enrol(device)

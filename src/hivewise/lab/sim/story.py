@@ -376,7 +376,8 @@ class Story:
         self._found()
         device = self.devices[name]
         self._former_keys.append((device.alias_key, device))
-        self.network.wipe(device, self._seeds(), blake2s(device.alias_key).digest())
+        self.network.rekey(device, self._seeds(), blake2s(device.alias_key).digest())
+        self.network.wipe(device)
         device.model = self.models[name] = GivenModel(self.models[name].version + 1)
         self.start(name)
 
