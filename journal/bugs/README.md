@@ -666,3 +666,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1107](1107-stop-during-a-call.md) | The bridge's `stop` during an erase gave 500 | fixed |
 | [1108](1108-leave-at-in-autumn.md) | In autumn's repeated hour, `leave_at` could be read an hour early | fixed |
 | [1109](1109-suspended-phone-lists-offers.md) | `/v1/shared` listed a suspended phone's offers | fixed |
+| [1110](1110-erase-overtakes-a-ride.md) | An erase overtook a ride that had come before it | fixed |

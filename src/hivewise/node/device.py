@@ -99,7 +99,7 @@ class Device:
         self._suspensions = 0
         """How many have yet to reach the store, and any change of the network's ids."""
         self._trips_turn = asyncio.Lock()
-        """Keeps observations and erasures in the order in which they came."""
+        """Keeps observations, rides and erasures in the order in which they came."""
         self._store_changed, self._model_changed = asyncio.Event(), asyncio.Event()
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -222,9 +222,16 @@ class Device:
 
     async def observe(self, observations: Sequence[Observation], ids: AppIds) -> Receipt:
         """`ids` are those that the apps had when the call began."""
+        await self.after_erasures()
+        return await self.add(observations, ids)
+
+    async def after_erasures(self) -> None:
+        """The caller must then join a queue that later erasures wait for, with no other wait."""
         async with self._trips_turn:
             if (today := self.desk.today) != self._store.today:
                 await self._change(partial(self._store.tend, today))
+
+    async def add(self, observations: Sequence[Observation], ids: AppIds) -> Receipt:
         receipt = await self.archive.add(observations, ids)
         if receipt.conflict is None:
             self._hooks.acknowledged(observations)
@@ -254,7 +261,7 @@ class Device:
             self.archive.ids.check_unchanged(began_with, erasure.segments or ())
             return self._store.begin_erase(erasure)
 
-        async with self._trips_turn:
+        async with self._trips_turn, self.desk.workload.ride_turn:
             await self.archive.catch_up()
             reply = await self._change(erase)
         await self.archive.finish_erasing()

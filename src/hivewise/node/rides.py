@@ -77,6 +77,7 @@ class _Timeline:
 async def store_ride(device: Device, ride: Recording) -> Ride:
     ids, zone, spread = device.ids, device.zone, device.desk.workload.spread
     archive, store, usual = device.archive, device.archive.store, device.config.mode or "car"
+    await device.after_erasures()
     async with device.desk.workload.ride_turn:
         fixes = in_order(ride.fixes)
         digests = await spread(digests_of(fixes, ride.has_zone, zone, store.rides_key))
@@ -95,7 +96,7 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
             await in_thread(_refuse_overlap, new, others, zone)
         added = 0
         if sent := sorted(new + again, key=known.entered_s):
-            if (receipt := await device.observe(sent, ids)).conflict:
+            if (receipt := await device.add(sent, ids)).conflict:
                 raise _names_another(journey)
             added = receipt.stored
     listed = await in_thread(_as_stored, legs, known) if stored else legs
