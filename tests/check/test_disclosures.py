@@ -83,10 +83,10 @@ FIELDS = {
     "Post": "to seats body way",
     "Store": "records checked_by",
     "Stored": "held saved",
-    "Pull": "stamp run cursor unsure clock succession handing_over only_clock saves_by first_disk "
-    "zones",
+    "Pull": "stamp run cursor unsure clock succession handing_over only_clock saves_by met "
+    "zones origins_version",
     "Changes": "stamp run cursor clock succession heads more is_reading list_number sound former "
-    "whole blank watermark_ms intact_from loss lapsed_by disk",
+    "whole blank watermark_ms intact_from loss lapsed_by disk writes met origins origins_version",
     "Fetch": "stamp wanted",
     "Fetched": "stamp run records checked_by leases_ms",
     "HasNow": "zones",

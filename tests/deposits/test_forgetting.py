@@ -2,8 +2,91 @@
 
 import pytest
 
-from tests.deposits.operator import LABELS_S
-from tests.deposits.town import ROAD, Town
+from tests.deposits.operator import LABELS_S, erase_while_down, reinstall, set_lease
+from tests.deposits.town import ROAD, SPARE, Town
+
+
+def forget(town, boxes, how):
+    """They lose their disks, and come to take their tables for whole."""
+    for box in boxes:
+        set_lease(town, box, 100 if how == "shorter lease" else town.lease_s)
+        town.wipe(box) if how == "shorter lease" else reinstall(town, box)
+    town.run(270 if how == "shorter lease" else 15)
+
+
+@pytest.mark.parametrize("how", ["reinstall", "shorter lease"])
+@pytest.mark.parametrize("returns", ["from off", "from a cut", "in a power cut"])
+def test_an_erase_outlasts_the_memory_of_most_keepers(how, returns):
+    town = Town(3)
+    town.run(10)
+    heal = town.partition("f2")
+    erase_while_down(town, [] if returns == "from a cut" else ["f2"], ["f0", "f1", "bob", "cat"])
+    forget(town, ["f0", "f1"], how)
+    heal()
+    for box in {"from off": ["f2"], "from a cut": []}.get(returns, town.all_boxes):
+        town.start(box)
+    town.run(6 * (returns == "from a cut"))  # it has not started since the receipt
+    assert "ann" not in {one.node for one in town.load(town.all_boxes, [ROAD], 3, 15)}
+
+
+def test_a_table_that_gives_way_fetches_again_all_that_the_whole_one_has():
+    town = Town(3)
+    erase_while_down(town, ["f2"], ["f0", "f1"])
+    forget(town, ["f0", "f1"], "reinstall")
+    town.publish("bob", {ROAD: 0.9, SPARE: 0.7})
+    town.until_receipt("bob", 30)
+    town.kill("bob")
+    town.start("f2")
+    town.run(15)
+    town.kill("f0")
+    for box in "f1", "f2":
+        town.start(box)
+    town.run(10)
+    assert town.says("f2")[0] == town.says("f2", SPARE)[0] == "bob"
+
+
+def test_a_keeper_of_other_zones_tells_a_box_that_its_image_has_been_rolled_back():
+    town = Town(8)
+    town.run(10)
+    rolled, cut_off, *stale = town.keepers()
+    image = town.backup(rolled)
+    erase_while_down(town, stale, [])
+    town.run(5)
+    town.kill(rolled)
+    town.partition(cut_off)
+    town.run(10)
+    town.devices[rolled].restore(image)
+    town.devices[rolled].restored = False
+    for box in rolled, *stale:
+        town.start(box)
+    assert "ann" not in {node for node, _ in town.said_for(15, rolled)}
+
+
+def test_a_lease_that_reset_clocks_have_stretched_ends_once_a_box_that_ran_on_is_heard():
+    town = Town(3, lease_s=100)
+    town.run(10)
+    town.kill("ann", "bob", "cat", "f1", "f2")
+    town.run(150)
+    heal = town.partition("f0")
+    for box in "f1", "f2":
+        town.devices[box].wall_ahead_s = -150
+        town.start(box)
+    town.run(10)
+    heal()
+    town.run(10)
+    assert [town.says(box)[0] for box in town.all_boxes] == [None] * 3
+
+
+def test_clocks_that_are_behind_their_own_disks_outvote_no_other():
+    town = Town(3, lease_s=100)
+    town.run(10)
+    town.kill(*town.devices)
+    town.run(150)
+    for box in town.all_boxes:
+        town.devices[box].wall_ahead_s = -3600 * (box != "f0")
+        town.start(box)
+    town.run(15)
+    assert town.says("f2")[0] is None
 
 
 @pytest.mark.parametrize(("boxes", "restored"), [(4, ["f2"]), (7, ["f1", "f2", "f4"])])

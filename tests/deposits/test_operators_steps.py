@@ -128,6 +128,25 @@ class Steps:
         for box in stale:
             self.town.start(box)
 
+    def forget(self):
+        """All that have a change lose it, and pass for new. What they alone had is then gone."""
+        town, keepers = self.town, operator.listed_keepers(self.town, self.roads[-1])
+        stale = self.random.sample(keepers, (len(keepers) - 1) // 2)
+        town.kill(*stale)
+        self.change()
+        self.receipts = {key: (number, 0) for key, (number, _) in self.receipts.items()}
+        others = [box for box in town.network.authority.current.seat_of if box not in stale]
+        town.kill(*town.all_boxes)
+        for box in others:
+            operator.reinstall(town, box)
+        town.run(self.random.choice([2, 5, 6, 7, 20]))
+        if stale and self.random.random() < 0.5:
+            town.start(stale[0])
+
+    def power_cut(self):
+        self.town.kill(*self.boxes())
+        self.revive()
+
     def revive(self):
         for box in self.boxes("down"):
             self.town.start(box)
@@ -189,6 +208,16 @@ def test_no_order_of_steps_hides_a_deposit_or_revives_an_erase(seed):
     steps = Steps(seed)
     for _ in range(10):
         steps.take(steps.random.choice(HARMLESS + HARMFUL))
+
+
+@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.long
+def test_no_order_of_steps_revives_an_erase_that_all_its_keepers_forgot(seed):
+    steps = Steps(seed)
+    for step in steps.random.choice(HARMLESS), "forget":
+        steps.take(step)
+    for _ in range(4):
+        steps.take(steps.random.choice([*HARMLESS, "wipe", "kill", *["revive", "power_cut"] * 3]))
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -8,34 +8,34 @@ import pytest
 from hivewise.routing.hub.messages import PROTOCOL
 from hivewise.routing.hub.row import Row
 from hivewise.routing.peer import Peer
-from tests.deposits.operator import LABELS_S, erase_while_down, reinstall, set_lease
+from tests.deposits.operator import LABELS_S, reinstall, set_lease
 from tests.deposits.town import LEASE_S, Town
 from tests.known.issues import known_issue, should, unless_spared
 
 
 @unless_spared("801, reinstalled boxes pass for a new network")
-def test_an_erase_outlasts_the_reinstalling_of_most_keepers(struck):
-    town = Town(3)
-    erase_while_down(town, ["f2"], ["f0", "f1"])
-    for box in "f0", "f1":
+@pytest.mark.long
+def test_a_sleepers_deposit_counts_after_all_boxes_are_installed_again_on_their_first_day(struck):
+    town = Town(2)
+    town.run(10)
+    town.kill(*town.devices)
+    for box in town.all_boxes:
         reinstall(town, box) if struck else town.wipe(box)
-    town.run(15)
-    town.start("f2")
-    town.run(15)
-    should(town.says("f2")[0] != "ann", "the erased answer is served")
+    town.run(LABELS_S)
+    should(town.says("f0")[1] != "unknown", "its road is vouched for as unknown")
 
 
 @unless_spared("802, wiped boxes wait out only their own shorter lease")
-def test_an_erase_outlasts_a_wipe_that_comes_with_a_shorter_lease(struck):
-    town = Town(3)
-    erase_while_down(town, ["f2"], ["f0", "f1", "bob", "cat"])
-    for box in "f0", "f1":
+@pytest.mark.long
+def test_a_sleepers_deposit_counts_after_all_boxes_are_wiped_and_given_a_shorter_lease(struck):
+    town = Town(2)
+    town.run(10)
+    town.kill(*town.devices)
+    for box in town.all_boxes:
         set_lease(town, box, 100 if struck else LEASE_S)
         town.wipe(box)
     town.run(270)
-    town.start("f2")
-    town.run(15)
-    should(town.says("f2")[0] != "ann", "the erased answer is served")
+    should(town.says("f0")[1] != "unknown", "its road is vouched for as unknown")
 
 
 @unless_spared("618, a second upgrade looks like the first")

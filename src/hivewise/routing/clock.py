@@ -12,6 +12,8 @@ _LAST_READING_S: Final = 1e12
 """No clock reads more, and to follow one that did would leave the wire's range."""
 AGREED_S: Final = 5.0
 """Clocks that are closer say the same. A lease has this much to spare at each end."""
+OWN: Final = -1
+"""In place of this hub's seat."""
 
 
 class Clock:
@@ -20,7 +22,11 @@ class Clock:
         self.ahead_s, self.era, self.known = reading - now, era, False
         self.doubt_s = doubt_s
         """How much time it may have lost at the beginnings of all its eras."""
-        self._guesses: dict[int, tuple[float, int]] = {-1: (self.ahead_s, era)}
+        self._guesses: dict[int, tuple[float, int]] = {OWN: (self.ahead_s, era)}
+        self.reset: set[int] = set()
+        """The seats whose wall clocks are behind their own disks. They add to no majority."""
+        self.lost_s = 0.0
+        """How far its eras have turned out to be behind hubs that never stopped."""
         self._first_era = max(int(reading), 1)
         """So that boxes which have all been wiped do not overrule those that never stopped."""
 
@@ -39,6 +45,8 @@ class Clock:
             self._guesses[seat] = ahead_s, era
             self.doubt_s = self.doubt_s if self.known else max(self.doubt_s, doubt_s)
         elif not self.known or (-era, ahead_s) > (-self.era, self.ahead_s):
+            if self.known and era < self.era:
+                self.lost_s += max(ahead_s - self.ahead_s - max(self.doubt_s - doubt_s, 0.0), 0.0)
             self.ahead_s, self.era, self.known, self.doubt_s = ahead_s, era, True, doubt_s
 
     def guess(self, keepers: int, must: bool) -> None:
@@ -50,7 +58,8 @@ class Clock:
         guesses = list(self._guesses.values())
         voters = sorted([one for one in guesses if one[1]] or guesses)
         middle_s = voters[len(voters) // 2][0]
-        against = [era for ahead_s, era in voters if era and abs(ahead_s - middle_s) > AGREED_S]
+        far = {s for s, (at, era) in self._guesses.items() if era and abs(at - middle_s) > AGREED_S}
+        against = far | self.reset.intersection(self._guesses)
         agreed = 2 * len(against) < len(voters)
         if agreed and 2 * (len(guesses) - len(against)) > keepers:
             self.ahead_s = middle_s

@@ -17,6 +17,7 @@ HEADER: Final = b"h"
 OWN: Final = OWN_ROWS
 RECORD: Final = b"r"
 STANDING: Final = b"s"
+WRITES: Final = b"w"
 
 
 class Memory(Part, frozen=True):
@@ -67,6 +68,7 @@ class Kept(Part, frozen=True):
     whole_list: int = 0
     owed: bool = True
     revision: int = 0
+    origin: tuple[int, bool] = (1, True)
 
 
 class Shelved(Part, frozen=True):

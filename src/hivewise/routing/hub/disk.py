@@ -9,7 +9,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from hivewise.routing import saved
-from hivewise.routing.clock import Clock
+from hivewise.routing.clock import AGREED_S, OWN, Clock
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.table import Held, cut_down
 from hivewise.routing.hub.writing import Writing
@@ -40,6 +40,7 @@ class Disk:
     def __init__(self, host: Host, shelved: dict[bytes, bytes]) -> None:
         self._host, self._agenda, city = host, host.agenda, host.city
         self.writing = Writing(host.shelf, host.agenda)
+        self.writing.count = saved.read(shelved.get(saved.WRITES, b""), int) or 1
         header = saved.read(shelved.get(saved.HEADER, b""), saved.Header)
         is_void = header is None or host.settings.restored
         if header is None or is_void:
@@ -60,6 +61,8 @@ class Disk:
         }
         reading = max(host.wall() + header.ahead_s, header.read_at)
         self.clock = Clock(reading, header.era, header.doubt_s, host.agenda.now)
+        if header.era and host.wall() + header.ahead_s < header.read_at - AGREED_S:
+            self.clock.reset.add(OWN)
         self._dated_by: float | None = None
         """How far the dates of its rows are ahead of this node's clock."""
 
@@ -146,6 +149,6 @@ class Disk:
     def clear(self) -> None:
         """All but the records that have been read."""
         standings = [saved.key_of(saved.STANDING, zone) for zone in self.standings]
-        for key in [*standings, saved.ANNALS, *self.unread]:
+        for key in [*standings, saved.ANNALS, saved.WRITES, *self.unread]:
             self.writing.put(key, None)
-        self.unread, self.standings = {}, {}
+        self.unread, self.standings, self.writing.count = {}, {}, 0

@@ -141,9 +141,7 @@ class Filing:
         table.remove(held)
 
     def _withdraw(self, table: Table, held: Held) -> None:
-        record, left_s = self.seals.shown(held.record), held.until - self._agenda.now
-        self.remove(table, held)
-        self.take(table, record, left_s, self.seals.checked_by, None)
+        self._file_again(table, held, self.seals.shown(held.record), None)
 
     def _shelve(self, table: Table, held: Held, erases: bool = False) -> None:
         held.is_as_read = False
@@ -156,6 +154,23 @@ class Filing:
                 work = size_of(held.record)
                 self.remove(table, held)
             yield work
+
+    def cutting_down(self, table: Table, older_s: float = inf) -> Iterator[int]:
+        """All of its deposits, or those whose lease ends if they are so much older."""
+        for held in list(table.held.values()):
+            work = size_of(held.record)
+            if held.record.items and older_s == inf:
+                self._cut(table, held)
+            elif held.record.items and held.told_at == -inf:
+                self._file_again(table, held, held.record, held.lease_s + older_s)
+            yield work
+
+    def _cut(self, table: Table, held: Held) -> None:
+        self._file_again(table, held, cut_down(held.record), held.lease_s)
+
+    def _file_again(self, table: Table, held: Held, record: Record, lease_s: float | None) -> None:
+        self.remove(table, held)
+        self.take(table, record, held.until - self._agenda.now, self.seals.checked_by, lease_s)
 
     # The passing of time
 
@@ -186,8 +201,7 @@ class Filing:
                 self.take(table, withdrawal, held.until - now, self.seals.checked_by, None)
             table.note_lapse(old, lapses_at)
         elif held.cut_at <= now:
-            self.remove(table, held)
-            self.take(table, cut_down(old), held.until - now, self.seals.checked_by, held.lease_s)
+            self._cut(table, held)
         else:
             table.pass_midnight(held)
 

@@ -6,6 +6,7 @@ from math import inf
 from typing import Final
 
 from hivewise.links.stream import WINDOW
+from hivewise.routing.clock import OWN
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
@@ -16,10 +17,11 @@ from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbours import FOG_WINDOW
+from hivewise.routing.origin import Origin
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import FIRST_LISTED, keepers_among
-from hivewise.routing.rule import Hearing
+from hivewise.routing.rule import SETTLE_S, Hearing
 
 _PULL_S: Final = 4.0
 """No label waits for a whole keeper's pulls. They only spread changes that have no receipt."""
@@ -44,7 +46,7 @@ _PATIENCE_S: Final = 4.0
 
 class Fellow:
     def __init__(self) -> None:
-        self.run = self.cursor = 0
+        self.run = self.cursor = self.origins_version = 0
         self.pulled_at = -inf
         self.tries = 0
         """The pulls since it last got anywhere."""
@@ -67,13 +69,13 @@ class Merging:
         self._run = host.random.getrandbits(48) + 1
         self._fellows: dict[int, Fellow] = {}
         self._started_at = self._gained_at = self._fetch_at = host.agenda.now
-        self._succession = hearing.lists.told()
+        self._succession, self._gains = hearing.lists.told(), 0
         self._fetch_s, self._needed_at = _UNSURE_PULL_S, inf
         tables.on_gain = self._start_over
 
     def _start_over(self) -> None:
         """Earlier pulls passed over the zones that it did not yet keep."""
-        self._gained_at = self._agenda.now
+        self._gained_at, self._gains = self._agenda.now, self._gains + 1
         for fellow in self._fellows.values():
             fellow.run, fellow.cursor, fellow.fetching, fellow.is_apart = 0, 0, None, False
             fellow.pulled_at, fellow.has_more = fellow.pulled_at if fellow.tries else -inf, True
@@ -129,7 +131,8 @@ class Merging:
         fellow.pulled_at, unsure = now, [table.zone for table in tables.unsure]
         stamp = int(now * 1000)
         pull = Pull(stamp, fellow.run, fellow.cursor, unsure, self._clock(), self._succession)
-        pull.handing_over, pull.first_disk = seat in tables.heirs, tables.past.first_disk_of(seat)
+        pull.handing_over, pull.met = seat in tables.heirs, tables.past.met(seat)
+        pull.origins_version = fellow.origins_version
         fellow.tries += 1
         if fellow.has_more and len(tables.all) <= _FEW_ZONES and tables.is_loaded:
             pull.zones = list(tables.all)
@@ -140,10 +143,12 @@ class Merging:
     def _clock(self) -> ClockReading:
         clock = self._tables.clock
         reading_ms = min(int((self._agenda.now + clock.ahead_s) * 1000), _LAST_READING)
-        return reading_ms, clock.era, clock.known, in_ms(clock.doubt_s)
+        return reading_ms, clock.era, clock.known, in_ms(clock.doubt_s), OWN in clock.reset
 
     def _hear_clock(self, seat: int, clock: ClockReading) -> None:
-        (reading_ms, era, known, doubt_ms), now = clock, self._agenda.now
+        (reading_ms, era, known, doubt_ms, is_reset), now = clock, self._agenda.now
+        if is_reset:
+            self._tables.clock.reset.add(seat)
         if known or seat in self._tables.fellows or seat in self._tables.others:
             self._tables.clock.hear(seat, reading_ms / 1000, era, known, doubt_ms / 1000, now)
 
@@ -156,7 +161,7 @@ class Merging:
             return
         if pull.handing_over:
             self._fellow(seat).guest_until = now + 2 * _PULL_S
-        if tables.past.hear_of_own_disk(pull.first_disk):
+        if tables.past.hear_of_own_disk(pull.met, self._run):
             tables.disown()
         cursor = pull.cursor if pull.run == self._run else 0
         tables.handover.pulled(seat, cursor, pull.unsure, pull.saves_by)
@@ -164,8 +169,10 @@ class Merging:
         changes, annals = self._page(pull, cursor), tables.past.annals
         changes.loss, changes.lapsed_by = tables.past.come_through, annals.lapsed_by or 0
         changes.is_reading, changes.disk = is_reading, annals.disk
+        changes.writes, changes.met = tables.writing.count, tables.past.met(seat)
         if pull.unsure and not (changes.more or changes.is_reading):
             self._say_how_tables_stand(changes, pull.unsure)
+        self._say_origins(changes, pull)
         fellow, link = self._fellow(seat), self._ways.link_to(seat)
         if link is not None and link.window < WINDOW and (changes.more or fellow.is_behind):
             link.window = WINDOW - 1 if changes.more else FOG_WINDOW  # it asks one hub at a time
@@ -186,8 +193,21 @@ class Merging:
                 room -= size_of(one)
         return changes
 
+    def _say_origins(self, changes: Changes, pull: Pull) -> None:
+        now, tables, zones = self._agenda.now, self._tables, {head[0] for head in changes.heads}
+        changes.origins_version = pull.origins_version if pull.run == self._run else 0
+        if not (changes.more or changes.is_reading):
+            is_news = changes.origins_version != tables.origins.version
+            zones.update(tables.all if is_news else pull.unsure)
+            changes.origins_version = tables.origins.version
+        for table in filter(None, map(tables.all.get, sorted(zones))):
+            origin, is_whole = tables.origins.of(table), table.standing.is_whole(now)
+            changes.origins.append((table.zone, origin.at, origin.is_fixed, is_whole))
+
     def _say_how_tables_stand(self, changes: Changes, zones: list[int]) -> None:
         now, tables = self._agenda.now, self._tables
+        if now < self._started_at + SETTLE_S:
+            return  # a fellow may yet tell it that its disk has gone back
         changes.list_number = self._mesh.directory.seating.number
         changes.watermark_ms = in_ms(now - self._hearing.spell.heard_at)
         held = [tables.all[zone] for zone in zones if zone in tables.all]
@@ -206,7 +226,9 @@ class Merging:
         if not changes.run or changes.stamp / 1000 < self._gained_at - 0.001:
             return
         tables.past.hear_of_deposits(changes.lapsed_by)
-        tables.past.meet(seat, changes.disk)
+        tables.past.meet(seat, changes.disk, changes.run, changes.writes)
+        if tables.past.hear_of_own_disk(changes.met, self._run):
+            tables.disown()
         if changes.more or changes.is_reading:
             tables.filled_at = self._agenda.now
         if tables.load():
@@ -216,11 +238,14 @@ class Merging:
         if fellow.is_apart and not is_apart:
             self._start_over()
             return
-        fellow.is_apart, wanted = is_apart, []
+        fellow.is_apart, wanted, gains = is_apart, [], self._gains
+        foreign = set[int]() if is_apart else self._meet_origins(changes)
+        if gains != self._gains:
+            return
         for zone, node, number, has_no_figures in changes.heads:
             table = self._table_for(zone, node)
             held = None if table is None else table.held.get(node)
-            is_doubted = is_apart and held is None and not has_no_figures
+            is_doubted = (zone in foreign or (is_apart and held is None)) and not has_no_figures
             if table and not is_doubted and tables.filing.wants(held, number, has_no_figures):
                 wanted.append((zone, node))
         if not wanted:
@@ -229,6 +254,20 @@ class Merging:
             self._fellow(seat).fetching, self._fetch_at = changes, self._agenda.now + self._fetch_s
             self._fetch_s = min(2 * self._fetch_s, 2 * _PULL_S)  # a slow fellow is still sending
             self._ways.post(seat, Fetch(changes.stamp, wanted))
+
+    def _meet_origins(self, changes: Changes) -> set[int]:
+        """Returns the zones in which the two have no past in common, and strikes how they stand."""
+        tables, foreign = self._tables, set[int]()
+        for zone, at, is_fixed, is_whole in changes.origins:
+            table = tables.all.get(zone)
+            if table is not None and not tables.origins.meet(table, Origin(at, is_fixed), is_whole):
+                foreign.add(zone)
+        if foreign:
+            changes.sound = [one for one in changes.sound if one[0] not in foreign]
+            changes.former = [one for one in changes.former if one[0] not in foreign]
+            changes.whole = [zone for zone in changes.whole if zone not in foreign]
+            changes.blank = [zone for zone in changes.blank if zone not in foreign]
+        return foreign
 
     def _table_for(self, zone: int, node: str) -> Table | None:
         """One that it is handing over takes only what replaces a record there."""
@@ -265,6 +304,7 @@ class Merging:
         fellow, asked_at = self._fellow(seat), changes.stamp / 1000
         fellow.run, fellow.cursor, fellow.fetching = changes.run, changes.cursor, None
         fellow.tries, fellow.has_more = 0, changes.more
+        fellow.origins_version = changes.origins_version
         if changes.more and (seat in self._tables.fellows or not self._agenda.behind):
             self._pull(seat, fellow)
         elif changes.more:

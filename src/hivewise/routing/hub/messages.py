@@ -17,8 +17,12 @@ NOTES: Final = 1
 MAX_POST_HOPS: Final = 16
 
 Seats: TypeAlias = Annotated[list[Seat], Meta(max_length=MAX_POST_HOPS)]
-ClockReading: TypeAlias = tuple[Reading, Count, bool, Milliseconds]
-"""The common clock, its era, whether it is more than a guess, and the doubt about it."""
+ClockReading: TypeAlias = tuple[Reading, Count, bool, Milliseconds, bool]
+"""The common clock, its era, whether it is more than a guess, the doubt about it, and whether the
+sender's wall clock has been reset."""
+Met: TypeAlias = tuple[Count, Count, Count, Count]
+"""Of the receiver: the first disk that the sender met in it, and the last, with the run in which
+that had taken most writes, and how many."""
 Settled: TypeAlias = tuple[Count, dict[Seat, Count]]
 """What `rule.Succession` knows."""
 
@@ -90,10 +94,10 @@ class Pull(Message, tag=101):
     only_clock: bool = False
     saves_by: tuple[Count, Count] | None = None
     """The sender's list and its map's revision, unless what it takes does not reach its disk."""
-    first_disk: Count = 0
-    """The one that the receiver had when the sender first met it."""
+    met: Met = (0, 0, 0, 0)
     zones: list[Zone] | None = None
     """All of the sender's, if it is behind and they are few. It wants no others' records."""
+    origins_version: Count = 0
 
 
 class Changes(Message, tag=102):
@@ -122,6 +126,11 @@ class Changes(Message, tag=102):
     lapsed_by: Count = 0
     disk: Count = 0
     """These four are as in the sender's `Annals`."""
+    writes: Count = 0
+    met: Met = (0, 0, 0, 0)
+    origins: list[tuple[Zone, Count, bool, bool]] = []
+    """Each with whether that table is whole. They are of the zones that it names, or of all."""
+    origins_version: Count = 0
 
 
 class Fetch(Message, tag=103):

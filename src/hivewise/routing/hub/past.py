@@ -19,7 +19,7 @@ from hivewise.routing.greetings import encode
 from hivewise.routing.hub.disk import Disk, keepers_rows
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
-from hivewise.routing.hub.messages import Annals
+from hivewise.routing.hub.messages import Annals, Met
 from hivewise.routing.hub.table import Table
 from hivewise.routing.interface import LONGEST_LEASE_S, Host
 from hivewise.routing.params import PRESENT_S
@@ -83,6 +83,8 @@ class Past:
         """The spell in which it last had a quorum, and when that was first reviewed."""
         self._quorum_in: Spell | None = None
         """The one in which it had a quorum under `quorum_list`."""
+        self._last_disks: dict[int, tuple[int, int, int]] = {}
+        self._writes_at_start = disk.writing.count
         self._news_at = inf
         self._given_up: set[int] = set()
         """Zones that have not been whole since a loss."""
@@ -100,22 +102,27 @@ class Past:
 
     # Leases
 
-    def _reading(self) -> float:
+    def reading(self) -> float:
         return self._agenda.now + self._disk.clock.ahead_s
 
     @property
     def lease_s(self) -> float:
         """The longest that any record may have left, whatever this box's own setting."""
-        left_s = (self.annals.lapsed_by or -inf) - self._reading()
+        left_s = (self.annals.lapsed_by or -inf) - self.reading()
         return max(self.deposit_s, LIVE_S, min(left_s, LONGEST_LEASE_S))
+
+    @property
+    def has_deposits(self) -> bool:
+        """Whether any that it has heard of may still last."""
+        return (self.annals.lapsed_by or -inf) > self.reading()
 
     def note_record(self) -> None:
         self.annals.first_list = min(self.annals.first_list, self._mesh.directory.seating.number)
 
     def note_deposit(self, left_s: float) -> None:
         """With some to spare, so that the annals are seldom written."""
-        if self._reading() + left_s > (self.annals.lapsed_by or 0):
-            self.hear_of_deposits(int(self._reading() + 1.04 * left_s) + 1)
+        if self.reading() + left_s > (self.annals.lapsed_by or 0):
+            self.hear_of_deposits(int(self.reading() + 1.04 * left_s) + 1)
 
     def hear_of_deposits(self, lapsed_by: int) -> None:
         self.annals.lapsed_by = max(self.annals.lapsed_by or 0, lapsed_by)
@@ -124,7 +131,7 @@ class Past:
         """Once the clock is known. A shorter lease has cut deposits down that still last."""
         annals = self.annals
         if annals.deposit_s is not None and annals.deposit_s < self.deposit_s:
-            annals.voided_at = max(int(self._reading()), 0)
+            annals.voided_at = max(int(self.reading()), 0)
         annals.deposit_s = self.deposit_s
 
     # Blank tables
@@ -143,17 +150,29 @@ class Past:
     def is_blank(self, table: Table | None) -> bool:
         return table is None or not table.standing.sound or table.zone in self._given_up
 
-    def first_disk_of(self, seat: int) -> int:
-        return self.annals.first_disks.get(self._mesh.directory.seating.holders.get(seat, ""), 0)
+    def met(self, seat: int) -> Met:
+        first = self.annals.first_disks.get(self._mesh.directory.seating.holders.get(seat, ""), 0)
+        disk, run, writes = self._last_disks.get(seat, (0, 0, 0))
+        return first, disk, run, writes
 
-    def meet(self, seat: int, disk: int) -> None:
+    def meet(self, seat: int, disk: int, run: int, writes: int) -> None:
+        _, last, _, most = self.met(seat)
+        if disk != last or writes > most:
+            self._last_disks[seat] = disk, run, writes
         name, annals = self._mesh.directory.seating.holders.get(seat), self.annals
         if name is not None and name not in annals.first_disks:
             annals.first_disks = annals.first_disks | {name: disk}
 
-    def hear_of_own_disk(self, first: int) -> bool:
-        """Returns whether that shows an `init` to have come too late, which excuses nothing."""
-        annals = self.annals
+    def hear_of_own_disk(self, met: Met, own_run: int) -> bool:
+        """Returns whether its tables count for nothing: its disk image has been rolled back, or an
+        `init` came too late.
+        """
+        annals, (first, last, run, writes) = self.annals, met
+        had = self._disk.writing.count if run == own_run else self._writes_at_start
+        if last == annals.disk and writes > had:
+            annals.disk, annals.is_first = self._host.random.getrandbits(48) + 1, False
+            annals.first_list = annals.mapped_list = annals.quorum_list = 0
+            return True
         if first in (0, annals.disk) or not annals.is_first:
             return False
         annals.is_first = False

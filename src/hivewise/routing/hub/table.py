@@ -22,6 +22,7 @@ from hivewise.routing.hub.row import Offer as Offer
 from hivewise.routing.hub.row import Row
 from hivewise.routing.interface import Answer
 from hivewise.routing.messages import Item, Offered, Record
+from hivewise.routing.origin import Origin
 from hivewise.routing.params import TRUST_S
 from hivewise.routing.records import confidence_of, is_sound
 from hivewise.routing.rule import Standing
@@ -34,6 +35,7 @@ class Table:
         """The most that the zone has had since this table was last whole."""
         self.whole_list = 0
         """The earliest list under which this table, or one that it has merged, was last whole."""
+        self.origin = Origin()
         self.left_at = inf
         """Since when this hub no longer keeps the zone."""
         self.owed = False

@@ -3,6 +3,7 @@
 filing.py, log.py, slices.py    the records that enter and leave them
 disk.py, writing.py             their copy on the disk
 past.py, handover.py            tables that it has yet to have whole, and those it no longer keeps
+origins.py                      whose tables each may merge
 """
 
 from collections.abc import Callable, Iterator
@@ -11,16 +12,19 @@ from typing import Final
 
 from hivewise.model.context import Context
 from hivewise.routing import saved
+from hivewise.routing.clock import AGREED_S
 from hivewise.routing.greetings import Range
 from hivewise.routing.hub.disk import Disk
 from hivewise.routing.hub.filing import Filing
 from hivewise.routing.hub.handover import Handover
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.origins import Origins
 from hivewise.routing.hub.past import Past
 from hivewise.routing.hub.table import Held, Table, is_cut
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Record
+from hivewise.routing.origin import Origin
 from hivewise.routing.params import GRACE_S, PRESENT_S
 from hivewise.routing.records import LIVE_S
 from hivewise.routing.revisions import revision_of
@@ -58,6 +62,9 @@ class Tables:
         self._disk = disk = Disk(host, shelved)
         self.past = Past(host, mesh, keepers, hearing, disk, shelved)
         self.filing = Filing(host, disk, self.past, self.all, self._table_for)
+        self.origins = Origins(
+            host.agenda, hearing, disk.clock, self.past, self.filing, self._pull_anew
+        )
         self.handover = Handover(host, mesh, keepers)
         self.writing, self.clock, self.seals = disk.writing, disk.clock, self.filing.seals
         self.is_loaded = False
@@ -66,6 +73,9 @@ class Tables:
         self._go_over_at, self._maps_agreed_at = -inf, host.agenda.now
         self._calm_in: Spell | None = None
         self._list_number = mesh.directory.seating.number
+
+    def _pull_anew(self) -> None:
+        self.on_gain()
 
     # Which zones
 
@@ -105,6 +115,8 @@ class Tables:
         if zone not in self.all:
             table = self.all[zone] = Table(zone, Standing(self._agenda.now, False), 0)
             table.left_at = self._agenda.now
+            if not self.is_loaded and (kept := self._disk.standings.get(zone)) is not None:
+                table.origin = Origin(kept.origin[0], kept.origin[1])
         return self.all[zone]
 
     def _take_on(self, zone: int) -> None:
@@ -159,7 +171,12 @@ class Tables:
         """Reads the disk, if it can and has yet to. Returns whether that is still under way."""
         if self.clock.known and not self._disk.is_dated:
             self.past.note_lease()
+            self.clock.lost_s = 0.0
             self.filing.slices.start(self._load(self._disk.date()))
+        if self.is_loaded and self.clock.lost_s > AGREED_S:
+            lost_s, self.clock.lost_s = self.clock.lost_s, 0.0
+            for table in list(self.all.values()):
+                self.filing.slices.start(self.filing.cutting_down(table, lost_s))
         return self._disk.is_dated and not self.is_loaded
 
     def _load(self, doubt_s: float) -> Iterator[int]:
@@ -217,7 +234,10 @@ class Tables:
                     table.count_from(past.annals.mapped_list, 0)
                 disk = 1 << own if self.is_sound(table) else 0
                 standing.merged(hearing, now, -inf, disk, table.keepers)
-                standing.review(hearing, lease_s, now)
+                if not standing.is_whole(now):
+                    standing.review(hearing, lease_s, now)
+                    if standing.is_whole(now) and now >= hearing.spell.began_at + lease_s:
+                        self.origins.begin(table, lease_s)
         self.heirs = {seat for table in self.leaving for seat in self.handover.to_pull_from(table)}
         self.others = set(self.heirs)
         if not self.is_loaded:
@@ -244,6 +264,7 @@ class Tables:
                 t.whole_list,
                 t.owed,
                 t.revision,
+                self.origins.of(t),
             )
             for zone, t in self.all.items()
         }
@@ -258,6 +279,7 @@ class Tables:
         for table in lost:
             yield from self.filing.dropping(table, is_unproved)
             self.past.give_up(table)
+            self.origins.begin(table)
             yield 4
         self.past.annals.loss, self.gave_up_at = number, self._agenda.now
         self.past.save()

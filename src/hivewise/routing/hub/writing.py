@@ -6,7 +6,9 @@ from math import inf
 from typing import Final
 
 from hivewise.links.agenda import Agenda
+from hivewise.routing.greetings import encode
 from hivewise.routing.interface import Shelf
+from hivewise.routing.saved import WRITES
 
 _STUCK_S: Final = 1.0
 
@@ -17,6 +19,8 @@ class Writing:
         self._changes: dict[bytes, bytes | None] = {}
         self._erasing: dict[bytes, None] = {}
         self._waiting: list[Callable[[], None]] = []
+        self.count = 0
+        """How many the disk has taken. Unless this is 0, each writes that number down."""
 
     @property
     def stuck(self) -> bool:
@@ -45,13 +49,15 @@ class Writing:
         changes, waiting = self._changes, self._waiting
         self._changes, self._waiting, self._busy_since = {}, [], self._agenda.now
         self._erasing = {}
+        if changes and self.count:
+            changes[WRITES] = encode(self.count + 1)
         if changes:
-            self._shelf.write(changes, partial(self._saved, waiting))
+            self._shelf.write(changes, partial(self._saved, waiting, 1))
         else:
-            self._saved(waiting)
+            self._saved(waiting, 0)
 
-    def _saved(self, waiting: list[Callable[[], None]]) -> None:
-        self._busy_since = inf
+    def _saved(self, waiting: list[Callable[[], None]], writes: int) -> None:
+        self._busy_since, self.count = inf, self.count and self.count + writes
         for action in waiting:
             action()
         self.flush()

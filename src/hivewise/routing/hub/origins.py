@@ -1,0 +1,63 @@
+"""The origins of a keeper's tables, by the rule in routing/origin.py."""
+
+from collections.abc import Callable, Iterator
+
+from hivewise.links.agenda import Agenda
+from hivewise.routing.clock import Clock
+from hivewise.routing.hub.filing import Filing
+from hivewise.routing.hub.past import Past
+from hivewise.routing.hub.table import Table
+from hivewise.routing.origin import Origin, are_apart, joined
+from hivewise.routing.params import GRACE_S
+from hivewise.routing.rule import Hearing
+
+
+class Origins:
+    def __init__(
+        self, agenda: Agenda, hearing: Hearing, clock: Clock, past: Past, filing: Filing,
+        pull_anew: Callable[[], None],
+    ) -> None:  # fmt: skip
+        self._hearing, self._clock = hearing, clock
+        self._agenda, self._past, self._filing, self._pull_anew = agenda, past, filing, pull_anew
+        self.version = 1
+        """It rises whenever fellows should be told them all again."""
+        self._cutting: set[Table] = set()
+
+    def _give(self, table: Table, origin: Origin) -> None:
+        self.version += origin != table.origin
+        table.origin = origin
+
+    def begin(self, table: Table, ago_s: float = 0.0) -> None:
+        self._give(table, Origin(max(int(self._past.reading() - ago_s), 1)))
+
+    def of(self, table: Table) -> Origin:
+        """`init` makes tables whole before they have merged, so those are given time to."""
+        now, at = self._agenda.now, table.origin.at
+        if not at and self._clock.known:
+            self.begin(table)
+        elif at and not table.origin.is_fixed and now > self._hearing.born_at + GRACE_S:
+            self._give(table, Origin(at, table.standing.is_whole(now)))
+        return table.origin
+
+    def meet(self, table: Table, theirs: Origin, is_whole: bool) -> bool:
+        """Returns whether it may merge a fellow's table, which has that origin."""
+        both_whole = is_whole and table.standing.is_whole(self._agenda.now)
+        if table in self._cutting:
+            return False
+        if both_whole or not are_apart(self.of(table), theirs):
+            self._give(table, joined(table.origin, theirs))
+            return True
+        if is_whole and any(held.record.items for held in table.held.values()):
+            self._cutting.add(table)
+            self._filing.slices.start(self._give_way(table, theirs))
+            return False
+        if is_whole:
+            self._give(table, theirs)
+        return is_whole or not self._past.has_deposits
+
+    def _give_way(self, table: Table, origin: Origin) -> Iterator[int]:
+        """It then fetches again the figures of those that the whole table has."""
+        yield from self._filing.cutting_down(table)
+        self._cutting.discard(table)
+        self._give(table, origin)
+        self._pull_anew()
