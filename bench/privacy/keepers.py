@@ -4,19 +4,25 @@
 
 The riders are those of `bench.privacy.reader`, who hide no ends. Their records are read from the
 simulated boxes' disks, and joined by one kind of clue at a time, on top of the map and the figures.
-A week of renewals is played without the network, by each record's real period.
+A week of renewals is played without the network, by each record's real period. Only someone who
+watches a running box sees those times. A thief sees what a real file keeps of their order.
 """
 
 import argparse
 from bisect import bisect_left
+from collections.abc import Sequence
+from pathlib import Path
 from random import Random
 from statistics import mode
+from tempfile import TemporaryDirectory
 
 import numpy as np
+from msgspec import msgpack
 
 from bench.privacy.linking import Piece
 from bench.privacy.reader import HOUR_S, Clues, Town, report
 from hivewise.model.context import context_of
+from hivewise.node.runtime.rowfile import RowFile
 from hivewise.routing import saved
 from hivewise.routing.depositing import Own
 from hivewise.routing.interface import LONGEST_LEASE_S
@@ -54,7 +60,27 @@ def last_renewal(period_s: float, awake: list[float]) -> float:
     return awake[place]
 
 
-def near(values: list[float], *spans: float) -> list[np.ndarray]:
+def frames_in_a_file(rows: list[saved.Shelved], renewed: list[float]) -> list[int]:
+    """The write that each row lies in, if the last renewals all came in one rush hour."""
+    times, now, frame_of = sorted(set(renewed)), 0.0, dict[bytes, int]()
+    keys = [saved.key_of(saved.RECORD, row.record.zone, row.record.node) for row in rows]
+    with TemporaryDirectory() as folder:
+        file = RowFile(Path(folder) / "deposits", lambda: now)
+        file.load(lambda key: False)
+        for at in times:
+            now += 0.9 * HOUR_S / len(times)
+            file.write({keys[n]: msgpack.encode(rows[n]) for n, t in enumerate(renewed) if t == at})
+            file.tidy()
+        data, start = file.path.read_bytes(), 0
+    while start < len(data):
+        end = start + 8 + int.from_bytes(data[start : start + 4], "little")
+        entries = msgpack.decode(data[start + 8 : end])[1]
+        frame_of |= {key: start for key, _, _ in entries}
+        start = end + sum(size for _, size, _ in entries)
+    return [frame_of[key] for key in keys]
+
+
+def near(values: Sequence[float], *spans: float) -> list[np.ndarray]:
     return [abs(np.subtract.outer(values, values)) <= span for span in spans]
 
 
@@ -74,6 +100,7 @@ def clues_in(town: Town) -> tuple[list[Piece], Clues]:
             for own in [Own(town.story.devices[name].alias_key, piece.zone)]
         ]
         clues[f"when each was last renewed, if the app runs {habit}"] = near(renewed, 0)
+        clues[f"the file's order, if it runs {habit}"] = near(frames_in_a_file(rows, renewed), 0)
     return pieces, clues | {
         "names, as a running keeper of 0.6.0 had": [np.equal.outer(names, names)]
     }

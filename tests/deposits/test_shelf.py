@@ -10,6 +10,7 @@ from threading import Event
 
 import pytest
 
+from hivewise.node import originals
 from hivewise.node.runtime import rowfile, shelving
 from hivewise.node.runtime.rowfile import RowFile
 from hivewise.routing import saved
@@ -170,3 +171,52 @@ async def test_the_order_in_which_rows_came_leaves_the_file(path, monkeypatch):
     await shelf.close()
     file, rows = loaded(path)
     assert (len(rows), file.restored) == (3, False)
+
+
+async def test_a_box_that_stops_leaves_its_file_sorted(path):
+    shelf, told = shelving.DiskShelf(path, nullcontext()), asyncio.Queue()
+    await shelf.open()
+    for n in 3, 1, 2:
+        shelf.write({b"r%d" % n: b"<%d>" % n}, lambda: told.put_nowait(None))
+        await told.get()
+    await shelf.close()
+    assert b"<1><2><3>" in path.read_bytes()
+
+
+async def test_a_ledger_that_went_on_without_a_hung_write_is_not_trusted_after_a_crash(
+    path, monkeypatch
+):
+    def is_behind(wanted):
+        return lambda: asyncio.sleep(0, loaded(path)[0].is_behind == wanted)
+
+    loaded(path)[0].write({b"o1": b"has a receipt"})
+    shelf, told, thawed = shelving.DiskShelf(path, nullcontext()), asyncio.Event(), Event()
+    await shelf.open()
+    append = rowfile._append
+    monkeypatch.setattr(shelving, "HUNG_S", 0.05)
+    monkeypatch.setattr(rowfile, "_append", lambda *given: thawed.wait(30) and append(*given))
+    shelf.write({b"o1": b"has none"}, told.set)
+    await told.wait()
+    await eventually(is_behind(True))
+    thawed.set()
+    await eventually(is_behind(False))
+    await shelf.close()
+
+
+@pytest.mark.parametrize("killed", ["before", "after"])
+def test_a_kill_as_the_sorted_file_takes_its_name_is_no_restore(path, monkeypatch, killed):
+    def replace(draft, target, real=os.replace):
+        if killed == "after":
+            os.utime(draft, (1, 1))  # as if the clock had ticked since it was written
+            real(draft, target)
+        found.append(loaded(path))
+        (note,) = path.parent.glob("*.original*")
+        os.utime(note, ns=(1, note.stat().st_mtime_ns - 1))  # as `cp -a` leaves a copy
+        found.append(loaded(path))
+
+    monkeypatch.setattr(originals, "born_ns", lambda _: 0)
+    (file, _), found = loaded(path), []
+    file.write({b"r1": b"kept"})
+    monkeypatch.setattr(os, "replace", replace)
+    file.tidy(True)
+    assert [(one.restored, rows) for one, rows in found] == [(False, {b"r1": b"kept"}), (True, {})]

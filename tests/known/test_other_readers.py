@@ -4,10 +4,6 @@ from datetime import UTC, timedelta
 from math import log
 from statistics import fmean
 
-import pytest
-
-from bench.privacy import keepers, linking
-from bench.privacy.reader import Town
 from hivewise.node.store.freshness import Freshness
 from tests.known.issues import known_issue, should
 from tests.now.test_levels import said
@@ -16,20 +12,6 @@ from tests.store.conftest import city, data, start, stop
 from tests.store.test_trip_ends import COMMUTES, MORNING
 
 __all__ = ["city", "data", "start", "stop"]
-
-
-@pytest.mark.long
-@known_issue("renewals that fall due overnight reach the keepers together (954)")
-def test_when_records_came_links_no_more_riders_than_their_figures_do():
-    cities = [keepers.clues_in(Town(1, seed)) for seed in (51, 52)]
-
-    def linked(clue):
-        known, unknown = (linking.pairs_of(p, linking.every_field, *c[clue]) for p, c in cities)
-        return linking.most_linked([known], [unknown])[0]
-
-    plain = linked("the map and the figures")
-    timed = linked("when each was last renewed, if the app runs twice a day")
-    should(timed <= 1.2 * plain, f"{timed} of 200 riders are linked, against {plain}")
 
 
 @known_issue("roads that were on offer are withdrawn when a trip first ends there (958)")

@@ -12,6 +12,7 @@ a whole disk image. See journal/restores.md.
 
 import os
 import struct
+import time
 from contextlib import suppress
 from hashlib import blake2b
 from pathlib import Path
@@ -44,6 +45,18 @@ def note_original(path: Path, label: str = "") -> None:
                 os.utime(note, ns=(changed_ns := _IDENTITY.unpack(identity)[1], changed_ns))
             os.fsync(file.fileno())
     sync_folder(path.parent)
+
+
+def note_replacement(path: Path) -> None:
+    """Call it before another file takes this one's name under the same label. Raises OSError.
+
+    With no birth times, the note then holds for any file until it is renewed or itself copied.
+    """
+    for note in [note for note in _notes(path) if not born_ns(note)]:
+        inode, _, *folder = _IDENTITY.unpack(_identity(path, note))
+        with note.open("r+b", buffering=0) as file:
+            file.write(_IDENTITY.pack(inode, -time.time_ns(), *folder))
+            os.fsync(file.fileno())
 
 
 def remove_notes(path: Path) -> None:
@@ -122,6 +135,8 @@ def _is_the_one_written(path: Path, note: Path) -> bool:
     # A kill may have come between a write and its note. A copy that keeps the note's modification
     # time keeps the file's too, and that is then earlier than its change time.
     is_cut_short = not born_ns(note) and note.stat().st_mtime_ns == time_ns and is_as_written(path)
+    if time_ns < 0 and not born_ns(note):
+        is_cut_short = is_as_written(note) and not is_written_after(note, -time_ns // 1000)
     # An overlay numbers its folders anew at each mount.
     same_folder = folder_ns == found[3] and bool(folder_ns or folder == found[2])
     return bool(same_folder and inode == found[0] and (time_ns == found[1] or is_cut_short))

@@ -3,6 +3,8 @@
 Each write appends a frame: its index, and then its values. It counts once the file's note bears its
 label. So a frame after the noted one was never acknowledged, and a file in which the noted one
 cannot be reached is an older copy, or damaged. Replaced values are overwritten where they lie.
+
+Rows that came together may be one phone's, so the file is sorted anew once a few of them have.
 """
 
 import os
@@ -17,8 +19,14 @@ from zlib import crc32
 
 from msgspec import msgpack
 
-from hivewise.node.originals import has_note, note_original, noted_label, remove_notes
-from hivewise.pki.disk import replacing
+from hivewise.node.originals import (
+    has_note,
+    note_original,
+    note_replacement,
+    noted_label,
+    remove_notes,
+)
+from hivewise.pki.disk import replacing, sync_folder
 
 Changes: TypeAlias = dict[bytes, bytes | None]
 _Entry: TypeAlias = tuple[bytes, int | None, int]
@@ -29,6 +37,11 @@ _HEAD: Final = struct.Struct("<II")
 _INDEX: Final = msgpack.Decoder(tuple[str, list[_Entry]])
 _SLACK_BYTES: Final = 1 << 16
 SORT_WITHIN_S: Final = 3600.0
+UNSORTED_SHARE: Final = 1 / 64
+"""Of the rows. With less, the file would be written over more often."""
+REST_S: Final = 2.0
+_REST_BYTES_S: Final = 1 << 20
+"""Between sorts it rests so long, and a second more for so many bytes, as in a refill."""
 _BEHIND: Final = "-behind"
 _BLOT: Final = b"\xc1"
 """No MessagePack begins with this byte, so a blotted row is an unreadable one."""
@@ -41,8 +54,8 @@ class _Place(NamedTuple):
 
 
 class RowFile:
-    def __init__(self, path: Path) -> None:
-        self.path = path
+    def __init__(self, path: Path, clock: Callable[[], float] = time.monotonic) -> None:
+        self.path, self._clock = path, clock
         self.restored = False
         """Whether, when it was loaded, it may have lacked a write that was acknowledged."""
         self.is_behind = False
@@ -51,7 +64,10 @@ class RowFile:
         self._replaced: list[_Place] = []
         self._dropped: Changes = {}
         self._blotted: set[_Place] = set()
-        self._sort_at, self._is_original = inf, False
+        self._sort_at, self._rest_until, self._is_original = inf, -inf, False
+        self._unsorted: set[bytes] = set()
+        self._is_own: Callable[[bytes], bool] = lambda key: False
+        self._hung = path.with_name(f"{path.name}.hung")
         self._label, self._end, self._compact_at = "", 0, _SLACK_BYTES
 
     def load(self, outlasts_restore: Callable[[bytes], bool]) -> dict[bytes, bytes]:
@@ -61,11 +77,17 @@ class RowFile:
         with suppress(FileNotFoundError):
             data = self.path.read_bytes()
         self._places, self._replaced, self._label, self._end = {}, [], "", 0
+        self._is_own, self._unsorted = outlasts_restore, set()
         while self._label != noted and (start := self._end + _HEAD.size) <= len(data):
             size, checksum = _HEAD.unpack_from(data, self._end)
             if not (index := data[start : start + size]) or crc32(index) != checksum:
                 break
+            is_first = not self._end
             self._enter(*_INDEX.decode(index), start + size)
+            if is_first and list(self._places) == sorted(self._places):
+                self._unsorted = set()
+        self._rest()
+        self._sort_at = self._rest_until if self._unsorted else inf
         self._replaced = [p for p in self._replaced if data[p.at : p.at + p.size].strip(b"\0")]
         rows = {
             key: value
@@ -74,7 +96,7 @@ class RowFile:
         }
         is_new = not data and not has_note(self.path)
         self.restored = not is_new and (self._label != noted or len(rows) < len(self._places))
-        self.is_behind = noted != marked or (is_new and self.path.exists())
+        self.is_behind = noted != marked or (is_new and self.path.exists()) or self._hung.exists()
         self._is_original = not (is_new or self.restored)
         if self.restored:
             rows = {key: value for key, value in rows.items() if outlasts_restore(key)}
@@ -89,7 +111,7 @@ class RowFile:
 
     def write(self, changes: Changes) -> None:
         """All or nothing, and durable on return. None deletes. Raises OSError."""
-        changes, label = self._dropped | changes, os.urandom(8).hex()
+        changes, label = dict(sorted((self._dropped | changes).items())), os.urandom(8).hex()
         entries: list[_Entry] = [
             (key, None, 0) if value is None else (key, len(value), crc32(value))
             for key, value in changes.items()
@@ -103,7 +125,10 @@ class RowFile:
         self._enter(label, entries, values_at)
         self._dropped, self._blotted = {}, set()
         self._is_original, self.is_behind = True, False
-        self._sort_at = min(self._sort_at, time.monotonic() + SORT_WITHIN_S)
+        if len(self._unsorted) > UNSORTED_SHARE * len(self._places):
+            self._sort_at = self._rest_until
+        elif self._unsorted:
+            self._sort_at = min(self._sort_at, self._clock() + SORT_WITHIN_S)
 
     def blot(self, keys: Iterable[bytes]) -> None:
         """Overwrites values whose deletion the disk has no room for. Raises OSError."""
@@ -124,16 +149,25 @@ class RowFile:
         if self._is_original:
             note_original(self.path, self._label + _BEHIND)
 
+    def mark_hung(self, is_hung: bool) -> None:
+        """As `mark_behind`, but it may be called while a write is under way. Raises OSError."""
+        if is_hung != self._hung.exists():
+            self._hung.touch(0o600) if is_hung else self._hung.unlink()
+            sync_folder(self.path.parent)
+
     @property
     def sort_in_s(self) -> float:
         """When `tidy` should next be called, if nothing more is written."""
-        return self._sort_at - time.monotonic()
+        return self._sort_at - self._clock()
 
-    def tidy(self) -> None:
+    def _rest(self) -> None:
+        self._rest_until = self._clock() + REST_S + self._end / _REST_BYTES_S
+
+    def tidy(self, is_last: bool = False) -> None:
         """Overwrites what has been replaced, which takes no room. Raises OSError."""
         # A crash may have left one, with values that have been deleted since.
         self.path.with_name(f"{self.path.name}.new").unlink(missing_ok=True)
-        is_due = self.sort_in_s <= 0
+        is_due = self.sort_in_s <= 0 or (is_last and bool(self._unsorted))
         if not (self._replaced or is_due):
             return
         label = self._label + _BEHIND * self.is_behind
@@ -144,12 +178,14 @@ class RowFile:
                 file.write(bytes(place.size))
         self._replaced, self._sort_at = [], inf if is_due else self._sort_at
         if is_noted:
-            if is_due or self._end > self._compact_at:
-                self._compact()
-            note_original(self.path, label)
+            try:
+                if is_due or self._end > self._compact_at:
+                    self._compact()
+            finally:
+                note_original(self.path, label)
 
     def _compact(self) -> None:
-        """It sorts the rows, since those that came together may be one phone's."""
+        note_replacement(self.path)
         rows = sorted(self._places.items())
         places = [place for _, place in rows]
         entries: list[_Entry] = [(key, p.size, p.checksum) for key, p in rows]
@@ -162,6 +198,8 @@ class RowFile:
                 if not os.path.samestat(os.fstat(old.fileno()), self.path.stat()):
                     self._places = {}
                     self._enter(self._label, entries, values_at)
+                    self._unsorted, self._sort_at = set(), inf
+                self._rest()
                 self._compact_at = 2 * self._end + _SLACK_BYTES
 
     def _enter(self, label: str, entries: list[_Entry], at: int) -> None:
@@ -171,6 +209,8 @@ class RowFile:
             if size is not None:
                 self._places[key] = _Place(at, size, checksum)
                 at += size
+            if not self._is_own(key):
+                self._unsorted.add(key)
         self._label, self._end = label, at
 
     @contextmanager

@@ -45,6 +45,8 @@ class DiskShelf(Shelf):
         self._waiting: list[tuple[Callable[[], None], bool]] = []
         """Each with whether it waits only for rows of the ledger."""
         self._writer: asyncio.Task[None] | None = None
+        self._marker: asyncio.Task[None] | None = None
+        self._is_hung = False
         self._timer: asyncio.TimerHandle | None = None
         self._patience: asyncio.TimerHandle | None = None
         self._closed = asyncio.Event()
@@ -75,15 +77,20 @@ class DiskShelf(Shelf):
             _log.warning("%s is a copy or is damaged, so it is not relied on", self._file.path)
         self.own = {key: row for key, row in self._rows.items() if _is_own(key)}
         self.has_others = len(self._rows) > len(self.own)
+        self._is_hung = self._file.is_behind
         self._closed.clear()
         self._start_writer()  # a crash may have left something to tidy
 
     async def close(self) -> None:
         """What the disk still refuses is lost, as in a crash. The router is told no more."""
+        if self.has_others:
+            self._start_writer()  # to sort the file
         self._closed.set()
         self._hurry.set()
         if self._writer is not None:
             await asyncio.shield(self._writer)
+        if self._marker is not None:
+            await asyncio.shield(self._marker)
         self._rows, self._unsaved, self._waiting = {}, {}, []
         self._renew_patience()
 
@@ -133,7 +140,7 @@ class DiskShelf(Shelf):
             self._hurry.clear()
             try:
                 await self._write_waiting()
-                await in_thread(self._file.tidy)
+                await in_thread(self._file.tidy, is_last := not self.is_open)
             except OSError as error:
                 failure = f"{self._file.path} cannot be written: {error.strerror}"
                 if failure != self._failure:
@@ -147,7 +154,7 @@ class DiskShelf(Shelf):
                     await asyncio.wait_for(self._hurry.wait(), RETRY_S)
             else:
                 self._failure = ""
-                if not (self._waiting or self._unsaved):
+                if not (self._waiting or self._unsaved) and (is_last or self.is_open):
                     return self._tidy_later()
 
     def _tidy_later(self) -> None:
@@ -167,6 +174,7 @@ class DiskShelf(Shelf):
             written = set(map(id, before))
             done = [one[0] for one in self._waiting if id(one) in written]
             self._waiting = self._waiting[len(done) :]
+            self._mark(self._is_hung and any(map(_is_own, self._unsaved)))
             self._confirm(done)
 
     async def _do_without_room(self) -> None:
@@ -182,7 +190,22 @@ class DiskShelf(Shelf):
             self._patience.cancel()
         self._patience = None
         if any(is_own for _, is_own in self._waiting):
-            self._patience = asyncio.get_running_loop().call_later(HUNG_S, self._release_own)
+            self._patience = asyncio.get_running_loop().call_later(2 * HUNG_S / 3, self._give_up)
+
+    def _give_up(self) -> None:
+        """The mark has the rest of the time to reach the disk."""
+        self._mark(True)
+        self._patience = asyncio.get_running_loop().call_later(HUNG_S / 3, self._release_own)
+
+    def _mark(self, is_hung: bool) -> None:
+        async def mark(last: asyncio.Task[None] | None) -> None:
+            if last is not None:
+                await last
+            with suppress(OSError):
+                await in_thread(self._file.mark_hung, is_hung)
+
+        if is_hung != self._is_hung:
+            self._is_hung, self._marker = is_hung, asyncio.create_task(mark(self._marker))
 
     def _release_own(self) -> None:
         waiting, self._waiting = self._waiting, [one for one in self._waiting if not one[1]]
