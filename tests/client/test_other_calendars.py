@@ -390,3 +390,18 @@ async def test_a_second_plan_asks_again_for_what_the_old_calendar_lost(town, mon
         [1] * 12, "00:30", "rain", date=TUESDAY, also_at=["23:59"], deadline_ms=5000
     )
     assert trip.also[0].legs[-1].reply.node == "box", "that leg is on Wednesday"
+
+
+@MISFILED
+@pytest.mark.long
+async def test_one_odd_box_of_four_has_only_its_own_answers_labelled(town, setting, hour, asked_on):
+    box, join = await boxes(town, 3, init=False)
+    _, odd = await town.start("odd", kind="fog", **join, **OTHERS[setting])
+    await box.init()
+    await odd.observe(rush(FRIDAY, hour))
+    await warned(box, "its answers are labelled")
+    await reply_that(lambda reply: reply.outcome == "answer", box, 1, asked_on)
+    for asker in (box, odd) * 5:
+        assert (await ask(asker, 1, asked_on)).reason not in (None, "unknown")
+    assert (await reply_that(is_vouched, box, 2, MONDAY)).node == "box"
+    assert not is_vouched(await ask(odd, 2, MONDAY))

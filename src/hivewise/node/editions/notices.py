@@ -90,6 +90,15 @@ class Notices:
                     yield link, held
 
     @property
+    def prevails(self) -> bool:
+        """Whether two thirds of the boxes in sight have its calendar. The others go on doubting,
+        and so label whatever they have a part in.
+        """
+        mine = self.held
+        peers = [h for _, h in self.heard() if h.first_hand and h.rank[:2] == mine.rank[:2]]
+        return 3 * sum(held.calendar != mine.calendar for held in peers) <= len(peers) + 1
+
+    @property
     def has_other_rules(self) -> bool:
         return self._notice.other_rules
 
@@ -179,7 +188,7 @@ class Notices:
         calendar, today = self.held.calendar, self._today()
         disputed: set[int] = set()
         doubted = set(disputed_days(calendar, self.chosen.calendar, today))
-        for other in {held.calendar for _, held in self.rivals()}:
+        for other in () if self.prevails else {held.calendar for _, held in self.rivals()}:
             disputed |= disputed_days(calendar, other, today)
         follows = not self.held.first_hand
         for neighbour in self._heeded.values():
