@@ -4,6 +4,7 @@ from typing import Any
 
 from spec.explore import Verdict, explore
 from spec.lists import Lists, Rosters, Successions
+from spec.origins import Origins
 from spec.pasts import Pasts
 from spec.receipts import Clocks, Races, Tables
 from spec.shipped import WINDOW_S, Without, load
@@ -32,6 +33,7 @@ def witnesses(witness: str) -> Size:
 
 TWO, THREE = tables("01", hubs=6, serve_s=20), tables("012", hubs=6)
 LEASE = tables("01", hubs=6, lease_s=30)
+FOUNDED = tables("01", hubs=6, by_init=True)
 AND_BACK = tables("0", "1", "0", hubs=6, faults=("new list",))
 SWAPPED = tables("012", "013", hubs=6, faults=("new list",))
 KEEPER, RELAY, ASKER = map(witnesses, ("keeper", "relay", "asker"))
@@ -42,6 +44,7 @@ NEW = pasts("012", begins="new", faults=("wipe", "reinstall"))
 GROWN, EDITION = pasts("0", "01", "12", begins="new"), pasts("012", begins="edition")
 MOVED, LOST = pasts("01", "12", "23"), pasts("012", "012")
 REINSTALLED = pasts("01", "02", faults=("reinstall",))
+RESTORED = {"boxes": 4, "changes": 1, "restores": True}
 DEAF = {"deaf": True}
 
 SIZES: dict[type, list[Size]] = {
@@ -55,9 +58,11 @@ SIZES: dict[type, list[Size]] = {
         {"boxes": 3, "changes": 1},
         {"boxes": 3, "changes": 2},
         {"boxes": 4, "changes": 2},
+        RESTORED,
     ],
-    Tables: [TWO, THREE, SWAPPED],
+    Tables: [TWO, THREE, SWAPPED, LEASE, FOUNDED],
     Pasts: [GROWN, NEW, EDITION, MOVED, LOST, REINSTALLED],
+    Origins: [{}],
     Races: [{}, DEAF],
     Sides: [{}],
     Clocks: [FEW_RESET, MOST_RESET, {"keepers": 4, "reset": 1}, HURRIED, HURRIED | {"keepers": 2}],

@@ -6,6 +6,7 @@ from spec.checks import (
     DEAF,
     EDITION,
     FEW_RESET,
+    FOUNDED,
     GROWN,
     HURRIED,
     KEEPER,
@@ -16,6 +17,7 @@ from spec.checks import (
     NEW,
     REINSTALLED,
     RELAY,
+    RESTORED,
     SIZES,
     SWAPPED,
     THREE,
@@ -26,6 +28,7 @@ from spec.checks import (
 )
 from spec.explore import Verdict
 from spec.lists import Lists, Rosters, Successions
+from spec.origins import Origins
 from spec.pasts import Pasts
 from spec.receipts import Clocks, Races, Tables
 from spec.shipped import Without
@@ -53,6 +56,9 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     ),
     "a retired box counts until it knows": (
         Successions, Without("if self._left.get(s, 0) >= number", ""), {},
+    ),
+    "a box that has lost its disk completes no quorum": (
+        Successions, Without("hubs & ~forgetful", "hubs"), RESTORED,
     ),
     "a keeper that is passed over ends its spell": (Races, Without(step="passed over"), DEAF),
     "it has the time to hear of that": (Races, Without("since + PASS_S <=", "since <="), DEAF),
@@ -115,6 +121,13 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     "a zone is not new for being new to a wiped disk": (Pasts, Without(step="edition"), EDITION),
     "a loss does not cover later wipes": (Pasts, Without(step="earlier quorum"), LOST),
     "a loss drops the deposits that may be withdrawn": (Pasts, Without(step="unproved"), LOST),
+    "tables with other origins do not merge": (Origins, Without("later.is_fixed", "False"), {}),
+    "an origin that is taken over stays fixed": (Origins, Without(" or other.is_fixed", ""), {}),
+    "a table that gives way cuts its deposits down": (Origins, Without(step="give way"), {}),
+    "`init` covers only the spell that it began": (
+        Tables, Without("since <= hearing.born_at + SETTLE_S + EPOCH_S", "hearing.born_at > -inf"),
+        FOUNDED,
+    ),
     "most wall clocks must agree": (
         Clocks, Without("if agreed and 2 * (len(guesses) - len(against)) > keepers", "if True"),
         FEW_RESET,

@@ -143,8 +143,9 @@ class Successions:
         boxes: tuple
         """For each: the number of its list, and the two parts of `Succession.told`."""
 
-    def __init__(self, rule: Rule, boxes: int, changes: int) -> None:
-        self.rule, self.changes = rule, changes
+    def __init__(self, rule: Rule, boxes: int, changes: int, restores: bool = False) -> None:
+        """With `restores`, any of the others may also have gone back to its first list."""
+        self.rule, self.changes, self.restores = rule, changes, restores
         self.start = self.State((_founded(rule, boxes),), ((1, 1, ()),) * boxes)
         self._seating = cache(lambda contents: rule.Seating(rule.HubList(contents)))
         self._meet = cache(self._meet)
@@ -187,4 +188,14 @@ class Successions:
     def broken(self, s: State) -> bool:
         groups = list(self._groups(s))
         quorums = [set(group) for group, _, third, _ in groups if third]
+        for group, known, _, _ in groups if self.restores else ():
+            rule, lists = self.rule, self._seating(s.lists[known[0] - 1]).lists
+            for restored, *_ in groups:
+                hubs, forgetful = (
+                    sum(1 << n + rule.FIRST_LISTED for n in some)
+                    for some in ({*group, *restored}, {*restored} - {*group})
+                )
+                is_assumed_away = rule.has_two_thirds(hubs, lists[:1])  # see assumption 7
+                if rule.is_a_quorum(hubs, forgetful, lists) and not is_assumed_away:
+                    quorums.append({*group, *restored})
         return any(most and any(q.isdisjoint(g) for q in quorums) for g, _, _, most in groups)

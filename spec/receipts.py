@@ -18,13 +18,16 @@ class Box:
     def __init__(self, rule: Rule, watched: bool = True) -> None:
         """Unless it is `watched`, a model does not ask about its contact with single hubs."""
         self.rule, self.watched, self.now = rule, watched, 0.0
+        self.hearing = rule.Hearing(self.now)
         self.restart(True)
 
     def key(self) -> tuple:
         return self.hearing if self.watched else self.hearing.spell, self.standing
 
     def restart(self, sound: bool) -> None:
-        self.hearing = self.rule.Hearing(self.now)
+        """Other hubs tell it when `init` was called."""
+        born_at, self.hearing = self.hearing.born_at, self.rule.Hearing(self.now)
+        self.hearing.born_at = born_at
         self.keep_anew(sound)
 
     def keep_anew(self, sound: bool = False) -> None:
@@ -120,15 +123,20 @@ class Tables:
 
     def __init__(
         self, rule: Rule, lists: tuple[tuple[int, ...], ...], hubs: int, faults: tuple[str, ...],
-        lease_s: float = inf,
+        lease_s: float = inf, by_init: bool = False,
     ) -> None:  # fmt: skip
         """`lists` has the zone's keepers by each list that the authority issues in turn."""
         self.rule, self.lists, self.faults, self.lease_s = rule, lists, faults, lease_s
         self.longest_s = rule.LAST_RESORT_S + GRACE_S if lease_s == inf else lease_s
         count, first = max(map(max, lists)) + 1, Box(rule, watched=False)
+        if by_init:
+            first.hearing.born_at = first.now
+            first.keep_anew()
         first.run(int(self.longest_s) + GRACE_S, 0, True, True)
         self.box = box = Machine(first, self.longest_s - (GRACE_S if lease_s == inf else -5))
-        whole, blank = box.do(box.start, "make_whole"), box.do(box.start, "keep_anew")
+        whole = box.do(box.start, "review", inf) if by_init else box.do(box.start, "make_whole")
+        assert box.ask(whole, "is_whole")
+        blank = box.do(box.start, "keep_anew")
         keepers = [(whole, DEPOSIT) if n in lists[0] else (blank, NOTHING) for n in range(count)]
         self.start = self.State(tuple(self.Keeper(*keeper) for keeper in keepers))
         splits = set()

@@ -26,7 +26,8 @@ class Clock:
         self.reset: set[int] = set()
         """The seats whose wall clocks are behind their own disks. They add to no majority."""
         self.lost_s = 0.0
-        """How far its eras have turned out to be behind hubs that never stopped."""
+        """How far its eras have turned out to be behind."""
+        self._was_hurried = False
         self._first_era = max(int(reading), 1)
         """So that boxes which have all been wiped do not overrule those that never stopped."""
 
@@ -45,7 +46,7 @@ class Clock:
             self._guesses[seat] = ahead_s, era
             self.doubt_s = self.doubt_s if self.known else max(self.doubt_s, doubt_s)
         elif not self.known or (-era, ahead_s) > (-self.era, self.ahead_s):
-            if self.known and era < self.era:
+            if self.known and (era < self.era or self._was_hurried):
                 self.lost_s += max(ahead_s - self.ahead_s - max(self.doubt_s - doubt_s, 0.0), 0.0)
             self.ahead_s, self.era, self.known, self.doubt_s = ahead_s, era, True, doubt_s
 
@@ -64,7 +65,7 @@ class Clock:
         if agreed and 2 * (len(guesses) - len(against)) > keepers:
             self.ahead_s = middle_s
         elif must:
-            self.ahead_s = voters[0][0]
+            self.ahead_s, self._was_hurried = voters[0][0], True
             self.doubt_s += voters[-1][0] - voters[0][0]
         else:
             return

@@ -135,6 +135,8 @@ class Hearing:
         self.spell = Spell(now, -inf)
         self.born_at = self.most_at = -inf
         """When `init` was called, and when it last heard two thirds of the hubs."""
+        self.joined_at = -inf
+        """When a phone last joined its side to others, which together have two thirds."""
         self.present, self.lists = 0, Succession()
         self._passed: dict[int, tuple[float, float]] = {}
         """For each keeper that this hub has lately passed over, from when to when."""

@@ -122,7 +122,8 @@ class Merging:
             keepers = min(keepers_among(self._mesh.directory.seating.count) or everyone, everyone)
             # After a loss, the fellows whose clocks it has waited for may be gone.
             is_lost = tables.past.has_news_of_loss() and hearing.spell.lasts(now)
-            needed = 2 * voices > keepers or hearing.has_most(now) or is_lost
+            has_most = hearing.has_most(now) or now < hearing.joined_at + _PATIENCE_S
+            needed = 2 * voices > keepers or has_most or is_lost
             self._needed_at = min(self._needed_at, now) if needed and not steady else inf
             tables.clock.guess(keepers, voices >= everyone or now >= self._needed_at + _PATIENCE_S)
 
