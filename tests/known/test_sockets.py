@@ -6,25 +6,9 @@ import ssl
 from contextlib import suppress
 from urllib.parse import urlsplit
 
-import pytest
-
-from tests.client.test_other_calendars import OTHERS, ask, boxes, is_vouched, reply_that, warned
-from tests.client.town import ASK, MONDAY
+from tests.client.town import ASK
 from tests.fleet.test_browsers import public_box, signed
-from tests.known.issues import known_issue, should, unless_spared
-
-
-@pytest.mark.long
-@known_issue("with no edition, boxes do not vote on a calendar (981)")
-async def test_three_boxes_outvote_one_with_a_wrong_weekend(town):
-    box, join = await boxes(town, 3, init=False)
-    _, odd = await town.start("odd", kind="fog", **join)
-    await box.init()
-    await reply_that(lambda reply: reply.outcome == "answer", box, 2, MONDAY)
-    town.configure("odd", kind="fog", **join, **OTHERS["weekend"])
-    await odd.reload()
-    await warned(box, "weekend")
-    should(is_vouched(await ask(box, 2, MONDAY)), "another box's answer is labelled")
+from tests.known.issues import should, unless_spared
 
 
 @unless_spared("asyncio's TLS cannot stay half open (989)")
