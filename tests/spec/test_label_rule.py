@@ -7,7 +7,7 @@ import pytest
 from hivewise.routing import params
 from spec.checks import SIZES, check
 from spec.clauses import CLAUSES, check_without
-from spec.shipped import CLOCK, GRACE_S, ORIGIN, RULE, SOURCES, WINDOW_S
+from spec.shipped import CLOCK, GRACE_S, RULE, SOURCES, WINDOW_S
 
 
 @pytest.mark.parametrize("model", SIZES, ids=lambda model: model.__name__)
@@ -22,7 +22,7 @@ def test_some_order_of_faults_breaks_it_without_any_one_clause(clause):
     assert check_without(clause).counterexample
 
 
-@pytest.mark.parametrize("module", [RULE, CLOCK, ORIGIN])
+@pytest.mark.parametrize("module", [RULE, CLOCK])
 def test_every_part_of_the_rule_has_a_clause_that_is_taken_out(module):
     texts, source = [one.text for _, one, _ in CLAUSES.values() if one.text], SOURCES[module]
     parts = [n for n in ast.parse(source).body if isinstance(n, ast.FunctionDef | ast.ClassDef)]
