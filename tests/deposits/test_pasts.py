@@ -79,7 +79,7 @@ def test_the_operator_ends_the_labels_of_just_the_zones_that_it_names(how):
     town.run(10)
     for box in town.keepers():
         getattr(town, how)(box)
-    town.run(LABELS_S + 10)
+    town.run(LABELS_S + 5)
     keeper, zone = town.keepers()[0], town.network.city.zone_of[7]
     stuck = stuck_zones(town, keeper)
     assert town.says(keeper) == ("bob", "catching_up") and zone in stuck

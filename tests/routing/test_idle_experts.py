@@ -123,7 +123,7 @@ def test_a_near_equal_expert_stands_in_for_one_that_dozes():
     doze(story, "ann", "cat", "dan")
     story.devices["cat"].radio = None
     asked = story.ask("f0", ROAD)
-    assert asked.node == "cat" and asked.vouched and asked.wait_s < 0.2
+    assert asked.node == "cat" and asked.vouched and asked.wait_s < 0.09
 
 
 def test_a_runner_up_that_is_the_fallback_is_on_the_path():

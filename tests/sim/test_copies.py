@@ -122,12 +122,12 @@ def test_entries_with_room_carry_a_hot_zone_and_keep_off_erased_answers(seed, de
     story.settle()
     story.run(15)  # until they have left their seeds, so that each asker has a box to itself
     askers = list({entry_of(story, name): name for name in named(story, "p")}.values())
-    asked = story.load(askers, ROAD, 275, 6)[-550:]
+    asked = story.load(askers, ROAD, 350, 6)[-700:]
     assert share(asked) > 0.95
     lenders = keepers(story, HOT)
     assert {one.outcome.vouched_by for one in asked} - {None, *lenders}
     story.publish("expert", dict.fromkeys(ROAD, 0))
-    assert not any(one.node for one in story.load(askers, ROAD, 275, 3)[-275:])
+    assert not any(one.node for one in story.load(askers, ROAD, 350, 3)[-350:])
 
 
 def test_nothing_is_said_of_copies_while_no_hub_is_full(seed):

@@ -65,7 +65,7 @@ def test_a_box_opens_few_sessions_for_second_tries(seed):
     story.load(named(story, "p"), [SPARE], 50, 1)
     pinging = {by for by, _, one in said if isinstance(one, Ping)}
     answered = {to for _, to, one in said if isinstance(one, Reply) and not one.keeper}
-    assert 0 < len(answered) <= 20 < len(pinging)
+    assert 0 < len(answered) <= 15 < len(pinging)
 
 
 def test_phones_that_hear_busy_hubs_send_few_pings(seed):

@@ -66,9 +66,11 @@ class Visits:
             return True
         now = self.agenda.now
         strained = self.agenda.behind or self.load.percent >= STRAINED
-        allowed = self._pinged_until < now + _PING_BURST_S and not strained
-        self._pinged_until = max(self._pinged_until, now) + allowed / self._pings_a_second
-        return allowed
+        until = max(self._pinged_until, now) + 1 / self._pings_a_second
+        if strained or until > now + _PING_BURST_S:
+            return False
+        self._pinged_until = until
+        return True
 
     def admit(self, link: Neighbour, request: Request, query: int, reserve: float) -> Visit | None:
         """None if it has been dealt with. `query` is the id that the lab knows it by."""

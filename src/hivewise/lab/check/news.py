@@ -146,23 +146,26 @@ class News:
         back_s = timeline.running_since(hubs, due_s, due_s).clip(min=since_s)
         retold = due_s > self._told_by(devices, self._calm(back_s)) + NEWS_S
         beside = self._beside_a_keeper(hubs, offered, since_s, due_s)
-        overdue[rows] &= (back_s <= since_s) | retold | beside
-        overdue[rows] |= self._kept(hubs, devices, since_s, due_s)
+        knew = self._kept(hubs, devices, since_s, due_s)
+        overdue[rows] &= (back_s <= since_s) | knew | retold | beside
         return overdue
 
     def _beside_a_keeper(self, hubs: Ints, offered: Ints, since_s: Floats, due_s: Floats) -> Bools:
         """Whether one of the zone's keepers has run in each hub's reach since it was told."""
-        run, timeline = self._run, self._run.timeline
-        lists, keepers = run.keepers
-        listed = History(lists["zone"].fill_null(-1).to_numpy(), lists["at_s"].to_numpy())
-        its = listed.latest(run.zones(self._offers.context[offered]), since_s)
-        beside = np.zeros(len(hubs), bool)
-        for column in keepers.T:
-            rows = np.flatnonzero(take(column, its, -1) >= 0)
-            keeper = column[its[rows]], since_s[rows], due_s[rows]
+        timeline, beside = self._run.timeline, np.zeros(len(hubs), bool)
+        for keepers in self._keepers(offered, since_s):
+            rows = np.flatnonzero(keepers >= 0)
+            keeper = keepers[rows], since_s[rows], due_s[rows]
             runs = timeline.running_since(*keeper) < inf
             beside[rows] |= runs & timeline.reach.throughout(hubs[rows], *keeper)
         return beside
+
+    def _keepers(self, offered: Ints, at_s: Floats) -> list[Ints]:
+        """The first keeper of each offer's zone, then the second, and so on, or -1."""
+        lists, keepers = self._run.keepers
+        listed = History(lists["zone"].fill_null(-1).to_numpy(), lists["at_s"].to_numpy())
+        its = listed.latest(self._run.zones(self._offers.context[offered]), at_s)
+        return [take(column, its, -1) for column in keepers.T]
 
     def _had_time_to_tell(self, hubs: Ints, offered: Ints, due_s: Floats) -> Bools:
         """Whether a device that had no receipt yet then ran with the hub for all of its time.
@@ -178,7 +181,10 @@ class News:
         # One that got a receipt in that time did tell a hub, but perhaps only just before.
         was_slow = safe_s > from_s + TELLING_S + NEWS_S
         had_time &= (from_s < safe_s) & (was_slow | (due_s[rows] > safe_s + NEWS_S))
-        had_time &= timeline.next_disk(hubs[rows], from_s) > due_s[rows]
+        # Once they have parted, only a keeper must still know.
+        keeps = np.any([its == hubs[rows] for its in self._keepers(offered[rows], from_s)], axis=0)
+        keeps &= timeline.next_disk(hubs[rows], from_s) > due_s[rows]
+        had_time &= keeps | (to_s == due_s[rows])
         return np.bincount(rows[had_time], minlength=len(hubs)) > 0
 
     def _kept(self, hubs: Ints, devices: Ints, since_s: Floats, due_s: Floats) -> Bools:

@@ -21,6 +21,7 @@ from hivewise.lab.check.tally import Judge, allow_a_few
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.device import Device as Machine
 from hivewise.lab.sim.faults import Fault, brief, draw_fault, next_edition, seeds_of, some
+from hivewise.lab.sim.islands import central_without_cause
 from hivewise.lab.sim.lateness import late_without_cause
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.plots import draw_plot
@@ -292,6 +293,8 @@ class Schedule:
         parts = report["warnings"], *report["promises"].values()
         findings: Findings = {name: finding for part in parts for name, finding in part.items()}
         findings["late_ready"] = self._late_without_cause(Run(run), known)
+        if findings["central_index"]["count"]:
+            findings["central_index"] = central_without_cause(Run(run), known)
         if (late := findings["late_receipt"])["count"]:
             ways = self._unheard_of()
             findings["late_receipt"] = late_without_cause(run, late, self.happening, ways, known)

@@ -37,6 +37,8 @@ _MOST_EXITS: Final = 16
 """A row remembers its verdicts for so many. An asker may name any road as its exit."""
 _SLOW_S: Final = 0.11
 """An expert that has not answered by then has its runner-up asked too."""
+_PROMPT_S: Final = 0.08
+"""The opinion of one that has lately missed an ask gets a round trip, but no time for a resend."""
 _SPARE_S: Final = 0.12
 """With less time left, an answer in hand waits for no opinion."""
 _RETRY_S: Final = 2.0
@@ -281,7 +283,7 @@ class Consulting:
             if fetching is not None:
                 query.wait_for(offer, fetching.waiting)
                 waits_until, again_at = again_at, query.deadline
-                if now < fetching.began_at + _SLOW_S:
+                if now < fetching.began_at + _SLOW_S and not self._is_doubted(offer, unheard, have):
                     return min(fetching.began_at + _SLOW_S, again_at)
                 if is_near(have, offer.confidence):
                     return inf
@@ -289,13 +291,21 @@ class Consulting:
                     again_at = waits_until  # its answer could not be this question's reply
         return again_at
 
+    def _is_doubted(self, offer: Offer, unheard: list[Offer], have: int) -> bool:
+        """Whether it has lately missed an ask, and another is nearly as good."""
+        if not self._live.missed_lately(offer.node):
+            return False
+        after = unheard[unheard.index(offer) + 1 :] if offer in unheard else []
+        return is_near(max([have, *[one.confidence for one in after]]), offer.confidence)
+
     def _ask_opinions(self, query: Query, table: Table, unheard: list[Offer]) -> float:
         now, again_at, row = self._agenda.now, inf, table.rows[query.target]
         for offer in () if self._agenda.behind else row.panel(query.question.exit):
             if offer in unheard and not (self._stands(table, offer) or self._is_lost(query, offer)):
                 self._fetch_aside(query, offer)
                 if (fetching := self._live.fetching.get(offer)) is not None:
-                    until = min(fetching.began_at + _SLOW_S, query.deadline - _SPARE_S)
+                    patience_s = _PROMPT_S if self._live.missed_lately(offer.node) else _SLOW_S
+                    until = min(fetching.began_at + patience_s, query.deadline - _SPARE_S)
                     if now < until:
                         query.wait_for(offer, fetching.waiting)
                         again_at = min(again_at, until)

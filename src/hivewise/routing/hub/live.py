@@ -28,6 +28,8 @@ _GIVE_UP_S: Final = 1.5
 """And at most this long, so that a dead expert does not use up a long deadline."""
 _RETRIES_S: Final[tuple[float, ...]] = (1.0, 1.0, 2.0, 2.0, 4.0, 8.0, 16.0)
 """An expert that has missed an ask is tried again after each of these, with no question waiting."""
+_DOUBTED_S: Final = 30.0
+"""For so long after that miss, an expert that is nearly as good is asked together with it."""
 _SLOW_S: Final = 0.15
 _QUIET_S: Final = 10.0
 """A live phone is heard by each of its homes more often than this."""
@@ -58,6 +60,7 @@ class Live:
         self.fetching: dict[Offer, Fetching] = {}
         self._lost: dict[Neighbour, set[Held]] = {}
         """Those that missed an ask because its link was silent."""
+        self._missed_at: dict[str, float] = {}
         self.asks_direct = self.asks_via_home = 0
         self.on_news: Callable[[Query], None] = lambda query: None
 
@@ -168,8 +171,19 @@ class Live:
             if (link := fetching.link) is not None and link.open and not link.usable:
                 self._lost.setdefault(link, set()).add(held)
             held.failed_at, held.failures = self._agenda.now, held.failures + 1
+            self._note_miss(offer.node)
         for query in fetching.waiting:
             self.on_news(query)
+
+    def _note_miss(self, node: str) -> None:
+        missed = self._missed_at
+        missed.pop(node, None)
+        missed[node] = self._agenda.now
+        while not self.missed_lately(oldest := next(iter(missed))):
+            del missed[oldest]
+
+    def missed_lately(self, node: str) -> bool:
+        return self._agenda.now < self._missed_at.get(node, -inf) + _DOUBTED_S
 
     def _has_another_way(self, held: Held, fetching: Fetching) -> bool:
         """Whether it was only this hub's own link to a phone that failed."""
