@@ -6,7 +6,7 @@ from spec.explore import Verdict, explore
 from spec.lists import Lists, Rosters, Successions
 from spec.origins import Origins
 from spec.pasts import Pasts
-from spec.receipts import Clocks, Races, Tables
+from spec.receipts import Clocks, Foundings, Races, Tables
 from spec.shipped import WINDOW_S, Without, load
 from spec.sides import Sides
 from spec.witnesses import Witnesses
@@ -33,7 +33,6 @@ def witnesses(witness: str) -> Size:
 
 TWO, THREE = tables("01", hubs=6, serve_s=20), tables("012", hubs=6)
 LEASE = tables("01", hubs=6, lease_s=30)
-FOUNDED = tables("01", hubs=6, by_init=True)
 AND_BACK = tables("0", "1", "0", hubs=6, faults=("new list",))
 SWAPPED = tables("012", "013", hubs=6, faults=("new list",))
 KEEPER, RELAY, ASKER = map(witnesses, ("keeper", "relay", "asker"))
@@ -60,10 +59,11 @@ SIZES: dict[type, list[Size]] = {
         {"boxes": 4, "changes": 2},
         RESTORED,
     ],
-    Tables: [TWO, THREE, SWAPPED, LEASE, FOUNDED],
+    Tables: [TWO, THREE, SWAPPED, LEASE],
     Pasts: [GROWN, NEW, EDITION, MOVED, LOST, REINSTALLED],
     Origins: [{}],
     Races: [{}, DEAF],
+    Foundings: [{}],
     Sides: [{}],
     Clocks: [FEW_RESET, MOST_RESET, {"keepers": 4, "reset": 1}, HURRIED, HURRIED | {"keepers": 2}],
     Witnesses: [RELAY, KEEPER, ASKER],

@@ -6,7 +6,6 @@ from spec.checks import (
     DEAF,
     EDITION,
     FEW_RESET,
-    FOUNDED,
     GROWN,
     HURRIED,
     KEEPER,
@@ -30,7 +29,7 @@ from spec.explore import Verdict
 from spec.lists import Lists, Rosters, Successions
 from spec.origins import Origins
 from spec.pasts import Pasts
-from spec.receipts import Clocks, Races, Tables
+from spec.receipts import Clocks, Foundings, Races, Tables
 from spec.shipped import Without
 from spec.sides import Sides
 from spec.witnesses import Witnesses
@@ -114,7 +113,7 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
         Pasts, Without("[1])) > most", "[1])) >= most"), MOVED,
     ),
     "and of the keepers since": (
-        Pasts, Without("if not _are_most(sound | self._blank_by(number), keepers)", "if False"),
+        Pasts, Without("not _are_most(sound | self._blank_by(number, True), keepers)", "False"),
         MOVED,
     ),
     "a box that is installed again is told so": (Pasts, Without(step="met"), REINSTALLED),
@@ -125,8 +124,7 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     "an origin that is taken over stays fixed": (Origins, Without(" or other.is_fixed", ""), {}),
     "a table that gives way cuts its deposits down": (Origins, Without(step="give way"), {}),
     "`init` covers only the spell that it began": (
-        Tables, Without("since <= hearing.born_at + SETTLE_S + EPOCH_S", "hearing.born_at > -inf"),
-        FOUNDED,
+        Foundings, Without("born_at + SETTLE_S + EPOCH_S", "born_at + GRACE_S"), {},
     ),
     "most wall clocks must agree": (
         Clocks, Without("if agreed and 2 * (len(guesses) - len(against)) > keepers", "if True"),

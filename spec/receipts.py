@@ -18,16 +18,13 @@ class Box:
     def __init__(self, rule: Rule, watched: bool = True) -> None:
         """Unless it is `watched`, a model does not ask about its contact with single hubs."""
         self.rule, self.watched, self.now = rule, watched, 0.0
-        self.hearing = rule.Hearing(self.now)
         self.restart(True)
 
     def key(self) -> tuple:
         return self.hearing if self.watched else self.hearing.spell, self.standing
 
     def restart(self, sound: bool) -> None:
-        """Other hubs tell it when `init` was called."""
-        born_at, self.hearing = self.hearing.born_at, self.rule.Hearing(self.now)
-        self.hearing.born_at = born_at
+        self.hearing = self.rule.Hearing(self.now)
         self.keep_anew(sound)
 
     def keep_anew(self, sound: bool = False) -> None:
@@ -123,20 +120,15 @@ class Tables:
 
     def __init__(
         self, rule: Rule, lists: tuple[tuple[int, ...], ...], hubs: int, faults: tuple[str, ...],
-        lease_s: float = inf, by_init: bool = False,
+        lease_s: float = inf,
     ) -> None:  # fmt: skip
         """`lists` has the zone's keepers by each list that the authority issues in turn."""
         self.rule, self.lists, self.faults, self.lease_s = rule, lists, faults, lease_s
         self.longest_s = rule.LAST_RESORT_S + GRACE_S if lease_s == inf else lease_s
         count, first = max(map(max, lists)) + 1, Box(rule, watched=False)
-        if by_init:
-            first.hearing.born_at = first.now
-            first.keep_anew()
         first.run(int(self.longest_s) + GRACE_S, 0, True, True)
         self.box = box = Machine(first, self.longest_s - (GRACE_S if lease_s == inf else -5))
-        whole = box.do(box.start, "review", inf) if by_init else box.do(box.start, "make_whole")
-        assert box.ask(whole, "is_whole")
-        blank = box.do(box.start, "keep_anew")
+        whole, blank = box.do(box.start, "make_whole"), box.do(box.start, "keep_anew")
         keepers = [(whole, DEPOSIT) if n in lists[0] else (blank, NOTHING) for n in range(count)]
         self.start = self.State(tuple(self.Keeper(*keeper) for keeper in keepers))
         splits = set()
@@ -288,6 +280,33 @@ class Races:
 
     def broken(self, s: State) -> bool:
         return s.receipt_age_s >= GRACE_S and self.keeper.ask(s.keeper, "is_whole")
+
+
+class Foundings:
+    """From `init` on, a second at a time, a keeper comes and goes while another gives a receipt.
+
+    The claim: `init` does not make the table of a keeper that the receipt left out whole.
+    """
+
+    modules = (RULE,)
+
+    def __init__(self, rule: Rule) -> None:
+        self.rule, self.start = rule, ()
+
+    def after(self, s: tuple[bool, ...]):
+        for here in (True, False) if len(s) < GRACE_S + 2 else ():
+            yield "a second in touch" if here else "a second apart", (*s, here)
+
+    def broken(self, s: tuple[bool, ...]) -> bool:
+        keeper, giver, is_left_out = Box(self.rule), Box(self.rule), False
+        keeper.keep_anew()
+        keeper.hearing.born_at = keeper.now
+        for here in s:
+            giver.run(1, 0b01 | here << 1, True, True)
+            keeper.run(1, 0, here, here)
+            keeper.review(inf)
+            is_left_out |= giver.gives_receipt((0, 1), (0,))
+        return is_left_out and keeper.is_whole()
 
 
 class Clocks:

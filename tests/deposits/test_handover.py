@@ -1,5 +1,6 @@
 """A hub holds a zone that it no longer keeps until the keepers have it."""
 
+from dataclasses import replace
 from functools import partial
 
 import pytest
@@ -12,7 +13,7 @@ from hivewise.routing.hub.messages import PROTOCOL, Note
 from hivewise.routing.messages import Carry
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import seating_of
-from tests.deposits.operator import listed_keepers, zone_of
+from tests.deposits.operator import listed_keepers, sign, zone_of
 from tests.deposits.town import ROAD, Town
 from tests.sim.town import listen
 
@@ -152,3 +153,38 @@ def test_an_erase_has_its_receipt_while_half_of_the_boxes_run_0_7_0():
     town.until_receipt("ann", 15)
     notes = [msgpack.decode(one.note, type=Note) for _, _, one in said if isinstance(one, Carry)]
     assert {note.protocol for note in notes} == {1}  # that release drops any other
+
+
+def swap(town, old, new, more=lambda contents: contents):
+    def change(contents, number):
+        contents = contents.adding(new, number)
+        for box in old:
+            contents = contents.retiring(box, number)
+        return more(contents)
+
+    sign(town, old[0], change)
+    for box in new:
+        if box not in town.devices:
+            number = town.network.authority.current.number
+            town.add_box(box, seeds=old)
+            town.network.wipe(device := town.devices[box])  # so that it is no newcomer
+            device.settings = replace(device.settings, fresh_from=number)
+            town.start(box)
+        town.hand_list(box)
+    town.run(30)
+
+
+@pytest.mark.parametrize("back", ["", "running", "restarted"])
+def test_boxes_that_cannot_be_sure_of_being_new_take_over_from_all_keepers(back):
+    town = Town(2)
+    town.run(10)
+    town.kill("ann", "bob", "cat")
+    old, new = ["f0", "f1"], ["f2", "f3"]
+    swap(town, old, new, lambda contents: contents.closing(contents.number))
+    if back:
+        for box in old * (back == "restarted"):
+            town.start(box)
+        town.run(5)
+        old, new = new, old
+        swap(town, old, new, lambda contents: contents.closing(contents.number))
+    assert town.says(new[0])[0] == "ann" and FIGURE not in disk_of(town, old[0])

@@ -104,7 +104,7 @@ class Steps:
 
     def phones_know(self):
         self.town.run(10)  # by then every box has the list
-        operator.sign(self.town, self.any_box(), lambda c, n: c.forgetting(n - 1).adding([], n))
+        operator.sign(self.town, self.any_box(), lambda c, n: c.closing(n - 1).adding([], n))
 
     def publish_edition(self):
         town = self.town

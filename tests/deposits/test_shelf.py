@@ -4,17 +4,21 @@ import asyncio
 import errno
 import os
 import shutil
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from random import Random
 from threading import Event
 
 import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
 
 from hivewise.node import originals
 from hivewise.node.runtime import rowfile, shelving
 from hivewise.node.runtime.rowfile import RowFile
 from hivewise.routing import saved
+from hivewise.routing.messages import Item, Record
 from tests.client.town import eventually
+from tests.deposits.samples import ESTIMATE
 
 
 @pytest.fixture
@@ -115,16 +119,38 @@ async def test_a_full_disk_acknowledges_nothing_until_it_has_room(path, monkeypa
     assert (loaded(path)[1], shelf.warnings()) == ({b"r1": b"new", b"r2": b"other"}, [])
 
 
-async def test_a_withdrawn_figure_leaves_a_full_disk_and_the_other_rows_stay(path, monkeypatch):
-    loaded(path)[0].write({b"r1": b"withdrawn", b"r2": b"other"})
+@pytest.mark.parametrize("how", ["deleted", "withdrawn", "changed", "renewed"])
+async def test_a_withdrawn_figure_leaves_a_full_disk_and_the_other_rows_stay(path, monkeypatch, how):
+    def row(number, *seconds):
+        items = [Item(7, 1, 1, replace(ESTIMATE, seconds=one), 0) for one in seconds]
+        return msgpack.encode(saved.Shelved(Record(1, "~ann", b"", number, items=items), 99.0))
+
+    later = {"withdrawn": row(6), "changed": row(6, 70.5), "renewed": row(6, 61.5)}.get(how)
+    loaded(path)[0].write({b"r1": row(5, 61.5), b"r2": b"other"})
     shelf = shelving.DiskShelf(path, nullcontext())
     await shelf.open()
     monkeypatch.setattr(rowfile, "_append", no_room)
-    shelf.write({b"r1": None}, pytest.fail)
+    shelf.write({b"r1": later}, pytest.fail)
     await shelf.close()
     file, rows = loaded(path)
-    assert b"withdrawn" not in path.read_bytes()
-    assert (rows[b"r2"], saved.read(rows[b"r1"], object), file.restored) == (b"other", None, False)
+    assert (msgpack.encode(61.5) in path.read_bytes()) == (how == "renewed")
+    assert (rows[b"r2"], file.restored) == (b"other", False)
+    assert saved.read(rows[b"r1"], saved.Shelved).record.number >= 5
+
+
+async def test_a_disk_with_no_room_for_a_sort_takes_other_writes_and_sorts_later(path, monkeypatch):
+    now, tries = 0.0, []
+    file = RowFile(path, lambda: now)
+    file.load(lambda key: False)
+    with monkeypatch.context() as full:
+        full.setattr(rowfile, "replacing", lambda *_, **__: tries.append(now) or no_room())
+        for now in range(99, 120):
+            file.write({b"r%d" % (999 - now): b"<%d>" % now})
+            with suppress(OSError):
+                file.tidy()
+    now += file.sort_in_s
+    file.tidy()
+    assert len(tries) == 1 and b"<101><100><99>" in path.read_bytes()
 
 
 @pytest.mark.parametrize("before", [{}, {b"o1": b"before"}, {b"o1": b"before", b"r1": b"kept"}])

@@ -48,6 +48,18 @@ async def test_sleeping_relays_do_not_slow_the_boxes_visits(city):
     assert {(await city.renew(city.box)).again_s for _ in range(20)} == {2}
 
 
+async def test_a_revoked_box_counts_as_missing_though_its_name_has_a_new_key(city):
+    city.sign(Install("other", new_key()), city.ca, "--role", "fog")
+    old_seat = Authority(city.ca).hubs().seat_of["other"]
+    city.run("revoke", city.ca, "other")
+    city.sign(Install("other", new_key()), city.ca, "--role", "fog")
+    hubs = Authority(city.ca).hubs()
+    assert hubs.seat_of["other"] != old_seat and any(one >> old_seat & 1 for one in hubs.in_use)
+    city.run("retire", city.ca, "--switched-off", hubs.contents.seats[old_seat].name)
+    hubs = Authority(city.ca).hubs()
+    assert "other" in hubs.seat_of and not any(one >> old_seat & 1 for one in hubs.in_use)
+
+
 @known_issue("a box that is cut off goes on vouching once its name has a new key (bug 726)")
 async def test_a_new_key_does_not_count_in_quorums_as_the_old_box_which_may_still_run(city):
     city.sign(Install("other", new_key()), city.ca, "--role", "fog")

@@ -269,3 +269,21 @@ def test_only_the_operator_s_word_ends_a_list_that_was_lately_in_use(authority, 
     assert not has_a_third(0b11110, held.current.in_use)
     ca("publish ca --phones-know")
     assert held.accept(authority.hubs().signed) and held.current.in_use == [0b11111]
+
+
+def test_a_clock_that_is_a_month_ahead_of_the_hubs_ends_no_list(authority):
+    credentials = grown(authority).credentials(revoked=authority.revocations())
+    held = KnownHubs(credentials, clock=lambda: time.time() + 40 * DAY_S)
+    held.common_s = time.time()
+    held.age()
+    assert held.current.in_use == [0b1, 0b11, 0b111, 0b1111]
+
+
+def test_a_retired_box_keeps_its_seat_to_hand_over_though_phones_know(authority, monkeypatch):
+    monkeypatch.chdir(authority.folder.parent)
+    grown(authority)
+    ca("retire ca a")
+    ca("publish ca --phones-know")
+    ca("publish ca")
+    hubs = authority.hubs()
+    assert hubs.in_use == [0b1110] and hubs.contents.seats[0].name == "a"

@@ -211,7 +211,10 @@ class Authority:
         asked, key = read_request(request)
         name = check_name(asked if name is None else name)
         with self._open() as ledger:
+            is_new_key = not ledger.knows_key(public_bytes(key))
             certificate = self._issue(ledger, name, key, days, role)
+            if is_new_key and role == "fog":
+                Seating(ledger).vacate(name)
             Seating(ledger).admit(name, role)
             if sector is not None:
                 Seating(ledger).place({name: sector})

@@ -8,6 +8,7 @@ It also carries the operator's word that some zones' disks are lost, since it re
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from math import inf
 from typing import Annotated, Final, TypeAlias
 
 import msgspec
@@ -119,6 +120,18 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
                 formers += [Former(number, seat, entry.sector, _flips(retired))] * switched_off
         return replace(self, number=number)._with(seats, formers)
 
+    def vacating(self, name: str) -> "Contents":
+        """A retired box's seat takes another name, since that one is going to another machine."""
+        seats = [
+            replace(e, name=f"{name}.{e.removed}") if e and e.removed and e.name == name else e
+            for e in self.seats
+        ]
+        return replace(self, seats=tuple(seats))
+
+    def closing(self, oldest: int) -> "Contents":
+        """Earlier lists count no longer. Their retired boxes keep their seats, to hand over."""
+        return replace(self, oldest=max(self.oldest, oldest))
+
     def forgetting(self, oldest: int) -> "Contents":
         """Frees the seats of boxes that were only on lists which nobody uses any more."""
         seats, formers = list(self.seats), []
@@ -126,7 +139,7 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
             if entry and 0 < entry.removed <= oldest:
                 seats[seat] = None
                 formers.append(Former(entry.removed, seat, entry.sector, _flips(entry)))
-        return replace(self, oldest=max(self.oldest, oldest))._with(seats, formers)
+        return self.closing(oldest)._with(seats, formers)
 
     def _with(self, seats: list[Entry | None], formers: list[Former]) -> "Contents":
         formers = sorted([*self.formers, *formers], key=lambda one: one.until)
@@ -215,6 +228,8 @@ class KnownList:
         """The one in its credentials. A phone hands it to a hub whose own is out of use."""
         self.served: Served = ()
         self.served_digest = 0
+        self.common_s = inf
+        """The hubs' common clock, as last read. No list goes out of use sooner than by that."""
         self.on_change: Callable[[], None] = lambda: None
         """For the router."""
         self.on_unsaved: Callable[[], None] = lambda: None

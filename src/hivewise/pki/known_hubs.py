@@ -45,7 +45,7 @@ class KnownHubs(KnownList):
 
     def age(self) -> None:
         """Earlier lists go out of use by time alone, since the authority may sign no other."""
-        aged = self._as_signed.aged(self._clock(), self.served)
+        aged = self._aged()
         if aged.contents.oldest != self.current.contents.oldest:
             self.current = aged
             self.on_change()
@@ -74,7 +74,10 @@ class KnownHubs(KnownList):
     def _take(self, found: HubList) -> None:
         self._as_signed = found
         self._merge(())
-        self.current = found.aged(self._clock(), self.served)
+        self.current = self._aged()
+
+    def _aged(self) -> HubList:
+        return self._as_signed.aged(min(self._clock(), self.common_s), self.served)
 
     def _merge(self, heard: Served) -> None:
         """The result does not depend on the order or on a clock, so all hubs come to agree."""

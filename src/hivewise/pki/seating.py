@@ -54,7 +54,12 @@ class Seating:
         is not known here may have the same hubs under that number."""
         contents = self._ledger.hubs
         self._number = max(self._number, contents.number + 1)
-        self._sign(contents.forgetting(contents.oldest_at(inf)))
+        self._sign(contents.closing(contents.oldest_at(inf)))
+
+    def vacate(self, name: str) -> None:
+        """For a new key. The box that was retired may still run, cut off, and vouch in its seat."""
+        if (contents := self._ledger.hubs.vacating(name)) != self._ledger.hubs:
+            self._sign(contents)
 
     def admit(self, name: str, role: Role) -> None:
         if role == "fog":

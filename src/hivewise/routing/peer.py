@@ -180,7 +180,7 @@ class Peer:
         if isinstance(hub, Hub):
             memory = hub.memory()
             hub.stop()
-            hub.tables.clear()
+            self._shelved = hub.tables.clear()
             self.parts.links.close_all()
             self._note_role(False)
             self._be_phone(memory)

@@ -246,7 +246,7 @@ class Standing:
         """The number of the list that took the zone away, if the table was sound until then."""
         self._whole_in = Spell(-inf, -inf)
         self._disks, self._disks_since, self._lease_s = 0, -inf, 0.0
-        self._blanks: dict[int, int] = {}
+        self._blanks: dict[int, tuple[int, int]] = {}
         self._formers: dict[int, int] = {}
 
     def after_leaving(self, number: int, now: float) -> "Standing":
@@ -274,10 +274,15 @@ class Standing:
         if watermark >= since or 2 * self._disks.bit_count() > keepers:
             self.make_whole(hearing)
 
-    def merged_blank(self, hearing: Hearing, asked_at: float, seat: int, intact_from: int) -> None:
-        """The same of a hub that has all that it confirmed under lists from that number on."""
+    def merged_blank(
+        self, hearing: Hearing, asked_at: float, seat: int, intact_from: int, fresh_from: int = 0
+    ) -> None:
+        """The same of a hub that has all that it confirmed under lists from `intact_from` on. It
+        merely knows of no other disk from `fresh_from` on, which counts only in a handover: the
+        former keepers would have told it of one.
+        """
         if self._count_since(hearing) <= asked_at:
-            self._blanks[seat] = intact_from
+            self._blanks[seat] = intact_from, min(fresh_from or intact_from, intact_from)
 
     def merged_former(self, hearing: Hearing, seat: int, sound_until: int) -> None:
         """The same of a former keeper. It has confirmed nothing under its lists since."""
@@ -287,8 +292,9 @@ class Standing:
     def has_heard_most(self, keepers: list[int]) -> bool:
         return _are_most({*self._blanks, *seats_in(self._disks)}, keepers)
 
-    def _blank_by(self, number: int) -> set[int]:
-        return {seat for seat, intact_from in self._blanks.items() if intact_from <= number}
+    def _blank_by(self, number: int, is_heir: bool = False) -> set[int]:
+        claims = [(seat, one[1] if is_heir else one[0]) for seat, one in self._blanks.items()]
+        return {seat for seat, intact_from in claims if intact_from <= number}
 
     def begin(self, hearing: Hearing, lists: list[tuple[int, list[int]]]) -> None:
         """`lists` has the number and the keepers of each list since a beginning."""
@@ -302,7 +308,7 @@ class Standing:
         sound = set(seats_in(self._disks))
         for place in range(len(lists) - 1, 0, -1):
             number, keepers = lists[place]
-            if not _are_most(sound | self._blank_by(number), keepers):
+            if not _are_most(sound | self._blank_by(number, True), keepers):
                 return
             sound |= {seat for seat, until in self._formers.items() if until >= number}
             most = max([len(earlier) for _, earlier in lists[:place]])

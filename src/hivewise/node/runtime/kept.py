@@ -172,17 +172,22 @@ def read_bulletin(source: Path, authority: Roots) -> Bulletin:
 
 
 async def claim_first_run(folder: Path, credentials: Credentials) -> bool:
-    """Whether it is certain that no node has run under this name. True at most once.
+    """Whether these credentials show no earlier run. True at most once.
 
     The trace goes in the credentials' folder, since a wiped data folder would lose it.
     """
-    if not credentials.first_of_name:
+    if not credentials.first_of_name and credentials.identity.role != "fog":
         return False
     try:
         await in_thread(write_new, folder / HAS_RUN_FILE, b"")
     except OSError:
         return False
+    return True
+
+
+def is_first_of_name(credentials: Credentials) -> bool:
+    """Of those that show no earlier run: whether it is certain that their name has had none."""
     # An older folder may be a copy from before the first run, and an authority that is taking
     # over from another does not know which names that one enrolled.
     age_s = time.time() - credentials.identity.valid_from - BACKDATE_S
-    return age_s < DAY_S and len(credentials.authorities) == 1
+    return credentials.first_of_name and age_s < DAY_S and len(credentials.authorities) == 1

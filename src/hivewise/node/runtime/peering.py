@@ -38,13 +38,14 @@ from hivewise.node.runtime.kept import (
     KeptFile,
     MemoryFile,
     claim_first_run,
+    is_first_of_name,
 )
 from hivewise.node.runtime.reactor import clock
 from hivewise.node.runtime.shelving import DiskShelf
 from hivewise.node.store.archive import Archive
 from hivewise.node.threads import in_thread
 from hivewise.pki.certs import Credentials, stamp_files
-from hivewise.pki.identity import KEY_FILE, CertificateError, date_text, key_mark
+from hivewise.pki.identity import BACKDATE_S, KEY_FILE, CertificateError, date_text, key_mark
 from hivewise.pki.keys import is_new_key
 from hivewise.pki.known_hubs import KnownHubs
 from hivewise.pki.revocations import KnownRevocations
@@ -61,6 +62,8 @@ _WAKE_EVERY_S: Final = 20.0
 _FIND_FELLOW_S: Final = 2.0
 _CONFIRM_S: Final = 2.0
 """A rider's control waits this long for its receipts, since the app may be frozen just after."""
+_SIGNING_S: Final = 2
+"""The list that seats a box is numbered by the time, within this of its certificate's."""
 _SILENT_CALLER_S: Final = 600.0
 _STATUS_EVENTS: Final = ("other_version", "cloned_key", "large_packets_lost", "refused_by_peer")
 _MEMORY_FILE: Final = "router-memory"
@@ -96,6 +99,7 @@ class Peering:
         self._reloading = asyncio.Lock()
         self._reload_failure = self.service_failure = ""
         self._newcomer, self._new_key, self._first_joined_at = False, False, inf
+        self._fresh_from = 0
         self._check_paths_at = self._wake_again_at = 0.0
         desk.on_strange_road = self._stay_linked
         editions.on_long_fetch = self._stay_linked
@@ -153,7 +157,9 @@ class Peering:
         kept = [data / _MEMORY_FILE, data / _SHELF_FILE]
         self._was_elsewhere = await in_thread(take_up_folder, data, folder, mark, kept)
         self._memory = self._memory_file.load()
-        self._newcomer = first_run and not (self._memory or self._was_elsewhere)
+        if first_run and not (self._memory or self._was_elsewhere):
+            self._newcomer = is_first_of_name(self.credentials)
+            self._fresh_from = int(self.credentials.identity.valid_from + BACKDATE_S) - _SIGNING_S
         if self._config.kind == "phone" and not self._memory:
             self._new_key = self._newcomer or is_new_key((folder / KEY_FILE).read_bytes())
         await self._open_shelf()
@@ -382,7 +388,9 @@ class Peering:
             deposit_s=config.deposit_s,
             live=controls.live,
             new_key=self._new_key,
+            fresh_from=self._fresh_from,
         )
+        self._fresh_from = 0
         self._newcomer = self._new_key = self._was_elsewhere = self._has_withdrawn = False
         agenda = Agenda(clock())
         self._first_joined_at = min(self._first_joined_at, agenda.now)

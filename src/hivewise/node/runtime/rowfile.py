@@ -42,9 +42,11 @@ UNSORTED_SHARE: Final = 1 / 64
 REST_S: Final = 2.0
 _REST_BYTES_S: Final = 1 << 20
 """Between sorts it rests so long, and a second more for so many bytes, as in a refill."""
+_RETRY_SORT_S: Final = 600.0
+"""A sort that fails for lack of room fills the disk for a moment."""
 _BEHIND: Final = "-behind"
 _BLOT: Final = b"\xc1"
-"""No MessagePack begins with this byte, so a blotted row is an unreadable one."""
+"""No MessagePack begins with this byte. After it come a head, and the value that stands in."""
 
 
 class _Place(NamedTuple):
@@ -63,7 +65,7 @@ class RowFile:
         self._places: dict[bytes, _Place] = {}
         self._replaced: list[_Place] = []
         self._dropped: Changes = {}
-        self._blotted: set[_Place] = set()
+        self._blotted: Changes = {}
         self._sort_at, self._rest_until, self._is_original = inf, -inf, False
         self._unsorted: set[bytes] = set()
         self._is_own: Callable[[bytes], bool] = lambda key: False
@@ -92,7 +94,7 @@ class RowFile:
         rows = {
             key: value
             for key, (at, size, checksum) in self._places.items()
-            if crc32(value := data[at : at + size]) == checksum or value == _BLOT * size
+            if (value := _value(data[at : at + size], checksum)) is not None
         }
         is_new = not data and not has_note(self.path)
         self.restored = not is_new and (self._label != noted or len(rows) < len(self._places))
@@ -123,22 +125,29 @@ class RowFile:
             values_at = _append(file, label, entries, filter(None, changes.values()))
         note_original(self.path, label)
         self._enter(label, entries, values_at)
-        self._dropped, self._blotted = {}, set()
+        self._dropped, self._blotted = {}, {}
         self._is_original, self.is_behind = True, False
         if len(self._unsorted) > UNSORTED_SHARE * len(self._places):
             self._sort_at = self._rest_until
         elif self._unsorted:
             self._sort_at = min(self._sort_at, self._clock() + SORT_WITHIN_S)
 
-    def blot(self, keys: Iterable[bytes]) -> None:
-        """Overwrites values whose deletion the disk has no room for. Raises OSError."""
-        places = {self._places[key] for key in keys if key in self._places} - self._blotted
-        if places:
+    def blot(
+        self, changes: Changes, shorten: Callable[[bytes, bytes | None], bytes | None]
+    ) -> None:
+        """For changes that the disk has no room for. Each old value is overwritten with what
+        `shorten` makes of it and the new one, if anything. Raises OSError.
+        """
+        new = [one for one in changes.items() - self._blotted.items() if one[0] in self._places]
+        if new:
             with self._editing() as file:
-                for place in places:
-                    file.seek(place.at)
-                    file.write(_BLOT * place.size)
-            self._blotted |= places
+                for key, value in new:
+                    at, size, checksum = self._places[key]
+                    old = _value(os.pread(file.fileno(), size, at), checksum)
+                    if (short := old and shorten(old, value)) and len(short) + _HEAD.size < size:
+                        blot = _BLOT + _HEAD.pack(len(short), crc32(short)) + short
+                        os.pwrite(file.fileno(), blot.ljust(size, b"\0"), at)
+            self._blotted.update(new)
 
     def mark_behind(self) -> None:
         """It renames the note, which needs no room. Raises OSError.
@@ -176,7 +185,9 @@ class RowFile:
             for place in self._replaced:
                 file.seek(place.at)
                 file.write(bytes(place.size))
-        self._replaced, self._sort_at = [], inf if is_due else self._sort_at
+        self._replaced = []
+        if is_due:
+            self._sort_at = self._rest_until = self._clock() + _RETRY_SORT_S
         if is_noted:
             try:
                 if is_due or self._end > self._compact_at:
@@ -199,7 +210,7 @@ class RowFile:
                     self._places = {}
                     self._enter(self._label, entries, values_at)
                     self._unsorted, self._sort_at = set(), inf
-                self._rest()
+                    self._rest()
                 self._compact_at = 2 * self._end + _SLACK_BYTES
 
     def _enter(self, label: str, entries: list[_Entry], at: int) -> None:
@@ -219,6 +230,17 @@ class RowFile:
             yield file
             file.flush()
             os.fsync(file.fileno())
+
+
+def _value(data: bytes, checksum: int) -> bytes | None:
+    """None if it is damaged."""
+    if crc32(data) == checksum:
+        return data
+    if data[:1] != _BLOT or len(data) <= _HEAD.size:
+        return None
+    size, checksum = _HEAD.unpack_from(data, 1)
+    value = data[1 + _HEAD.size :][:size]
+    return value if value and crc32(value) == checksum else None
 
 
 def _append(file: BinaryIO, label: str, entries: list[_Entry], values: Iterable[bytes]) -> int:

@@ -13,6 +13,7 @@ from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.kept import RETRY_S
 from hivewise.node.runtime.rowfile import Changes, RowFile
 from hivewise.node.threads import in_thread
+from hivewise.routing.hub.disk import row_without_figures
 from hivewise.routing.interface import OWN_ROWS, Shelf
 from hivewise.routing.saved import RECORD
 
@@ -183,7 +184,8 @@ class DiskShelf(Shelf):
             with suppress(OSError):  # a disk that takes nothing at all must not stop an erase
                 await in_thread(self._file.mark_behind)
             self._release_own()
-        await in_thread(self._file.blot, [key for key in self._unsaved if key[:1] == RECORD])
+        records = {key: row for key, row in self._unsaved.items() if key[:1] == RECORD}
+        await in_thread(self._file.blot, records, row_without_figures)
 
     def _renew_patience(self) -> None:
         if self._patience is not None:

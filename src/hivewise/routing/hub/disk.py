@@ -36,6 +36,23 @@ def _standing(data: bytes) -> saved.Kept:
     return saved.read(data, saved.Kept) or saved.Kept(keepers, keepers > 0)
 
 
+def _without_figures(old: saved.Shelved, later: Record | None) -> saved.Shelved | None:
+    """What to leave of a row whose successor cannot be saved, if it has to change at all. It still
+    outbids all that it replaced, so the disk has lost nothing that it confirmed.
+    """
+    if later is not None and not (later.items or later.offers):
+        return replace(old, record=replace(later, after_ms=0))
+    if old.record.items and (later is None or old.record.items != later.items):
+        return replace(old, record=cut_down(old.record))
+    return None
+
+
+def row_without_figures(data: bytes, unsaved: bytes | None) -> bytes | None:
+    old, later = saved.read(data, saved.Shelved), saved.read(unsaved or b"", saved.Shelved)
+    bare = None if old is None else _without_figures(old, None if later is None else later.record)
+    return None if bare is None else encode(bare)
+
+
 class Disk:
     def __init__(self, host: Host, shelved: dict[bytes, bytes]) -> None:
         self._host, self._agenda, city = host, host.agenda, host.city
@@ -86,11 +103,8 @@ class Disk:
             row = saved.Shelved(record, held.until + self._dated_by, held.lease_s)
             self.writing.put(_key(record), encode(row), erases)
         elif (old := self.peek(_key(record))) is not None and old.record.number < record.number:
-            # The later record cannot be dated, but a withdrawal need only outlast this one.
-            if not (record.items or record.offers):
-                self.rewrite(replace(old, record=replace(record, after_ms=0)))
-            elif old.record.items and old.record.items != record.items:
-                self.rewrite(replace(old, record=cut_down(old.record)))
+            if (bare := _without_figures(old, record)) is not None:
+                self.rewrite(bare)
 
     def delete(self, record: Record) -> None:
         if (key := _key(record)) not in self.unread:
@@ -146,9 +160,12 @@ class Disk:
             )
             self.writing.put(saved.HEADER, encode(self.header))
 
-    def clear(self) -> None:
-        """All but the records that have been read."""
+    def clear(self, annals: bytes | None) -> dict[bytes, bytes]:
+        """All but the records that have been read, and these annals. Returns what counts still."""
         standings = [saved.key_of(saved.STANDING, zone) for zone in self.standings]
+        rows = {saved.HEADER: encode(self.header), saved.WRITES: encode(self.writing.count)}
+        left = {} if annals is None else rows | {saved.ANNALS: annals}
         for key in [*standings, saved.ANNALS, saved.WRITES, *self.unread]:
-            self.writing.put(key, None)
+            self.writing.put(key, left.get(key))
         self.unread, self.standings, self.writing.count = {}, {}, 0
+        return left

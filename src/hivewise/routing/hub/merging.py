@@ -217,7 +217,7 @@ class Merging:
         formers = [table for table in held if table.standing.sound_until]
         changes.former = [(t.zone, t.standing.sound_until, t.whole_list) for t in formers]
         if tables.is_loaded and (intact_from := tables.past.intact_from) is not None:
-            changes.intact_from = intact_from
+            changes.intact_from, changes.fresh_from = intact_from, tables.past.annals.fresh_from
             changes.blank = [zone for zone in zones if tables.past.is_blank(tables.all.get(zone))]
 
     def on_changes(self, seat: int, changes: Changes) -> None:
@@ -327,4 +327,4 @@ class Merging:
                 heir.count_from(whole_list, 0)
                 heir.standing.merged_former(hearing, seat, until)
         for table in filter(None, map(kept, changes.blank)):
-            table.standing.merged_blank(hearing, asked_at, seat, changes.intact_from)
+            table.standing.merged_blank(hearing, asked_at, seat, changes.intact_from, changes.fresh_from)

@@ -126,6 +126,7 @@ class Changes(Message, tag=102):
     lapsed_by: Count = 0
     disk: Count = 0
     """These four are as in the sender's `Annals`."""
+    fresh_from: Count = 0
     writes: Count = 0
     met: Met = (0, 0, 0, 0)
     origins: list[tuple[Zone, Count, bool, bool]] = []
@@ -245,6 +246,8 @@ class Annals(Message):
     saw_init: bool = False
     is_first: bool = True
     """Whether the network was founded in its time, and it knows of no earlier disk in its box."""
+    fresh_from: Count = 0
+    """As `intact_from`, if its credentials were no copy from before an earlier run. Or 0."""
 
 
 ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, Passed, Carried, Post

@@ -14,6 +14,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from hivewise.pki.hublist import Entry
 from hivewise.routing import saved
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.disk import Disk, keepers_rows
@@ -55,6 +56,8 @@ def _recall(host: Host, shelved: dict[bytes, bytes], had_other_map: bool) -> Ann
         is_new = annals.first_list > 0 and not annals.lapsed_by
     fresh = Annals([], is_new and settings.kind == "fog", _NO_RECORD if is_new else 0)
     fresh.lapsed_by = 0 if annals is None else annals.lapsed_by or 0
+    if not (settings.restored or keepers_rows(shelved)):
+        fresh.fresh_from = settings.fresh_from * (settings.kind == "fog")
     fresh.deposit_s = 0.0 if upgraded else None
     return fresh
 
@@ -138,20 +141,27 @@ class Past:
 
     def note_damage(self) -> None:
         """The disk has lost records that it had confirmed."""
-        self.annals.intact = False
+        self.annals.intact, self.annals.fresh_from = False, 0
 
     @property
     def intact_from(self) -> int | None:
         """Another box may have had its seat before."""
-        seats, place = self._host.hubs.current.contents.seats, self._mesh.seat - FIRST_LISTED
-        entry = seats[place] if 0 <= place < len(seats) else None
+        entry = self._entry(self._mesh.seat)
         return max(self.annals.intact_from, entry.added) if entry and self.annals.intact else None
+
+    def _entry(self, seat: int) -> Entry | None:
+        seats, place = self._host.hubs.current.contents.seats, seat - FIRST_LISTED
+        return seats[place] if 0 <= place < len(seats) else None
+
+    def _tenure(self, seat: int) -> str:
+        """A name that gets another seat is another box's."""
+        return f"{entry.name} {entry.added}" if (entry := self._entry(seat)) else ""
 
     def is_blank(self, table: Table | None) -> bool:
         return table is None or not table.standing.sound or table.zone in self._given_up
 
     def met(self, seat: int) -> Met:
-        first = self.annals.first_disks.get(self._mesh.directory.seating.holders.get(seat, ""), 0)
+        first = self.annals.first_disks.get(self._tenure(seat), 0)
         disk, run, writes = self._last_disks.get(seat, (0, 0, 0))
         return first, disk, run, writes
 
@@ -159,8 +169,8 @@ class Past:
         _, last, _, most = self.met(seat)
         if disk != last or writes > most:
             self._last_disks[seat] = disk, run, writes
-        name, annals = self._mesh.directory.seating.holders.get(seat), self.annals
-        if name is not None and name not in annals.first_disks:
+        name, annals = self._tenure(seat), self.annals
+        if name and name not in annals.first_disks:
             annals.first_disks = annals.first_disks | {name: disk}
 
     def hear_of_own_disk(self, met: Met, own_run: int) -> bool:
@@ -175,7 +185,7 @@ class Past:
             return True
         if first in (0, annals.disk) or not annals.is_first:
             return False
-        annals.is_first = False
+        annals.is_first, annals.fresh_from = False, 0
         if annals.saw_init or (annals.intact and not annals.intact_from):
             annals.intact, annals.first_list, annals.mapped_list = False, 0, 0
         return annals.saw_init
@@ -217,7 +227,7 @@ class Past:
         for table in unsure:
             zone, standing = table.zone, table.standing
             if own is not None and self.is_blank(table):
-                standing.merged_blank(hearing, self._agenda.now, self._mesh.seat, own)
+                standing.merged_blank(hearing, self._agenda.now, self._mesh.seat, own, self.annals.fresh_from)
             standing.merged_former(hearing, self._mesh.seat, standing.sound_until)
             if standing.has_heard_most(self._keepers.listed(zone)):
                 beginning = max(first_list, self._loss_in(zone))

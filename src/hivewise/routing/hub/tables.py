@@ -13,7 +13,7 @@ from typing import Final
 from hivewise.model.context import Context
 from hivewise.routing import saved
 from hivewise.routing.clock import AGREED_S
-from hivewise.routing.greetings import Range
+from hivewise.routing.greetings import Range, encode
 from hivewise.routing.hub.disk import Disk
 from hivewise.routing.hub.filing import Filing
 from hivewise.routing.hub.handover import Handover
@@ -202,6 +202,8 @@ class Tables:
         self._today = self._host.today()
         self._announce()
         self.load()
+        if self.clock.known:
+            self._host.hubs.common_s = self.past.reading()
         self.filing.review()
         self._follow_maps()
         if self.seals.is_shut_out:  # it deletes its records, and may then be given a new key
@@ -356,10 +358,13 @@ class Tables:
                     first[context] = ranking[0].node
         return first
 
-    def clear(self) -> None:
-        """It is a hub no longer."""
-        self._disk.clear()
+    def clear(self) -> dict[bytes, bytes]:
+        """It is a hub no longer. Returns the rows by which a box remembers a full handover."""
+        has_handed_over = self._host.settings.kind == "fog" and self.is_empty()
+        left = self._disk.clear(encode(self.past.annals) if has_handed_over else None)
+        self._host.hubs.common_s = inf
         for held in self.filing.log.since(0):
             self._disk.delete(held.record)
         self.all.clear()
         self.writing.flush()
+        return left
