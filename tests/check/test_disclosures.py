@@ -82,11 +82,12 @@ FIELDS = {
     "Carried": "id left_ms node ask onward",
     "Post": "to seats body way",
     "Store": "records checked_by",
-    "Stored": "held saved",
+    "Stored": "held saved unmapped",
     "Pull": "stamp run cursor unsure clock succession handing_over only_clock saves_by met "
     "zones origins_version",
     "Changes": "stamp run cursor clock succession heads more is_reading list_number sound former "
-    "whole blank watermark_ms intact_from loss lapsed_by disk writes met origins origins_version",
+    "whole blank watermark_ms intact_from loss lapsed_by disk fresh_from writes met origins "
+    "origins_version",
     "Fetch": "stamp wanted",
     "Fetched": "stamp run records checked_by leases_ms",
     "HasNow": "zones",

@@ -2,7 +2,14 @@
 
 import pytest
 
-from tests.deposits.operator import LABELS_S, erase_while_down, reinstall, set_lease
+from tests.deposits.operator import (
+    LABELS_S,
+    declare_lost,
+    erase_while_down,
+    reinstall,
+    set_lease,
+    sign,
+)
 from tests.deposits.town import ROAD, SPARE, Town
 
 
@@ -118,3 +125,21 @@ def test_a_wiped_box_that_has_had_a_quorum_counts_in_the_next():
     town.kill("f2", "f3")
     town.run(LABELS_S)
     assert town.says("f0") == ("ann", None)
+
+
+@pytest.mark.parametrize("seats_are_reused", [False, True])
+def test_new_boxes_do_not_speak_for_the_past_of_those_that_are_switched_off(seats_are_reused):
+    town = Town(2)
+    town.run(10)
+    town.kill(*town.devices)
+    if not seats_are_reused:
+        sign(town, "f0", lambda contents, number: contents.adding(["f2", "f3"], number))
+    for box in town.all_boxes:
+        town.retire(box, box, switched_off=True)
+    for box in "f2", "f3":
+        town.add_box(box, seeds=["f2"] * (box == "f3"))
+    town.run(40)
+    assert "hivewise ca lost" in town.status("f2").warnings[0]
+    declare_lost(town, "f2")
+    town.run(5)
+    assert not town.status("f2").gauges["zones_catching_up"]

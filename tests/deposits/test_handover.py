@@ -13,7 +13,7 @@ from hivewise.routing.hub.messages import PROTOCOL, Note
 from hivewise.routing.messages import Carry
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import seating_of
-from tests.deposits.operator import listed_keepers, sign, zone_of
+from tests.deposits.operator import declare_lost, listed_keepers, sign, zone_of
 from tests.deposits.town import ROAD, Town
 from tests.sim.town import listen
 
@@ -188,3 +188,28 @@ def test_boxes_that_cannot_be_sure_of_being_new_take_over_from_all_keepers(back)
         old, new = new, old
         swap(town, old, new, lambda contents: contents.closing(contents.number))
     assert town.says(new[0])[0] == "ann" and FIGURE not in disk_of(town, old[0])
+
+
+@pytest.mark.parametrize("after_s", [None, 0.5, 2, 4])
+def test_the_word_of_a_loss_costs_a_zone_that_is_being_handed_over_nothing(after_s):
+    def change(contents, number):
+        contents = contents.adding(["f2", "f3"], number).retiring("f0", number)
+        return contents.retiring("f1", number)
+
+    town = Town(2)
+    town.run(10)
+    town.kill("ann", "bob", "cat")
+    for box in town.all_boxes:
+        town.start(box)
+        town.run(8)
+    sign(town, "f0", change)
+    if after_s is None:
+        declare_lost(town, "f0")
+        town.run(3)
+    for box in "f2", "f3":
+        town.add_box(box)
+    if after_s is not None:
+        town.run(after_s)
+        declare_lost(town, "f0")
+    town.run(30)
+    assert town.says("f2")[0] == town.says("f3")[0] == "ann"

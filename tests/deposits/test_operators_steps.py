@@ -5,6 +5,7 @@ and no keeper serves what such a record replaced.
 """
 
 import sys
+from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -19,6 +20,7 @@ from tests.deposits.town import LEASE_S, Town
 RIDERS = "ann", "bob"
 HARMLESS = "restart", "grow", "retire", "sectors", "phones_know", "publish_edition", "change"
 """The guide's steps, which lose nothing at any pace."""
+HASTY = "replace", "replace", "needless_loss", "power_cut", "grow", "change", "restart"
 HARMFUL = (
     "miss_a_change", "miss_a_change", "miss_a_change", "revive", "kill", "wipe", "restore",
     "reinstall", "switch_off", "lease", "clock", "declare_lost",
@@ -143,6 +145,32 @@ class Steps:
         if stale and self.random.random() < 0.5:
             town.start(stale[0])
 
+    def replace(self):
+        """All of a zone's keepers, by retired boxes or by ones that cannot be sure of being new."""
+        town, authority = self.town, self.town.network.authority
+        old = operator.listed_keepers(town, self.random.choice(self.roads))
+        back = [box for box in town.all_boxes if box not in authority.current.seat_of]
+        new = [*back, *[f"f{len(town.all_boxes) + n}" for n in range(len(old))]][: len(old)]
+
+        def change(contents, number):
+            contents = contents.adding(new, number)
+            for box in old:
+                contents = contents.retiring(box, number)
+            return contents
+
+        operator.sign(town, old[0], change)
+        for box in new:
+            if box not in back:
+                town.all_boxes.append(box)
+                town.network.wipe(device := town.add_box(box, seeds=old))
+                device.settings = replace(device.settings, fresh_from=authority.current.number)
+            town.hand_list(box)
+        town.run(4)
+        operator.sign(town, new[0], lambda c, n: c.closing(n - 1).adding([], n))
+
+    def needless_loss(self):
+        operator.declare_lost(self.town, self.any_box())
+
     def power_cut(self):
         self.town.kill(*self.boxes())
         self.revive()
@@ -242,4 +270,4 @@ if __name__ == "__main__":
             try:
                 test(number)
             except AssertionError as error:
-                print(number, error, flush=True)
+                print(number, test.__name__, error, flush=True)

@@ -10,15 +10,14 @@ from threading import Event
 
 import pytest
 from msgspec import msgpack
-from msgspec.structs import replace
 
+from hivewise.model.estimate import Estimate
 from hivewise.node import originals
 from hivewise.node.runtime import rowfile, shelving
 from hivewise.node.runtime.rowfile import RowFile
 from hivewise.routing import saved
 from hivewise.routing.messages import Item, Record
 from tests.client.town import eventually
-from tests.deposits.samples import ESTIMATE
 
 
 @pytest.fixture
@@ -120,9 +119,11 @@ async def test_a_full_disk_acknowledges_nothing_until_it_has_room(path, monkeypa
 
 
 @pytest.mark.parametrize("how", ["deleted", "withdrawn", "changed", "renewed"])
-async def test_a_withdrawn_figure_leaves_a_full_disk_and_the_other_rows_stay(path, monkeypatch, how):
+async def test_a_withdrawn_figure_leaves_a_full_disk_and_the_other_rows_stay(
+    path, monkeypatch, how
+):
     def row(number, *seconds):
-        items = [Item(7, 1, 1, replace(ESTIMATE, seconds=one), 0) for one in seconds]
+        items = [Item(7, 1, 1, Estimate(one, 50.0, 80.0, 0.8, 6, 0.1, 0.1), 0) for one in seconds]
         return msgpack.encode(saved.Shelved(Record(1, "~ann", b"", number, items=items), 99.0))
 
     later = {"withdrawn": row(6), "changed": row(6, 70.5), "renewed": row(6, 61.5)}.get(how)

@@ -45,13 +45,13 @@ def test_what_changes_no_seat_changes_no_number(authority):
     assert held_by(boxes(authority, "a")[0]).current.signed == before
 
 
-def test_a_revoked_box_is_retired_and_gets_its_seat_back_with_a_new_key(authority):
+def test_a_revoked_box_is_retired_and_its_name_gets_another_seat_with_a_new_key(authority):
     boxes(authority, "a b")
     Device(authority, "phone", role="phone")
     authority.revoke("a")
     assert authority.hubs().names == {1: "b"}
     boxes(authority, "c a")
-    assert authority.hubs().names == {0: "a", 1: "b", 2: "c"}
+    assert authority.hubs().names == {1: "b", 2: "c", 3: "a"}
 
 
 def test_a_renewal_does_not_bring_a_retired_box_back(authority):

@@ -73,6 +73,8 @@ class Settings:
     """Whether this phone has chosen to be asked live all the same."""
     new_key: bool = False
     """Whether a phone's key is so new that keepers would still know of any earlier run under it."""
+    fresh_from: int = 0
+    """Of a box whose credentials show no earlier run: the first list that they can have had."""
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True, gc=False):

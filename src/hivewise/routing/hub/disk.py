@@ -103,7 +103,8 @@ class Disk:
             row = saved.Shelved(record, held.until + self._dated_by, held.lease_s)
             self.writing.put(_key(record), encode(row), erases)
         elif (old := self.peek(_key(record))) is not None and old.record.number < record.number:
-            if (bare := _without_figures(old, record)) is not None:
+            bare = _without_figures(old, record)
+            if bare is not None:
                 self.rewrite(bare)
 
     def delete(self, record: Record) -> None:

@@ -74,7 +74,7 @@ class Keepers:
 
     # By earlier lists. It may not have seen them all, but its own list tells of each.
 
-    def _history(self, number: int) -> list[tuple[int, int, dict[int, str]]]:
+    def history(self, number: int) -> list[tuple[int, int, dict[int, str]]]:
         seating = self._mesh.ring.seating
         if seating is not self._told_by:
             self._histories, self._told_by = {}, seating
@@ -90,14 +90,14 @@ class Keepers:
         if self._last[:3] == (ring.seating, zone, number) and self._last[3]:
             return self._last[3]
         self._last = ring.seating, zone, number, found
-        for at, members, moved in self._history(number) if zone in ring.place_of else ():
+        for at, members, moved in self.history(number) if zone in ring.place_of else ():
             seats = sorted(ring.seating.keepers(ring.place_of[zone], members, moved))
             if not found or seats != found[-1][1]:
                 found.append((at, seats))
         return found
 
     def work_since(self, number: int) -> int:
-        return 1 + len(self._history(number))
+        return 1 + len(self.history(number))
 
     def kept_until(self, zone: int, number: int) -> int:
         """The first later list that took it from this hub, or 0, as if that one did not give it."""

@@ -137,7 +137,7 @@ class Merging:
         fellow.tries += 1
         if fellow.has_more and len(tables.all) <= _FEW_ZONES and tables.is_loaded:
             pull.zones = list(tables.all)
-        if tables.is_loaded and tables.saving and not tables.writing.stuck:
+        if tables.is_loaded and tables.saving and not (tables.writing.stuck or fellow.is_apart):
             pull.saves_by = self._mesh.directory.seating.number, revision_of(self._host.city)
         self._ways.post(seat, pull)
 
@@ -178,6 +178,8 @@ class Merging:
         if link is not None and link.window < WINDOW and (changes.more or fellow.is_behind):
             link.window = WINDOW - 1 if changes.more else FOG_WINDOW  # it asks one hub at a time
         fellow.is_behind = changes.more
+        if changes.more and seat in tables.heirs:
+            tables.drained_at = now
         self._ways.post(seat, changes)
 
     def _page(self, pull: Pull, cursor: int) -> Changes:
@@ -327,4 +329,6 @@ class Merging:
                 heir.count_from(whole_list, 0)
                 heir.standing.merged_former(hearing, seat, until)
         for table in filter(None, map(kept, changes.blank)):
-            table.standing.merged_blank(hearing, asked_at, seat, changes.intact_from, changes.fresh_from)
+            table.standing.merged_blank(
+                hearing, asked_at, seat, changes.intact_from, changes.fresh_from
+            )

@@ -76,6 +76,8 @@ class Stored(Message, tag=100):
     """Each record's zone and node, the number that is now held, and whether that table is whole."""
     saved: bool
     """Whether they are on disk."""
+    unmapped: list[Zone] = []
+    """The zones among them that its map lacks."""
 
 
 class Pull(Message, tag=101):

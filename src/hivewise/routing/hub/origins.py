@@ -1,12 +1,14 @@
 """The origins of a keeper's tables, by the rule in routing/origin.py."""
 
 from collections.abc import Callable, Iterator
+from math import inf
 
 from hivewise.links.agenda import Agenda
 from hivewise.routing.clock import Clock
 from hivewise.routing.hub.filing import Filing
 from hivewise.routing.hub.past import Past
 from hivewise.routing.hub.table import Table
+from hivewise.routing.interface import LONGEST_LEASE_S
 from hivewise.routing.origin import Origin, are_apart, joined
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.rule import Hearing
@@ -29,6 +31,10 @@ class Origins:
 
     def begin(self, table: Table, ago_s: float = 0.0) -> None:
         self._give(table, Origin(max(int(self._past.reading() - ago_s), 1)))
+
+    def begin_anew(self, table: Table) -> None:
+        """After a loss. One that is being handed over goes with whatever origin its heirs have."""
+        self.begin(table, 0.0 if table.left_at == inf else -LONGEST_LEASE_S)
 
     def of(self, table: Table) -> Origin:
         """`init` makes tables whole before they have merged, so those are given time to."""

@@ -27,12 +27,12 @@ from hivewise.routing.params import PRESENT_S
 from hivewise.routing.records import LIVE_S
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import FIRST_LISTED
-from hivewise.routing.rule import SETTLE_S, Hearing, Spell
+from hivewise.routing.rule import SETTLE_S, Hearing, Spell, has_a_third
 
 _NO_RECORD: Final = 1 << 40
 """Later than any list."""
-_PROVING_S: Final = 3.0
-"""A hub that returns to news of a loss has this long to find that its tables can be made whole."""
+_PROVING_S: Final = 10.0
+"""A table is given up as lost only once it has had this long to become whole."""
 _LOOKED_UP: Final = 1000
 """In one review, a zone's keepers by an earlier list are worked out so many times."""
 
@@ -81,11 +81,8 @@ class Past:
         hearing.lists.hear(annals.succession)
         has_lost_disk = not (annals.first_list or annals.quorum_list)
         mesh.begin_with(annals.first_list, has_lost_disk and host.settings.kind == "fog")
-        self._spell: Spell | None = None
-        self._spell_at = -inf
-        """The spell in which it last had a quorum, and when that was first reviewed."""
         self._quorum_in: Spell | None = None
-        """The one in which it had a quorum under `quorum_list`."""
+        """The spell in which it had a quorum under `quorum_list`."""
         self._last_disks: dict[int, tuple[int, int, int]] = {}
         self._writes_at_start = disk.writing.count
         self._news_at = inf
@@ -205,8 +202,10 @@ class Past:
     def review(self, unsure: list[Table], has_caught_up: bool) -> set[int]:
         """Call once the disk has been read. Returns the former keepers that it needs to merge."""
         annals, number = self.annals, self._mesh.directory.seating.number
-        if not self.has_quorum() or self.has_news_of_loss():
+        if not self.has_quorum():
             return set()
+        if self.has_news_of_loss():
+            return self._begin(unsure, None)
         if has_caught_up:  # if it lost its disk, it cannot say when records began
             annals.first_list = annals.first_list or 1
         # A quorum includes a hub of any two thirds that gave a receipt.
@@ -219,18 +218,36 @@ class Past:
         if not annals.intact:
             annals.intact, annals.intact_from = True, number + 1
         annals.quorum_list, self._quorum_in = number, self._hearing.spell
-        return self._begin(unsure, min(annals.first_list, number) if remembered else 1)
+        if not (remembered and unsure):
+            return self._begin(unsure, 1)
+        return self._begin(unsure, min(annals.first_list, number, self._first_forgotten_list()))
 
-    def _begin(self, unsure: list[Table], first_list: int) -> set[int]:
+    def _first_forgotten_list(self) -> int:
+        """Boxes that have left a list are needed for no quorum, but may be all who remember it."""
+        listed, contents = self._mesh.directory.seating.listed, self._host.hubs.current.contents
+        struck = [one for one in contents.formers if one.flips]
+        for at, members, _ in self._keepers.history(contents.told_from):
+            if at >= self.annals.first_list:
+                break
+            reused = sum({1 << one.seat + FIRST_LISTED for one in struck if one.until > at})
+            same = self._mesh.present & ~reused
+            if members & (reused | ~listed) and not has_a_third(same, [members]):
+                return at
+        return _NO_RECORD
+
+    def _begin(self, unsure: list[Table], first_list: int | None) -> set[int]:
+        """With no `first_list`, tables can only be inherited."""
         wanted, own, hearing = set[int](), self.intact_from, self._hearing
         self._room = _LOOKED_UP
         for table in unsure:
             zone, standing = table.zone, table.standing
             if own is not None and self.is_blank(table):
-                standing.merged_blank(hearing, self._agenda.now, self._mesh.seat, own, self.annals.fresh_from)
+                standing.merged_blank(
+                    hearing, self._agenda.now, self._mesh.seat, own, self.annals.fresh_from
+                )
             standing.merged_former(hearing, self._mesh.seat, standing.sound_until)
             if standing.has_heard_most(self._keepers.listed(zone)):
-                beginning = max(first_list, self._loss_in(zone))
+                beginning = 0 if first_list is None else max(first_list, self._loss_in(zone))
                 handed = self._lists_since(zone, table.whole_list)
                 if handed:
                     standing.inherit(hearing, handed)
@@ -272,18 +289,25 @@ class Past:
         self._news_at = min(self._news_at, self._agenda.now) if is_news else inf
         return is_news
 
-    def giving_up(self, tables: list[Table]) -> tuple[list[Table], float] | None:
-        """Once it is time: the lost tables, and since when a device must have told them itself."""
+    def giving_up(self, tables: list[Table], busy_at: float) -> dict[Table, float] | None:
+        """Once merging has had its chance: the lost tables, each with the time since which a device
+        must have told it itself. Tables were last being filled at `busy_at`.
+        """
         spell, now = self._hearing.spell, self._agenda.now
         if not (self.has_news_of_loss() and self.has_quorum()):
             return None
-        if spell is not self._spell:
-            self._spell, self._spell_at = spell, now
-        lost = [table for table in tables if self._loss_in(table.zone) > (self.annals.loss or 0)]
-        lost = [table for table in lost if not table.standing.is_whole(now)]
-        if lost and spell is not self._quorum_in and now < self._spell_at + _PROVING_S:
-            return None
-        return lost, min(spell.began_at, self._news_at)
+        lost, since = dict[Table, float](), min(spell.began_at, self._news_at)
+        for table in tables:
+            standing = table.standing
+            if self._loss_in(table.zone) <= (self.annals.loss or 0) or standing.is_whole(now):
+                continue
+            moved_at = table.left_at if table.left_at < inf else standing.kept_at
+            if now < max(spell.began_at, moved_at, busy_at) + _PROVING_S:
+                return None
+            # One that was whole when the word came has every erase that the lost disks had.
+            was_whole = max(standing.watermark, table.last_watermark) + PRESENT_S >= self._news_at
+            lost[table] = -inf if was_whole else since
+        return lost
 
     def give_up(self, table: Table) -> None:
         """If it had a quorum before the operator spoke, its disk is older than every receipt that

@@ -38,6 +38,8 @@ class Table:
         self.origin = Origin()
         self.left_at = inf
         """Since when this hub no longer keeps the zone."""
+        self.last_watermark = -inf
+        """Its standing's, when that was."""
         self.owed = False
         """Whether some list has made this hub a keeper, so that receipts may rest on the table."""
         self.revision = 0

@@ -7,6 +7,7 @@ origins.py                      whose tables each may merge
 """
 
 from collections.abc import Callable, Iterator
+from functools import partial
 from math import inf
 from typing import Final
 
@@ -54,8 +55,8 @@ class Tables:
         self.others: set[int] = set()
         """Those that it hands zones to, and the same with the former keepers that it needs."""
         self.range: Range = NOTHING
-        self.filled_at = -inf
-        """When it last had more to read or to fetch."""
+        self.filled_at = self.drained_at = -inf
+        """When it last had more to read or to fetch, and when an heir had more to fetch from it."""
         self.gave_up_at = -inf
         """What it asked for before then may be what it has given up since."""
         self.on_gain: Callable[[], None] = lambda: None
@@ -106,7 +107,7 @@ class Tables:
         if not is_own or not (
             len(keepers.since(zone, number)) == 1 or keepers.has_kept(zone, number)
         ):
-            table.left_at = self._agenda.now
+            table.left_at, table.last_watermark = self._agenda.now, table.standing.watermark
             until = keepers.kept_until(zone, number)
             table.standing = table.standing.after_leaving(until, table.left_at)
             self.handover.begin(table.zone, self.filing.log.cursor)
@@ -244,10 +245,11 @@ class Tables:
         self.others = set(self.heirs)
         if not self.is_loaded:
             return
-        if self.gave_up_at < inf and (lost := past.giving_up([*self.unsure, *self.leaving])):
+        lost = past.giving_up([*self.unsure, *self.leaving], max(self.filled_at, self.drained_at))
+        if self.gave_up_at < inf and lost is not None:
             self.gave_up_at = inf
             number = self._host.hubs.current.contents.losses[-1].number
-            self.filing.slices.start(self._give_up(lost[0], lost[1], number))
+            self.filing.slices.start(self._give_up(lost, number))
         caught_up = not self.unsure or len(self.unsure) + len(self.leaving) < len(self.all)
         self.others |= past.review(self.unsure, caught_up)
         for table in self.leaving:
@@ -272,16 +274,16 @@ class Tables:
         }
         self._disk.save_standings(standings, self._list_number)
 
-    def _give_up(self, lost: list[Table], since: float, number: int) -> Iterator[int]:
+    def _give_up(self, lost: dict[Table, float], number: int) -> Iterator[int]:
         """An erase may have been on the lost disks alone, so no older deposit can be served."""
 
-        def is_unproved(held: Held) -> bool:
+        def is_unproved(since: float, held: Held) -> bool:
             return held.told_at < since and (bool(held.record.items) or is_cut(held.record))
 
-        for table in lost:
-            yield from self.filing.dropping(table, is_unproved)
+        for table, since in lost.items():
+            yield from self.filing.dropping(table, partial(is_unproved, since))
             self.past.give_up(table)
-            self.origins.begin(table)
+            self.origins.begin_anew(table)
             yield 4
         self.past.annals.loss, self.gave_up_at = number, self._agenda.now
         self.past.save()
