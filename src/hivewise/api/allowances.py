@@ -33,12 +33,16 @@ _ALL_QUICK: Final = 1.5  # times that mean saving: how much more a lucky trip sa
 _GIVEN_UP: Final = 0.3  # of the reach below the median, by legs that are widened above it
 _UNTOLD: Final = 0.75  # an answer does not say whether its riders told their mode
 _WALKED_REACH: Final = 1.2  # times a leg's `walked_s`, how much further a slow trip may lie
+_GUESSED_REACH: Final = 0.9
+"""The same for `guessed_s`. A map knows neither how bad a city's rush is nor when it comes, so its
+guesses may all be far too quick together. journal/matching.md has the measurements."""
 
 
 class Allowance:
     def __init__(
         self, unseen_s: float = 0.0, blind: float = 0.0, quicker_s: float = 0.0,
         walked_s: float = 0.0, shows: float = 0.0, met_s: float = 0.0, met_square: float = 0.0,
+        guessed_s: float = 0.0,
     ) -> None:  # fmt: skip
         self.unseen_s = unseen_s
         """The mean delay that its few stops stand for on like roads, which show none."""
@@ -54,11 +58,13 @@ class Allowance:
         """The mean delay that its trips met, if they are so few that they might have missed it."""
         self.met_square = met_square
         """That delay's mean square."""
+        self.guessed_s = guessed_s
+        """Its time, if that is only the map's guess at the traffic."""
 
-    def figures(self) -> tuple[float, float, float, float, float, float, float]:
+    def figures(self) -> tuple[float, ...]:
         return (
             self.unseen_s, self.blind, self.quicker_s, self.walked_s, self.shows, self.met_s,
-            self.met_square,
+            self.met_square, self.guessed_s,
         )  # fmt: skip
 
 
@@ -104,6 +110,7 @@ def blended(own: Allowance, other: Allowance, weight: float) -> Allowance:
         towards(own.shows, other.shows, weight),
         towards(own.met_s, other.met_s, weight),
         towards(own.met_square, other.met_square, weight),
+        towards(own.guessed_s, other.guessed_s, weight),
     )
 
 
@@ -116,7 +123,7 @@ class _Sums:
 
     def __init__(self, legs: list[Allowance]) -> None:
         self.blind = self.blind_square = self.quicker_s = self.quicker_square = 0.0
-        self.walked_square = self.met_s = self.met_square = 0.0
+        self.walked_square = self.met_s = self.met_square = self.guessed_s = 0.0
         showing = unseen_s = unseen_square = 0.0
         for leg in legs:
             self.blind += leg.blind
@@ -126,6 +133,7 @@ class _Sums:
             self.walked_square += leg.walked_s * leg.walked_s
             self.met_s += leg.met_s
             self.met_square += leg.met_square
+            self.guessed_s += leg.guessed_s
             showing += leg.shows
             unseen_s += leg.unseen_s
             unseen_square += leg.unseen_s * leg.unseen_s
@@ -143,7 +151,10 @@ def widened(
     if any(leg is not NO_ALLOWANCE for leg in legs):
         sums = _Sums(legs)
         high_s += sums.unseen_s
-        high_s = seconds + hypot(high_s - seconds, _WALKED_REACH * sqrt(sums.walked_square))
+        hidden_s = _WALKED_REACH * sqrt(sums.walked_square)
+        # The route's known legs tell something of the rest.
+        guessed_s = sums.guessed_s * sqrt(min(sums.guessed_s / (seconds or 1.0), 1.0))
+        high_s = seconds + hypot(high_s - seconds, hidden_s, _GUESSED_REACH * guessed_s)
         if sums.blind:
             high_s = _with_blind_legs(seconds, high_s, sums, _delay_like(legs, sums))
             # With nearly no trips left above the interval, more may lie below it.

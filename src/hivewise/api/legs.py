@@ -135,8 +135,10 @@ def _filled_in(
             return times
     stops = expected_on(road, guess_s, FREE_FLOW_DEVIATION)
     times = _filled("free_flow", guess_s * known.slower, FREE_FLOW_DEVIATION, stops)
-    if not marks_stops and mode_of(slot) == "car" and (red_s := hidden_light_s(road)):
-        times.allowance = Allowance(walked_s=red_s * math.sqrt(known.with_stops))
+    if mode_of(slot) not in OWN_KMH:
+        red_s = hidden_light_s(road) if not marks_stops and mode_of(slot) == "car" else 0.0
+        red_s *= math.sqrt(known.with_stops)
+        times.allowance = Allowance(walked_s=red_s, guessed_s=times.moving[0])
     return times
 
 
