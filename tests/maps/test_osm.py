@@ -44,6 +44,10 @@ def by_ends(city):
         ({}, ALL, ALL),
         ({"oneway": "yes"}, ALL, "walk"),
         ({"oneway": "-1"}, "walk", ALL),
+        ({"oneway": "yes", "oneway__conditional": "-1 @ (Mo-Fr 07:00-09:00; Sa)"}, ALL, ALL),
+        ({"oneway__conditional": "yes @ (07:00-09:00)"}, ALL, ALL),
+        ({"motor_vehicle": "no", "motor_vehicle__conditional": "yes @ (19:00-07:00)"}, ALL, ALL),
+        ({"motor_vehicle__conditional": "no @ (08:00-09:00)"}, ALL, ALL),
         ({"oneway": "reversible"}, ALL, ALL),
         ({"junction": "roundabout"}, ALL, "walk"),
         ({"oneway": "yes", "oneway__bicycle": "no"}, ALL, SLOW),
@@ -295,3 +299,22 @@ def test_a_way_that_was_deleted_in_an_editor_is_left_out(mark):
     text = xml_of(ROW | {3: (0, 500)}, {7: way(1, 2), 8: way(1, 3)})
     Path("edited.osm").write_text(text.replace('<way id="8"', f'<way id="8" {mark}'))
     assert by_ends(read_extract(Path("edited.osm"))).keys() == {(1, 2), (2, 1)}
+
+
+@pytest.mark.parametrize(
+    ("tags", "passing"),
+    [
+        ({"barrier": "bollard"}, SLOW),
+        ({"barrier": "block", "access": "no", "psv": "yes"}, "bus bike walk"),
+        ({"barrier": "bus_trap"}, "bus bike walk"),
+        ({"barrier": "bollard", "bollard": "rising"}, ALL),
+        ({"barrier": "bollard", "motor_vehicle": "destination"}, ALL),
+        ({"barrier": "bollard", "motor_vehicle__conditional": "delivery @ (06:00-11:00)"}, ALL),
+        ({"barrier": "lift_gate"}, ALL),
+    ],
+)
+def test_cars_may_drive_up_to_a_barrier_from_both_sides_but_not_past_it(tags, passing):
+    nodes = {1: (0, 0), 2: (500, 0, tags), 3: (520, 0), 4: (1000, 0)}
+    roads = by_ends(built(nodes, {7: way(1, 2, 3, 4)})).values()
+    assert " ".join(mode for mode in MODES if all(mode in road.modes for road in roads)) == passing
+    assert sum(road.length_m for road in roads if "car" in road.modes) > 1950

@@ -123,3 +123,19 @@ def test_a_street_keeps_its_ids_when_cars_lose_it_and_the_review_says_so(now):
     old, new, verdicts = updated((NODES, before), (NODES, others | now))
     assert verdicts[202, 203] == "modes"
     assert {id for id, line in old.lines.items() if line.ways() in ([2], [-2])} <= set(new.segments)
+
+
+@pytest.mark.parametrize("by_m", [1, 7, 12, -12, 20])
+def test_a_short_road_that_slid_along_itself_keeps_its_trips(tmp_path, monkeypatch, by_m):
+    def town(by_m):
+        junctions = {n: (420 + 12 * n + by_m, 400) for n in (1, 2, 3)}
+        beyond = {10 + n: (x, 400 + 80 * (-1) ** n) for n, (x, _) in junctions.items()}
+        sides = {50 + n: way(n, 10 + n) for n in junctions}
+        return NODES | junctions | beyond, WAYS | sides | {2: way(201, 202, 1, 2, 3, 203, 204)}
+
+    monkeypatch.chdir(tmp_path)
+    old, new, _ = updated(town(0), town(by_m))
+    (id,) = [road.segment for road in old.segments.values() if ends(road) == (1, 2)]
+    now = [id] if id in new.segments else [heir.segment for heir in new.successors(id)]
+    heirs = {ends(new.segments[heir]) for heir in now}
+    assert heirs == {(1, 2)}

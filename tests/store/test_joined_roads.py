@@ -13,7 +13,6 @@ from hivewise.model.lines import Line
 from hivewise.model.observation import Observation
 from hivewise.node.ids import AppIds
 from hivewise.node.store.freshness import Freshness
-from tests.known.issues import known_issue, should
 from tests.store.make_misled import MORNINGS, times_of
 from tests.store.trips import erase, shown
 from tests.store.winding import corner, drawn, in_degrees, source_id
@@ -158,10 +157,7 @@ def test_apps_with_the_first_map_may_name_new_roads_after_it_was_built_again(is_
     assert ids.is_open(55060) and ids.is_open(4) == is_csv != ids.same
 
 
-@pytest.mark.parametrize(
-    "same",
-    ["ids", "junctions", pytest.param(None, marks=known_issue("a map keeps three files' tables"))],
-)
+@pytest.mark.parametrize("same", ["ids", "junctions", None])
 def test_an_old_files_road_keeps_the_id_that_the_operator_gave_it(same):
     def file(n):
         first_id, first_junction = (
@@ -179,7 +175,7 @@ def test_an_old_files_road_keeps_the_id_that_the_operator_gave_it(same):
         city = build_after(city, file(n), match_roads(city, file(n), None, moved))
     ids = AppIds(file(1), city)
     assert ids.permanent(1009) == 9
-    should(ids.permanent(1005) == 5, "the apps have lost the road that moved")
+    assert ids.permanent(1005) == 5
 
 
 def test_no_exit_shows_an_erased_road_that_was_named_under_two_surveys(start):

@@ -236,3 +236,16 @@ def test_no_row_of_a_seeded_story_is_lost_or_doubled(tmp_path, second, shape):
         kinds = draw(logs.TRAFFIC), unit_s, draw(logs.NAMING), draw(logs.CHANGES)
         story = logs.Story(second, shape, *kinds, 0)
         assert logs.play(story, tmp_path / str(unit_s)) == (0, 0), story
+
+
+@pytest.mark.parametrize("source", [None, "bus"])
+def test_an_old_log_that_was_never_imported_goes_to_no_other_road(start, city, observe, source):
+    def on(day):
+        return [(road, minute + 1440 * day, seconds) for road, minute, seconds in SIXTH]
+
+    observe(start(), on(-9), "van")
+    start(city=raised(city, 1), today=MORNING.date() - timedelta(3))
+    store = start(city=CityMap(list(raised(city, 1).segments.values())[:-1]))
+    assert observe(store, on(-4), source) == REFUSED
+    assert observe(store, up(on(-4)), source, told=True) == (30, 0)
+    assert observe(store, on(-2), source) == (30, 0)

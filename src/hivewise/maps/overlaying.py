@@ -16,10 +16,12 @@ from msgspec.structs import replace
 from hivewise.model.carrying import RESURVEY_M, as_long
 from hivewise.model.citymap import TOUCHING_M, CityMap, Segment, Successor
 from hivewise.model.comparing import Comparison
-from hivewise.model.lines import DEGREE_M, Point, offset_m
+from hivewise.model.lines import DEGREE_M, Point, between_m, offset_m
 
 _NEAR_M: Final = 10
 """A road that keeps one of its OpenStreetMap ways may move as far as `RESURVEY_M`."""
+_TIE_M: Final = 1
+"""Of two that are so nearly as close, the one between the same nodes is the nearer."""
 _STEP_M: Final = 4
 _LEAST_STEPS: Final = 8
 _ALIGNED: Final = cos(radians(50))
@@ -39,6 +41,8 @@ class _Road(NamedTuple):
     edges: frozenset[tuple[int, int]]
     """Its pairs of nodes. A way may get a new id, and another kind, with none of them changed."""
     points: list[Point]
+    ends: tuple[int, int, frozenset[int]]
+    """Its first and last node, and its ways."""
 
     @property
     def step_m(self) -> float:
@@ -73,6 +77,8 @@ def overlay(old: CityMap, new: CityMap) -> Comparison:
     kept = {road.segment: with_line.pop(line) for road, line in lines if line in with_line}
     before = _roads(old, set(old.segments) - kept.keys())
     after = _roads(new, set(new.segments) - set(kept.values()))
+    between = {road.ends: road for road in after.values()}
+    before = {id: _slid(road, between.get(road.ends)) for id, road in before.items()}
     forth, back = _lying_on(before, after), _lying_on(after, before)
     shared = {
         was: {
@@ -130,9 +136,23 @@ def _roads(city: CityMap, ids: set[int]) -> dict[int, _Road]:
     roads = {}
     for id in sorted(ids):
         road, line = city.segments[id], city.lines[id]
-        names = frozenset(map(abs, line.ways())), frozenset(pairwise(line.nodes()))
-        roads[id] = _Road(id, road.length_m, _kinds(road), *names, line.points())
+        names = frozenset(map(abs, line.ways())), frozenset(pairwise(nodes := line.nodes()))
+        ends = nodes[0], nodes[-1], names[0]
+        roads[id] = _Road(id, road.length_m, _kinds(road), *names, line.points(), ends)
     return roads
+
+
+def _slid(was: _Road, now: _Road | None) -> _Road:
+    """Moved as far as a resurvey moved both of its nodes. A short road would lie on the next."""
+    if now is None:
+        return was
+    pairs = sorted([(was.points[n], now.points[n]) for n in (0, -1)], key=lambda p: between_m(*p))
+    less, more = [complex(*offset_m(*pair)) for pair in pairs]
+    if abs(less) > RESURVEY_M or (less * more.conjugate()).real <= _ALIGNED * abs(less * more):
+        return was
+    (lon, lat), (to_lon, to_lat) = pairs[0]
+    points = [(remainder(x + to_lon - lon, 360), y + to_lat - lat) for x, y in was.points]
+    return was._replace(points=points)
 
 
 def _kinds(road: Segment) -> frozenset[str]:
@@ -197,7 +217,7 @@ class _Grid:
             on_m = x * east + y * north
             off_m = hypot(x * north - y * east, max(-on_m, on_m - length_m, 0))
             if not road.ways.isdisjoint(other.ways):
-                off_m *= _NEAR_M / RESURVEY_M
+                off_m = (off_m - _TIE_M * (road.ends == other.ends)) * _NEAR_M / RESURVEY_M
             elif road.kinds.isdisjoint(other.kinds) and road.edges.isdisjoint(other.edges):
                 continue
             if off_m < least_m:

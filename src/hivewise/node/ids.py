@@ -159,7 +159,7 @@ def _by_elimination(own: CityMap, city: CityMap, kept: dict[int, int]) -> dict[i
     """For a file that an edition was built from, so long ago that its table has been dropped.
 
     Each of its roads has a permanent id from then, even one that the operator has since let move
-    far. It is the one that no other has taken, and that has the kind of id which most have kept.
+    far. It is the one that no other has taken, and that has its id or its junctions.
     """
     built = [n for n, revision in enumerate(city.revisions) if revision.source == own.digest]
     later = city.revisions[built[-1] + 1 :] if built else ()
@@ -172,9 +172,12 @@ def _by_elimination(own: CityMap, city: CityMap, kept: dict[int, int]) -> dict[i
         return [now] if now in city.segments else []
 
     def by_junctions(road: Segment) -> list[int]:
-        meeting = city.meeting().get(road.from_node) or ()
-        return [other.segment for other in meeting if junctions(other) == junctions(road)]
+        """A junction is known by the other roads that meet there, or else by its id."""
+        ends = tuple([junction_of.get(end, end) for end in junctions(road)])
+        meeting = city.meeting().get(ends[0]) or ()
+        return [other.segment for other in meeting if junctions(other) == ends]
 
+    junction_of = junctions_kept(own, city, kept)
     sample = [road for road in own.sample(_SAMPLE) if road.segment in kept]
     finders = [
         find

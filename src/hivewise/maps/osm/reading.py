@@ -2,7 +2,7 @@
 
 from array import array
 from collections.abc import Callable, Iterator
-from itertools import groupby
+from itertools import groupby, pairwise
 from math import cos, hypot, radians, remainder
 from pathlib import Path
 from typing import Any, Final, NamedTuple, TypeAlias
@@ -11,7 +11,7 @@ import osmium
 
 from hivewise.files.table import FileError
 from hivewise.maps.osm.markup import markup_of
-from hivewise.maps.osm.tags import Use, keys_read, kinds_for, use_of
+from hivewise.maps.osm.tags import BARRIERS, Use, keys_read, kinds_for, stopped_by, use_of, without
 from hivewise.maps.sources import extract_format
 from hivewise.model.citymap import MAX_LATITUDE
 from hivewise.model.context import Mode
@@ -34,7 +34,7 @@ _HISTORY: Final = (
 
 
 class Way(NamedTuple):
-    """A way, or one unbroken part of a way that leaves the extract and comes back."""
+    """A way, or a part of one that has a barrier, or that leaves the extract and comes back."""
 
     id: int
     use: Use
@@ -54,6 +54,8 @@ class Extract:
         self.signals: dict[int, int] = {}
         """By node: 1 if they stop only traffic along the way, -1 if against it, or else 0."""
         self.crossings: set[int] = set()
+        self.barriers: dict[int, set[Mode]] = {}
+        """By node: who cannot pass."""
 
     def add(self, id: int, use: Use, nodes: list[_Node], is_whole: bool) -> None:
         if len(nodes := [node for node, _ in groupby(nodes)]) < 2:
@@ -72,7 +74,20 @@ class Extract:
             before = node
         if use.crossing_s and is_whole and metres:
             use = use._replace(kmh=(3.6 * metres / use.crossing_s,) * 2)
-        self.ways.append(Way(id, use, first, len(self.nodes) - 1))
+        self.ways += self._between_barriers(Way(id, use, first, len(self.nodes) - 1))
+
+    def _between_barriers(self, way: Way) -> Iterator[Way]:
+        """A barrier shuts the way from its node to the nearer of the next two."""
+        shut = dict[int, set[Mode]]()
+        for at in range(way.first, way.last + 1):
+            stopped = self.barriers.get(self.nodes[at])
+            if stopped and without(way.use, stopped) != way.use:
+                sides = [start for start in (at - 1, at) if way.first <= start < way.last]
+                start = min(sides, key=lambda n: self.along_m[n + 1] - self.along_m[n])
+                shut.setdefault(start, set()).update(stopped)
+        for first, last in pairwise(sorted({way.first, way.last, *shut, *[n + 1 for n in shut]})):
+            use = without(way.use, shut[first]) if first in shut else way.use
+            yield Way(way.id, use, first, last)
 
 
 def read_ways(path: Path, modes: frozenset[Mode], progress: Progress) -> Extract:
@@ -117,9 +132,12 @@ def _read(
     extract = Extract()
     places = osmium.NodeLocationsForWays(osmium.index.create_map("flex_mem"))
     places.ignore_errors()
-    for node in _objects(file, osmium.osm.NODE, places, osmium.filter.TagFilter(*_STOPS)):
+    marked = osmium.filter.TagFilter(*_STOPS, *[("barrier", kind) for kind in BARRIERS])
+    for node in _objects(file, osmium.osm.NODE, places, marked):
         if ("node", node.id) in deleted:
             continue
+        if node.tags.get("barrier") in BARRIERS:
+            extract.barriers[node.id] = stopped_by(dict(node.tags))
         if node.tags.get("railway") == "level_crossing":
             extract.crossings.add(node.id)
         if node.tags.get("highway") == "traffic_signals":

@@ -1,12 +1,13 @@
 """What a way's tags say: who may go along it in each direction, and how fast."""
 
 import re
+from collections.abc import Mapping, Set
 from functools import lru_cache
 from typing import Final, NamedTuple
 
 from hivewise.model.context import MODES, Mode
 
-_MOTORS: Final = ("car", "bus")
+_MOTORS: Final[tuple[Mode, ...]] = ("car", "bus")
 _SLOW: Final = ("bike", "walk")
 _KINDS: Final[dict[str, tuple[float, tuple[str, ...]]]] = {
     "motorway": (100, _MOTORS),
@@ -49,6 +50,8 @@ _FOR_ALL: Final = (
     *("highway", "route", "area", "service", "oneway", "junction", "bridge", "duration"),
     *("maxspeed", "maxspeed:forward", "maxspeed:backward", "motorroad"),
 )
+BARRIERS: Final = ("bollard", "block", "jersey_barrier", "planter", "cycle_barrier", "bus_trap")
+"""No car gets past these. A gate is left out, since whoever drives up to one can often open it."""
 _UNITS: Final = {None: 1, "mph": 1.609344, "knots": 1.852}
 
 
@@ -81,13 +84,42 @@ def keys_read() -> frozenset[str]:
         (f"{key}:{side}" for key in access for side in _SIDES),
         (f"oneway:{key}" for key in access),
         (f"{key}:oneway" for key in lanes),
+        (f"{key}:conditional" for key in (*access, "oneway")),
     )
+
+
+def stopped_by(tags: Mapping[str, str]) -> set[Mode]:
+    """Who cannot pass a node that has one of the `BARRIERS`."""
+    stopped = set[Mode]()
+    for mode in _MOTORS if tags.get("bollard") != "rising" else ():
+        told = next(filter(None, map(_at_its_most_open(tags).get, _ACCESS[mode])), None)
+        if told in _SHUT or not (told or (mode, tags["barrier"]) == ("bus", "bus_trap")):
+            stopped.add(mode)
+    return stopped
+
+
+def without(use: Use, stopped: Set[Mode]) -> Use:
+    along, against = [tuple([mode for mode in some if mode not in stopped]) for some in use.modes]
+    return use._replace(modes=(along, against))
+
+
+def _at_its_most_open(tags: Mapping[str, str]) -> dict[str, str]:
+    """A map has no hours. A way that it lacked would have its riders matched to another."""
+    found = dict(tags)
+    for name, conditions in tags.items():
+        key = name.removesuffix(":conditional")
+        values = {one.partition("@")[0].strip() for one in conditions.split(";") if "@" in one}
+        if name == "oneway:conditional":
+            found |= {key: "no"} if values - {tags.get(key, "yes")} else {}
+        elif key != name and values - _SHUT:
+            found[key] = "yes"
+    return found
 
 
 @lru_cache(maxsize=1 << 14)
 def use_of(pairs: tuple[tuple[str, str], ...], wanted: frozenset[Mode]) -> Use | None:
     """From a way's tags. None for a way that no wanted mode may use."""
-    tags = {key: value for key, value in pairs if value}
+    tags = _at_its_most_open({key: value for key, value in pairs if value})
     kind = "ferry" if tags.get("route") == "ferry" else tags.get("highway", "")
     is_yard = kind == "service" and tags.get("service") in ("driveway", "parking_aisle")
     if kind not in _KINDS or tags.get("area") == "yes":

@@ -90,6 +90,8 @@ class Road(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The roads that its observations turn into. One that was erased leaves a blank."""
     covers: tuple[float, ...] = ()
     """How much of each heir it is. Release 0.7.0 did not keep that."""
+    renamed_on: int = 0
+    """The ordinal of the day on which the id that it was sent under ceased to name it, if any."""
 
     @property
     def successors(self) -> list[Successor]:

@@ -47,6 +47,8 @@ class Meaning(NamedTuple):
     """The rows of that road, whatever ids it has had."""
     former: _Kinds
     """The rows of other roads that the id has named."""
+    since: int = 0
+    """The ordinal of the day on which it last ceased to name one of those."""
 
 
 class Followed(NamedTuple):
@@ -179,7 +181,9 @@ class Roads:
         same = {k for k, other in rows.items() if _may_be_one(row, other)}
         if row.segment is not None:
             same |= {k for k in self.filed(row.segment) if self.now(k) == row.segment}
-        return Meaning(key, row, self._kinds(same), self._kinds(rows.keys() - same))
+        former = rows.keys() - same
+        since = max([rows[k].renamed_on for k in former], default=0)
+        return Meaning(key, row, self._kinds(same), self._kinds(former), since)
 
     def _row_for(
         self, id: int, ids: AppIds | None, rows: Mapping[RoadKey, Road]
@@ -220,7 +224,7 @@ class Roads:
             RULES,
         )
 
-    def follow(self, city: CityMap, ids: AppIds | None) -> Followed:
+    def follow(self, city: CityMap, ids: AppIds | None, today: int = 0) -> Followed:
         self._meant_by, self._meanings = None, {}  # they would keep the last map open
         if self.is_on(city, ids):
             self._city = city
@@ -231,6 +235,10 @@ class Roads:
         changed = {key for key, row in after.items() if row != before[key]}
         for key in changed:
             self._put(key, after[key])
+        for key, row in after.items():
+            is_called = (self.own_id(key, ids) if ids else row.segment) == key[0]
+            if (day := 0 if is_called else before[key].renamed_on or today) != row.renamed_on:
+                self._put(key, replace(row, renamed_on=day))
         self._count_set_aside()
         moved = {key for key in changed if before[key].heirs != after[key].heirs}
         driven = [(before[key], row) for key, row in after.items() if row.clocks]

@@ -292,7 +292,7 @@ class StoredModel:
 
     def _follow(self, city: CityMap, ids: AppIds | None) -> set[int]:
         with self.roads.on_trial():
-            followed = self.roads.follow(city, ids)
+            followed = self.roads.follow(city, ids, self.state.today.toordinal())
             ends = self._find_ends(self.state)
         self.city, self.ids, self.model.roads = city, ids, city.segments
         self.timing.follow()

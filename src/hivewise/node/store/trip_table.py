@@ -139,7 +139,7 @@ class TripTable:
         if o.map_told or not meaning.former:
             return Arrival(o, trip, forms)
         former = [form for kind in meaning.former for form in self._forms(o, trip, *kind)]
-        is_early = any(
+        is_early = o.time.toordinal() < meaning.since or any(
             trip.time <= last and (not source or not o.source or source == o.source)
             for road, _ in meaning.former
             for source, last in self._last_on(road).items()
