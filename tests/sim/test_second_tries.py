@@ -40,6 +40,32 @@ def test_the_question_that_meets_a_dead_hub_is_still_vouched_for(seed, dead, asl
     assert asked.node == "ann" and asked.vouched and asked.wait_s < 0.25
 
 
+def test_a_first_try_that_is_relayed_on_another_side_gets_the_second_a_label(seed):
+    town, entry, keeper = asking_town(seed)
+    town.pause("cat")
+    town.cut([entry, keeper], [name for name in town.devices if name not in (entry, keeper)])
+    town.publish(keeper, {town.road: 0.95})
+    town.run(40)
+    town.resume("cat")
+    asked = town.ask("cat", town.road)
+    assert {entry, keeper} <= set(asked.visits) and asked.node == "ann" and asked.degraded
+
+
+def test_a_second_try_keeps_off_hubs_from_another_side_while_the_first_may_be_vouched_for(seed):
+    town, entry, keeper = asking_town(seed)
+    away = [box for box in town.keepers(town.road) if box != keeper]
+    heal = town.partition(*away, "bob")
+    town.publish("bob", {town.road: 0.95})
+    town.run(20)
+    heal()
+    town.run(4)
+    town.impair(keeper, delay_s=0.06)
+    spent = town.status(entry).counters["second_tries"]
+    asked = town.ask(entry, town.road)
+    assert town.status(entry).counters["second_tries"] > spent
+    assert asked.vouched and not set(away) & set(asked.visits)
+
+
 def test_a_box_that_asks_tries_another_keeper(seed):
     town, entry, keeper = asking_town(seed)
     town.kill(keeper)

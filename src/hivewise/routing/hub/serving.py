@@ -2,12 +2,13 @@
 
 from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import islice
 from typing import Final
 
 from msgspec.structs import replace
 
 from hivewise.model.context import SLOTS, context_of
-from hivewise.routing.asking import Expert
+from hivewise.routing.asking import Expert, label
 from hivewise.routing.calls import Calls, refusal
 from hivewise.routing.claims import TAKEN
 from hivewise.routing.hub.consulting import Consulting
@@ -23,7 +24,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.messages import Claim, Question, Reply
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FILLING, FULL
-from hivewise.routing.params import GRACE_S, TRUST_S
+from hivewise.routing.params import FULL_MESH, GRACE_S, TRUST_S
 from hivewise.routing.pressure import NEW, PASSED_ON
 from hivewise.routing.records import is_sound, register_of
 from hivewise.routing.tries import Race, Tries
@@ -35,6 +36,11 @@ _PATIENCE_S: Final = 0.05
 """Before the second try of a box's own question. A keeper that asks another box takes less."""
 PING_STEP_S: Final = 0.015
 """A keeper that has not answered a ping by then has its fellows pinged too."""
+
+
+def _labelled(done: Callable[[Reply], None], reply: Reply) -> None:
+    label(reply)
+    done(reply)
 
 
 class Serving:
@@ -106,7 +112,24 @@ class Serving:
             passed = Passed(question.id, 0, self._mesh.seat, question, [link.public(zone)], [])
             if own is not None and own.node == passed.path[0]:
                 passed.known = [own]
-            self.begin(passed, visit.deadline, visit.reply)
+            done: Callable[[Reply], None] = visit.reply
+            if self._may_have_strayed(question, zone):
+                done = partial(_labelled, done)
+            self.begin(passed, visit.deadline, done)
+
+    def _may_have_strayed(self, question: Question, zone: int) -> bool:
+        """Whether the entry of an earlier try may have relayed it, and has been on another side.
+
+        One that nobody here has heard may still hear the asker. Alone, it can relay nothing.
+        """
+        attempt, ring = question.attempt, self._mesh.ring
+        if attempt is None or not attempt.number:
+            return False
+        entry, is_present = ring.seating.seat_of.get(attempt.first_entry, -1), self._mesh.is_present
+        if self._ways.was_just_with(entry):
+            return False
+        near = islice(ring.seating.nearest(ring.place_of[zone], ring.seating.listed), FULL_MESH)
+        return is_present(entry) or any(seat != entry and not is_present(seat) for seat in near)
 
     def on_passed(self, link: Neighbour, passed: Passed) -> None:
         question = passed.question
@@ -201,9 +224,22 @@ class Serving:
         links: list[Neighbour] = []
         for seat in keepers if query.hops_left > 0 else []:
             link = self._ways.step(seat, query.seats)
-            if link is not None and not link.foreign and link not in links:
+            if link is not None and not (
+                link.foreign or link in links or self._spoils(query, link)
+            ):
                 links.append(link)
                 yield link, seat
+
+    def _spoils(self, query: Query, link: Neighbour) -> bool:
+        """Whether a later try would gain a witness there, of which a keeper that may yet vouch for
+        the first try knows nothing.
+        """
+        claim, was_with = query.claim, self._ways.was_just_with
+        if claim is None or not claim.attempt.number or link.member is None:
+            return False
+        entry = self._mesh.directory.seating.seat_of.get(claim.attempt.first_entry, -1)
+        may_vouch = was_with(entry) and any(map(was_with, self._ways.keepers_for(query.zone, [])))
+        return may_vouch and not was_with(link.member.seat)
 
     def _is_reserved(self, query: Query, claim: Claim, link: Neighbour) -> bool:
         """Whether this is a first try at its entry, and that is the link to its reserved keeper."""
