@@ -36,7 +36,7 @@ from hivewise.routing.pacing import (
     Pacer,
     Turn,
 )
-from hivewise.routing.params import GRACE_S, SOONEST_S
+from hivewise.routing.params import GRACE_S, LAST_RESORT_S, SOONEST_S
 from hivewise.routing.records import LEAST_SHARE, LIVE_S, seal_of, size_of
 from hivewise.routing.revisions import revision_of
 
@@ -75,6 +75,8 @@ class Own:
         """Whether it is swept on a guess, and nothing is known to have been sent for it."""
         self.tries: dict[int, tuple[float, float]] = {}
         """For each recent record with the present answers: when it was sent, and the lease."""
+        self.matters_until = -inf
+        """Till then a keeper that missed the last change may serve what that replaced."""
 
 
 class Depositing:
@@ -98,7 +100,7 @@ class Depositing:
         self.longest_s = 0.0 if settings.live or settings.kind == "fog" else settings.deposit_s
         """The longest lease that this device agrees to. Hubs may set a shorter one."""
         self._ahead_s, self._news_at, self._work_at = 0.0, -inf, -inf
-        self._filed_at, self._voided_at = host.agenda.now, 0.0
+        self._filed_at, self._voided_at, self._tidy_at = host.agenda.now, 0.0, -inf
         self._needy: list[int] = []
         self._terms: tuple[float, list[int]] | None = None
         self._went_by = host.calendar(), host.outdated(), host.signer()
@@ -152,6 +154,7 @@ class Depositing:
             room -= self._review(self.zones[zone], at, held)
         self._ledger.write(partial(self._shelved, held))
         self._compare_maps()
+        self._tell_of_fewer()
         if (jobs or self._unreviewed) and self._work_at <= self._agenda.now:
             self._work_at = self._agenda.now + SOONEST_S
             self._agenda.at(self._work_at, self._work_on)
@@ -473,8 +476,7 @@ class Depositing:
                 self._pacer.was_spread(turn, is_latest and not with_most)
         self._ledger.write(lambda: None)
         self._compare_maps()
-        if self._has_fewer and len(self.unsettled) <= _SHORT_BACKLOG:
-            self._has_fewer, self.zones_version = False, self.zones_version + 1
+        self._tell_of_fewer()
         if self.due_at == -inf:
             self._agenda.at(self._agenda.now, self._tell_role)  # the next batch need not wait
 
@@ -487,18 +489,39 @@ class Depositing:
             self._host.observer.receipted(zone, number, sent_at + kept_s - self._agenda.now)
         if zone == self._ledger.probe:
             self._ledger.end_probe(False)
-        renew_at = sent_at + (own.renewal * lease_s or REFRESH_S)
+        elif zone in self._ledger.owed and not own.is_blind:
+            own.matters_until = self._agenda.now + LAST_RESORT_S
+        renew_at = sent_at + (own.renewal * lease_s or REFRESH_S) if own.contexts else inf
         self._pacer.was_receipted(turn, turn.due_at if own.tries else renew_at)
         stands = lease_s > 0 and all(later_s == lease_s for _, later_s in own.tries.values())
         at = sent_at + self._ahead_s if stands else 0.0
         self._ledger.note_receipt(zone, own.digest, own.dating, turn.sent_at, lasts_s, at)
         if zone not in self._unreviewed:
             self.unsettled.discard(zone)
-            if not own.contexts:
-                self._pacer.hold(turn)
-                self._ledger.forget(zone)
-                del self.zones[zone]
-                self._has_fewer = True
+            self._forget_if_empty(zone)
+
+    def _forget_if_empty(self, zone: int) -> None:
+        """A withdrawal is kept while it matters, and given to needy sides as any record is."""
+        own, now = self.zones.get(zone), self._agenda.now
+        if own is None or own.contexts or zone in self._unreviewed or zone in self._ledger.owed:
+            return
+        if now >= own.matters_until:
+            self._pacer.hold(own.turn)
+            self._ledger.forget(zone)
+            self.unsettled.discard(zone)
+            del self.zones[zone]
+            self._has_fewer = True
+        elif self._tidy_at <= now:
+            self._tidy_at = max(own.matters_until, now + GRACE_S)
+            self._agenda.at(self._tidy_at, self._tidy)
+
+    def _tidy(self) -> None:
+        self._for_each(self.zones, self._forget_if_empty)
+        self._work_on()
+
+    def _tell_of_fewer(self) -> None:
+        if self._has_fewer and len(self.unsettled) <= _SHORT_BACKLOG:
+            self._has_fewer, self.zones_version = False, self.zones_version + 1
 
     # For the node's status
 
