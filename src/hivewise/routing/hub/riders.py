@@ -7,6 +7,7 @@ from zlib import crc32
 
 from msgspec.structs import replace
 
+from hivewise.links.wire import Address
 from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import MAX_STANDBYS, in_ms
 from hivewise.routing.hub.advice import Advice
@@ -45,7 +46,9 @@ class Riders:
         self._ways, self._intake, self._live = ways, intake, live
         self._rosters, self._advice = Rostering(mesh), Advice(host, mesh, keepers, ways)
         self.gathering = Gathering(host, mesh, keepers, hearing, intake)
-        self._started_at, self._known = host.agenda.now, 0
+        self._started_at, self._addresses = host.agenda.now, set[Address]()
+        self._behind: set[Neighbour] = set()
+        """The phones that have yet to hear of some box's address."""
         self.add_load: Callable[[View], None] = lambda view: None
         self._told: dict[Neighbour, list[int]] = {}
         """The needy zones in each phone's last view."""
@@ -93,6 +96,7 @@ class Riders:
         else:
             link.send(view)
         self._told[link] = view.needy
+        self._behind.discard(link)
         if view.steady:  # this list must count for as long as the phone may go by its roster
             host.hubs.note_use()
             if not mesh.age.initialised:
@@ -157,21 +161,32 @@ class Riders:
                 del self._live.phones[alias]
         self.zones.pop(link, None)
         self._told.pop(link, None)
+        self._behind.discard(link)
 
     def sweep(self) -> None:
         """Forgets silent phones without a word, which would only wake a radio. It calls those
-        whose zones have become needy, or who must hear of a new box, since their next check-in may
-        be a minute away.
+        whose zones have become needy, or who must hear of a box's new address, since their next
+        check-in may be a minute away.
         """
-        mesh, seating = self._mesh, self._mesh.directory.seating
-        known, self._known = self._known, mesh.directory.known & seating.listed
-        grown = seating.count <= ROSTER_HUBS and bool(self._known & ~known)
-        for link, zones in self.zones.items() if grown or mesh.missing or mesh.troubled else ():
-            if grown or set(self.needy(zones)).difference(self._told.get(link, ())):
+        mesh, behind = self._mesh, self._behind
+        self._note_new_addresses()
+        for link, zones in self.zones.items() if behind or mesh.missing or mesh.troubled else ():
+            if link in behind or set(self.needy(zones)).difference(self._told.get(link, ())):
                 self._host.wire.nudge(link.session.address, 0)
         for link in list(self._links.all.values()):
             if link.member is None and self._agenda.listened_s(link.heard_at) > _SILENT_S:
                 self._links.endpoint.drop(link)
+
+    def _note_new_addresses(self) -> None:
+        members = self._mesh.directory.members
+        addresses = {one.address for seat, one in members.items() if seat >= FIRST_LISTED}
+        new, self._addresses = addresses - self._addresses, addresses
+        has_news: dict[bytes, bool] = {}
+        for link in self.zones if new else ():
+            if (roster := self.roster(link.name)) not in has_news:
+                has_news[roster] = any(to in new for _, to in roster_of(roster).hubs)
+            if has_news[roster]:
+                self._behind.add(link)
 
     def name_standbys(self) -> None:
         """Rosters name the strongest willing phones, which serve a side that has no hub."""
