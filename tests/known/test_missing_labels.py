@@ -2,7 +2,7 @@
 
 import pytest
 
-from hivewise.routing.messages import CheckIn, Deposit
+from hivewise.routing.messages import CheckIn
 from hivewise.routing.params import GRACE_S, ROSTER_HUBS, TRUST_S
 from hivewise.routing.rosters import roster_of
 from tests.known.issues import known_issue, should, unless_spared
@@ -93,24 +93,6 @@ def test_an_expert_with_changes_queued_loses_most_packets():
         story.run(GRACE_S)
         asked = ask_for(story, "bob", 1.5)
         should(not any(one.vouched and one.node == "low" for one in asked), f"seed {seed}")
-
-
-@pytest.mark.long
-@unless_spared("homes that fail one after another hide an offer")
-def test_an_expert_is_blocked_from_each_home_that_it_turns_to_before_it_has_delivered(struck):
-    story, lost = town(1, boxes=20), []
-
-    def block_the_next_home(by, to, message):
-        if by == "ann" and isinstance(message, Deposit) and (struck or not lost):
-            lost.append(to)
-            story.network.at(story.now, lambda: story.sever(["ann"], [to]))
-
-    story.on_sent = block_the_next_home
-    story.publish("ann", {ROAD: 0.9})
-    story.run(GRACE_S)
-    asked = ask_for(story, "bob", 3)
-    assert 0 < len(set(lost)) < 20, "other boxes were in its reach all along"
-    should_label_poor_answers(asked)
 
 
 @unless_spared("cuts that fall between an asker's check-ins are not seen")

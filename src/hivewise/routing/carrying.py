@@ -1,7 +1,9 @@
-"""A phone carries notes between hubs that it can reach, and that cannot reach each other.
+"""Which hubs a phone gives its records to, and the notes that it carries between them.
 
-Together they may be able to give the receipt that none can give alone. The phone reads no note,
-so the rule for receipts can change without it. hub/gathering.py has the hubs' part.
+It stays with every hub that has a record until the receipt, which that one may be about to give.
+
+Hubs that cannot reach each other may together give the receipt that none can give alone. The phone
+reads no note, so the rule for receipts can change without it. hub/gathering.py has the hubs' part.
 """
 
 from itertools import combinations
@@ -10,18 +12,20 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
 from hivewise.routing.greetings import in_ms
-from hivewise.routing.messages import LEVEL, Carry, Deposit, Leased
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import LEVEL, Carry, Deposit, Leased, Receipt
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.pacing import BATCH_BYTES
 from hivewise.routing.records import HELD_S, has_figures
+from hivewise.routing.revisions import revision_of
 from hivewise.routing.rule import POLL_S
 
 _KEPT: Final = 16
 _KEPT_BATCHES: Final = 64
+_WIDER: Final = 3
 _PING_S: Final = 0.9
 _DIAL_S: Final = 0.7
 """Between calls to further hubs. The first may lead to all the others that were named."""
@@ -41,13 +45,18 @@ class Deposited:
 
     def __init__(self, records: list[Leased], now: float, to: list[Neighbour]) -> None:
         self.records = {one[0].zone: one for one in records}
-        """Those that no later record has replaced."""
+        """Those that have no receipt, and that no later record has replaced."""
         self.sent_at, self.to = now, to
+        self.unspread = set(self.records)
+        """The zones of which no hub has had anything to say."""
 
 
 class Carrying:
-    def __init__(self, agenda: Agenda, links: Links) -> None:
-        self._agenda, self._links = agenda, links
+    def __init__(self, host: Host, links: Links) -> None:
+        self._host, self._agenda, self._links = host, host.agenda, links
+        self._called: set[Address] = set()
+        """The hubs that it has turned to because others took nothing."""
+        self._lost: set[Address] = set()
         self._deposited: list[Deposited] = []
         self._apart: dict[Address, dict[Address, float]] = {}
         """For each hub, those that it may be unable to reach, each with when that last showed."""
@@ -56,15 +65,19 @@ class Carrying:
         self._pinged_at: dict[Address, float] = {}
         self._noted_at = self._dialled_at = -inf
 
-    def deposit(self, batch: Deposit, entries: list[Neighbour]) -> None:
-        now = self._agenda.now
-        for link in entries:
-            _give(link, batch)
+    def deposit(self, batch: Deposit, entries: list[Neighbour], strained: bool = False) -> None:
+        now, kept = self._agenda.now, self._under_way()
         new = Deposited(batch.records, now, list(entries))
-        kept = [old for old in self._deposited if old.records and now < old.sent_at + HELD_S]
+        if not kept:
+            self._called, self._lost = set(), set()
         for old in kept:
-            for zone in old.records.keys() & new.records.keys():
+            replaced = old.records.keys() & new.records.keys()
+            for zone in replaced:
                 del old.records[zone]
+            if replaced and not strained:  # or what they have would be outbid
+                new.to += [link for link in old.to if link.usable and link not in new.to]
+        for link in new.to:
+            _give(link, batch)
         self._deposited = [*kept[-_KEPT_BATCHES:], new]
         for one, other in combinations(entries, 2):
             self._note_apart(one.session.address, other.session.address)
@@ -73,6 +86,50 @@ class Carrying:
             for link in [link for link in entries if link not in given]:
                 given.append(link)
                 link.send(Carry(note))
+
+    def _under_way(self) -> list[Deposited]:
+        since = self._agenda.now - HELD_S
+        return [one for one in self._deposited if one.records and one.sent_at > since]
+
+    def on_receipts(self, receipts: list[Receipt]) -> None:
+        safe = {receipt.zone: receipt.number for receipt in receipts if receipt.safe}
+        named = {receipt.zone for receipt in receipts}
+        for one in self._deposited:
+            if one.unspread:
+                one.unspread -= named
+            for zone in one.records.keys() & safe.keys():
+                if one.records[zone][0].number == safe[zone]:
+                    del one.records[zone]
+
+    def awaits(self, link: Neighbour) -> bool:
+        """Whether a receipt may yet come from that hub."""
+        return any(link in one.to for one in self._under_way())
+
+    def widen(self, hubs: list[Address]) -> None:
+        """Gives its records to more hubs at once, the more have taken its call and then not them.
+
+        One that falls silent has most likely died. After two, any number may be blocked in turn.
+        """
+        now, own, more = self._agenda.now, revision_of(self._host.city), 0
+        for one in [one for one in self._under_way() if one.unspread & one.records.keys()]:
+            self._lost |= {to.session.address for to in one.to if to.suspect_since is not None}
+            heard = [to.hello for to in one.to if to.usable and to.delivered and to.hello]
+            if not heard:
+                more = max(more, _WIDER * (len(self._lost) - 1))
+            elif all(hello.map.revision < own for hello in heard) and now > one.sent_at + POLL_S:
+                more = max(more, _WIDER - len(self._called))  # they drop the zones that they lack
+        untried = [to for to in hubs if to not in self._called and to not in self._lost]
+        for address in self._host.random.sample(untried, min(more, len(untried))):
+            self._called.add(address)
+            links = [to for to in self._links.all.values() if to.session.address == address]
+            if links and links[0].usable:
+                self.greeted(links[0])
+            else:
+                self._links.dial(address, brief=True)
+
+    def greeted(self, link: Neighbour) -> None:
+        if link.session.address in self._called and link.member is not None:
+            self._give_records(link)
 
     def _note_apart(self, one: Address, other: Address) -> None:
         self._apart.setdefault(one, {})[other] = self._agenda.now

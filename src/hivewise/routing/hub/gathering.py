@@ -10,16 +10,16 @@ from typing import Final
 
 from hivewise.routing import saved
 from hivewise.routing.greetings import Members, encode, pack_seats, unpack_seats
-from hivewise.routing.hub.intake import Intake, Pending
+from hivewise.routing.hub.intake import FEW_HUBS, Intake, Pending
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import NOTES, Note, Poll, Tally, Word
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Carry
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import EPOCH_S
+from hivewise.routing.params import EPOCH_S, PRESENT_S
 from hivewise.routing.pressure import STRAINED
-from hivewise.routing.ring import FIRST_LISTED
+from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rule import LISTEN_S, POLL_S, Hearing, are_half
 
 _STUCK_S: Final = 1.0
@@ -80,15 +80,23 @@ class Gathering:
     def _poll(self, link: Neighbour, round: Round) -> None:
         random, members = self._host.random, self._mesh.directory.members
         number, silent = random.getrandbits(48), set[int]()
-        self._rounds[number] = round
+        self._rounds[number], unspoken = round, self._unspoken_for(round)
         for place, one in enumerate(round.asked):
             lacking = [seat for seat in self._keepers.listed(one.record.zone) if one.lacks(seat)]
             silent.update([s for s in lacking if s in members and self._intake.is_silent(s)])
             if self._waits(one):
                 round.hubs[place] = 0
         named = random.sample(sorted(silent), min(len(silent), _NAMED))
+        others = [seat for seat in seats_in(unspoken) if seat in members and seat not in silent]
+        named += random.sample(others, min(len(others), _NAMED))
         poll = Poll(number, [(one.record.zone, one.record.number) for one in round.asked])
         link.send(Carry(self._note(poll), [members[seat].address for seat in named]))
+
+    def _unspoken_for(self, round: Round) -> int:
+        """The hubs that must speak for themselves, as this one has not heard them throughout."""
+        hubs = self._mesh.directory.seating.listed & ~(round.hubs[0] | 1 << self._mesh.seat)
+        overdue = any(round.began_at > one.stuck_since + PRESENT_S for one in round.asked)
+        return hubs if overdue and hubs.bit_count() <= FEW_HUBS else 0
 
     def _side(self) -> tuple[int, int]:
         heard = self._mesh.presence.heard_since(self._agenda.now - 2 * EPOCH_S)
@@ -149,6 +157,8 @@ class Gathering:
         if round is None or self._agenda.now > round.began_at + POLL_S:
             return
         round.heard |= unpack_seats(word.heard)
+        if self._hearing.lists.has_most(round.heard, seating):
+            self._hearing.joined_at = self._agenda.now
         for place, have, on_disk, whole, waits in word.held:
             if place < len(round.asked) and (one := round.asked[place]).sender.link is link:
                 one.elsewhere.update(have)

@@ -29,13 +29,14 @@ from hivewise.routing.messages import Deposit, Leased, Receipt, Record
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import FOG_WINDOW
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PRESENT_S
-from hivewise.routing.pressure import RoundTrip
+from hivewise.routing.pressure import STRAINED, RoundTrip
 from hivewise.routing.records import HELD_S, size_of
 from hivewise.routing.ring import seats_in
 from hivewise.routing.rule import Hearing, are_half
 
 _BATCH_BYTES: Final = 24_000
 """Unless one record alone is larger."""
+_PACKET_BYTES: Final = 900
 MOST_BYTES = 16 << 20
 """Of records at one entry. Beyond that only news is taken, up to as much again. Devices repeat the
 rest."""
@@ -49,6 +50,7 @@ _OVERDUE_S: Final = 5.0
 _SILENT_S: Final = 0.75
 """A keeper that is well has replied by then, though one packet was lost."""
 _EARLIER: Final = 4
+FEW_HUBS: Final = 8
 _UNSAVED: Final = 4096
 
 
@@ -264,8 +266,7 @@ class Intake:
                 if before <= number and hearing.may_give_receipt(rest, now):
                     del one.earlier[: place + 1]
                     return Receipt(zone, before, True, one.whole)
-            # Only a whole fellow can make it whole again at once.
-            if one.whole and (hearing.has_most(now) or one.elsewhere):
+            if hearing.has_most(now) or one.elsewhere:
                 self._pass_over(one, lacking)
         if owed or not one.have:
             return None
@@ -273,12 +274,18 @@ class Intake:
         return None if told else Receipt(zone, number)
 
     def _pass_over(self, one: Pending, lacking: list[int]) -> None:
-        """Those that have been heard since the record came, and yet do not reply."""
+        """Those that do not reply. An absent one could come back for a moment, and begin the wait
+        anew. But the marks of many would be taken for others'.
+        """
         now, hearing = self._agenda.now, self._hearing
         overdue = now > one.stuck_since + PRESENT_S + _SILENT_S and not self._agenda.behind
+        few = overdue and hearing.has_listened(now) and self._mesh.missing.bit_count() <= FEW_HUBS
         for seat in lacking:
-            deaf = overdue and self._mesh.is_present(seat) and self.is_silent(seat)
-            if deaf or (hearing.passing(now) >> seat & 1 and self.is_silent(seat)):
+            if self._mesh.is_present(seat):  # to be whole again it needs a whole fellow, or all
+                begins = overdue and (one.whole or len(lacking) == 1)
+            else:
+                begins = few and hearing.awaits(seat, now)
+            if (begins or hearing.passing(now) >> seat & 1) and self.is_silent(seat):
                 hearing.pass_over(seat, now)
 
     def _send_all(self) -> None:
@@ -287,11 +294,13 @@ class Intake:
                 del self._outboxes[seat]
             elif self._agenda.now >= outbox.due_at:
                 link = self._ways.link_to(seat)
-                if not outbox.tries or link is None or link.delivered:  # or it is still on its way
+                on_its_way = outbox.tries and link is not None and not link.delivered
+                if not on_its_way or (self.is_silent(seat) and self._may_be_lossy(seat, outbox)):
                     self._send(seat, outbox)
 
     def _send(self, seat: int, outbox: Outbox) -> None:
-        now, store = self._agenda.now, self._batch(outbox)
+        now, lossy = self._agenda.now, self._may_be_lossy(seat, outbox)
+        store = self._batch(outbox, _PACKET_BYTES if lossy else _BATCH_BYTES)
         outbox.has_more, link = len(store.records) < len(outbox.since), self._ways.link_to(seat)
         if link is not None and link.window <= _BULK_CHUNKS:
             share = _BULK_CHUNKS // max(len(self._mesh.peers), 1)
@@ -300,11 +309,21 @@ class Intake:
             return
         outbox.sent_at = outbox.sent_at if outbox.tries else now
         outbox.tries += 1
-        outbox.due_at = now + self._round_trip.wait_s(outbox.tries)
+        trip = self._round_trip
+        outbox.due_at = now + (trip.counts_s / 2 if lossy else trip.wait_s(outbox.tries))
         if outbox.tries > 1 and self._may_be_blocked(seat, outbox.sent_at):
             self._ways.post_round(seat, store)
         else:
             self._ways.post(seat, store)
+
+    def _may_be_lossy(self, seat: int, outbox: Outbox) -> bool:
+        """Whether to repeat one packet's worth with no back-off, since receipts wait for it."""
+        link, waited_s = self._mesh.linking.by_seat.get(seat), self._agenda.now - outbox.sent_at
+        if not (outbox.tries and _SILENT_S < waited_s < HELD_S) or self._mesh.is_strained:
+            return False
+        first = self.pending.get(next(outbox.in_turn()))
+        has_time = self._mesh.is_neighbour(seat) if link is None else 2 * link.load < STRAINED
+        return has_time and (first is None or first.size <= _PACKET_BYTES)
 
     def _may_be_blocked(self, seat: int, since: float) -> bool:
         """A detour would only add to the work of hubs that are slow."""
@@ -312,8 +331,8 @@ class Intake:
         unheard = link is None or link.answered_at < max(since, self._agenda.now - _SILENT_S)
         return unheard and seat != self._mesh.seat and not self._mesh.is_strained
 
-    def _batch(self, outbox: Outbox) -> Store:
-        now, room, gone, records = self._agenda.now, _BATCH_BYTES, [], list[Leased]()
+    def _batch(self, outbox: Outbox, room: int = _BATCH_BYTES) -> Store:
+        now, gone, records = self._agenda.now, [], list[Leased]()
         seals = self._tables.seals
         for key in islice(outbox.in_turn(), 10 * _SLICE):
             one = self.pending.get(key)

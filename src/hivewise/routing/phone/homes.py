@@ -93,7 +93,7 @@ class Homes:
         self._parts, self._agenda, self._links = parts, parts.host.agenda, parts.links
         self._where = where
         self.search = Search(parts.host, parts.links, memory.roster, memory.slow_radio)
-        self.carrying = Carrying(parts.host.agenda, parts.links)
+        self.carrying = Carrying(parts.host, parts.links)
         self.all: dict[Neighbour, Home] = {}
         self.advised: list[tuple[int, Address]] = list(memory.homes)
         self.take_deposits = bool(parts.host.settings.deposit_s) and not memory.live
@@ -271,7 +271,8 @@ class Homes:
             needless = home.view is not None and home not in kept and link.usable and not too_few
             needless &= link.session.address not in self._wanted(live)
             needless &= not live or now > self._moved_at + PRESENT_S  # keepers still ask through it
-            in_use = link.calls or (link.usable and self.carrying.needs(link.session.address))
+            carries = self.carrying.needs(link.session.address) or self.carrying.awaits(link)
+            in_use = link.calls or (link.usable and carries)
             if not in_use and (needless or link.silent_s > (PRESENT_S if live else _STALL_S)):
                 self._links.close(link)
 
@@ -426,6 +427,7 @@ class Homes:
             if address == link.session.address and other != seat:
                 self._apart_at.pop(other, None)
         self._seat_at[link.session.address] = seat
+        self.carrying.greeted(link)
         self._former.pop(seat, None)
         self._former = dict([*self._former.items(), (seat, link.session.address)][-_FORMER:])
 

@@ -22,7 +22,7 @@ from hivewise.routing.copies.phone import PhoneCopies
 from hivewise.routing.greetings import Members, Sync, encode
 from hivewise.routing.legs import Legs
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.pacing import BATCH_BYTES
+from hivewise.routing.pacing import BATCH_BYTES, REFRESH_S
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.homes import Home, Homes
@@ -170,14 +170,14 @@ class Phone:
         self._lease_s = min(self._parts.depositing.longest_s, views[0].lease_ms / 1000)
         self.homes.take_deposits = views[0].lease_ms > 0
         seats = self.homes.seats(self._live)
-        if self.homes.are_strained():
+        if strained := self.homes.are_strained():
             self._parts.depositing.strained_at = self._agenda.now
         if any(home.link.backlog_bytes > BATCH_BYTES // 4 for home in sides):
             return
         records = self._parts.depositing.due(self._lease_s, seats, sides[0].ahead_s)
         if records:
             batch = self._parts.depositing.batch(records)
-            self.homes.carrying.deposit(batch, [home.link for home in sides])
+            self.homes.carrying.deposit(batch, [home.link for home in sides], strained)
         if views[0].voided_ms <= views[0].clock_ms:
             self._parts.depositing.voided(views[0].voided_ms / 1000)
         if views[0].loss > self._loss:
@@ -189,6 +189,7 @@ class Phone:
 
     def _on_receipts(self, link: Neighbour, receipts: m.Receipts) -> None:
         home = self.homes.all.get(link)
+        self.homes.carrying.on_receipts(receipts.receipts)
         if home is not None and home.view is not None:
             self._parts.depositing.on_receipts(receipts.receipts, home.view.most_ms is not None)
         elif link.member is not None:  # it was given the records with a note from another
@@ -255,6 +256,8 @@ class Phone:
             self._where.touch_s = _STRAINED_TOUCH_S if homes.are_slow() else _TOUCH_S
             next_at = homes.tend(self._live, period_s, _LIVE_TOUCH_S, watchful or self._live)
             self._deposit()
+            if not depositing.spread and now > depositing.strained_at + REFRESH_S:
+                homes.carrying.widen([to for _, to in roster_of(homes.search.roster).hubs])
             if self.joined and not self.knows_the_hubs:  # its hub was wiped, and is on an island
                 homes.search.for_a_seed()
             idle = not watchful and self._live and bool(homes.sides())

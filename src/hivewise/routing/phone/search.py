@@ -155,6 +155,8 @@ class Search:
         if self._pinged_at > -inf:  # the first answer of a round
             self._is_far, self._pinged_at = now > self._pinged_at + 0.75 * BRIEF_DIAL_S, -inf
         link = next((link for link in links if link.session.address == address), None)
+        if link is not None and not link.usable and self.alone_at < inf:
+            link.nudge()
         known = roster_of(self.roster)
         if address in known.standbys:
             if all(address != to for _, to in known.hubs):
