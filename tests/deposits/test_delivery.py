@@ -7,7 +7,7 @@ from hivewise.routing.hub.messages import Fetched, Store
 from hivewise.routing.messages import CheckIn, Deposit
 from hivewise.routing.params import GRACE_S, LAST_RESORT_S
 from tests.deposits.town import ROAD, Town
-from tests.sim.town import any_seed, both_ways, entry_of, listen, lose, mesh_of, tell
+from tests.sim.town import any_seed, both_ways, entry_of, larger_city, listen, lose, mesh_of, tell
 
 pytestmark = any_seed
 HEAVY_LOSS = {"loss": 0.6, "duplication": 0.3, "reordering": 0.3, "straggle_s": 1.0}
@@ -94,8 +94,8 @@ def test_a_phone_that_moves_stays_for_the_receipt_that_its_old_entry_is_about_to
     homes = [(mesh_of(town, home).seat, town.devices[home].address)]
     view = town.devices["bob"].router.role.homes.usable()[0].view
     tell(town, entry, "bob", replace(view, homes=homes))
-    town.until_receipt("bob", within_s=GRACE_S - 4)
-    assert entry_of(town, "bob") == home
+    took_s = town.run_until(lambda: entry_of(town, "bob") == home, 1, step_s=0.01)
+    town.until_receipt("bob", within_s=GRACE_S - 4 - took_s)
 
 
 @pytest.mark.long
@@ -140,3 +140,35 @@ def test_an_idle_phone_is_called_to_hear_of_a_box_that_has_moved(seed, boxes):
     town.publish("ann", {ROAD: 0.99})
     town.run(GRACE_S)
     assert town.ask("f0", ROAD).outcome.answer.estimate.confidence == 0.99
+
+
+@pytest.mark.parametrize("laggard", ["keeper", "entry"])
+def test_a_box_that_lacks_an_edition_holds_up_no_receipt_in_its_new_zones(seed, laggard):
+    town, city = Town(3, seed=seed), larger_city()
+    town.said_for(10, "bob")
+    entry = entry_of(town, "bob")
+    box = entry if laggard == "entry" else others_than(town, entry)[0]
+    for name in sorted(town.devices.keys() - {box}):
+        town.remap(name, city)
+    new = town.context(next(s for s, z in city.zone_of.items() if z not in town.network.city.zones))
+    town.run(GRACE_S)
+    town.publish("bob", {new: 0.9})
+    town.until_receipt("bob")
+    assert town.says(box) == ("ann", None)
+    town.kill("bob")
+    town.remap(box, city)
+    town.run(GRACE_S + 1)
+    assert town.ask(box, new).node == "bob"
+
+
+def test_restored_boxes_do_not_need_two_thirds_of_a_list_that_they_had_left_behind(seed):
+    town = Town(2, seed=seed)
+    for name in "f2", "f3":
+        town.add_box(name)
+    town.said_for(20, "bob")
+    backups = {name: town.backup(name) for name in ("f0", "f2", "f3")}
+    town.kill("f1", *backups)
+    for name, backup in backups.items():
+        town.restore(name, backup)
+    town.publish("bob", {ROAD: 0.95})
+    town.until_receipt("bob")

@@ -38,6 +38,8 @@ class Memory(Part, frozen=True):
     """Whether its last call after a rest had to wait for the radio."""
     loss: int = 0
     """The latest `View.loss` since which it has deposited everything."""
+    settled: int = 0
+    """As in `Succession`. It stays true in a backup, of which a box's shelf is not read."""
 
 
 class Header(Part, frozen=True):

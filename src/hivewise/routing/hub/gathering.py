@@ -103,7 +103,7 @@ class Gathering:
         return heard, heard & self._hearing.company(self._agenda.now)
 
     def _waits(self, one: Pending) -> bool:
-        lacking = [seat for seat in self._keepers.of(one.record.zone) if one.lacks(seat)]
+        lacking = self._intake.awaited(one)
         return any(self._hearing.awaits(seat, self._agenda.now, POLL_S) for seat in lacking)
 
     def _note(self, body: Poll | Word | Tally) -> bytes:

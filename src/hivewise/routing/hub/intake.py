@@ -32,7 +32,7 @@ from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PRESENT_S
 from hivewise.routing.pressure import STRAINED, RoundTrip
 from hivewise.routing.records import HELD_S, size_of
 from hivewise.routing.ring import seats_in
-from hivewise.routing.rule import Hearing, are_half
+from hivewise.routing.rule import SETTLE_S, Hearing, are_half
 
 _BATCH_BYTES: Final = 24_000
 """Unless one record alone is larger."""
@@ -74,6 +74,8 @@ class Pending:
         self.elsewhere: set[int] = set()
         """The keepers that have it by their own word, and by another side's."""
         self.saved: set[int] = set()
+        self.unmapped_at: dict[int, float] = {}
+        """When each keeper last said that its map lacks the zone."""
         self.earlier: list[tuple[int, set[int]]] = []
         """The number of each record that it replaced, with the keepers that had that one."""
         self.whole = self.told_spread = self.tallied = self.answered = self.gathered = False
@@ -250,11 +252,16 @@ class Intake:
                 self._outboxes[seat].news[one.key] = None
         return bool(lacking)
 
+    def awaited(self, one: Pending) -> list[int]:
+        """The keepers that lack it. One that gains the zone catches up only after settling."""
+        since, seats = self._agenda.now - SETTLE_S / 3, self._keepers.of(one.record.zone)
+        return [s for s in seats if one.lacks(s) and one.unmapped_at.get(s, -inf) < since]
+
     def _receipt(self, one: Pending) -> Receipt | None:
         zone, number = one.record.zone, one.record.number
         now, hearing, owed = self._agenda.now, self._hearing, self._owe(one)
         if are_half(one.saved, self._keepers.listed(zone)):
-            lacking = [seat for seat in self._keepers.of(zone) if one.lacks(seat)]
+            lacking = self.awaited(one)
             # The two thirds that it has just heard may have been of the list before.
             settled = hearing.lists.settled >= self._mesh.directory.seating.number
             if one.gathered or (settled and hearing.may_give_receipt(lacking, now)):
@@ -380,6 +387,8 @@ class Intake:
                 one.have.add(seat)
                 one.saved.update([seat] * stored.saved)
                 one.whole |= whole
+            elif one is not None and zone in stored.unmapped:
+                one.unmapped_at[seat] = self._agenda.now
             outbox.remove((zone, node))  # if it is still owed, it goes to the back
             if one is not None and not (seat in one.have and self._is_queued(one)):
                 self.stir(one)
@@ -406,6 +415,8 @@ class Intake:
         """It holds number 0 of a zone that it does not keep, and of a device that is revoked."""
         now, tables, checked_by = self._agenda.now, self._tables, store.checked_by
         stored = Stored([], tables.saving and not tables.writing.stuck)
+        zones = dict.fromkeys([record.zone for record, _ in store.records])
+        stored.unmapped = [zone for zone in zones if zone not in self._host.city.place_of]
         for record, left_ms in store.records:
             table = tables.kept(record.zone)
             whole = table is not None and table.standing.is_whole(now)

@@ -12,6 +12,8 @@ from functools import partial
 from math import inf
 from typing import Any, Final
 
+from msgspec.structs import replace
+
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
 from hivewise.routing import messages as m
@@ -66,6 +68,8 @@ class Hub:
         directory = Directory(host, links, own, memory.members or hubs_before_upgrade(host.memory))
         self.mesh = mesh = Mesh(host, links, directory, strangers, memory)
         self.hearing = hearing = mesh.hearing
+        if memory.settled <= directory.seating.number:
+            hearing.lists.hear((memory.settled, {}))
         keepers = Keepers(host, mesh)
         self.tables = tables = Tables(host, mesh, keepers, hearing, shelved)
         self._ways = ways = Ways(host, links, mesh, keepers, hearing)
@@ -94,7 +98,7 @@ class Hub:
         self._volunteers = Volunteers(host, mesh)
         self._strangers, self._has_roster = strangers, False
         self._direct: set[Neighbour] = set()
-        self._memory, self._saved = memory, (-1, False, False)
+        self._memory, self._saved = memory, (-1, False, False, 0)
         self._placed_for = -1
         self._review_at = self._sweep_at = self._report_at = -inf
         self._alone_at, self._sure_at, self._retire_at = now, now, inf
@@ -172,7 +176,8 @@ class Hub:
         homes = [(one.seat, one.address) for one in members if mesh.link_to(one.seat)][:2]
         # It has not watched its side as an asker must, in case it next runs as a mere phone.
         age = mesh.age
-        return Memory(True, False, age.initialised, homes, roster, members, founding=age.founding)
+        memory = Memory(True, False, age.initialised, homes, roster, members, founding=age.founding)
+        return replace(memory, settled=self.hearing.lists.settled)
 
     @property
     def joined(self) -> bool:
@@ -374,7 +379,13 @@ class Hub:
         self._parts.depositing.on_receipts(receipts, with_most)
 
     def _remember(self) -> None:
-        state = self.mesh.directory.digest, self.mesh.age.initialised, self.mesh.age.founding
+        age = self.mesh.age
+        state = (
+            self.mesh.directory.digest,
+            age.initialised,
+            age.founding,
+            self.hearing.lists.settled,
+        )
         due = self._agenda.now >= self._sweep_at or len(self._memory.members) < 2
         if state != self._saved and (due or state[1:] != self._saved[1:]):
             self._saved, self._memory = state, self.memory()
