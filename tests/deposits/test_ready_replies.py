@@ -41,3 +41,40 @@ def test_the_simulator_stops_at_a_hit_that_consulting_would_not_give(together):
     table.ready[ROUTE[5]].reply.best += 1
     with pytest.raises(AssertionError, match="was ready, but consulting gives"):
         ask_again(town, together)
+
+
+@both_ways
+def test_a_ready_reply_gives_way_to_each_change_in_the_keepers_own_model(together):
+    town, _ = warm_town()
+    for confidence, best in (0.95, "f0"), (0.3, "ann"):
+        ask_again(town, together)
+        town.models["f0"].publish(dict.fromkeys(ROUTE, confidence))  # the router is yet to be told
+        assert said(ask_again(town, together)) == {(best, None): 20}
+
+
+def test_ready_legs_are_labelled_for_an_asker_that_was_on_another_side():
+    town = town_with_route(4, links="none")
+    heal = town.partition("f3", "cat")
+    town.said_for(12)
+    town.kill("f3")
+    heal()
+    town.said_for(3)
+    for box in town.all_boxes[:3]:
+        assert said(ask(town, box)) == {("ann", None): len(ROUTE)}
+    assert said(ask(town)) == {("ann", "catching_up"): len(ROUTE)}
+
+
+def test_ready_legs_are_labelled_if_their_entry_was_on_another_side():
+    town = town_with_route(links="none")
+    entry, *others = town.all_boxes
+    town.pause("cat")
+    heal = town.partition(entry)
+    town.run(12)
+    heal()
+    town.sever(["cat"], others)
+    town.run(40)
+    town.resume("cat")
+    town.said_for(10)
+    for box in others:
+        ask(town, box)
+    assert said(ask(town)) == {("ann", "catching_up"): len(ROUTE)}

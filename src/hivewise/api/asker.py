@@ -288,7 +288,7 @@ class Asker:
             if not is_near and (ending := self._pending.get(ask.id)) is not None:
                 ask.left_s, ending.sent = inside(ask.left_s * 1000, away_s), now
             ask.sent = sent
-        self._connection.send(asks if self._connection.hand_over else stream.shortened(asks))
+        self._connection.send(asks)
         self._endings.catch_up(now)
 
     def _start_connecting(self) -> asyncio.Task[None]:

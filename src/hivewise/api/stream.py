@@ -37,9 +37,3 @@ class Ask(msgspec.Struct, array_like=True, gc=False):
     sent: float | None
     """On the monotonic clock, if both ends share one. `left_s` counts from then."""
     mode: Mode = "car"
-
-
-def shortened(asks: list[Ask]) -> list[object]:
-    """Leaves the default mode off, since a node of 0.6.0 ends a stream that has one."""
-    astuple = msgspec.structs.astuple
-    return [astuple(ask)[:-1] if ask.mode == "car" else ask for ask in asks]
