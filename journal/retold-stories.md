@@ -52,6 +52,8 @@ The simulated app tells the router of every question that is already out of time
 
 ## What is excused beyond the promises
 
+Most of these were [later taken back](excuses.md).
+
 `lab check` defines a missing label as 0.6.0 did. It is more lenient than the promises in one new way. After a hub that was down, or has lost its disk,
 is back, a change is overdue there only once its device has run through a calm second. A change that has a receipt is still judged strictly.
 

@@ -1,17 +1,17 @@
-# 969. After a surge, a repeat seems to have started an ask that no hop counts
+# 969. After a surge, a repeat seemed to have started an ask that no hop counts
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the random schedules with `--deposit-s 0`
 
 **How it showed.** 20747 had one such reply, 26 s after a surge. 9700215 had four, from 20 s after one.
 
-**Cause.** Probably none in the router: both seeds shrink to a surge, and a keeper that lends copies asks their experts unprompted. The checker allows for that for 20 s. The packets were not traced.
+**Cause.** A keeper that lends copies asks their experts unprompted. The checker guessed when: in every zone, during a surge and for 20 s after.
 
-**Fix.** None yet. Keepers could record when they lend, so that the checker need not guess.
+**Fix.** Keepers record those asks in `renewals.csv`. One explains a repeat only in its zone, and only if it was made when the repeat's age says.
 
-**Cost.** None.
+**Cost.** A row for each such ask, in the lab alone.
 
-**What failed.** Nothing was built.
+**What failed.** Nothing.
 
-**Test.** `tests/known/schedules.toml`, while a schedule shows it.
+**Test.** `tests/check/test_promises.py::test_only_a_keeper_s_own_ask_explains_a_repeat_in_a_surge`
