@@ -26,6 +26,7 @@ class Node:
         config = Stub(credentials=folder, data=folder, kind=kind)
         config.enrolment_urls, config.enrolment_trust = ["http://127.0.0.1:1"], None
         self.enrolling, self.routed = enrolling.Enrolling(config), Stub(ready=True, shared_s=None)
+        self.routed.settled, self.routed.neighbours = True, []
         self.enrolling._bring_up_to_date = self._visit
         self.peering = Stub(admitted=True, wire=None, service_failure="")
         self.peering.credentials = Stub(expires_at=90 * DAY_S)
@@ -34,7 +35,7 @@ class Node:
 
     async def _visit(self, _):
         self.visits.append(self.now)
-        self.enrolling._write(b"", News(("a:1",), 0, 365 * DAY_S, 90 * DAY_S))
+        self.enrolling._write({}, News(("a:1",), 0, 365 * DAY_S, 90 * DAY_S))
 
     async def _sleep(self, seconds):
         self.now += seconds
@@ -54,7 +55,9 @@ async def test_a_node_calls_before_its_certificate_ends_whatever_it_was_told(tmp
     assert [await node.visits_in(seconds) for seconds in (10, 480, 20)] == [1, 0, 1]
 
 
-@pytest.mark.parametrize("trouble", ["refused", "not ready", "no route", "no receipt", "a box"])
+@pytest.mark.parametrize(
+    "trouble", ["refused", "not ready", "no route", "no receipt", "no hub", "a box"]
+)
 async def test_a_node_in_trouble_calls_soon_and_then_ever_less_often(
     tmp_path, monkeypatch, trouble
 ):
@@ -62,6 +65,7 @@ async def test_a_node_in_trouble_calls_soon_and_then_ever_less_often(
     assert [await node.visits_in(seconds) for seconds in (10, 3600)] == [1, 0]
     node.peering.admitted = trouble not in ("refused", "a box")
     node.routed.ready, node.routed.shared_s = trouble != "not ready", trouble == "no receipt"
+    node.routed.settled = trouble != "no hub"
     node.desk.replies[False, "no_route"] += trouble == "no route"
     assert await node.visits_in(30)
     assert await node.visits_in(3600) < (260 if trouble == "a box" else 25)
@@ -70,7 +74,7 @@ async def test_a_node_in_trouble_calls_soon_and_then_ever_less_often(
 def test_a_box_remembers_only_so_many_registers(tmp_path, monkeypatch):
     own = Node(tmp_path, monkeypatch, "fog").enrolling
     for number in range(500):
-        own._write(b"", News((), 0, 2, 60, read_to={f"{number:016}": 1}))
+        own._notes.add_retired(News((), 0, 2, 60, read_to={f"{number:016}": 1}))
     assert len(own._notes.read_to) <= 32 and f"{499:016}" in own._notes.read_to
 
 

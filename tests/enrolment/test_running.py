@@ -1,9 +1,11 @@
 """`hivewise ca serve`, with boxes and phones that look after themselves."""
 
 import asyncio
+import errno
 import resource
 import shutil
 import socket
+import threading
 from contextlib import closing
 from functools import partial
 
@@ -14,6 +16,7 @@ import pytest
 from hivewise import NotAllowed, Unavailable, embed
 from hivewise.api.enrolment import News
 from hivewise.enrolment.register import Register
+from hivewise.node import enrolling
 from hivewise.node.config import ConfigError
 from tests.client.town import answered, confirmed, eventually, http, trips
 from tests.editions.publishing import ask, hivewise
@@ -56,11 +59,11 @@ async def is_shut_out(van):
     return (await ask(van, 1)).reason == "not_admitted"
 
 
-async def withdrawn(box):
+async def withdrawn(box, within_s=30):
     async def check():
         return (await ask(box, 1)).outcome == "refusal"
 
-    await eventually(check)
+    await eventually(check, within_s)
 
 
 async def test_a_node_that_cannot_enrol_says_why(town):
@@ -152,6 +155,26 @@ async def test_a_revoked_phones_deposits_go_while_it_is_off(town):
     await town.order("revoke", "van")
     await withdrawn(box)
     assert " revoked " in await hivewise("ca", "show", town.services[0])
+
+
+@pytest.mark.parametrize("fault", ["full", "hung"])
+async def test_a_box_whose_disk_takes_nothing_obeys_revocations(town, monkeypatch, fault):
+    def write_over(*_):
+        if fault == "hung":
+            mended.wait()
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    await town.serve()
+    box = await town.closing.enter_async_context(embed(town.settings("box")))
+    await leave_a_deposit(town, box)
+    _, bus = await town.install("bus")
+    town.closing.callback((mended := threading.Event()).set)
+    monkeypatch.setattr(enrolling, "write_over", write_over)
+    await town.order("revoke", "bus")
+    await eventually(partial(is_shut_out, bus), 90)
+    await warns(box, "the enrolment service")
+    await town.order("revoke", "van")
+    await withdrawn(box, 90)
 
 
 async def test_nodes_restart_and_answer_with_no_service(town):

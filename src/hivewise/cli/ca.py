@@ -340,8 +340,8 @@ def lost(
     ] = None,
     every_zone: Annotated[bool, typer.Option("--all", help="Say it of every zone.")] = False,
 ) -> None:
-    """End the labels of zones whose keepers' disks are lost. What those disks held is given up
-    until each phone next runs. No keeper deletes anything."""
+    """End the labels of zones whose keepers' disks are lost. A zone that cannot be made whole
+    drops its sleepers' deposits, until each phone next runs."""
     with _authority(authority) as signer:
         if bool(zones) == every_zone:
             raise BadRequest("give either the zones that `hivewise status` names, or --all")

@@ -39,6 +39,7 @@ from hivewise.node.config import RELOADED, Config, ConfigError, join_address, pa
 from hivewise.node.editions.following import Following
 from hivewise.node.hooks import Hooks
 from hivewise.node.ids import AppIds
+from hivewise.node.muting import Muting
 from hivewise.node.runtime.desk import Desk
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.peering import Peering
@@ -93,6 +94,7 @@ class Device:
         """The settings that the last reload changed."""
         self._hooks = hooks
         self._dating = self.desk.doubted, calendar, False
+        self._muting = Muting(archive, self.peering.mute)
         self._changing = asyncio.Lock()
         self._moving = asyncio.Lock()
         """Held to join, and by a suspension to leave: that cannot wait for `_changing`."""
@@ -163,7 +165,12 @@ class Device:
             raise BadRequest("a fog box is always asked live")
         if changes.live is False and not self.config.deposit_s:
             raise BadRequest("this phone cannot deposit, since its config has deposit_s = 0")
-        async with self._away() if changes.suspended else nullcontext(), self._changing:
+        takes_back = changes.share is False or changes.live
+        async with (
+            self._muting.if_held_up() if takes_back else nullcontext(),
+            self._away() if changes.suspended else nullcontext(),
+            self._changing,
+        ):
             before = self.controls
             await self._change(partial(self._store.switch, changes))
             if self.desk.router is not None and self.controls.live != before.live:
@@ -175,7 +182,7 @@ class Device:
                 self.peering.allow_relay(not before.relay)
             self._check_saved()
             controls = self.controls
-        if changes.share is False or changes.live:
+        if takes_back:
             await self.peering.await_receipts()
         return controls
 
@@ -244,12 +251,14 @@ class Device:
         return list(self._store.wishes.areas)
 
     async def set_private_areas(self, areas: Sequence[Area]) -> None:
-        await self._change(partial(self._store.set_private_areas, areas))
+        async with self._muting.if_held_up():
+            await self._change(partial(self._store.set_private_areas, areas))
         self._check_saved()
         await self.peering.await_receipts()
 
     async def change_private_areas(self, changes: AreaChanges) -> list[Area]:
-        areas = await self._change(partial(self._store.change_private_areas, changes))
+        async with self._muting.if_held_up():
+            areas = await self._change(partial(self._store.change_private_areas, changes))
         self._check_saved()
         await self.peering.await_receipts()
         return areas
@@ -261,7 +270,7 @@ class Device:
             self.archive.ids.check_unchanged(began_with, erasure.segments or ())
             return self._store.begin_erase(erasure)
 
-        async with self._trips_turn, self.desk.workload.ride_turn:
+        async with self._muting.if_held_up(), self._trips_turn, self.desk.workload.ride_turn:
             await self.archive.catch_up()
             reply = await self._change(erase)
         await self.archive.finish_erasing()
@@ -418,7 +427,7 @@ class Device:
             with self.driver:
                 routed = self.desk.router.status()
         admitted = self.peering.admitted
-        warnings = self.peering.warnings() + self._config_warnings()
+        warnings = self.peering.warnings() + self._config_warnings() + self._muting.warnings
         return Status(
             node=self.peering.credentials.name,
             kind=self.config.kind,

@@ -10,8 +10,9 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from math import inf
 from pathlib import Path
 from typing import Final
@@ -52,6 +53,8 @@ _LOST_S: Final = 10.0
 _MOST_REGISTERS: Final = 32
 _MOST_ORPHANS: Final = 7
 """These two keep a visit within the size that the service takes."""
+_HUNG_S: Final = 3.0
+"""A running node waits so long for its disk to take the news."""
 _FAILURES: Final = (HivewiseError, CertificateError, FileError, OSError)
 
 _log = logging.getLogger(__name__)
@@ -70,6 +73,11 @@ class _Notes(msgspec.Struct):
     taken: int | None = None
     """How many retired keys the node knew of once it had taken the rest."""
 
+    def add_retired(self, news: News) -> None:
+        self.retired = list(dict.fromkeys(self.retired + news.retired))
+        others = [each for each in self.read_to.items() if each[0] not in news.read_to]
+        self.read_to = dict([*others, *news.read_to.items()][-_MOST_REGISTERS:])
+
 
 class Enrolling:
     def __init__(self, config: Config) -> None:
@@ -80,6 +88,7 @@ class Enrolling:
         self._notes = msgspec.msgpack.decode(saved, type=_Notes) if saved else _Notes()
         self._orphans: list[bytes] = []
         self._for_good: int | None = None
+        self._writing: asyncio.Future[None] | None = None
         self._has_checked_lists = self._has_new_seeds = False
         self._replies, self._is_unanswered, self._lost_since = (0, 0), False, inf
 
@@ -147,7 +156,8 @@ class Enrolling:
             self._is_unanswered = self._replies[1] == before[1]
         with device.driver:
             routed = router.status()
-        if routed.ready and not (routed.shared_s or self._is_unanswered):
+        seeks_a_hub = not (routed.settled or routed.neighbours)
+        if routed.ready and not (seeks_a_hub or routed.shared_s or self._is_unanswered):
             self._lost_since = inf
         elif self._lost_since == inf:  # at random, since a whole city may lose its hubs at once
             self._lost_since = time.monotonic() + random.uniform(0, _LOST_S)
@@ -169,11 +179,11 @@ class Enrolling:
 
     async def _bring_up_to_date(self, device: Device) -> None:
         try:
-            await self._apply(await self._visit(token := self._token()), device)
+            await self._apply(await self._visit(token := self._token(), device), device)
         except (NotAllowed, Unavailable):
             if token:  # it must not stand in the way of a renewal
                 with suppress(NotAllowed, Unavailable):
-                    await self._apply(await self._visit(""), device)
+                    await self._apply(await self._visit("", device), device)
             raise
 
     async def _apply(self, news: News, device: Device) -> None:
@@ -205,10 +215,12 @@ class Enrolling:
                     known.accept(signed)
                 await asyncio.sleep(0)
             notes.retired, notes.taken = [], known.retired_count
-            await in_thread(self._save)
+            with suppress(TimeoutError):
+                await self._on_disk(self._save, _HUNG_S)
         self._orphans = known.orphans(_MOST_ORPHANS * (self._config.kind == "fog"), self._for_good)
 
-    async def _visit(self, token: str) -> News:
+    async def _visit(self, token: str, device: Device | None = None) -> News:
+        """A running device goes by the news even if its disk will not take them."""
         key = (self._folder / KEY_FILE).read_bytes()
         certificate, notes = self._folder / CERTIFICATE_FILE, self._notes
         if token:
@@ -230,9 +242,26 @@ class Enrolling:
             news = msgspec.json.decode(reply, type=News)
         except msgspec.DecodeError:
             raise Unavailable(f"{self._copies.urls[0]} is not an enrolment service") from None
-        await in_thread(self._write, key, news)
+        files, checked = await in_thread(self._files_in, key, news)
+        notes.add_retired(news)
+        try:
+            await self._on_disk(partial(self._write, files, news), _HUNG_S if device else None)
+        except OSError:
+            if device and checked:
+                device.peering.take_credentials(checked)
+            raise
         self._use_up(token)
         return news
+
+    async def _on_disk(self, write: Callable[[], None], within_s: float | None) -> None:
+        """One at a time. Raises `TimeoutError` while the disk hangs."""
+        if self._writing is None or self._writing.done():
+            self._writing = in_thread(write)
+            self._writing.add_done_callback(asyncio.Future.exception)  # it may fail too late
+            await asyncio.wait([self._writing], timeout=within_s)
+        if not self._writing.done():
+            raise TimeoutError(f"a write to {self._folder} does not end")
+        self._writing.result()
 
     def _token(self) -> str:
         with suppress(OSError):
@@ -244,16 +273,20 @@ class Enrolling:
         if token and token == self._token():
             (self._folder / TOKEN_FILE).unlink()
 
-    def _write(self, key: bytes, news: News) -> None:
-        """The certificate goes last, since a node that has one counts as enrolled."""
-        folder, notes = self._folder, self._notes
+    def _files_in(self, key: bytes, news: News) -> tuple[dict[str, bytes], Credentials | None]:
+        """They are checked, since a node must not be left with files that it cannot start from."""
+        folder = self._folder
         files = {
             CERTIFICATE_FILE: news.certificate,
             AUTHORITY_FILE: b"" if (folder / CERTIFICATE_FILE).exists() else news.authority,
             REVOKED_FILE: news.revoked,
         }
-        if any(files.values()):  # a node must not be left with files that it cannot start from
-            Credentials.from_pem(key, *(v or (folder / k).read_bytes() for k, v in files.items()))
+        contents = (content or (folder / name).read_bytes() for name, content in files.items())
+        return files, Credentials.from_pem(key, *contents) if any(files.values()) else None
+
+    def _write(self, files: dict[str, bytes], news: News) -> None:
+        """The certificate goes last, since a node that has one counts as enrolled."""
+        folder, notes = self._folder, self._notes
         seeds = files[SEEDS_FILE] = "\n".join(news.seeds).encode()
         with suppress(FileNotFoundError):
             files[SEEDS_FILE] *= seeds != (folder / SEEDS_FILE).read_bytes()
@@ -265,9 +298,6 @@ class Enrolling:
         notes.visited_at, notes.life_s = time.time(), news.life_s
         notes.due_at = notes.visited_at + news.again_s * random.uniform(1, 1.1)
         notes.revoked = checksum(news.revoked) if news.revoked else notes.revoked
-        notes.retired = list(dict.fromkeys(notes.retired + news.retired))
-        others = [each for each in notes.read_to.items() if each[0] not in news.read_to]
-        notes.read_to = dict([*others, *news.read_to.items()][-_MOST_REGISTERS:])
         if any(files.values()) or self._config.kind == "phone":  # a box calls every few seconds
             self._save()
 

@@ -129,6 +129,7 @@ class Peering:
         """Ends the withdrawal."""
         self._others_lapse_at = inf
         """When all that it held as a keeper has lapsed, if it stays out of the network."""
+        self._is_muted = False
         self._has_withdrawn = False
         """Whether that left nothing to be served, though receipts may be lacking."""
 
@@ -304,7 +305,9 @@ class Peering:
         async with self._reloading:
             try:
                 try:
-                    loaded = await self._take_credentials()
+                    # Checking a city's revocations takes most of a second.
+                    loaded = await in_thread(Credentials.load, self._config.credentials)
+                    self.take_credentials(loaded)
                 finally:  # a bad credential must not keep a removed token key in force
                     self.on_reload()
             except (CertificateError, ConfigError) as error:
@@ -313,12 +316,9 @@ class Peering:
             self._credentials_stamp, self._reload_failure = loaded.stamp, ""
         _log.info("reloaded: the certificate lasts until %s", date_text(loaded.expires_at))
 
-    async def _take_credentials(self) -> Credentials:
-        # Checking a city's revocations takes most of a second.
-        loaded = await in_thread(Credentials.load, self._config.credentials)
+    def take_credentials(self, loaded: Credentials) -> None:
         if (why_not := self._why_not_take(loaded)) is None:
-            self._switch_to(loaded)
-            return loaded
+            return self._switch_to(loaded)
         own = self.credentials
         if own.identity.issuer in loaded.authorities:  # revocations must not wait for it
             self._switch_to(
@@ -407,7 +407,7 @@ class Peering:
         host = self._host = routing.Host(
             settings,
             self._desk.ids.city,
-            _NO_MODEL if controls.suspended else self._archive.model,
+            _NO_MODEL if controls.suspended or self._is_muted else self._archive.model,
             agenda,
             wire,
             Random(),
@@ -528,6 +528,14 @@ class Peering:
             self._withdrawal = asyncio.create_task(self._leave_once_withdrawn())
             wait_s = _CONFIRM_S + 2 * GOODBYE_S if self._is_leaf() else None
             await asyncio.wait([self._withdrawal], timeout=wait_s)
+
+    def mute(self, is_muted: bool) -> None:
+        """It offers nothing meanwhile, but stays in the network."""
+        was_muted, self._is_muted, model = self._is_muted, is_muted, self._archive.model
+        if is_muted != was_muted and (router := self._desk.router) is not None:
+            self._host.model = _NO_MODEL if is_muted else model
+            with self._driver:
+                router.published(model.estimates)
 
     async def _leave_once_withdrawn(self) -> None:
         """A hub does not stay for that, since it would go on serving. It joins again as none."""

@@ -63,6 +63,7 @@ class Archive:
         self._may_be_busy = asyncio.Event()
         self._one_slice = asyncio.Lock()
         self._closed = False
+        self.calls_ended = 0
         self._working = asyncio.create_task(self._work())
 
     @classmethod
@@ -105,7 +106,10 @@ class Archive:
         """For work that publishes nothing."""
         if self._closed:
             raise Unavailable("the node stopped during this call; make it again once it is back")
-        return await asyncio.wrap_future(self._worker.submit(work))
+        try:
+            return await asyncio.wrap_future(self._worker.submit(work))
+        finally:
+            self.calls_ended += 1
 
     async def change(self, work: Callable[[], Result]) -> Result:
         """What it publishes reaches routing in order, even if it fails or the caller has gone."""

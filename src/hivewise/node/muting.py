@@ -1,0 +1,50 @@
+"""Withdraws everything while a store that hangs holds up a control which would withdraw some.
+
+Only the store knows which roads an erase or an area names, and its thread may be stuck on the disk.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from typing import Final
+
+from hivewise.node.store.archive import Archive
+
+LOOK_S: Final = 1.0
+_LOOKS: Final = 4
+"""In a row, with no progress. They are counted, so that an app's sleep is not taken for a hang."""
+_WARNING: Final = "nothing is shared, since an erase or a control is waiting for the disk"
+
+
+class Muting:
+    def __init__(self, archive: Archive, mute: Callable[[bool], None]) -> None:
+        self._archive, self._mute, self._held_up = archive, mute, 0
+
+    @property
+    def warnings(self) -> list[str]:
+        return [_WARNING] if self._held_up else []
+
+    @asynccontextmanager
+    async def if_held_up(self) -> AsyncIterator[None]:
+        watching = asyncio.create_task(self._watch())
+        try:
+            yield
+        finally:
+            watching.cancel()
+            await asyncio.wait([watching])
+
+    async def _watch(self) -> None:
+        looks = 0
+        while looks < _LOOKS:
+            ended = self._archive.calls_ended
+            await asyncio.sleep(LOOK_S)
+            looks = looks + 1 if ended == self._archive.calls_ended else 0
+        self._count(1)
+        try:
+            await asyncio.Event().wait()
+        finally:
+            self._count(-1)
+
+    def _count(self, change: int) -> None:
+        self._held_up += change
+        self._mute(self._held_up > 0)
