@@ -127,7 +127,7 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
         Foundings, Without("born_at + SETTLE_S + EPOCH_S", "born_at + GRACE_S"), {},
     ),
     "most wall clocks must agree": (
-        Clocks, Without("if agreed and 2 * (len(guesses) - len(against)) > keepers", "if True"),
+        Clocks, Without("if 2 * len(near - self.reset) > max(keepers, len(voters))", "if True"),
         FEW_RESET,
     ),
     "clocks that do not leave a doubt": (

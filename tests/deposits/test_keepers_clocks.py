@@ -92,3 +92,37 @@ def test_an_erase_waits_behind_no_write_that_is_stuck_but_a_renewal_does():
     agenda.run(2.0)
     writing.flush()
     assert tried.keys() == {b"first", b"erased", b"lapsed"}
+
+
+def test_a_wiped_box_does_not_second_a_fast_clock():
+    town = Town(3)
+    town.kill("ann", "bob", "cat")
+    power_cut(town, ["f0"], f0=96 * 3600)
+    town.wipe("f1")
+    town.run(4)
+    town.start("f2")
+    town.run(15)
+    assert town.says("f2")[0] == "ann"
+
+
+def test_a_retired_box_does_not_set_the_keepers_clock():
+    town = Town(5)
+    town.run(10)
+    town.kill("ann", "bob", "cat", "f4")
+    town.retire("f4", "f0")
+    town.hand_list("f4")
+    power_cut(town, ["f4"], f4=96 * 3600)
+    town.run(10)
+    for box in town.all_boxes[:4]:
+        town.start(box)
+    town.run(20)
+    assert town.says("f0")[0] == "ann" and town.status("f4").role == "leaf"
+
+
+@pytest.mark.parametrize("fast", [["f1"], ["f0", "f1"]])
+def test_a_running_phone_deposits_again_what_fast_clocks_have_ended(fast):
+    town = Town(2)
+    power_cut(town, town.all_boxes, **dict.fromkeys(fast, 96 * 3600))
+    town.run(10)
+    town.said_for(10, "ann")
+    assert town.says("f0")[0] == "ann"

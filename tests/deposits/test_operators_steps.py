@@ -164,6 +164,7 @@ class Steps:
                 town.all_boxes.append(box)
                 town.network.wipe(device := town.add_box(box, seeds=old))
                 device.settings = replace(device.settings, fresh_from=authority.current.number)
+                town.start(box)
             town.hand_list(box)
         town.run(4)
         operator.sign(town, new[0], lambda c, n: c.closing(n - 1).adding([], n))
@@ -262,6 +263,21 @@ def test_no_order_of_the_guides_steps_loses_a_deposit_or_leaves_a_zone_labelled(
     for box in steps.boxes():
         tables = town.devices[box].router.role.tables
         assert not tables.unsure and all(map(tables.kept, tables.all)), steps.taken
+
+
+@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.long
+def test_no_haste_loses_a_deposit_while_every_disk_is_there(seed):
+    steps = Steps(seed)
+    town = steps.town
+    for _ in range(4):
+        steps.take(steps.random.choice(HASTY))
+    town.run(40)
+    steps.check()
+    for road in steps.roads:
+        known = [name for name in RIDERS if road in town.devices[name].model.estimates]
+        node, _ = town.says(operator.listed_keepers(town, road)[0], road)
+        assert node in (known or [None]), steps.taken
 
 
 if __name__ == "__main__":

@@ -56,13 +56,12 @@ class Clock:
         """
         if self.known:
             return
-        guesses = list(self._guesses.values())
-        voters = sorted([one for one in guesses if one[1]] or guesses)
-        middle_s = voters[len(voters) // 2][0]
-        far = {s for s, (at, era) in self._guesses.items() if era and abs(at - middle_s) > AGREED_S}
-        against = far | self.reset.intersection(self._guesses)
-        agreed = 2 * len(against) < len(voters)
-        if agreed and 2 * (len(guesses) - len(against)) > keepers:
+        guesses = sorted(self._guesses.values())
+        voters = [one for one in guesses if one[1]]  # only a disk knows how wrong its clock was
+        voters = voters if 2 * len(voters) > keepers else guesses
+        middle_s = guesses[len(guesses) // 2][0]
+        near = {seat for seat, one in self._guesses.items() if abs(one[0] - middle_s) <= AGREED_S}
+        if 2 * len(near - self.reset) > max(keepers, len(voters)):
             self.ahead_s = middle_s
         elif must:
             self.ahead_s, self._was_hurried = voters[0][0], True

@@ -20,12 +20,13 @@ from hivewise.routing.neighbours import FOG_WINDOW
 from hivewise.routing.origin import Origin
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.revisions import revision_of
-from hivewise.routing.ring import FIRST_LISTED, keepers_among
+from hivewise.routing.ring import FIRST_LISTED, NOTHING, keepers_among
 from hivewise.routing.rule import SETTLE_S, Hearing
 
 _PULL_S: Final = 4.0
 """No label waits for a whole keeper's pulls. They only spread changes that have no receipt."""
 _UNSURE_PULL_S: Final = 1.0
+_REPEAT_S: Final = 0.01
 _LAGGING_S: Final = 0.08
 """A keeper so far behind turns new callers away, and would drop most pages that it asked for."""
 _PAGE: Final = 400
@@ -56,6 +57,8 @@ class Fellow:
         """Until when to pull from it, though it shares no zone with this hub."""
         self.is_behind = False
         """Whether it has more than a page to pull from this hub."""
+        self.asked_cursor, self.asked_until = -1, -inf
+        """Its last pull's, and until when the replies to such pulls use up their allowance."""
         self.is_apart = False
         """Whether only one of the two has come through some loss."""
 
@@ -113,11 +116,14 @@ class Merging:
 
     def _find_clock(self) -> None:
         """Wall clocks count only if no neighbour has kept running, be it a fellow or not."""
-        steady = [link.seat for link in self._mesh.peers if link.steady and link.usable]
-        for seat in [seat for seat in steady if seat >= FIRST_LISTED][:2]:
-            self._ways.post(seat, Pull(0, 0, 0, [], self._clock(), self._succession, False, True))
         now, tables, hearing = self._agenda.now, self._tables, self._hearing
-        if now >= self._started_at + (GRACE_S / 2 if steady else _GUESS_AFTER_S):
+        peers = [link for link in self._mesh.peers if link.usable]
+        steady = [link for link in peers if link.steady]
+        has_say = tables.range != NOTHING or bool(tables.fellows)  # or it would be a majority alone
+        for link in [one for one in (steady if has_say else peers) if one.seat >= FIRST_LISTED][:2]:
+            pull = Pull(0, 0, 0, [], self._clock(), self._succession, False, True)
+            self._ways.post(link.seat, pull)
+        if has_say and now >= self._started_at + (GRACE_S / 2 if steady else _GUESS_AFTER_S):
             voices, everyone = tables.clock.voices, len(tables.fellows) + 1
             keepers = min(keepers_among(self._mesh.directory.seating.count) or everyone, everyone)
             # After a loss, the fellows whose clocks it has waited for may be gone.
@@ -160,8 +166,14 @@ class Merging:
         if pull.only_clock:
             self._ways.post(seat, Changes(0, 0, 0, self._clock(), self._succession))
             return
+        fellow = self._fellow(seat)
+        if pull.cursor == fellow.asked_cursor:
+            if fellow.asked_until > now + _UNSURE_PULL_S:
+                return
+            fellow.asked_until = max(fellow.asked_until, now) + _REPEAT_S
+        fellow.asked_cursor = pull.cursor
         if pull.handing_over:
-            self._fellow(seat).guest_until = now + 2 * _PULL_S
+            fellow.guest_until = now + 2 * _PULL_S
         if tables.past.hear_of_own_disk(pull.met, self._run):
             tables.disown()
         cursor = pull.cursor if pull.run == self._run else 0
@@ -174,7 +186,7 @@ class Merging:
         if pull.unsure and not (changes.more or changes.is_reading):
             self._say_how_tables_stand(changes, pull.unsure)
         self._say_origins(changes, pull)
-        fellow, link = self._fellow(seat), self._ways.link_to(seat)
+        link = self._ways.link_to(seat)
         if link is not None and link.window < WINDOW and (changes.more or fellow.is_behind):
             link.window = WINDOW - 1 if changes.more else FOG_WINDOW  # it asks one hub at a time
         fellow.is_behind = changes.more

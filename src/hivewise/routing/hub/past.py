@@ -131,8 +131,16 @@ class Past:
         """Once the clock is known. A shorter lease has cut deposits down that still last."""
         annals = self.annals
         if annals.deposit_s is not None and annals.deposit_s < self.deposit_s:
-            annals.voided_at = max(int(self.reading()), 0)
+            self.note_leap(inf)
         annals.deposit_s = self.deposit_s
+        clock, header = self._disk.clock, self._disk.header
+        if header.era and clock.era != header.era:
+            self.note_leap(self.reading() - header.read_at + clock.doubt_s - header.doubt_s)
+
+    def note_leap(self, leap_s: float) -> None:
+        """Deposits have aged so much, by a guess. Phones that disagree would renew too late."""
+        if leap_s > self.deposit_s / 4 > 0:
+            self.annals.voided_at = max(int(self.reading()), 0)
 
     # Blank tables
 

@@ -176,6 +176,7 @@ class Tables:
             self.filing.slices.start(self._load(self._disk.date()))
         if self.is_loaded and self.clock.lost_s > AGREED_S:
             lost_s, self.clock.lost_s = self.clock.lost_s, 0.0
+            self.past.note_leap(lost_s)
             for table in list(self.all.values()):
                 self.filing.slices.start(self.filing.cutting_down(table, lost_s))
         return self._disk.is_dated and not self.is_loaded
