@@ -3,7 +3,9 @@
 import json
 from pathlib import Path
 
+from hivewise.pki.warrants import service_mark
 from tests.deposits.operator import LABELS_S, erase_while_down
+from tests.deposits.test_pasts import revoke
 from tests.deposits.town import Town
 
 SAMPLE = Path(__file__).with_name("disks_of_0_7_0.json")
@@ -16,15 +18,29 @@ def stopped_town():
     return town
 
 
-def test_they_are_sound_and_keep_both_deposits_and_erases():
+def upgraded_town():
     town = stopped_town()
     for box, rows in json.loads(SAMPLE.read_text()).items():
         town.devices[box].shelf = {bytes.fromhex(k): bytes.fromhex(v) for k, v in rows.items()}
     town.run(60)
     town.start("f0")
     town.start("f2")
+    return town
+
+
+def test_they_are_sound_and_keep_both_deposits_and_erases():
+    town = upgraded_town()
     town.run(LABELS_S)
     assert town.says("f0") == town.says("f2") == ("bob", None)
+
+
+def test_their_deposits_name_no_signer_and_so_outlast_no_service():
+    town = upgraded_town()
+    town.run(10)
+    assert town.says("f0")[0] == "bob"
+    revoke(town, "f0", [service_mark(b"leaked")])
+    town.run(5)
+    assert town.says("f0")[0] is town.says("f2")[0] is None
 
 
 if __name__ == "__main__":

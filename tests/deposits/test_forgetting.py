@@ -2,6 +2,9 @@
 
 import pytest
 
+from hivewise.model.aliases import alias
+from hivewise.pki.identity import key_mark
+from hivewise.routing.hub.seals import AT_ONCE
 from tests.deposits.operator import (
     LABELS_S,
     declare_lost,
@@ -9,7 +12,9 @@ from tests.deposits.operator import (
     reinstall,
     set_lease,
     sign,
+    zone_of,
 )
+from tests.deposits.test_pasts import revoke
 from tests.deposits.town import ROAD, SPARE, Town
 
 
@@ -143,3 +148,17 @@ def test_new_boxes_do_not_speak_for_the_past_of_those_that_are_switched_off(seat
     declare_lost(town, "f2")
     town.run(5)
     assert not town.status("f2").gauges["zones_catching_up"]
+
+
+def test_a_record_from_a_fellow_that_is_far_behind_is_not_served_until_it_is_checked():
+    town = Town(1)
+    town.run(5)
+    town.kill("ann")
+    box, zone = town.devices["f0"], zone_of(town)
+    table = box.router.role.tables.all[zone]
+    record = table.held[alias(town.devices["ann"].alias_key, zone)].record
+    later = range(1 << 64, (1 << 64) + AT_ONCE)
+    revoke(town, "f0", [key_mark(town.devices["ann"].alias_key), *later])
+    town.run(5)
+    town.network.call(box, lambda router: router.role.tables.take(table, record, 100.0, 0))
+    assert {one.node for one in town.load(["f0"], [ROAD], 50, 2)} == {"bob"}

@@ -15,7 +15,7 @@ from hivewise.routing import saved
 from hivewise.routing.hub.disk import Disk
 from hivewise.routing.hub.log import Log
 from hivewise.routing.hub.past import Past
-from hivewise.routing.hub.seals import Seals
+from hivewise.routing.hub.seals import Seals, has_no_signer
 from hivewise.routing.hub.slices import Slices
 from hivewise.routing.hub.table import Held, Table, cut_down, is_cut, size_of
 from hivewise.routing.interface import LONGEST_LEASE_S, Host
@@ -40,6 +40,12 @@ class Filing:
         self._ahead: dict[int, float] = {0: -inf}
         """Checksums of other hubs' revocations, each with how long it waits to have the same."""
         self._waiting: list[tuple[int, Table, str]] = []
+        self._unchecked: dict[Table, None] = {}
+        """Those whose new aliases wait for a check against the revocations."""
+        if past.annals.services is None:
+            past.annals.services = sorted(self.seals.services)
+        self._trusts_unsigned = self.seals.services.issubset(past.annals.services)
+        """Once a service falls, any deposit that names no signer may be one of its phones'."""
         self._ageing: set[Table] = set()
         self._doubt_s, self._started_at = 0.0, host.agenda.now
         self._swept = past.annals.checked_by, False
@@ -79,8 +85,13 @@ class Filing:
             if self._agenda.now < self._ahead.get(checked_by, -inf):
                 self._waiting.append((checked_by, table, node))
             else:
-                table.waiting.discard(node)
-                table.next_generation()
+                self._unchecked[table] = None
+        for table in [one for one in self._unchecked if not self.seals.is_checking(one.zone)]:
+            del self._unchecked[table]
+            table.waiting.clear()
+            table.next_generation()
+        for _, table, node in self._waiting:
+            table.waiting.add(node)
         if len(self._ahead) > 2 * _RUN:
             self._ahead = dict(list(self._ahead.items())[-_RUN:])
 
@@ -107,7 +118,7 @@ class Filing:
             serve_s = lasts_s if lasts_s <= own_s else _SERVED_SHARE * own_s
         else:
             serve_s = self._serve_s(lasts_s, lease_s)
-        if record.items and serve_s <= 0:
+        if record.items and (serve_s <= 0 or (has_no_signer(record) and not self._trusts_unsigned)):
             record = cut_down(record)
         if old is not None:
             self.log.remove(old)
@@ -115,6 +126,9 @@ class Filing:
         held = table.put(record, now + left_s, cut_at)
         held.lease_s = lease_s
         self.log.add(held)
+        if old is None and checked_by != self.seals.checksum and self.seals.is_checking(table.zone):
+            table.waiting.add(record.node)
+            self._unchecked[table] = None
         self._past.note_record()
         if record.items or is_cut(record) or left_s > self._past.lease_s:
             self._past.note_deposit(left_s)
@@ -155,13 +169,18 @@ class Filing:
                 self.remove(table, held)
             yield work
 
-    def cutting_down(self, table: Table, older_s: float = inf) -> Iterator[int]:
-        """All of its deposits, or those whose lease ends if they are so much older."""
+    def cutting_down(self, table: Table, cuts: Callable[[Record], bool]) -> Iterator[int]:
         for held in list(table.held.values()):
             work = size_of(held.record)
-            if held.record.items and older_s == inf:
+            if held.record.items and cuts(held.record):
                 self._cut(table, held)
-            elif held.record.items and held.told_at == -inf:
+            yield work
+
+    def backdating(self, table: Table, older_s: float) -> Iterator[int]:
+        """The deposits that came from disks may be so much older than it took them to be."""
+        for held in list(table.held.values()):
+            work = size_of(held.record)
+            if held.record.items and held.told_at == -inf:
                 self._file_again(table, held, held.record, held.lease_s + older_s)
             yield work
 
@@ -209,6 +228,12 @@ class Filing:
         now = self._agenda.now
         self.seals.follow()
         self._end_waiting()
+        if self._trusts_unsigned and self.seals.services.difference(
+            self._past.annals.services or ()
+        ):
+            self._trusts_unsigned = False
+            for table in list(self._tables.values()):
+                self.slices.start(self.cutting_down(table, has_no_signer))
         state = self.seals.checksum, now >= self._started_at + self._past.deposit_s
         if not self._disk.is_dated and state != self._swept:
             self._swept = state

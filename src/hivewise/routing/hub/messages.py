@@ -250,6 +250,8 @@ class Annals(Message):
     """Whether the network was founded in its time, and it knows of no earlier disk in its box."""
     fresh_from: Count = 0
     """As `intact_from`, if its credentials were no copy from before an earlier run. Or 0."""
+    services: list[Count] | None = None
+    """Those that were revoked already when it first told records' signers apart."""
 
 
 ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, Passed, Carried, Post

@@ -11,6 +11,7 @@ from hivewise.routing.hub.table import Table
 from hivewise.routing.interface import LONGEST_LEASE_S
 from hivewise.routing.origin import Origin, are_apart, joined
 from hivewise.routing.params import GRACE_S
+from hivewise.routing.records import has_figures
 from hivewise.routing.rule import Hearing
 
 
@@ -63,7 +64,7 @@ class Origins:
 
     def _give_way(self, table: Table, origin: Origin) -> Iterator[int]:
         """It then fetches again the figures of those that the whole table has."""
-        yield from self._filing.cutting_down(table)
+        yield from self._filing.cutting_down(table, has_figures)
         self._cutting.discard(table)
         self._give(table, origin)
         self._pull_anew()

@@ -27,7 +27,7 @@ from hivewise.routing.params import PRESENT_S
 from hivewise.routing.records import LIVE_S
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import FIRST_LISTED
-from hivewise.routing.rule import SETTLE_S, Hearing, Spell, has_a_third
+from hivewise.routing.rule import SETTLE_S, Hearing, Spell, Whereabouts, has_a_third
 
 _NO_RECORD: Final = 1 << 40
 """Later than any list."""
@@ -81,6 +81,7 @@ class Past:
         hearing.lists.hear(annals.succession)
         has_lost_disk = not (annals.first_list or annals.quorum_list)
         mesh.begin_with(annals.first_list, has_lost_disk and host.settings.kind == "fog")
+        self._where = Whereabouts(self._started_at, mesh.forgetful)
         self._quorum_in: Spell | None = None
         """The spell in which it had a quorum under `quorum_list`."""
         self._last_disks: dict[int, tuple[int, int, int]] = {}
@@ -99,6 +100,11 @@ class Past:
         if annals != self._on_disk:
             self._on_disk = replace(annals)
             self._disk.writing.put(saved.ANNALS, encode(annals))
+
+    def is_lost(self) -> bool:
+        """Whether it has lately lost its disk, and so labels what it asks, as any device does."""
+        self._where.born_at = self._hearing.born_at
+        return self._where.is_lost(self._agenda.now)
 
     # Leases
 

@@ -37,6 +37,7 @@ _CACHED_BYTES: Final = 8 << 20
 _BLOCK: Final = 16
 _TAG: Final = 8
 _TAGS: Final = 2 * _TAG
+_SERVICES: Final = 1 << 48
 _SUMS: Final = 1 << 61
 
 
@@ -44,6 +45,11 @@ def resealed(record: Record, mark: int, signer: bytes, pseudonym: bytes = b"") -
     """As keepers hold it. A device seals with a hash, which would be far slower to match."""
     tags = _encrypted(_blocks([mark, key_mark(pseudonym or _blocks([mark]))]), record.zone)
     return replace(record, seal=tags[:_TAG] + tags[_BLOCK : _BLOCK + _TAG] + signer)
+
+
+def has_no_signer(record: Record) -> bool:
+    """As 0.7.0 took it."""
+    return len(record.seal) <= _TAG
 
 
 def _blocks(marks: list[int]) -> bytes:
@@ -64,6 +70,8 @@ class Seals:
         self._remove: Callable[[Table, Held], None] = lambda table, held: None
         self._withdraw: Callable[[Table, Held], None] = self._remove
         self.marks: set[int] = set()
+        self.services: set[int] = set()
+        """Those of the marks that are of whole services."""
         self._in_order: list[int] = []
         self._blocks, self._sums = b"", array("Q", [0])
         """The marks again, and the checksum of each number of them."""
@@ -137,6 +145,9 @@ class Seals:
             self._owe([record.zone], first)
         return latest < count and self._binds(self._marks_of(record, latest), record)
 
+    def is_checking(self, zone: int) -> bool:
+        return zone in self._owed[0] or zone in self._owed[1]
+
     def _take_marks(self) -> None:
         marks, known = self._revocations.marks(), len(self._in_order)
         if marks[:known] != self._in_order:  # some have been forgotten
@@ -148,6 +159,7 @@ class Seals:
         else:
             new, first = marks[known:], known
         self.marks.update(new)
+        self.services.update([mark for mark in new if mark < _SERVICES])
         self._in_order += new
         if new:
             self._owe(self._filled(), first)

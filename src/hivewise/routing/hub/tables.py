@@ -178,7 +178,7 @@ class Tables:
             lost_s, self.clock.lost_s = self.clock.lost_s, 0.0
             self.past.note_leap(lost_s)
             for table in list(self.all.values()):
-                self.filing.slices.start(self.filing.cutting_down(table, lost_s))
+                self.filing.slices.start(self.filing.backdating(table, lost_s))
         return self._disk.is_dated and not self.is_loaded
 
     def _load(self, doubt_s: float) -> Iterator[int]:
