@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 from hivewise.pki.warrants import service_mark
-from tests.deposits.operator import LABELS_S, erase_while_down
+from tests.deposits.operator import LABELS_S, edition, erase_while_down
 from tests.deposits.test_pasts import revoke
 from tests.deposits.town import Town
 
@@ -18,10 +18,11 @@ def stopped_town():
     return town
 
 
-def upgraded_town():
+def upgraded_town(city=None):
     town = stopped_town()
     for box, rows in json.loads(SAMPLE.read_text()).items():
         town.devices[box].shelf = {bytes.fromhex(k): bytes.fromhex(v) for k, v in rows.items()}
+        town.devices[box].city = city
     town.run(60)
     town.start("f0")
     town.start("f2")
@@ -41,6 +42,12 @@ def test_their_deposits_name_no_signer_and_so_outlast_no_service():
     revoke(town, "f0", [service_mark(b"leaked")])
     town.run(5)
     assert town.says("f0")[0] is town.says("f2")[0] is None
+
+
+def test_an_edition_that_they_find_at_their_start_is_whole():
+    town = upgraded_town(edition())
+    town.run(15)
+    assert not town.status("f0").gauges["zones_catching_up"]
 
 
 if __name__ == "__main__":

@@ -6,9 +6,12 @@ from hivewise.model.aliases import alias
 from hivewise.pki.identity import key_mark
 from hivewise.routing.hub.seals import AT_ONCE
 from tests.deposits.operator import (
+    FAR,
     LABELS_S,
     declare_lost,
+    edition,
     erase_while_down,
+    listed_keepers,
     reinstall,
     set_lease,
     sign,
@@ -162,3 +165,36 @@ def test_a_record_from_a_fellow_that_is_far_behind_is_not_served_until_it_is_che
     town.run(5)
     town.network.call(box, lambda router: router.role.tables.take(table, record, 100.0, 0))
     assert {one.node for one in town.load(["f0"], [ROAD], 50, 2)} == {"bob"}
+
+
+def test_a_zone_that_comes_while_the_other_box_is_dead_needs_no_disk_of_that():
+    town = Town(2)
+    town.run(10)
+    town.kill("f1")
+    town.run(10)
+    for box in town.all_boxes:
+        town.remap(box, edition())
+    town.run(10)
+    town.wipe("f1")
+    town.run(15)
+    assert not town.status("f1").gauges["zones_catching_up"]
+
+
+def test_a_zone_that_comes_with_a_list_is_whole_though_every_box_was_once_wiped():
+    town, city = Town(6), edition()
+    for box in town.all_boxes:
+        town.wipe(box)
+        town.run(12)
+    for box in town.all_boxes:
+        town.devices[box].city = town.network.city
+    town.network.city = city
+    *going, first, _ = listed_keepers(town, FAR)
+    town.remap(first, city)
+    town.run(1)
+    for box in going:
+        town.retire(box, first)
+    town.run(2)
+    for box in (staying := [box for box in town.all_boxes if box not in (*going, first)]):
+        town.remap(box, city)
+    town.run(20)
+    assert not any(town.status(box).gauges["zones_catching_up"] for box in staying)

@@ -14,7 +14,9 @@ from msgspec import msgpack
 from hivewise.model.estimate import Estimate
 from hivewise.node import originals
 from hivewise.node.runtime import rowfile, shelving
+from hivewise.node.runtime.folders import may_have_gone_back
 from hivewise.node.runtime.rowfile import RowFile
+from hivewise.pki.births import born_ns
 from hivewise.routing import saved
 from hivewise.routing.messages import Item, Record
 from tests.client.town import eventually
@@ -247,3 +249,12 @@ def test_a_kill_as_the_sorted_file_takes_its_name_is_no_restore(path, monkeypatc
     monkeypatch.setattr(os, "replace", replace)
     file.tidy(True)
     assert [(one.restored, rows) for one, rows in found] == [(False, {b"r1": b"kept"}), (True, {})]
+
+
+def test_a_folder_shows_that_it_was_once_put_back_from_a_backup(path, tmp_path):
+    (token := path.with_name("token")).touch()
+    if not born_ns(token):
+        pytest.skip("this file system has no birth times")
+    assert not may_have_gone_back(path.parent)
+    os.utime(token, (1e9, 1e9))
+    assert may_have_gone_back(shutil.copytree(path.parent, tmp_path / "restored"))

@@ -10,9 +10,11 @@ from pathlib import Path
 from typing import Final
 
 from hivewise.node.originals import remove_notes
+from hivewise.pki.births import born_ns
 from hivewise.pki.disk import write_over
 
 _FILE: Final = "data-folder"
+_ROUNDING_S: Final = 0.1
 
 
 def take_up_folder(data: Path, credentials: Path, key: int, kept: list[Path]) -> bool:
@@ -31,6 +33,16 @@ def take_up_folder(data: Path, credentials: Path, key: int, kept: list[Path]) ->
         if note != (new := b"%s %d" % (name, key)):
             write_over(credentials / _FILE, new)
     return is_behind
+
+
+def may_have_gone_back(data: Path) -> bool:
+    """Of a box's folder that has no deposits: whether it has ever been put back from a backup. If
+    so, a later release may have taken some in between.
+    """
+    with suppress(OSError):
+        token = data / "token"  # no release writes it twice
+        return born_ns(token) / 1e9 > token.stat().st_mtime + _ROUNDING_S
+    return False
 
 
 def _read(path: Path) -> bytes:

@@ -20,6 +20,7 @@ _DRIFT_S: Final = 1.0
 """The header is written anew once a clock has moved this far against it."""
 _MARK_S: Final = 600.0
 """And this often, since no wall clock is believed that is earlier than the header."""
+_UNSOUND: Final = saved.Kept(0, sound=False, owed=False, origin=(1, False))
 
 
 def keepers_rows(shelved: dict[bytes, bytes]) -> list[bytes]:
@@ -76,6 +77,8 @@ class Disk:
         self.standings = {
             saved.zone_in(key): _standing(shelved[key]) for key in rows if key[:1] == saved.STANDING
         }
+        for key in () if header.read_at else self.unread:  # 0.7.0 noted only the sound ones
+            self.standings.setdefault(saved.zone_in(key), _UNSOUND)
         reading = max(host.wall() + header.ahead_s, header.read_at)
         self.clock = Clock(reading, header.era, header.doubt_s, host.agenda.now)
         if header.era and host.wall() + header.ahead_s < header.read_at - AGREED_S:

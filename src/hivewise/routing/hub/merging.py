@@ -182,6 +182,7 @@ class Merging:
         changes, annals = self._page(pull, cursor), tables.past.annals
         changes.loss, changes.lapsed_by = tables.past.come_through, annals.lapsed_by or 0
         changes.is_reading, changes.disk = is_reading, annals.disk
+        changes.voided_at = annals.voided_at
         changes.writes, changes.met = tables.writing.count, tables.past.met(seat)
         if pull.unsure and not (changes.more or changes.is_reading):
             self._say_how_tables_stand(changes, pull.unsure)
@@ -240,7 +241,7 @@ class Merging:
         self._hearing.lists.hear(changes.succession)
         if not changes.run or changes.stamp / 1000 < self._gained_at - 0.001:
             return
-        tables.past.hear_of_deposits(changes.lapsed_by)
+        tables.past.hear_of_deposits(changes.lapsed_by, changes.voided_at)
         tables.past.meet(seat, changes.disk, changes.run, changes.writes)
         if tables.past.hear_of_own_disk(changes.met, self._run):
             tables.disown()

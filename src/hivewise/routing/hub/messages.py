@@ -127,8 +127,9 @@ class Changes(Message, tag=102):
     loss: Count = 0
     lapsed_by: Count = 0
     disk: Count = 0
-    """These four are as in the sender's `Annals`."""
+    voided_at: Count = 0
     fresh_from: Count = 0
+    """These six are as in the sender's `Annals`."""
     writes: Count = 0
     met: Met = (0, 0, 0, 0)
     origins: list[tuple[Zone, Count, bool, bool]] = []

@@ -41,8 +41,9 @@ def _recall(host: Host, shelved: dict[bytes, bytes], had_other_map: bool) -> Ann
     settings = host.settings
     annals = None if settings.restored else saved.read(shelved.get(saved.ANNALS, b""), Annals)
     if annals is not None and not had_other_map:
-        # 0.7.0 deleted the tables that it handed over, whether or not anyone had them.
-        annals.intact &= bool(annals.disk) or annals.first_list == _NO_RECORD
+        if annals.intact and not annals.disk:
+            # 0.7.0 deleted the tables that it handed over, whether or not anyone had them.
+            annals.intact, annals.mapped_list = annals.first_list == _NO_RECORD, annals.quorum_list
         return annals
     # What an earlier release wrote cannot be read. It took no deposits, so none is lost.
     upgraded = bool(host.memory) and saved.read(host.memory, saved.Memory) is None
@@ -86,6 +87,8 @@ class Past:
         """The spell in which it had a quorum under `quorum_list`."""
         self._last_disks: dict[int, tuple[int, int, int]] = {}
         self._writes_at_start = disk.writing.count
+        self._mapped_at = self._remapped_at = -inf
+        """When it last knew `mapped_list` to hold, and when it last heard of a newer map."""
         self._news_at = inf
         self._given_up: set[int] = set()
         """Zones that have not been whole since a loss."""
@@ -130,7 +133,9 @@ class Past:
         if self.reading() + left_s > (self.annals.lapsed_by or 0):
             self.hear_of_deposits(int(self.reading() + 1.04 * left_s) + 1)
 
-    def hear_of_deposits(self, lapsed_by: int) -> None:
+    def hear_of_deposits(self, lapsed_by: int, voided_at: int = 0) -> None:
+        if self.annals.voided_at < voided_at <= self.reading():
+            self.annals.voided_at = voided_at
         self.annals.lapsed_by = max(self.annals.lapsed_by or 0, lapsed_by)
 
     def note_lease(self) -> None:
@@ -209,6 +214,26 @@ class Past:
         number = self.annals.mapped_list
         return number > 0 and self._keepers.has_kept(zone, number)
 
+    def begin_zone(self, table: Table) -> None:
+        """A new one. It needs no fellow if no two thirds have met since it came."""
+        table.standing.sound, hearing = True, self._hearing
+        table.count_from(self.annals.mapped_list, 0)
+        if max(hearing.spell.began_at, hearing.most_at, hearing.joined_at) < self._mapped_at:
+            table.standing.make_whole(hearing)
+
+    def hear_of_map(self, revision: int) -> None:
+        if revision > self.annals.newest_map:
+            was_mapped = self._remapped_at <= self._mapped_at
+            self.annals.newest_map = revision
+            self._remapped_at = self._agenda.now if was_mapped else self._remapped_at
+
+    def note_list(self, before: int, number: int) -> None:
+        """The zones of an edition that comes with a list have had no receipt under the last."""
+        annals, lately = self.annals, self._agenda.now - PRESENT_S
+        was_mapped = annals.mapped_list == before and self._hearing.spell.began_at < self._mapped_at
+        if was_mapped and not self._mapped_at < self._remapped_at < lately:
+            annals.mapped_list = number
+
     def has_quorum(self) -> bool:
         spell = self._hearing.spell
         return spell.lasts(self._agenda.now) and spell.heard_at >= spell.began_at + SETTLE_S
@@ -228,7 +253,7 @@ class Past:
             annals.first_list = min([annals.first_list, *[first for first in heard if first]])
         remembered = bool(annals.first_list) and all(heard)
         if remembered and has_caught_up and annals.newest_map <= revision_of(self._host.city):
-            annals.mapped_list = number
+            annals.mapped_list, self._mapped_at = number, self._agenda.now
         if not annals.intact:
             annals.intact, annals.intact_from = True, number + 1
         annals.quorum_list, self._quorum_in = number, self._hearing.spell
@@ -329,6 +354,8 @@ class Past:
         """
         zone, number = table.zone, self._loss_in(table.zone)
         self._given_up.add(zone)
+        if self.annals.voided_at >= number:  # phones of 0.7.0 are told only the later of the two
+            self.note_leap(inf)
         if table.left_at == inf and number > self.annals.quorum_list > 0:
             kept = self._keepers.has_kept(zone, number)
             table.standing.sound |= kept

@@ -91,7 +91,7 @@ class Tables:
         gained = [zone for zone in zones if self.kept(zone) is None]
         for zone in gained if number == self._list_number else zones:
             self._take_on(zone)
-        self._list_number, self.range = number, NOTHING
+        before, self._list_number, self.range = self._list_number, number, NOTHING
         if run := keepers.own_run():
             everything = len(run) == len(self._host.city.zones)
             self.range = EVERYTHING if everything else (run[0], run[-1] + 1)
@@ -100,6 +100,7 @@ class Tables:
             self.on_gain()
         self._calm_in = None
         self.review()
+        self.past.note_list(before, number)  # any sooner, and the gained zones would pass for new
 
     def _leave_unless_kept(self, table: Table, is_own: bool) -> None:
         """By every list since its last, or as a stand-in for the same keepers."""
@@ -234,8 +235,8 @@ class Tables:
             else:
                 self.unsure.append(table)
                 if self.is_loaded and zone not in self._disk.standings and past.is_new_zone(zone):
-                    standing.sound, table.revision = True, revision_of(self._host.city)
-                    table.count_from(past.annals.mapped_list, 0)
+                    table.revision = revision_of(self._host.city)
+                    past.begin_zone(table)
                 disk = 1 << own if self.is_sound(table) else 0
                 standing.merged(hearing, now, -inf, disk, table.keepers)
                 if not standing.is_whole(now):
@@ -300,10 +301,11 @@ class Tables:
 
     def _follow_maps(self) -> None:
         """An entry drops the records of a zone that its map lacks."""
-        now, own, annals = self._agenda.now, revision_of(self._host.city), self.past.annals
+        now, own = self._agenda.now, revision_of(self._host.city)
         peers = [link.hello for link in self._mesh.peers if link.usable and not link.foreign]
         revisions = [own, *[hello.map.revision for hello in peers if hello is not None]]
-        annals.newest_map, self._mesh.revision = max(annals.newest_map, *revisions), own
+        self.past.hear_of_map(max(revisions))
+        self._mesh.revision = own
         epochs = self._mesh.presence.since(now - PRESENT_S)
         oldest = min([own, *[epoch.oldest_map for epoch in epochs]])
         if oldest == own:
