@@ -1,6 +1,8 @@
 """Which roads a ride took and how long each lasted, and that trouble costs only its own legs."""
 
+from datetime import timedelta
 from math import hypot
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +17,7 @@ from tests.rides.test_sent_again import avenue
 
 CITY = grid()
 EAST = [(x, 1) for x in range(8)]
+AROUND_A_STOP = [None, 20, None, 20, 20, 20, None]
 
 
 def legs_of(fixes, city=CITY, mode="car"):
@@ -209,3 +212,49 @@ def test_only_the_part_of_the_map_near_the_ride_is_read(tmp_path, monkeypatch):
     monkeypatch.setattr(city, "lines_in", lambda *what: read.append(what) or lines_in(*what))
     assert matched(drive(ZIGZAG), city) == (segments(ZIGZAG), inner(8))
     assert 0 < len(read) < len(city.zones) / 10
+
+
+def with_a_stop(at=2.5, **how):
+    """It lasts 8 minutes, from the fix whose number is returned too."""
+    corners = [*EAST[:3], (at, 1), *EAST[3:]]
+    return drive(corners, waits={(at, 1): 480}, **how), round(20 * at / how.get("every_s", 1))
+
+
+def moved(fix, corner):
+    lon, lat = place(corner)
+    return replace(fix, lon=lon, lat=lat)
+
+
+@pytest.mark.parametrize("away", [0.5, 1, 3, 10])
+@pytest.mark.parametrize("strays", [range(200, 260), range(100, 400), [*range(90, 130), 300, 301]])
+def test_a_stop_is_found_though_its_fixes_leave_for_a_while(strays, away):
+    fixes, came = with_a_stop(error_m=3)
+    for n in strays:
+        fixes[came + n] = moved(fixes[came + n], (2.5 + away, 1 + away / 2))
+    assert matched(fixes) == (segments(EAST), pytest.approx(AROUND_A_STOP, abs=1.5))
+
+
+@pytest.mark.parametrize("off", [(0, 0.22), (0.1, 0), (-0.3, 0), (2, 2)])
+@pytest.mark.parametrize("at", [2.4, 2.45, 2.5])
+def test_or_a_paused_recorder_writes_one_fix_in_the_middle(at, off):
+    fixes, came = with_a_stop(at)
+    fixes[came + 1 : came + 480] = [moved(fixes[came + 240], (at + off[0], 1 + off[1]))]
+    assert matched(fixes) == (segments(EAST), pytest.approx(AROUND_A_STOP, abs=1.5))
+
+
+@pytest.mark.parametrize("lock_s", [5, 15, 19])
+def test_a_first_fix_at_the_last_known_place_times_no_road(lock_s):
+    fixes = drive(EAST)[50:]
+    stale = replace(moved(fixes[0], (0.2, 1)), time=fixes[0].time - timedelta(seconds=lock_s))
+    assert list(filter(None, matched([stale, *fixes])[1])) == pytest.approx([20] * 3, abs=0.1)
+
+
+@pytest.mark.parametrize("every_s", [15, 30])
+def test_a_stop_whose_few_fixes_are_far_out_is_usually_found(every_s):
+    def is_found(random):
+        fixes, came = with_a_stop(every_s=every_s)
+        for n in range(came + 1, came + 480 // every_s):
+            fixes[n] = moved(fixes[n], (random.gauss(2.5, 0.5), random.gauss(1, 0.5)))
+        return legs_of(fixes)[-1].stops > 0
+
+    assert sum(is_found(Random(seed)) for seed in range(20)) >= 16

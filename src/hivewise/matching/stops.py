@@ -10,7 +10,7 @@ from math import dist
 from statistics import median
 from typing import Final, TypeAlias
 
-from hivewise.matching.course import Point, Steps
+from hivewise.matching.course import Point, Steps, spaced
 from hivewise.matching.paths import SPACING_M
 from hivewise.model.context import Mode
 from hivewise.model.holdback import STOP_S
@@ -26,6 +26,7 @@ _ERRAND_M: Final = 500.0
 _WALKING_M_S: Final = 2.0
 _DRIVING_M_S: Final = 4.0
 """One step as fast as this is no walk, however long the rider had stood before."""
+_SETTING_OFF_M_S: Final = 20.0
 _SLOWEST_M_S: Final = 1.0
 _DETOUR: Final = 1.2
 """The way across a gap in the fixes, over the straight line."""
@@ -46,7 +47,10 @@ def find_stops(
     points: list[Point], times: list[float], kept: list[int], mode: Mode
 ) -> Steps[list[Stop]]:
     """In order, and apart from each other. `kept` are the numbers of the spaced fixes."""
-    found = yield from _in_gaps(points, times, kept)
+    found = yield from _scattered(points, times)
+    points = yield from _without_strays(points, times)
+    kept = yield from spaced(points)
+    found += yield from _in_gaps(points, times, kept)
     found += yield from _Spells(points, times, _NEARBY_M).stops(_LONG_SPELL_S)
     reach_m = _NEARBY_M if mode == "walk" else _ERRAND_M
     found += yield from _Spells(points, times, reach_m).stops(_SHORT_SPELL_S)
@@ -57,6 +61,49 @@ def find_stops(
         else:
             stops.append((came, left))
     return stops
+
+
+def _scattered(points: list[Point], times: list[float]) -> Steps[list[Stop]]:
+    """Fixes that are few and far out show no one place. But unlike a drive's, they double back."""
+    runs = list[list[int]]()
+    for fix in range(1, len(points) - 1):
+        if times[fix + 1] - times[fix - 1] > _SHORT_SPELL_S:
+            a, b, c = [complex(*point) for point in points[fix - 1 : fix + 2]]
+            if min(abs(b - a), abs(c - b)) > SPACING_M and ((c - b) / (b - a)).real < 0:
+                is_next = runs and fix - runs[-1][-1] <= _MOST_WILD + 1
+                if not (is_next and dist(points[runs[-1][0]], points[fix]) <= _ERRAND_M):
+                    runs.append([])
+                runs[-1].append(fix)
+        if not fix % _AT_ONCE:
+            yield
+    return [
+        (run[0], run[-1])
+        for run in runs
+        if times[run[-1]] - times[run[0]] >= STOP_S
+        and len(run) >= max(2 * _MOST_WILD, (run[-1] - run[0]) / 2)
+    ]
+
+
+def _without_strays(points: list[Point], times: list[float]) -> Steps[list[Point]]:
+    """Indoors, a receiver may jump to other places and back. Those fixes are put back too.
+
+    They are either a few, long after the one before, or begin with a leap that is no setting off.
+    """
+    points, first = list(points), 1
+    while first < len(points):
+        left, since_s = points[first - 1], times[first] - times[first - 1]
+        last, near_m = first + _MOST_WILD * (since_s >= _SHORT_SPELL_S), SPACING_M
+        if dist(left, points[first]) > _PLACE_M + _SETTING_OFF_M_S * since_s:
+            last = max(last, bisect_left(times, times[first] + 2 * STOP_S, first))
+            near_m = _PLACE_M
+        later = range(first + 1, min(last + 1, len(points)), (last - first) // _AT_ONCE + 1)
+        back = next((fix for fix in later if dist(left, points[fix]) <= near_m), first)
+        if times[back] - times[first] >= _SHORT_SPELL_S:  # a spell outvotes briefer ones
+            points[first:back], first = [left] * (back - first), back
+        first += 1
+        if len(later) > _MOST_WILD or not first % _AT_ONCE:
+            yield
+    return points
 
 
 def _in_gaps(points: list[Point], times: list[float], kept: list[int]) -> Steps[list[Stop]]:
@@ -155,6 +202,7 @@ def without_frozen(points: list[Point], times: list[float]) -> Steps[list[int]]:
     """The numbers of the true fixes.
 
     With no signal, some receivers repeat their last place, and then leap ahead. That is a gap.
+    A first fix may likewise be the last place that they knew.
     """
     true = [0]
     for fix in range(1, len(points)):
@@ -164,7 +212,8 @@ def without_frozen(points: list[Point], times: list[float]) -> Steps[list[int]]:
             true.append(fix)
         if not fix % _AT_ONCE:
             yield
-    return [*true, *range(true[-1] + 1, len(points))]
+    is_stale = len(true) > _LEAP_STEPS and true[1] == 1 and _leaps(points, times, 0, 1)
+    return [*true[is_stale:], *range(true[-1] + 1, len(points))]
 
 
 def _leaps(points: list[Point], times: list[float], first: int, fix: int) -> bool:
