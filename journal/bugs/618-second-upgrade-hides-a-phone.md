@@ -1,19 +1,23 @@
 # 618. Going back to 0.6.0 and upgrading again hid a running phone
 
-**Status:** partly fixed
+**Status:** limit
 
 **Found by:** the independent test of the operator's tools
 
 **How it showed.** The boxes vouched for `unknown`, while the phone trusted its old receipt.
 
-**Cause.** A folder of 0.6.0 is taken as proof that there were never deposits.
+**Cause.** A folder of 0.6.0 was taken as proof that there were never deposits.
 
-**Fix.** Such a box tells phones when it was upgraded, and they deposit again what they sent before then. Sleepers' lost deposits
-still have no label, and phones of 0.7.0 ignore that word. `ca lost --all` covers both.
+**Fix.** It is no proof if it has ever been put back from a backup, which its token's birth time shows. Such a box counts as restored.
+Any upgraded box also has phones deposit again what they sent before.
 
-**Cost.** One field in a `View`.
+**Cost.** Boxes that were once restored or moved on 0.6.0 label after their first upgrade too, until `ca lost --all`.
 
-**What failed.** The second upgrade starts from the very files of the first. Labelling both would cost every upgrade three days.
+**What failed.** The first fix only told phones, so sleepers' deposits had no label.
 
-**Test.** `tests/deposits/test_ledger.py::test_a_phone_deposits_again_what_its_hub_says_may_be_gone_and_only_once`,
-`tests/known/test_keepers_limits.py`.
+**What is left.** Boxes may go back with empty folders, by a disk image, or by a copy that keeps no dates. The second upgrade then
+starts from the very files of a first one, and labelling both would cost every upgrade three days.
+
+**Test.** `tests/deposits/test_shelf.py::test_a_folder_shows_that_it_was_once_put_back_from_a_backup`,
+`tests/deposits/test_ledger.py::test_a_phone_deposits_again_what_its_hub_says_may_be_gone_and_only_once`. The rest is expected to fail
+in `tests/known/test_keepers_limits.py`.

@@ -1,23 +1,24 @@
 # 726. A box that is cut off goes on vouching once its name has a new key
 
-**Status:** open
+**Status:** limit
 
 **Found by:** the second independent test of the operator's tools
 
-**How it showed.** Of two boxes, one seemed dead but was only cut off. It was replaced with `--keep-seat`. An erase got its
-receipt from the other two, while the old box vouched for the erased answer.
+**How it showed.** Of two boxes, one seemed dead but was only cut off. It was replaced with `--keep-seat`. An erase got its receipt
+from the other two, while the old box vouched for the erased answer.
 
-**Cause.** Quorums count seats, and two machines then hold one. A name that is revoked with no such flag gets its seat back
-too.
+**Cause.** Quorums count seats, and two machines then hold one. A name that was revoked with no such flag got its seat back too.
 
-**Fix.** None. The command and its help now say that the old box must be off, or know that it is revoked. Otherwise the new
-box needs another name.
+**Fix.** Without the flag, a new key gets a new seat. The old seat takes another name, and counts as missing like any retired box's.
 
-**Cost.** None.
+**Cost.** A network of two then gives no receipts until `ca retire --switched-off`, which the authority's warning spells out.
 
-**What failed.** A new seat for each new key was considered, and not built. The other boxes cannot tell a dead disk from a
-box that is cut off. So every new disk in a network of two would stop receipts for 31 days, unless the operator said that the
-old box is off, which is what the flag now means.
+**What failed.** Nothing was built for the flag itself.
 
-**Test.** `tests/enrolment/test_roles.py::test_a_new_key_does_not_count_in_quorums_as_the_old_box_which_may_still_run` is
-expected to fail.
+**What is left.** `--keep-seat` is the operator's word that the old box is off, and no rule can do without that. Take boxes A and B. If
+B dies and is enrolled again, a receipt is due from A and the new B within 10 s. If A dies instead, B goes on vouching alone. Now cut B
+off, and enrol it again. Each side sees just what it saw in one of those runs, so one gives the receipt and the other vouches. The only
+way out is that half of the boxes never vouch, which labels every answer of a network of two while one is down.
+
+**Test.** `tests/enrolment/test_roles.py::test_a_revoked_box_counts_as_missing_though_its_name_has_a_new_key`. The test after it, with
+the flag, is expected to fail.

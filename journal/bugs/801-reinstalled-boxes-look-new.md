@@ -1,20 +1,24 @@
 # 801. Reinstalled boxes can pass for a new network
 
-**Status:** open
+**Status:** limit
 
 **Found by:** the model check of blank tables
 
-**How it showed.** Two of three boxes are installed again from their first day's credentials, while the third is off and has
-missed an erase. When it returns, the erased answer is served.
+**How it showed.** Two of three boxes are installed again from their first day's credentials, while the third is off and has missed an
+erase. When it returned, the erased answer was served.
 
-**Cause.** Their disks and credentials are just those of a new network with no `init`, and nobody who knew them is there to say
-otherwise.
+**Cause.** Their disks and credentials are just those of a new network. Their tables became whole, and then took the old deposit for
+news.
 
-**Fix.** None. If the third box is running within their first seconds, it tells them.
+**Fix.** The erased answer no longer returns: no figures pass between tables with other [origins](../origins.md).
 
-**Cost.** None.
+**Cost.** The third box's other deposits leave only labels, until their phones renew them.
 
-**What failed.** Wanting `init` or `ca lost` of every new network would close it, at three days of labels for an operator who
-forgets.
+**What failed.** See that entry.
 
-**Test.** `tests/known/test_keepers_limits.py`.
+**What is left.** A deposit that only those boxes had is lost with no label. They have the very files and packets of a new network's
+first start, so they label in both cases or in neither. To label in both would cost three days in every new network that calls no
+`init`, where 0.7.0 vouches after 130 s.
+
+**Test.** `tests/deposits/test_forgetting.py::test_an_erase_outlasts_the_memory_of_most_keepers`, and random orders in
+`tests/deposits/test_operators_steps.py`. The missing label's test in `tests/known/test_keepers_limits.py` is expected to fail.

@@ -1,13 +1,30 @@
 # 918. A rollback revives an erase while another keeper is only cut off
 
-**Status:** open
+**Status:** limit
 
 **Found by:** the project's own review of 0.7.0
 
-**How it showed.** One of three keepers is cut off, one missed an erase, and the third has its whole disk image rolled back. The erased answer is served again, though the erase had a receipt. Two keepers whose clocks were reset alike likewise serve a deposit after its lease. The promise allows either only after all keepers were down.
+**How it showed.** One of three keepers is cut off, one missed an erase, and the third has its whole disk image rolled back. The erased
+answer is served again, though the erase had a receipt. Two keepers whose clocks were reset alike likewise serve a deposit after its
+lease. The promise allows either only after all keepers were down.
 
 **Cause.** A keeper that is cut off looks like one that is down.
 
-**What failed.** Nothing new was tried. The one known cure [costs three days of labels](../receipts.md) after each restart of two boxes in three.
+**Fix.** It is narrowed in three ways. Each disk counts its writes, and every fellow, of any zone, tells a box the highest count that
+it has heard from it. A box that has fewer counts as restored. A clock that is behind its own disk adds to no majority. And once a hub
+that never stopped is heard, deposits are aged by the time that the guess had lost.
 
-**Test.** `tests/known/test_assumptions.py::test_an_erase_outlasts_one_keepers_rollback_while_another_runs_on` and `test_reset_clocks_stretch_no_lease_while_one_keeper_runs_on` are expected to fail.
+**Cost.** One small row in each write. A box says nothing of its disk in its first 3 s, so the last box to return after a power cut
+counts that much later.
+
+**What failed.** Withholding sleepers' answers whenever most clocks are plainly reset was rejected on paper. Boxes with no battery
+would then lose three days to each power cut that one of them does not survive.
+
+**What is left.** Both can still happen while no hub that knows better is in reach. The boxes then have the very disks, clocks and
+packets of a power cut from which one box does not return. [The
+proof](../receipts.md#two-limits-where-the-promise-asks-for-more-than-any-rule-can-know) shows that the only cure is three days of
+labels after each restart of two boxes in three.
+
+**Test.** Three tests in `tests/deposits/test_forgetting.py`.
+`tests/known/test_assumptions.py::test_an_erase_outlasts_one_keepers_rollback_while_another_runs_on` and
+`test_reset_clocks_stretch_no_lease_while_one_keeper_runs_on` are expected to fail.

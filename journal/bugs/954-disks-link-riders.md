@@ -1,13 +1,24 @@
 # 954. The boxes' disks link riders from home to work
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** `bench.privacy.keepers`
 
-**How it showed.** A thief with every box's disk links [far more riders](../../docs/privacy.md#what-an-observer-can-still-learn) than an asker can. In the test's city it is 77 of 200 by their figures, and 180 if it also knows which records came together.
+**How it showed.** A thief with every box's disk linked 43% of riders from home to work by their figures, and 77 to 90% if it also knew
+which records came together.
 
-**Cause.** The file is not encrypted. Renewals that fall due overnight go together, and the file keeps their order until it is next sorted.
+**Cause.** Renewals that fall due overnight go together. The file kept their order for up to an hour, and a restart put the sort off.
 
-**What failed.** No fix was tried.
+**Fix.** The file is sorted anew once a 64th of its rows have come since the last sort, after a start, and at a stop. With every
+renewal in one rush hour, a real file's order now links 42 to 43%, which the figures do alone.
 
-**Test.** `tests/known/test_other_readers.py::test_when_records_came_links_no_more_riders_than_their_figures_do` is expected to fail. It works out the renewals from their real periods, and does not read a real file's order.
+**Cost.** A file is written over up to 64 times as much, and at most 1 MB a second. Writes wait for a sort: 1.7 to 1.9 s for 300 MB on
+a busy machine, at most every five minutes.
+
+**What failed.** Encrypting the file was rejected on paper, since a box that starts unattended has the key on the same disk.
+
+**What is left.** The figures link 43% of riders who hide no ends. Keepers must answer from their disks alone after a power cut, so
+whoever has the disks can read every answer. The newest 64th of the rows, freed blocks and two copies of a file still show some order.
+
+**Test.** `tests/deposits/test_stolen_disks.py`. It replaces a test that gave the thief every renewal's time, which no file could have
+passed.

@@ -1,13 +1,19 @@
 # 981. With no edition, one box's wrong calendar has all answers labelled
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the project's own review of 0.7.0
 
-**How it showed.** One box of four is given another weekend. Answers that it has no part in are then labelled. In 0.6.0 the others outvoted it.
+**How it showed.** One box of four is given another weekend. Answers that it had no part in were then labelled.
 
-**Cause.** [The vote was deleted](../carrying-editions.md), since it had had 28 bugs.
+**Cause.** Any box that saw another calendar doubted its own.
 
-**What failed.** No fix was tried. Publishing the calendar avoids it.
+**Fix.** It does not if two thirds of the boxes in sight have its own. The odd box goes on doubting, and so labels what it asks and
+answers. No box takes another's calendar, and none that is away is counted, which is where [the old vote](../carrying-editions.md) went
+wrong.
 
-**Test.** `tests/known/test_sockets.py::test_three_boxes_outvote_one_with_a_wrong_weekend` is expected to fail.
+**Cost.** While under a third of the boxes have a new calendar, the others vouch by the old one.
+
+**What failed.** Nothing.
+
+**Test.** `tests/client/test_other_calendars.py::test_one_odd_box_of_four_has_only_its_own_answers_labelled`.

@@ -5,11 +5,14 @@ from functools import partial
 
 import pytest
 
+from hivewise.pki.hublist import IN_USE_S, Contents, HubList
 from hivewise.routing.hub.messages import PROTOCOL
 from hivewise.routing.hub.row import Row
 from hivewise.routing.peer import Peer
+from hivewise.routing.ring import seating_of
+from hivewise.routing.rule import Succession
 from tests.deposits.operator import LABELS_S, reinstall, set_lease
-from tests.deposits.town import LEASE_S, Town
+from tests.deposits.town import LEASE_S, ROAD, Town
 from tests.known.issues import known_issue, should, unless_spared
 
 
@@ -36,6 +39,31 @@ def test_a_sleepers_deposit_counts_after_all_boxes_are_wiped_and_given_a_shorter
         town.wipe(box)
     town.run(270)
     should(town.says("f0")[1] != "unknown", "its road is vouched for as unknown")
+
+
+@unless_spared("939, restored boxes can make two thirds of an older list")
+@pytest.mark.long
+def test_restored_boxes_do_not_vouch_by_a_list_that_has_been_replaced(struck):
+    town = Town(2, lease_s=0)
+    town.run(10)
+    backups = {box: town.backup(box) for box in town.all_boxes}
+    for n in range(2, 8):
+        town.add_box(f"f{n}")
+    town.run(40)
+    town.partition("f0", "f1", "ann")
+    for box in town.all_boxes:
+        town.restore(box, backups[box] if struck else town.backup(box))
+    town.publish("f7", {ROAD: 0.95})
+    town.run(2 * LABELS_S)
+    assert town.status("f7").shared_s is None
+    should(town.says("f0") != ("ann", None), "the poorer answer has no label")
+
+
+@unless_spared("939, boxes that are cut off for a month look like ones that are gone")
+def test_boxes_that_never_heard_of_their_retirement_go_on_counting(struck):
+    contents = Contents().adding("ab", 1).adding("cd", 2).retiring("a", 2).retiring("b", 2)
+    seating = seating_of(HubList(contents).aged(IN_USE_S + 2 * struck))
+    should(not Succession().has_most(seating.listed, seating), "the others give receipts")
 
 
 @unless_spared("618, a second upgrade looks like the first")
