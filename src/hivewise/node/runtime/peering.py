@@ -31,7 +31,7 @@ from hivewise.node.fleet.reporting import Reporting
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.addresses import Names
 from hivewise.node.runtime.desk import Desk
-from hivewise.node.runtime.folders import take_up_folder
+from hivewise.node.runtime.folders import may_have_gone_back, take_up_folder
 from hivewise.node.runtime.kept import (
     HUBS_FILE,
     REVOCATIONS_FILE,
@@ -451,6 +451,8 @@ class Peering:
         A hub's memory has nothing that a restore could falsify.
         """
         is_doubted = bool(self._memory) and self._memory_file.restored
+        if self._config.kind == "fog" and self._memory:
+            is_doubted |= may_have_gone_back(self._config.data)
         is_doubted &= not self._shelf.has_others
         return self._shelf.restored or self._was_elsewhere or is_doubted
 
