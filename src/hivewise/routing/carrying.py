@@ -19,6 +19,7 @@ from hivewise.routing.messages import LEVEL, Carry, Deposit, Leased, Receipt
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.pacing import BATCH_BYTES
+from hivewise.routing.params import GRACE_S
 from hivewise.routing.records import HELD_S, has_figures
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.rule import POLL_S
@@ -63,19 +64,20 @@ class Carrying:
         self._kept: list[tuple[float, list[Neighbour], bytes]] = []
         """Notes for its next entry, each with when it came and who has it."""
         self._pinged_at: dict[Address, float] = {}
-        self._noted_at = self._dialled_at = -inf
+        self._noted_at = self._dialled_at = self._called_since = -inf
 
     def deposit(self, batch: Deposit, entries: list[Neighbour], strained: bool = False) -> None:
         now, kept = self._agenda.now, self._under_way()
         new = Deposited(batch.records, now, list(entries))
-        if not kept:
-            self._called, self._lost = set(), set()
+        if not kept or now > self._called_since + GRACE_S:
+            self._called, self._lost, self._called_since = set(), set(), now
         for old in kept:
             replaced = old.records.keys() & new.records.keys()
             for zone in replaced:
                 del old.records[zone]
             if replaced and not strained:  # or what they have would be outbid
-                new.to += [link for link in old.to if link.usable and link not in new.to]
+                able = [link for link in old.to if link.usable and not self._lacks_zones(link)]
+                new.to += [link for link in able if link not in new.to]
         for link in new.to:
             _give(link, batch)
         self._deposited = [*kept[-_KEPT_BATCHES:], new]
@@ -110,14 +112,14 @@ class Carrying:
 
         One that falls silent has most likely died. After two, any number may be blocked in turn.
         """
-        now, own, more = self._agenda.now, revision_of(self._host.city), 0
+        now, more = self._agenda.now, 0
         for one in [one for one in self._under_way() if one.unspread & one.records.keys()]:
             self._lost |= {to.session.address for to in one.to if to.suspect_since is not None}
-            heard = [to.hello for to in one.to if to.usable and to.delivered and to.hello]
+            heard = [to for to in one.to if to.usable and to.delivered]
             if not heard:
                 more = max(more, _WIDER * (len(self._lost) - 1))
-            elif all(hello.map.revision < own for hello in heard) and now > one.sent_at + POLL_S:
-                more = max(more, _WIDER - len(self._called))  # they drop the zones that they lack
+            elif all(map(self._lacks_zones, heard)) and now > one.sent_at + POLL_S:
+                more = max(more, int(len(heard) <= _WIDER))
         untried = [to for to in hubs if to not in self._called and to not in self._lost]
         for address in self._host.random.sample(untried, min(more, len(untried))):
             self._called.add(address)
@@ -126,6 +128,10 @@ class Carrying:
                 self.greeted(links[0])
             else:
                 self._links.dial(address, brief=True)
+
+    def _lacks_zones(self, link: Neighbour) -> bool:
+        """Whether its map is older. It drops the records of zones that are not on it."""
+        return link.hello is not None and link.hello.map.revision < revision_of(self._host.city)
 
     def greeted(self, link: Neighbour) -> None:
         if link.session.address in self._called and link.member is not None:

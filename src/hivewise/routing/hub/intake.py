@@ -28,7 +28,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.messages import Deposit, Leased, Receipt, Record
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import FOG_WINDOW
-from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PRESENT_S
+from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S, PRESENT_S
 from hivewise.routing.pressure import STRAINED, RoundTrip
 from hivewise.routing.records import HELD_S, size_of
 from hivewise.routing.ring import seats_in
@@ -123,7 +123,7 @@ class Intake:
         """The records that have news, and those that the present round has yet to look at."""
         self.on_stuck: Callable[[list[Pending]], None] = lambda pending: None
         self._backlogs, self._poll_at = Backlogs(keepers.of), -inf
-        self._slow_at = self._flushed_at = -inf
+        self._slow_at = self._flushed_at = self._heard_again_at = -inf
         self._replied_at: dict[int, float] = {}
         self._sent_twice: dict[int, tuple[Stored, float]] = {}
         """A keeper's first reply to a batch that was sent again, and how long it took."""
@@ -296,10 +296,13 @@ class Intake:
                 hearing.pass_over(seat, now)
 
     def _send_all(self) -> None:
+        """While its contact comes and goes, keepers that this hub misses may yet count it in."""
+        now, is_present = self._agenda.now, self._mesh.is_present
+        is_fitful = now < self._heard_again_at + GRACE_S and not self._hearing.spell.lasts(now)
         for seat, outbox in list(self._outboxes.items()):
-            if not (outbox.since and self._mesh.is_present(seat)):
+            if not (outbox.since and (is_present(seat) or is_fitful)):
                 del self._outboxes[seat]
-            elif self._agenda.now >= outbox.due_at:
+            elif now >= outbox.due_at and is_present(seat):
                 link = self._ways.link_to(seat)
                 on_its_way = outbox.tries and link is not None and not link.delivered
                 if not on_its_way or (self.is_silent(seat) and self._may_be_lossy(seat, outbox)):
@@ -361,6 +364,7 @@ class Intake:
         short the contact. So what the keepers there lack goes ahead of it, by the same link.
         """
         now, mesh, owed = self._agenda.now, self._mesh, dict[int, Outbox]()
+        self._heard_again_at = now
         if now < link.answered_at + 2 * EPOCH_S:
             return  # it was only slow
         if self._hearing.has_most(now) or now < self._flushed_at + HEARTBEAT_S or mesh.is_strained:
