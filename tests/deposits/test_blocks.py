@@ -4,6 +4,7 @@ import pytest
 
 from hivewise.routing.greetings import Heartbeat
 from hivewise.routing.hub.messages import Fetched, Store
+from hivewise.routing.params import GRACE_S
 from tests.deposits.town import ROAD, Town
 from tests.sim.town import any_seed, entry_of, lose
 
@@ -31,6 +32,37 @@ def test_a_contact_that_carries_one_heartbeat_carries_the_changes_too(seed):
     town.sever(["f5"], all_but(town, "f5"))
     town.run(5)
     assert {town.says(box) for box in town.keepers() if box != "f5"} == {("ann", "expert_lost")}
+
+
+@any_seed
+@pytest.mark.long
+@pytest.mark.parametrize("every_s", [1.4, 2])
+@pytest.mark.parametrize("segment", [7, 200])
+def test_gaps_in_a_block_hide_no_offer_of_a_box_with_many_changes(seed, every_s, segment):
+    for draw in range(10 * seed, 10 * seed + 10):
+        assert not missing_labels_behind_a_block_with_gaps(draw, every_s, Town.context(segment))
+
+
+def missing_labels_behind_a_block_with_gaps(seed, every_s, road):
+    """The block lifts for just as long as one heartbeat takes."""
+    town, others = Town(seed=seed, links="none"), [f"f{n}" for n in range(5)]
+    town.publish("ann", {road: 0.8})
+    town.impair("f5", delay_s=0.02)
+    town.said_for(10)
+    mend = town.sever(["f5"], others)
+    changes = {town.context(segment, hour): 0.5 for segment in range(256) for hour in range(8)}
+    town.publish("f5", changes | {road: 0.95})
+    due_s, asked, beats = town.now + GRACE_S, [], []
+    town.on_sent = lambda by, _, one: by == "f5" and type(one) is Heartbeat and beats.append(one)
+    while town.now < due_s + 4:
+        asked += town.load(["cat"], [road], 4, every_s - 0.4)
+        mend()
+        beats.clear()
+        town.run_until(lambda: any(beat.heard_ms < 1000 for beat in beats), 5, step_s=0.005)
+        town.run(0.025)
+        mend = town.sever(["f5"], others)
+    assert any(one.node for one in asked)
+    return sum(one.asked_s > due_s and one.vouched and one.node == "ann" for one in asked)
 
 
 @any_seed
