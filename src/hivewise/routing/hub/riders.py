@@ -86,7 +86,9 @@ class Riders:
         for loss in host.hubs.current.contents.losses:
             if generation or not loss.zones or set(zones) & set(loss.zones):
                 view.loss = loss.number + generation
-        view.voided_ms = min(1000 * self._tables.past.annals.voided_at, max(clock_ms, 0) + 1)
+        if voided_at := self._tables.past.annals.voided_at:  # a phone of 0.7.0 reads only `loss`
+            view.loss = max(view.loss, voided_at + generation)
+        view.voided_ms = min(1000 * voided_at, max(clock_ms, 0) + 1)
         self.add_load(view)
         if check_in.advise or self._advice.is_due():
             view.homes = self._advice.homes(link.name, zones)

@@ -64,6 +64,8 @@ class Serving:
     def ask(self, question: Question, deadline: float, done: Callable[[Reply], None]) -> None:
         if deadline <= self._agenda.now:  # it came during a pause, and must start no ask
             return done(refusal("timeout"))
+        if self._tables.past.is_lost():
+            done = partial(_labelled, done)
         settings, tries = self._host.settings, Tries(self._calls.budget, question, deadline, done)
         kept = self._tables.kept(self._host.city.zone_of.get(question.segment, -1)) is not None
         if settings.deposit_s and settings.kind == "fog" and not kept:
