@@ -15,7 +15,7 @@ import msgspec
 
 from hivewise.links.agenda import STALE_S, Timer, cancel
 from hivewise.links.casts import COPY_BYTES, Casts
-from hivewise.links.frames import ACK, CAST, COPY, DATA, HEAD_BYTES, URGENT
+from hivewise.links.frames import ACK, CAST, COPY, DATA, FRAME_BYTES, HEAD_BYTES, URGENT
 from hivewise.links.shared import Shared
 from hivewise.links.stream import ACK_BYTES, ACK_DELAY_S, ACK_FRAME, DATA_BYTES, WINDOW
 from hivewise.links.wire import Session
@@ -81,6 +81,11 @@ class Link(Casts):
         recent = endpoint.agenda.now < at + _SAMPLE_S
         slow_s = min(1.25 * sample_s, _LONGEST_RESEND_S) if recent else 0.0
         return max(self.overdue_s, slow_s)
+
+    @property
+    def backlog_s(self) -> float:
+        """How long a message would wait for its turn on the stream."""
+        return self.backlog_bytes / (self.window * FRAME_BYTES) * self.rtt_s
 
     @property
     def silent_s(self) -> float:

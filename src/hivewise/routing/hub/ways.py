@@ -14,12 +14,12 @@ from hivewise.links.wire import Address
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
-from hivewise.routing.hub.messages import MAX_POST_HOPS, Letter, Post, Store
+from hivewise.routing.hub.messages import MAX_POST_HOPS, Fetched, Letter, Post, Store, Stored
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.next_hop import FILLING, FULL, load_of
-from hivewise.routing.params import EPOCH_S, FULL_MESH, PRESENT_S
+from hivewise.routing.params import EPOCH_S, FULL_MESH, PRESENT_S, RETRY_S
 from hivewise.routing.rule import Hearing
 
 _DIALS: Final = 2
@@ -30,6 +30,8 @@ _LINKS_A_ZONE: Final = 2
 _REDIAL_S: Final = 30.0
 _UNSURE_S: Final = 5.0
 """A keeper that could not vouch is passed over for this long."""
+_QUEUE_S: Final = RETRY_S / 2
+"""Records that would wait longer on their way through another hub are dropped."""
 
 # What each doubt about a keeper costs, on a scale where a second's delay costs 1.
 _SILENT: Final = 2.0
@@ -52,7 +54,8 @@ class Ways:
         self._dialled_at: dict[Address, float] = {}
         self._unsure_until: dict[int, float] = {}
         self._way_back: dict[int, tuple[list[int], float]] = {}
-        """To each hub whose letter has come by a detour, with when it did."""
+        """To each hub whose batch has come by a detour, with when it did. Only replies take it, or
+        two hubs' batches would keep each other there."""
 
     # Links
 
@@ -119,7 +122,7 @@ class Ways:
             self._agenda.at(self._agenda.now, partial(self.deliver, own, letter))
         else:
             way, came_at = self._way_back.get(to, ([], -inf))
-            lately = self._agenda.now < came_at + EPOCH_S
+            lately = isinstance(letter, Stored) and self._agenda.now < came_at + EPOCH_S
             self._forward(Post(to, [own], letter, list(way) if lately else None))
 
     def post_round(self, to: int, letter: Letter, first: Neighbour | None = None) -> None:
@@ -144,7 +147,11 @@ class Ways:
         if link is None and post.way is not None:
             link = self._source(post.to, post.seats)
         link = link or self.step(post.to, post.seats) or self._mesh.linking.by_seat.get(post.to)
-        if link is not None:
+        if link is None:
+            return
+        # A sender waits only for its own link to the receiver, so repeats would fill any other.
+        is_own = len(post.seats) == 1 and link is self.link_to(post.to)
+        if is_own or link.backlog_s < _QUEUE_S or not isinstance(post.body, Store | Fetched):
             link.cast(post)
 
     # Keepers
