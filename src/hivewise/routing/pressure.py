@@ -298,4 +298,6 @@ class Load:
             self._wary_until = now + _WARY_S
         elif busy > _RELIEVED and now < self._wary_until:
             busy = STRAINED
+        if not self._busy_s and self.wait_s > BEHIND_S:  # a phone knows only how long input waits
+            busy = STRAINED
         self.percent = min(255, max(int(100 * self.demand / self._capacity), busy))

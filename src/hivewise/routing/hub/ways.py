@@ -146,11 +146,14 @@ class Ways:
         link = self.link_to(post.way.pop()) if post.way else None
         if link is None and post.way is not None:
             link = self._source(post.to, post.seats)
+        own = self._mesh.linking.by_seat.get(post.to) or self.direct.get(post.to)
+        if own is not None and self._mesh.is_strained and self._agenda.now < own.answered_at + PRESENT_S:
+            link = link or own  # it is probably only slow, and a detour would double the work
         link = link or self.step(post.to, post.seats) or self._mesh.linking.by_seat.get(post.to)
         if link is None:
             return
         # A sender waits only for its own link to the receiver, so repeats would fill any other.
-        is_own = len(post.seats) == 1 and link is self.link_to(post.to)
+        is_own = len(post.seats) == 1 and link is own
         if is_own or link.backlog_s < _QUEUE_S or not isinstance(post.body, Store | Fetched):
             link.cast(post)
 
