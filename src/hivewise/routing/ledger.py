@@ -27,6 +27,7 @@ _COUNTDOWN: Final = 1 << 40
 BLIND: Final = -2
 """The digest in the row of a zone that is swept on a guess."""
 _SAME_S: Final = 0.01
+_GATHER_S: Final = 10.0
 
 
 def has_lost_its_past(restored: bool, newcomer: bool, memory: bytes, has_rows: bool) -> bool:
@@ -78,6 +79,7 @@ class Ledger:
         """The zones in which no record with the present answers has had a receipt."""
         self._owed_until = self._lost_until = -inf
         self._notes: dict[bytes, bytes | None] = {}
+        self._write_by = inf
         self._swept: Mapping[int, int] = {}
         doubted = settings.restored or host.shelf.lacks_own
         self.is_guessing = not (doubted or (head is not None and head.number > 0))
@@ -148,7 +150,7 @@ class Ledger:
     def _note_head(self, digest: int) -> None:
         left_s, self._noted_map = max(self._lost_until - self._agenda.now, 0.0), digest
         head = saved.Sent(int(not self.is_guessing), left_s, digest, self._host.wall())
-        self._notes[saved.OWN] = encode(head)
+        self._note(saved.OWN, encode(head))
 
     # The rows
 
@@ -188,22 +190,31 @@ class Ledger:
         entry = self.entry(zone)
         out_for_s = entry.until - sent_at
         at = deposited_at if out_for_s < lasts_s + _SAME_S else 0.0
-        self._put(zone, saved.Sent(entry.number, out_for_s, digest, at, dating))
+        row = saved.Sent(entry.number, round(out_for_s, 3), digest, at, dating)
+        if row != entry.row:
+            write_by = self._write_by
+            self._put(zone, row)
+            self._write_by = min(write_by, self._agenda.now + _GATHER_S)
         self.owed.discard(zone)
 
     def forget(self, zone: int) -> None:
         del self.entries[zone]
         self.owed.discard(zone)
-        self._notes[saved.key_of(saved.OWN, zone)] = None
+        self._note(saved.key_of(saved.OWN, zone), None)
 
     def _put(self, zone: int, row: saved.Sent) -> None:
         self.entries[zone].row = row
-        self._notes[saved.key_of(saved.OWN, zone)] = encode(row)
+        self._note(saved.key_of(saved.OWN, zone), encode(row))
+
+    def _note(self, key: bytes, data: bytes | None) -> None:
+        self._notes[key], self._write_by = data, -inf
 
     def write(self, then: Callable[[], None]) -> None:
-        """Gives the shelf all that has been noted, if anything has."""
-        notes, self._notes = self._notes, {}
-        if notes:
+        """Gives the shelf all that has been noted, if anything has. Receipts alone wait for those
+        that are still owed, since to lose one in a crash costs only a repeat.
+        """
+        if self._notes and (self._agenda.now >= self._write_by or not self.owed):
+            notes, self._notes, self._write_by = self._notes, {}, inf
             self._host.shelf.write(notes, then)
 
     # What is owed

@@ -147,7 +147,8 @@ class Ways:
         if link is None and post.way is not None:
             link = self._source(post.to, post.seats)
         own = self._mesh.linking.by_seat.get(post.to) or self.direct.get(post.to)
-        if own is not None and self._mesh.is_strained and self._agenda.now < own.answered_at + PRESENT_S:
+        is_heard = own is not None and self._agenda.now < own.answered_at + PRESENT_S
+        if is_heard and self._mesh.is_strained:
             link = link or own  # it is probably only slow, and a detour would double the work
         link = link or self.step(post.to, post.seats) or self._mesh.linking.by_seat.get(post.to)
         if link is None:

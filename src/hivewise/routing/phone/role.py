@@ -29,6 +29,7 @@ from hivewise.routing.phone.homes import Home, Homes
 from hivewise.routing.phone.routes import Routes
 from hivewise.routing.phone.search import TURN_S
 from hivewise.routing.phone.spares import Spares
+from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rosters import better_roster, roster_of
 from hivewise.routing.rule import Whereabouts
 from hivewise.routing.saved import Memory
@@ -57,6 +58,13 @@ _THAW_S: Final = 0.1
 _STEP_UP_S: Final = 4.0
 
 
+def _gist(memory: Memory) -> tuple[Memory, set[tuple[int, Address]], int]:
+    """All but its homes, and the phones that have volunteered or are standing by."""
+    roster = roster_of(memory.roster)
+    listed = {hub for hub in roster.hubs if hub[0] >= FIRST_LISTED}
+    return replace(memory, homes=[], roster=b""), listed, roster.edition
+
+
 class Phone:
     def __init__(self, parts: Parts, memory: Memory, step_up: Callable[[], None]) -> None:
         self._parts, self._agenda, self._step_up = parts, parts.host.agenda, step_up
@@ -70,7 +78,7 @@ class Phone:
         """The homes that deposits last went to."""
         self.joined, self._viewed_at, self._called_at = False, -inf, -inf
         self._was_away, self._missed_at = False, -inf
-        self._memory, self._started_at = memory, now
+        self._memory, self._started_at, self._saved_at = memory, now, -inf
         self._loss, self._loss_at = memory.loss, now
         self._ahead_s: float | None = None
         """Of the hubs' common clock, once a steady hub has told it."""
@@ -140,10 +148,11 @@ class Phone:
         self._parts.calls.pace.heard(link, view.gap_ms)
         self._parts.calls.hub_wait_s = self.homes.search.hub_wait_s = view.wait_ms / 1000
         self.copies.volunteer.placed()
+        roster = self.homes.search.roster
         self.homes.on_view(home, view, self._live)
         if not roster_of(self.homes.search.roster).complete:  # it could not find every side
             self._check_in_at = self._agenda.now + _TRYING_S
-        for caller in self._parts.links.all.values() if view.roster else ():
+        for caller in self._parts.links.all.values() if roster != self.homes.search.roster else ():
             if not (caller.session.dialled or caller in self.copies.volunteer.askers):
                 caller.send(m.Elsewhere(self.homes.search.roster))
         if self._was_away or view.loss > self._loss:
@@ -397,8 +406,14 @@ class Phone:
         return saved if holds else at + self._ahead_s + GRACE_S  # ahead, so that it is seldom saved
 
     def _remember(self) -> None:
-        if (memory := self.memory()) != self._memory:
-            self._memory = memory
+        """A live phone has many homes, each with its own news, and any of them will do."""
+        memory, now = self.memory(), self._agenda.now
+        if memory != self._memory and (
+            not self._live
+            or now >= self._saved_at + _CHECK_IN_S
+            or _gist(memory) != _gist(self._memory)
+        ):
+            self._memory, self._saved_at = memory, now
             self._parts.host.remember(encode(memory))
 
     @property
