@@ -14,7 +14,6 @@ from hivewise.routing.carrying import Carrying
 from hivewise.routing.messages import LEVEL, CheckIn, View
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FILLING, FULL, load_of
-from hivewise.routing.pacing import REFRESH_S
 from hivewise.routing.params import GRACE_S, HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.search import ROUND_S, Search
@@ -29,7 +28,6 @@ _ADVICE_S: Final = 5.0
 """Between requests for better homes, while those that it has are lacking. It doubles while the
 advice does not help, as when every hub is young."""
 _MOVE_S: Final = 2.0
-_SETTLED_S: Final = 2 * PRESENT_S
 _MOVERS: Final = 1 / 8
 """At a check-in with a busy hub. Or all would move as soon as its strain ended."""
 _FAULTY: Final = 0.15
@@ -118,9 +116,6 @@ class Homes:
         self._review_at = inf
         """When a hub that it has been advised to leave may be fit again."""
         self._former: dict[int, Address] = dict(memory.homes)
-        self._seats, self._named, self._unnamed = list[int](), list[int](), (list[int](), -inf)
-        """Its homes, those that its records name, and those that they named until then."""
-        self._rename_at = self._named_at = -inf
         self._advised_at = self._agenda.now if memory.homes else -inf
 
     # Which to use
@@ -191,34 +186,10 @@ class Homes:
         return list(dict.fromkeys([*viewed[: len(self._wanted(live))], *self.sides()]))
 
     def seats(self, live: bool) -> list[int]:
-        """Of the homes that its records name. A moment's silence changes no record.
-
-        Hubs that are phones relieve each other one by one, and each change costs all its records.
-        So it keeps the named homes beside the new ones, until those have settled and have time.
-        """
-        now, kept, wanted = self._agenda.now, self.kept(live), self._wanted(live)
-        viewed = [(one.view.seat, one) for one in self._proper() if one.view is not None]
-        seats = sorted(
-            [s for s, one in viewed if one in kept or one.link.session.address in wanted]
-        )
-        if seats != self._seats or self.are_slow():
-            self._seats, self._rename_at = seats, now + _SETTLED_S
-        serves = any(s in self._named and one.link.session.role != "fog" for s, one in viewed)
-        if not serves or now >= min(self._rename_at, self._named_at + REFRESH_S):
-            self._unnamed = self._unnamed if seats == self._named else (self._named, now)
-            self._named = seats
-        self._named_at = self._named_at if self.is_renaming else now
-        return self._named
-
-    @property
-    def is_renaming(self) -> bool:
-        return self._named != self._seats
-
-    def _is_named(self, home: Home) -> bool:
-        """Whether keepers may still ask through it."""
-        now, seat = self._agenda.now, -1 if home.view is None else home.view.seat
-        lately = seat in self._unnamed[0] and now <= self._unnamed[1] + PRESENT_S
-        return lately or seat in self._named
+        """Of the homes through which it can be asked. A moment's silence changes no record."""
+        kept, wanted = self.kept(live), self._wanted(live)
+        homes = [one for one in self._proper() if one in kept or one.link.session.address in wanted]
+        return sorted([home.view.seat for home in homes if home.view is not None])
 
     def _wanted(self, live: bool) -> list[Address]:
         return [address for _, address in self.advised[: MOST_HOMES if live else 1]]
@@ -282,8 +253,7 @@ class Homes:
         if len(only) == 1 and only[0].link.fault > _FAULTY and self.has_room():
             self._take_a_spare()
         self._leave_needless(live)
-        sides = self.sides()
-        next_at = self._rename_at if self.is_renaming and now < self._rename_at else inf
+        sides, next_at = self.sides(), inf
         for home in [home for home in self._proper() if home.link.usable]:
             soon = home.lost_a_view or home.is_filling
             every_s = _FRESH_S if soon else period_s if home in sides else others_s
@@ -300,7 +270,7 @@ class Homes:
             link = home.link
             needless = home.view is not None and home not in kept and link.usable and not too_few
             needless &= link.session.address not in self._wanted(live)
-            needless &= not live or (now > self._moved_at + PRESENT_S and not self._is_named(home))
+            needless &= not live or now > self._moved_at + PRESENT_S  # keepers still ask through it
             carries = self.carrying.needs(link.session.address) or self.carrying.awaits(link)
             in_use = link.calls or (link.usable and carries)
             if not in_use and (needless or link.silent_s > (PRESENT_S if live else _STALL_S)):
@@ -334,8 +304,6 @@ class Homes:
         """A move costs the hubs as much as ten questions, and a strained one advises unasked."""
         loads = [home.view.load for home in self.usable() if home.view is not None and not live]
         load = loads[0] if loads else 0
-        if live and len(self.usable()) > HOMES and self.are_slow():
-            return True
         if load >= STRAINED or self._parts.calls.pace.overloaded:
             return True
         return load >= FULL // 3 and self._parts.host.random.random() > _MOVERS
@@ -389,14 +357,8 @@ class Homes:
                     self.search.dial(address)
         self._place(home, view)
         self._parts.depositing.refresh(view.needy)
-        if self._is_news(home, old, view):
+        if old is None or _reach(old) != _reach(view):
             self._parts.depositing.hubs_changed(view.needy)
-
-    def _is_news(self, home: Home, old: View | None, view: View) -> bool:
-        """Whether other keepers are in reach. Each further home that says so adds nothing."""
-        others = [] if old and home in self.sides() else self.usable()
-        known = [old, *[one.view for one in others if one is not home]]
-        return all(one is None or _reach(one) != _reach(view) for one in known)
 
     def _may_advise(self, adviser: Home) -> bool:
         """While its entry is fit, only that moves it. Other hubs shun one that has just paused."""

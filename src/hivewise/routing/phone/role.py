@@ -423,7 +423,7 @@ class Phone:
     @property
     def settled(self) -> bool:
         moving = self._parts.links.endpoint.dialling or self.homes.is_half_moved(self._live)
-        return not (moving or self.homes.is_renaming or self._lacks_spares())
+        return not (moving or self._lacks_spares())
 
     @property
     def labelling(self) -> bool:
