@@ -404,7 +404,8 @@ def _advice(plan: Plan) -> str:
         return (
             "This map changes the zones, and every answer is labelled while hubs differ on those. "
             f"So copy it to all {hubs} hubs first, and then reload them together. Labels end "
-            f"{plan.wait_s:.0f} s after the last has it, when `hivewise wait` returns."
+            f"{plan.wait_s:.0f} s after the last has it, when `hivewise wait` returns. But if "
+            "phones have deposited, labels last for a lease, or until `hivewise ca lost --all`."
         )
     advice = f"Restart a batch. Then {wait}. In all: {count * plan.wait_s / 60:.0f} min."
     if not plan.vouches:
