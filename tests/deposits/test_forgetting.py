@@ -198,3 +198,12 @@ def test_a_zone_that_comes_with_a_list_is_whole_though_every_box_was_once_wiped(
         town.remap(box, city)
     town.run(20)
     assert not any(town.status(box).gauges["zones_catching_up"] for box in staying)
+
+
+def test_a_box_that_is_restored_before_it_is_missed_labels_what_it_asks():
+    town = Town(6)
+    town.run(10)
+    box = town.others()[0]
+    town.restore(box, town.backup(box))
+    town.run(10)
+    assert town.says(box) == ("ann", "catching_up")

@@ -1,5 +1,7 @@
 """Changes of role, and what the service may do about hubs."""
 
+import time
+
 import msgspec
 import pytest
 
@@ -7,8 +9,11 @@ from hivewise.enrolment.orders import Orders
 from hivewise.node.runtime.kept import read_bulletin
 from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import FOR_GOOD
+from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import CertificateError, key_mark
 from hivewise.pki.keys import new_key
+from hivewise.pki.revocations import KnownRevocations
+from tests.enrolment.keeper import Keeper
 from tests.enrolment.machine import Install
 from tests.known.issues import known_issue, should
 
@@ -39,6 +44,19 @@ async def test_the_service_cannot_silence_a_box_or_have_it_revoked(city):
     assert city.keeper.serves(box) and city.keeper.deposit(box)
     recovered = read_bulletin(city.box_files(), Authority(city.ca).roots)
     assert not any(each.serials for each in recovered.lists)
+
+
+async def test_a_box_that_is_only_shown_the_proof_of_its_revocation_is_shut_out(city):
+    credentials = city.known._credentials
+    own = KnownRevocations(credentials, time.time)
+    Authority(city.ca).revoke("box")
+    (folder := city.new_folder()).mkdir(exist_ok=True)
+    Authority(city.ca).provision("other", folder, role="fog")
+    keeper, other = Keeper(own), KnownRevocations(Credentials.load(folder), time.time)
+    keeper.seals._own_mark = key_mark(credentials.identity.alias_key)
+    assert own.accept(other.proof(credentials.identity))
+    keeper.catch_up()
+    assert keeper.seals.is_shut_out
 
 
 async def test_sleeping_relays_do_not_slow_the_boxes_visits(city):

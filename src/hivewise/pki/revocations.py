@@ -35,6 +35,7 @@ from hivewise.pki.identity import (
     Listed,
     authority_id,
     date_text,
+    key_mark,
 )
 from hivewise.pki.warrants import service_mark
 
@@ -131,7 +132,7 @@ class KnownRevocations:
         return [each for each in self._series.values() if is_phone or not each.service]
 
     def spares_boxes(self, mark: int) -> bool:
-        return mark not in self
+        return mark not in self and mark != self._own_mark()
 
     def disowns(self, signer: bytes) -> bool:
         trusted = map(authority_id, self._credentials.authorities)
@@ -227,7 +228,13 @@ class KnownRevocations:
         return [each.der for each in lists if not (each.of_hubs or each.closing)] + retired
 
     def marks(self) -> list[int]:
-        return list(self._marks)
+        """A refusal proves only one of this device's own marks, so its key's is added."""
+        own = self._own_mark()
+        return [*self._marks, *([] if own is None or own in self._marks else [own])]
+
+    def _own_mark(self) -> int | None:
+        own = self._credentials.identity
+        return key_mark(own.alias_key) if self.against(own) else None
 
     def accept(self, item: bytes) -> bool:
         """The signature is checked last, since most lists that arrive are known already."""

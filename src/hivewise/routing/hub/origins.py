@@ -35,7 +35,9 @@ class Origins:
 
     def begin_anew(self, table: Table) -> None:
         """After a loss. One that is being handed over goes with whatever origin its heirs have."""
-        self.begin(table, 0.0 if table.left_at == inf else -LONGEST_LEASE_S)
+        self._give(table, Origin(table.origin.at))
+        if table.left_at < inf:
+            self.begin(table, -LONGEST_LEASE_S)
 
     def of(self, table: Table) -> Origin:
         """`init` makes tables whole before they have merged, so those are given time to."""
