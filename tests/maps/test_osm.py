@@ -48,6 +48,8 @@ def by_ends(city):
         ({"oneway__conditional": "yes @ (07:00-09:00)"}, ALL, ALL),
         ({"motor_vehicle": "no", "motor_vehicle__conditional": "yes @ (19:00-07:00)"}, ALL, ALL),
         ({"motor_vehicle__conditional": "no @ (08:00-09:00)"}, ALL, ALL),
+        ({"access": "psv"}, "bus bike walk", "bus bike walk"),
+        ({"route": "ferry", "ferry": "footway"}, SLOW, SLOW),
         ({"oneway": "reversible"}, ALL, ALL),
         ({"junction": "roundabout"}, ALL, "walk"),
         ({"oneway": "yes", "oneway__bicycle": "no"}, ALL, SLOW),

@@ -11,8 +11,10 @@ from hivewise.maps.mapfile import write_map
 from hivewise.matching.course import finished
 from hivewise.matching.rides import match_ride
 from hivewise.matching.roads import Roads
+from hivewise.matching.routes import match_line
+from hivewise.model.citymap import CityMap
 from hivewise.model.lines import offset_m
-from tests.rides.grid import START, ZIGZAG, drive, grid, place, segment, segments
+from tests.rides.grid import BLOCK_M, START, ZIGZAG, drive, grid, place, segment, segments
 from tests.rides.test_sent_again import avenue
 
 CITY = grid()
@@ -258,3 +260,22 @@ def test_a_stop_whose_few_fixes_are_far_out_is_usually_found(every_s):
         return legs_of(fixes)[-1].stops > 0
 
     assert sum(is_found(Random(seed)) for seed in range(20)) >= 16
+
+
+@pytest.mark.parametrize("blocks", [0.6, 1, 2])
+@pytest.mark.parametrize("off_m", [5, 9, 15])
+def test_a_line_from_another_map_keeps_its_way_into_a_side_street(off_m, blocks):
+    corners = [(0, 0), (2, 0), (2, blocks), (2, 0), (5, 0)]
+    line = [list(place((x + off_m / BLOCK_M, y + off_m / BLOCK_M))) for x, y in corners]
+    planned = finished(match_line(Roads(CITY, "car"), line))
+    assert sum(planned.shares) == pytest.approx(5 + 2 * blocks, abs=0.3)
+
+
+@pytest.mark.parametrize("wait_s", [200, 400, 1200])
+@pytest.mark.parametrize("at", [3.8, 2.5])
+def test_a_queue_for_a_ferry_is_travel_time(at, wait_s):
+    roads = [replace(r, ferry=r.segment == segment((4, 1), (5, 1))) for r in CITY.segments.values()]
+    fixes = drive(sorted([*EAST, (at, 1)]), waits={(at, 1): wait_s}, error_m=3)
+    seconds = matched(fixes, CityMap(roads, geographic=True, lines=CITY.lines))[1][1:6]
+    assert None not in seconds and sum(seconds) == pytest.approx(100 + wait_s, abs=2)
+    assert wait_s < 300 or seconds[3] == pytest.approx(20 + wait_s, abs=8)

@@ -66,7 +66,8 @@ def follow(
     """If the points end off the map, the last run has no roads."""
     paths = Paths(roads, list(times))
     for number in kept:
-        paths.begin(number, *points[number])
+        is_inner = not times and 0 < number < len(points) - 1
+        paths.begin(number, *points[number], is_inner and points[number - 1] == points[number + 1])
         while not paths.search(_ROADS_A_STEP):
             yield
         yield

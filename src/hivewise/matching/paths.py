@@ -77,7 +77,8 @@ class Paths:
         self._entered: dict[Road, float] = {}
         self._arrivals: list[State] = []
 
-    def begin(self, fix: int, x: float, y: float) -> None:
+    def begin(self, fix: int, x: float, y: float, is_dead_end: bool = False) -> None:
+        """It `is_dead_end` if a planned line goes there and back by exactly the same way."""
         gap = distance(x - self._x, y - self._y) if self._states else 0.0
         self._fix, self._x, self._y = fix, x, y
         self._weight = min(_WEIGHT_M + _WEIGHT_A_M * gap, _HEAVIEST_M)
@@ -96,6 +97,8 @@ class Paths:
         if len(spots) > _MOST_STREETS:
             spots = sorted(spots, key=_off)[:_MOST_STREETS]
         is_on = not self._times and any(spot.off <= _ON_A_ROAD_M for spot in spots)
+        if is_dead_end and any(spot.off <= 2 * _ERROR_M for spot in spots):
+            is_on, self._on_roads = True, _ON_ROADS  # an engine's, though its map is not this one
         if fix:  # the first may be a door
             self._on_roads = self._on_roads + 1 if is_on else 0
         if is_on and self._on_roads >= _ON_ROADS:

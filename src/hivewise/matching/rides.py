@@ -23,6 +23,9 @@ _GAP_INTERVALS: Final = 3
 _CLOSE_S: Final = 3.0
 """Within a longer gap, a junction is timed only this close to a fix, as at a tunnel's mouth."""
 _SHARPEST: Final = 0.5  # one plus the cosine of a turn. At sharper ones errors would grow too much
+_QUEUE_M: Final = 500.0
+_QUEUE_S: Final = 3600.0
+"""A stop that ends so near to a ferry, and so soon before boarding it, is part of its time."""
 _SHORTEST_S: Final = 0.01
 _AT_ONCE: Final = 1024
 
@@ -82,6 +85,7 @@ class _Trace:
     ) -> None:
         self._came_s = [times[came] for came, _ in stops]
         self._left_s = [times[left] for _, left in stops]
+        self._places = [points[came] for came, _ in stops]
         self._points, self._times, self._kept = points, times, kept
         some = range(1, len(times), len(times) // _AT_ONCE + 1)
         usual_s = median(times[number] - times[number - 1] for number in some)
@@ -131,8 +135,16 @@ class _Trace:
     def stops_before(self, time_s: float) -> int:
         return bisect_left(self._left_s, time_s)
 
-    def stopped(self, from_s: float, to_s: float) -> bool:
-        return bisect_right(self._came_s, to_s) > self.stops_before(from_s)
+    def stops_in(self, from_s: float, to_s: float) -> range:
+        return range(self.stops_before(from_s), bisect_right(self._came_s, to_s))
+
+    def queue_for(self, ferry: Road, boards_s: float) -> list[int]:
+        """The stops that the rider made at its quay."""
+        quay, stops = (ferry.start_x, ferry.start_y), self.stops_in(boards_s - _QUEUE_S, boards_s)
+        return [stop for stop in stops if dist(self._places[stop], quay) <= _QUEUE_M]
+
+    def stood_s(self, stops: list[int], until_s: float) -> float:
+        return sum([max(min(self._left_s[n], until_s) - self._came_s[n], 0.0) for n in stops])
 
 
 def _past(road: Road, onward: Road, points: list[Point]) -> list[float]:
@@ -152,23 +164,30 @@ def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
     legs: list[Driven] = []
     if len(run.anchors) < 2:  # one fix may lie on a road by chance
         return legs
+    junctions, queued = [(trace.time_of(run.anchors[0]), False)], set[int]()
+    waited_s = [0.0] * (len(run.passes) + 1)  # by each junction, for a ferry that lies ahead
     marks = accumulate(one.end - one.start for one in run.passes)
-    enters_s, saw_entry = trace.time_of(run.anchors[0]), False
-    following = [*run.passes[1:], None]
-    for one, onward, end in zip(run.passes, following, marks, strict=True):
-        leaves_s, saw_exit = trace.time_of(run.anchors[-1]), False
-        if onward is not None:
-            leaves_s, saw_exit = trace.passing(run, end, one.road, onward.road)
-        leaves_s = max(leaves_s, enters_s)
-        road, seconds = one.road.segment, round(leaves_s - enters_s, 2)
+    for (one, onward), end in zip(pairwise(run.passes), marks, strict=False):
+        at_s, is_seen = trace.passing(run, end, one.road, onward.road)
+        junctions.append((max(at_s, junctions[-1][0]), is_seen))
+        if onward.road.segment.ferry and not one.road.segment.ferry:
+            queue = [stop for stop in trace.queue_for(onward.road, at_s) if stop not in queued]
+            queued.update(queue)
+            for place, (passed_s, _) in enumerate(junctions if queue else ()):
+                waited_s[place] += trace.stood_s(queue, passed_s)
+        yield
+    junctions.append((max(trace.time_of(run.anchors[-1]), junctions[-1][0]), False))
+    for place, one in enumerate(run.passes):
+        (from_s, saw_entry), (to_s, saw_exit) = junctions[place : place + 2]
+        enters_s, road = from_s - waited_s[place], one.road.segment
+        seconds = round(to_s - waited_s[place + 1] - enters_s, 2)
         is_whole = one.start == 0 and one.end == one.road.length
         is_timed = (
             is_whole and saw_entry and saw_exit
             and _SHORTEST_S <= seconds <= MAX_SECONDS and is_possible(road, seconds, mode)
-            and (road.ferry or not trace.stopped(enters_s, leaves_s))
+            and (road.ferry or queued.issuperset(trace.stops_in(from_s, to_s)))
         )  # fmt: skip
-        stops = trace.stops_before(enters_s)
+        stops = trace.stops_before(from_s)
         legs.append(Driven(road, round(enters_s, 2), seconds if is_timed else None, stops))
-        enters_s, saw_entry = leaves_s, saw_exit
         yield
     return legs

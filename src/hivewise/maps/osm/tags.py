@@ -48,7 +48,7 @@ _AGAINST: Final = {"forward": ("-1", "reverse"), "backward": ("yes", "true", "1"
 """The values of `oneway` that shut each direction."""
 _FOR_ALL: Final = (
     *("highway", "route", "area", "service", "oneway", "junction", "bridge", "duration"),
-    *("maxspeed", "maxspeed:forward", "maxspeed:backward", "motorroad"),
+    *("maxspeed", "maxspeed:forward", "maxspeed:backward", "motorroad", "ferry"),
 )
 BARRIERS: Final = ("bollard", "block", "jersey_barrier", "planter", "cycle_barrier", "bus_trap")
 """No car gets past these. A gate is left out, since whoever drives up to one can often open it."""
@@ -129,7 +129,10 @@ def use_of(pairs: tuple[tuple[str, str], ...], wanted: frozenset[Mode]) -> Use |
         usual_modes = ()
     elif tags.get("motorroad") == "yes":
         usual_modes = tuple(mode for mode in usual_modes if mode in _MOTORS)
-    elif kind == "ferry" and not _OPEN.isdisjoint(map(tags.get, ("foot", "bicycle"))):
+    elif kind == "ferry" and (
+        tags.get("ferry") in ("footway", "path", "cycleway")
+        or not _OPEN.isdisjoint(map(tags.get, ("foot", "bicycle")))
+    ):
         usual_modes = MODES if _OPEN.intersection(map(tags.get, _ACCESS["car"])) else _SLOW
     forward, backward = (
         tuple(m for m in MODES if m in wanted and _may_go(m, side, tags, m in usual_modes))
@@ -156,7 +159,8 @@ def _may_go(mode: Mode, side: str, tags: dict[str, str], is_usual: bool) -> bool
     invited = _INVITED.get(mode, ()) + _INVITED_ON_TRACKS * (tags.get("highway") == "track")
     for key in _ACCESS[mode]:
         if told := tags.get(f"{key}:{side}") or tags.get(key):
-            if _SHUT.issuperset(values := {value.strip() for value in told.split(";")}):
+            values = {value.strip() for value in told.split(";")}
+            if _SHUT.issuperset(values.difference(_INVITED["bus"] if mode == "car" else ())):
                 return False
             if key in invited and values & _OPEN:
                 return f"{key}:{side}" in tags or not _is_against(mode, side, tags)
