@@ -11,9 +11,10 @@ A day goes with each estimate, as a date's ordinal. It is never after the last t
 Only `as_of` may compare them.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Final
 
+from hivewise.model.posterior import STEP
 from hivewise.model.rounding import PERIOD_DAYS
 
 WEEK_DAYS: Final = 7
@@ -37,6 +38,12 @@ def coarse(day: int) -> int:
 def blurred(day: int) -> int:
     """Only its period, for a keeper's disk. The eve of a period has stood in for a day of it."""
     return day + 1 - (day + 1) % PERIOD_DAYS
+
+
+def shared_day(days: Iterable[int]) -> int:
+    """The last day that three of their exact ones have reached, or 0. It is no one rider's."""
+    latest = sorted([day for day in days if day > blurred(day)])[-STEP:]
+    return latest[0] if len(latest) == STEP else 0
 
 
 def as_of(days: Sequence[int], today: int) -> list[int]:

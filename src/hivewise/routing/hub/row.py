@@ -14,6 +14,7 @@ from hivewise.model.choosing import MOST_POOLED, worth_hearing, worth_keeping
 from hivewise.model.context import Context
 from hivewise.model.estimate import Estimate
 from hivewise.model.news import Verdict, may_hold_news, times_in
+from hivewise.model.recency import blurred, shared_day
 from hivewise.routing.interface import LONGEST_LEASE_S, Answer
 from hivewise.routing.messages import Record
 
@@ -158,7 +159,7 @@ class Row:
         self.judged_on = 0
         self.contested = False
         """Whether its times have lain so far apart that it may matter which are the newer."""
-        self._least_s, self._most_s = inf, 0.0
+        self._least_s, self._most_s, self._shared_day = inf, 0.0, 0
 
     def changed(self) -> None:
         if self.ranking is not None or self.weighed:
@@ -166,17 +167,30 @@ class Row:
             self.weighed, self.verdicts = [], {}
 
     def add(self, offer: Offer) -> bool:
-        """Returns whether that makes it contested."""
+        """Returns whether that changes `on_disk` for the others."""
         self.offers[offer.node] = offer
         self.changed()
         if (front := self._front) is not None:
             front.offers[offer.node] = offer
         least_s, most_s = times_in(offer.outline)
         self._least_s, self._most_s = min(self._least_s, least_s), max(self._most_s, most_s)
-        if self.contested or len(self.offers) == 1 or self._most_s <= _ALIKE * self._least_s:
+        if self.contested or len(self.offers) == 1:
             return False
-        self.contested = may_hold_news([one.outline for one in sorted(self.front(), key=_rank)])
-        return self.contested
+        before = self._shared_day
+        if offer.day > max(before, blurred(offer.day)):
+            self._shared_day = max(before, shared_day([one.day for one in self.front()]))
+        if self._most_s > _ALIKE * self._least_s:
+            self.contested = may_hold_news([one.outline for one in sorted(self.front(), key=_rank)])
+        return self.contested or self._shared_day != before
+
+    def on_disk(self, day: int) -> int:
+        """Where all agree, the newest keep one day between them, and the rest their period.
+
+        That is enough for old news that comes late not to seem the newer.
+        """
+        if self.contested:
+            return day
+        return self._shared_day if blurred(day) < self._shared_day <= day else blurred(day)
 
     def remove(self, node: str) -> None:
         del self.offers[node]
