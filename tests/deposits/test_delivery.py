@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from hivewise.routing.hub.messages import Fetched, Store
 from hivewise.routing.messages import CheckIn, Deposit
 from hivewise.routing.params import GRACE_S, LAST_RESORT_S
-from tests.deposits.town import ROAD, Town
+from tests.deposits.town import ROAD, SPARE, Town
 from tests.sim.town import any_seed, both_ways, entry_of, larger_city, listen, lose, mesh_of, tell
 
 pytestmark = any_seed
@@ -172,3 +172,26 @@ def test_restored_boxes_do_not_need_two_thirds_of_a_list_that_they_had_left_behi
         town.restore(name, backup)
     town.publish("bob", {ROAD: 0.95})
     town.until_receipt("bob")
+
+
+@pytest.mark.parametrize("stand_in", [True, False])
+def test_a_sweep_on_a_guess_is_stored_only_if_some_hub_has_been_away(seed, stand_in):
+    town = Town(seed=seed)
+    town.run(10)
+    away = town.others(SPARE)[:stand_in]
+    heal = town.partition(*away, "ann")
+    town.run(10)
+    town.publish("ann", {SPARE: 0.9})
+    town.run(10)
+    town.kill("ann")
+    heal()
+    heal = town.partition(*away)
+    town.devices["ann"].shelf.clear()
+    town.models["ann"].estimates.clear()
+    town.start("ann", memory=b"")
+    town.run(GRACE_S)
+    assert town.status("ann").shared_s is None
+    heal()
+    town.run(20)
+    assert town.says("cat", SPARE)[0] is None
+    assert stand_in or town.status("f0").gauges["records_kept"] <= 3

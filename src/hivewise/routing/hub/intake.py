@@ -139,9 +139,10 @@ class Intake:
         """With no `link` it is this hub's own."""
         now, sender, places = self._agenda.now, Sender(tell, link), self._host.city.place_of
         news, taken, shed = set(deposit.news), [], []
+        may_skip = any(record.blind for record, _ in deposit.records) and self._has_missed_none()
         for record, left_ms in [one for one in deposit.records if one[0].zone in places]:
-            if record.blind and not all(map(self._mesh.is_present, self._keepers.of(record.zone))):
-                record = replace(record, blind=False)  # it must outlast what an absent one holds
+            if record.blind and not may_skip:
+                record = replace(record, blind=False)
             one = Pending(sender, self._resealed(record, sender), left_ms / 1000, now)
             one.is_news = link is None or record.zone in news
             if self._bytes < MOST_BYTES * (1 + one.is_news):
@@ -159,6 +160,11 @@ class Intake:
             self._take(taken)
         else:
             self._agenda.chore(partial(self._take, taken), False)
+
+    def _has_missed_none(self) -> bool:
+        """Any hub that has been away may hold records as a stand-in, and hand them over later."""
+        now, counted = self._agenda.now, self._mesh.directory.seating.counted
+        return all(self._hearing.has_been_with(seat, now) for seat in seats_in(counted))
 
     def _resealed(self, record: Record, sender: Sender) -> Record:
         if sender.link is None:
