@@ -529,6 +529,9 @@ class Depositing:
     def spread(self) -> bool:
         return all(self.zones[zone].turn.spread for zone in self.unsettled)
 
+    def is_all_safe_since(self, at: float) -> bool:
+        return all(own.turn.safe and own.turn.sent_at >= at for own in self.zones.values())
+
     def shared_s(self) -> float | None:
         """While a change has no receipt: how much longer what it replaces may be served."""
         return self._ledger.shared_s(self._is_filing or bool(self._unreviewed))

@@ -390,7 +390,7 @@ class Phone:
         doubtful, asking = where.is_doubtful(min(now, self._due_at)), now <= where.active_until
         homes, roster = self.homes.advised, self.homes.search.roster
         by = self._doubted_by() if doubtful else None
-        resent = now > self._loss_at + 2 * GRACE_S and not self._parts.depositing.unsettled
+        resent = self._loss != old.loss and self._parts.depositing.is_all_safe_since(self._loss_at)
         return replace(
             old, doubtful=doubtful, asking=asking, homes=homes, roster=roster, doubted_by=by,
             live=not self.homes.take_deposits, slow_radio=self.homes.search.slow_radio,
