@@ -33,7 +33,7 @@ _ALL_QUICK: Final = 1.5  # times that mean saving: how much more a lucky trip sa
 _GIVEN_UP: Final = 0.3  # of the reach below the median, by legs that are widened above it
 _UNTOLD: Final = 0.75  # an answer does not say whether its riders told their mode
 _WALKED_REACH: Final = 1.2  # times a leg's `walked_s`, how much further a slow trip may lie
-_GUESSED_REACH: Final = 0.9
+_GUESSED_REACH: Final = 1.0
 """The same for `guessed_s`. A map knows neither how bad a city's rush is nor when it comes, so its
 guesses may all be far too quick together. journal/matching.md has the measurements."""
 
@@ -123,8 +123,8 @@ class _Sums:
 
     def __init__(self, legs: list[Allowance]) -> None:
         self.blind = self.blind_square = self.quicker_s = self.quicker_square = 0.0
-        self.walked_square = self.met_s = self.met_square = self.guessed_s = 0.0
-        showing = unseen_s = unseen_square = 0.0
+        self.walked_square = self.met_s = self.met_square = 0.0
+        showing = unseen_s = unseen_square = guessed_s = guessed_square = 0.0
         for leg in legs:
             self.blind += leg.blind
             self.blind_square += leg.blind * leg.blind
@@ -133,11 +133,13 @@ class _Sums:
             self.walked_square += leg.walked_s * leg.walked_s
             self.met_s += leg.met_s
             self.met_square += leg.met_square
-            self.guessed_s += leg.guessed_s
+            guessed_s += leg.guessed_s
+            guessed_square += leg.guessed_s * leg.guessed_s
             showing += leg.shows
             unseen_s += leg.unseen_s
             unseen_square += leg.unseen_s * leg.unseen_s
         # Nearly their sum, but nothing for one alone, whose own interval allows for it.
+        self.guessed_s = sqrt(max(guessed_s * guessed_s - guessed_square, 0.0))
         together_s = sqrt(max(unseen_s * unseen_s - unseen_square, 0.0))
         self.unseen_s = together_s * min(len(legs) / showing - 1, 1.0) if showing else 0.0
         """It needs legs that show no stops to hide on."""
