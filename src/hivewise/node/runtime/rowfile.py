@@ -64,6 +64,8 @@ class RowFile:
         """Whether it has been marked so, and not been written since."""
         self._places: dict[bytes, _Place] = {}
         self._replaced: list[_Place] = []
+        self._is_pressing = False
+        """Whether any of those is deleted or a keeper's. The rest are not worth a sync."""
         self._dropped: Changes = {}
         self._blotted: Changes = {}
         self._sort_at, self._rest_until, self._is_original = inf, -inf, False
@@ -91,6 +93,7 @@ class RowFile:
         self._rest()
         self._sort_at = self._rest_until if self._unsorted else inf
         self._replaced = [p for p in self._replaced if data[p.at : p.at + p.size].strip(b"\0")]
+        self._is_pressing = bool(self._replaced)
         rows = {
             key: value
             for key, (at, size, checksum) in self._places.items()
@@ -177,7 +180,8 @@ class RowFile:
         # A crash may have left one, with values that have been deleted since.
         self.path.with_name(f"{self.path.name}.new").unlink(missing_ok=True)
         is_due = self.sort_in_s <= 0 or (is_last and bool(self._unsorted))
-        if not (self._replaced or is_due):
+        self._is_pressing |= bool(self._replaced) and (is_last or self._end > self._compact_at)
+        if not (self._is_pressing or is_due):
             return
         label = self._label + _BEHIND * self.is_behind
         is_noted = noted_label(self.path) == label
@@ -185,7 +189,7 @@ class RowFile:
             for place in self._replaced:
                 file.seek(place.at)
                 file.write(bytes(place.size))
-        self._replaced = []
+        self._replaced, self._is_pressing = [], False
         if is_due:
             self._sort_at = self._rest_until = self._clock() + _RETRY_SORT_S
         if is_noted:
@@ -217,6 +221,7 @@ class RowFile:
         for key, size, checksum in entries:
             if (old := self._places.pop(key, None)) is not None:
                 self._replaced.append(old)
+                self._is_pressing |= size is None or not self._is_own(key)
             if size is not None:
                 self._places[key] = _Place(at, size, checksum)
                 at += size
