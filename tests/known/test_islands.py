@@ -1,7 +1,5 @@
 """No box should hold others' offers for over half of the contexts."""
 
-import pytest
-
 from tests.deposits.town import Town
 from tests.known.issues import should, unless_spared
 
@@ -19,8 +17,11 @@ def most_held(island):
     return max(len(town.devices[box].router.entries()) for box in town.all_boxes) / len(ROADS)
 
 
-@pytest.mark.parametrize("island", [1, 3])
-@unless_spared("boxes that are cut off stand in for all the others (1080)")
-def test_a_box_on_a_small_side_is_no_central_index(island, struck):
-    held = most_held(island * struck)
+def test_three_boxes_that_are_cut_off_share_the_zones():
+    assert most_held(3) <= 0.5
+
+
+@unless_spared("a box that is cut off stands in for all the others (1080)")
+def test_a_box_on_a_side_of_its_own_is_no_central_index(struck):
+    held = most_held(int(struck))
     should(held <= 0.5, f"one holds {held:.0%}")

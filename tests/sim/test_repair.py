@@ -16,6 +16,7 @@ from hivewise.routing.params import (
 )
 from hivewise.routing.peer import Peer
 from hivewise.routing.rosters import roster_of
+from hivewise.routing.rule import SETTLE_S
 from tests.sim.poor_answers import ROAD, ROADS, hubs, town
 from tests.sim.town import (
     any_seed,
@@ -163,7 +164,8 @@ def test_keepers_that_restart_together_have_every_offer_once_they_have_met(seed,
     story, _, kept_by = remote_expert(seed, deposit_s)
     for keeper in kept_by:
         story.start(keeper)
-    story.run_until(lambda: all(knows_best(story, k, ROADS[1]) for k in kept_by), within_s=6)
+    within_s = 2 + SETTLE_S * bool(deposit_s)  # no disk counts until its keeper has been heard
+    story.run_until(lambda: all(knows_best(story, k, ROADS[1]) for k in kept_by), within_s)
 
 
 # A phone's agent

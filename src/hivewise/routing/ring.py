@@ -16,7 +16,7 @@ from zlib import crc32
 from hivewise.model.citymap import LINE, ZONES, CityMap
 from hivewise.pki.hublist import HubList
 from hivewise.routing.greetings import Range
-from hivewise.routing.params import BESIDE, ENOUGH_HUBS, FULL_MESH, GRID, ROSTER_HUBS
+from hivewise.routing.params import BESIDE, ENOUGH_HUBS, FULL_MESH, GRID, LIVE_KEEPERS, ROSTER_HUBS
 
 VOLUNTEERS: Final = (1 << ENOUGH_HUBS) - 1
 FIRST_LISTED: Final = 32
@@ -24,6 +24,10 @@ NOTHING: Final[Range] = (0, 0)
 EVERYTHING: Final[Range] = (0, ZONES)
 _SHORT_LIST: Final = 19
 """With six keepers, a hub of so few could hold half of the city's offers."""
+_INDEXED: Final = 15
+"""From so many hubs on, none may hold over half of them."""
+_ISLAND: Final = 5
+"""So few of those have no quorum, and so give no receipts."""
 _GOLDEN: Final = 0x9E3779B9
 
 
@@ -70,6 +74,13 @@ def holds(zones: Range, zone: int) -> bool:
 
 def keepers_among(hubs: int) -> int:
     return min(hubs, 4 if hubs <= _SHORT_LIST else 6 if hubs <= FULL_MESH else 8)
+
+
+def live_keepers(hubs: int, present: int) -> int:
+    """Others stand in until a zone has so many. With two for each zone, a few hubs that are cut
+    off from a long list would each hold most of the city's offers.
+    """
+    return 1 if hubs >= _INDEXED and present <= _ISLAND else LIVE_KEEPERS
 
 
 def candidates_among(hubs: int) -> int:

@@ -39,6 +39,8 @@ _SLOW_S: Final = 0.11
 """An expert that has not answered by then has its runner-up asked too."""
 _PROMPT_S: Final = 0.08
 """The opinion of one that has lately missed an ask gets a round trip, but no time for a resend."""
+_DECIDING_S: Final = 0.25
+"""One that could decide a dispute gets the time for a resend."""
 _SPARE_S: Final = 0.12
 """With less time left, an answer in hand waits for no opinion."""
 _RETRY_S: Final = 2.0
@@ -140,6 +142,9 @@ class Consulting:
         reply = Reply(0, keeper=query.name, best=best, edition=self._host.city.edition)
         if voices:
             verdict = self._judge(table, context, exit, voices)
+            tied = bool(unheard) and verdict.disputed and min(verdict.winners, default=0) == 0
+            if tied and self._waits(query, self._ask_opinions(query, table, unheard, _DECIDING_S)):
+                return None
             ahead = takewhile(lambda one: not one.fresh, [voices[n] for n in verdict.winners])
             due = [one.offer for one in ahead if one.offer is not None]
             query.basis = None if due else query.basis
@@ -298,13 +303,15 @@ class Consulting:
         after = unheard[unheard.index(offer) + 1 :] if offer in unheard else []
         return is_near(max([have, *[one.confidence for one in after]]), offer.confidence)
 
-    def _ask_opinions(self, query: Query, table: Table, unheard: list[Offer]) -> float:
+    def _ask_opinions(
+        self, query: Query, table: Table, unheard: list[Offer], within_s: float = _SLOW_S
+    ) -> float:
         now, again_at, row = self._agenda.now, inf, table.rows[query.target]
         for offer in () if self._agenda.behind else row.panel(query.question.exit):
             if offer in unheard and not (self._stands(table, offer) or self._is_lost(query, offer)):
                 self._fetch_aside(query, offer)
                 if (fetching := self._live.fetching.get(offer)) is not None:
-                    patience_s = _PROMPT_S if self._live.missed_lately(offer.node) else _SLOW_S
+                    patience_s = _PROMPT_S if self._live.missed_lately(offer.node) else within_s
                     until = min(fetching.began_at + patience_s, query.deadline - _SPARE_S)
                     if now < until:
                         query.wait_for(offer, fetching.waiting)

@@ -10,8 +10,8 @@ from itertools import islice
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.volunteers import volunteers_for
 from hivewise.routing.interface import Host
-from hivewise.routing.params import FULL_MESH, LIVE_KEEPERS
-from hivewise.routing.ring import VOLUNTEERS, candidates_among, place_of
+from hivewise.routing.params import FULL_MESH
+from hivewise.routing.ring import VOLUNTEERS, candidates_among, live_keepers, place_of
 
 
 class Keepers:
@@ -39,7 +39,8 @@ class Keepers:
         present = ring.present
         if present & VOLUNTEERS and not self._mesh.has_boxes:
             listed = [*listed, *volunteers_for(ring.place_of[zone], listed, present)]
-        lacking = LIVE_KEEPERS - len([seat for seat in listed if present >> seat & 1])
+        lacking = live_keepers(ring.seating.count, present.bit_count())
+        lacking -= len([seat for seat in listed if present >> seat & 1])
         if lacking <= 0:
             return listed
         nearest = islice(ring.seating.nearest(ring.place_of[zone], ring.seating.listed), FULL_MESH)
