@@ -6,7 +6,6 @@ import socket
 import threading
 import time
 from dataclasses import replace
-from math import inf
 
 import pytest
 
@@ -180,21 +179,16 @@ async def test_credentials_that_may_be_an_old_copy_make_no_newcomer(town):
     assert not (await host_of_a_run(town.configure("box"))).settings.newcomer
 
 
-async def test_memory_has_an_age_unless_it_was_restored_or_the_clock_fell_back(town, monkeypatch):
-    config, data, now = town.configure("box"), town.folder / "box/data", time.time
+async def test_memory_from_a_backup_counts_as_restored_for_one_run(town):
+    config, data = town.configure("box"), town.folder / "box/data"
     await host_of_a_run(config)
-    assert 0 <= (await host_of_a_run(config)).memory_age_s < 60
-    for step_s, least_s in [(3600, 3600), (-3600, inf)]:
-        with monkeypatch.context() as moved:
-            moved.setattr(time, "time", lambda step_s=step_s: now() + step_s)
-            assert least_s <= (await host_of_a_run(config)).memory_age_s <= least_s + 60
     backup = shutil.copytree(data, data.with_name("backup"))
     shutil.rmtree(data)
     backup.rename(data)
     restored = await host_of_a_run(config)
-    assert restored.memory and restored.settings.restored and restored.memory_age_s == inf
+    assert restored.memory and restored.settings.restored
     again = await host_of_a_run(config)
-    assert again.memory_age_s < 60 and not again.settings.restored
+    assert not again.settings.restored
 
 
 async def test_a_hubs_data_folder_holds_no_key_that_would_forge_a_ticket(town):

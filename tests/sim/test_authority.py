@@ -86,7 +86,7 @@ def test_with_no_box_the_first_phones_that_may_relay_are_listed():
     assert listed(story, "p1") == listed(story, "p38") == []
 
 
-def test_restored_files_bring_back_their_list_and_their_age(story):
+def test_restored_files_bring_back_their_list_and_their_memory(story):
     host(story, "a").remember(b"old")
     backup = story.backup("a")
     story.run(20)
@@ -94,9 +94,9 @@ def test_restored_files_bring_back_their_list_and_their_age(story):
     host(story, "a").remember(b"new")
     story.run(5)
     story.start("a")
-    assert (host(story, "a").memory, host(story, "a").memory_age_s) == (b"new", pytest.approx(5))
+    assert host(story, "a").memory == b"new"
     story.restore("a", backup)
-    assert (host(story, "a").memory, host(story, "a").memory_age_s) == (b"old", pytest.approx(25))
+    assert host(story, "a").memory == b"old"
     assert listed(story, "a") == ["a", "b"] and host(story, "a").settings.restored
     story.start("a")
     assert not host(story, "a").settings.restored

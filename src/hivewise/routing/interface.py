@@ -191,8 +191,6 @@ class Host:
     remember: Callable[[bytes], None] = lambda memory: None
     """Puts `memory` on the disk within a second or two, or else removes the older copy."""
     hubs: KnownList = field(default_factory=KnownList)
-    memory_age_s: float = 0.0
-    """How long ago `memory` was saved, by the wall clock."""
     running_s: float = 0.0
     """How long the node has already run, if this router takes over from another."""
     outdated: Callable[[], bool] = lambda: False

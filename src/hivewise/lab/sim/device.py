@@ -19,7 +19,6 @@ class Backup(NamedTuple):
     """A copy of what a node keeps about the network. Its trips are not part of it."""
 
     memory: bytes
-    saved_at: float
     hubs: HubList
     wire_disk: WireDisk
     shelf: dict[bytes, bytes]
@@ -28,7 +27,7 @@ class Backup(NamedTuple):
 class Device(Station):
     __slots__ = (
         "agenda", "backlog", "calls", "city", "clock_s", "hubs", "leaving", "memory", "model",
-        "observer", "outdated", "restored", "revoked_file", "router", "saved_at", "settings",
+        "observer", "outdated", "restored", "revoked_file", "router", "settings",
         "shelf", "started_at", "starts", "state", "wakes_at", "wall_ahead_s", "wire", "wire_disk",
     )  # fmt: skip
     agenda: Agenda
@@ -48,8 +47,7 @@ class Device(Station):
         self.wall_ahead_s = 0.0
         """How wrong its wall clock is."""
         self.memory = b""
-        self.saved_at = self.started_at = 0.0
-        """When `memory` was saved, on the network's clock."""
+        self.started_at = 0.0
         self.hubs = KnownList()
         self.wire_disk = WireDisk()
         self.revoked_file: dict[str, bool] = {}
@@ -77,11 +75,11 @@ class Device(Station):
 
     def backup(self) -> Backup:
         files = deepcopy(self.wire_disk), dict(self.shelf)
-        return Backup(self.memory, self.saved_at, self.hubs.current, *files)
+        return Backup(self.memory, self.hubs.current, *files)
 
     def restore(self, backup: Backup) -> None:
         """Its node must be down."""
-        self.memory, self.saved_at = backup.memory, backup.saved_at
+        self.memory = backup.memory
         self.shelf = dict(backup.shelf)
         self.hubs = KnownList(backup.hubs, self.hubs.verify, self.hubs.given)
         self.wire_disk, self.restored = deepcopy(backup.wire_disk), True

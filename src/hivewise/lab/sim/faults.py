@@ -144,9 +144,7 @@ class Fault:
             elif self.kind in ("roam", "new_address"):
                 city.at(self.at_s, partial(network.move, device))
             elif self.kind == "restore" and device.state != "down":
-                backup = device.backup()._replace(
-                    memory=device.router.memory(), saved_at=network.now
-                )
+                backup = device.backup()._replace(memory=device.router.memory())
                 city.at(self.at_s, partial(device.restore, backup))
             elif self.kind in ("retire", "switch_off"):
                 via, off = city.devices[self.others[0]], self.kind == "switch_off"

@@ -178,7 +178,7 @@ class Network(Medium):
             self.at(self.now + GOODBYE_S, join)
 
     def _remember(self, device: Device, memory: bytes) -> None:
-        device.memory, device.saved_at = memory, self.now
+        device.memory = memory
 
     def move(self, device: Device, address: Address | None = None) -> None:
         """Change its address. A running node is not told, and a restarted one advertises it."""
@@ -227,7 +227,6 @@ class Network(Medium):
             device.observer,
             partial(self._remember, device),
             device.hubs,
-            self.now - device.saved_at if device.memory else 0.0,
             self.now - device.started_at,
             outdated=lambda: device.outdated,
             shelf=_Shelf(self, device),

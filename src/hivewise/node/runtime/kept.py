@@ -6,7 +6,6 @@ import logging
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from math import inf
 from pathlib import Path
 from typing import Final
 
@@ -123,14 +122,6 @@ class MemoryFile(KeptFile):
     @property
     def restored(self) -> bool:
         return not is_original(self._path)
-
-    @property
-    def age_s(self) -> float:
-        """Since it was written, by the wall clock. Infinite if that makes no sense."""
-        with suppress(OSError):
-            if (age_s := time.time() - self._path.stat().st_mtime) >= 0 and not self.restored:
-                return age_s
-        return inf
 
     def load(self) -> bytes:
         content = super().load()

@@ -415,7 +415,6 @@ class Peering:
             self._hooks.observer,
             self._remember,
             self._hubs,
-            self._memory_file.age_s,
             agenda.now - self._first_joined_at,
             outdated=lambda: self._desk.doubts() or self._editions.may_misfile(),
             shelf=self._shelf,
