@@ -31,7 +31,7 @@ A network that refused every question would keep nearly every promise. So each p
 is answered when all is calm, that sleepers' deposits are served, and that answers are chosen by confidence. A phone behind a NAT takes packets only from an address to which it has sent one.
 
 Three of them need a time in which two nodes can surely talk. They take 1 s, as the checker does for "at once": a handshake, a message and a resend.
-The proofs show only that *some* contact is too short. That figure is a judgement.
+The proofs show only that *some* contact is too short. That figure is a judgement. A second reader, who wrote none of the proofs, has checked them.
 
 ### 1. A box that a phone has not heard of (86)
 

@@ -1,6 +1,6 @@
 # 1080. A few boxes that are cut off from the rest each hold most of the offers
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the random schedules, once they judged `central_index`
 
@@ -8,6 +8,9 @@
 
 **Cause.** Boxes stand in until each zone has two keepers in reach, and phones deposit on every side. Three boxes so hold two thirds each.
 
-**Fix.** None yet. With one or two boxes on the side, [none is possible](../excuses.md#6-too-few-boxes-on-a-side-to-share-the-offers-1080).
+**Fix.** Up to five boxes that are cut off from 15 or more want only one keeper for each zone. With one or two boxes on the side,
+[no fix is possible](../excuses.md#6-too-few-boxes-on-a-side-to-share-the-offers-1080). Three to five still share the zones by the ring, which can be uneven.
+
+**Cost.** If the one stand-in dies, its zones' answers are missing on that side until the phones deposit again. Such a side gives no receipts, and labels all.
 
 **Test.** `tests/known/test_islands.py`
