@@ -119,3 +119,12 @@ def test_a_longer_export_adds_only_what_is_new_whatever_the_modes(start, tmp_pat
         for _, row in read_rows(log, None, UTC):
             store.add([[row]])
         assert store.count == len(modes)
+
+
+@pytest.mark.parametrize("blank", ["", " "])
+@pytest.mark.parametrize("field", ["ids", "sources", "journeys"])
+def test_a_blank_name_is_refused(start, field, blank):
+    (store := start()).add([[trip(60)]])
+    with pytest.raises(ValueError, match="blank"):
+        erase(store, **{field: ["van", blank]})
+    assert store.count == 1

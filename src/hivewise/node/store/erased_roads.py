@@ -37,6 +37,10 @@ def check(erasure: Erasure, ids: AppIds, roads: Roads, zone: tzinfo) -> None:
             "give either filters (ids, segments, area, since, until, sources, journeys)"
             " or everything"
         )
+    names = {"id": erasure.ids, "source": erasure.sources, "journey": erasure.journeys}
+    for field, some in names.items():
+        if not all(name.strip() for name in some or ()):
+            raise ValueError(f"nothing was erased, since one {field} is blank")
     if (area := erasure.area) is not None:
         area.check_fits(ids.drawn_on)
         place = PlacedArea(area, ids)

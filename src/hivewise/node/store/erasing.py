@@ -9,9 +9,10 @@ import zlib
 from bisect import bisect_right
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime, tzinfo
 from functools import cached_property, partial
+from itertools import filterfalse
 from typing import Final
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
@@ -24,7 +25,7 @@ from hivewise.node.store import erased_roads
 from hivewise.node.store.controls import ControlFiles
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
 from hivewise.node.store.erased_names import Names, has_plain_ids, in_full
-from hivewise.node.store.roads import RoadKey
+from hivewise.node.store.roads import RoadKey, Roads
 from hivewise.node.store.stored_model import StoredModel
 from hivewise.node.store.trip_table import Trip, microseconds
 from hivewise.node.store.wishes import Pinned, Wishes, past_the_gap
@@ -48,6 +49,10 @@ class _Job:
     erasure: Pinned
     roads: set[RoadKey] | None
     """None stands for all."""
+    exits: set[RoadKey] = field(default_factory=set)
+    """A leg that stays, but meets the other filters, must no longer show a turn into these."""
+    leading: set[RoadKey] = field(default_factory=set)
+    """The roads that have such legs."""
     last: int | None = None
     """The number of the last row that was stored before it. None until the store can be read."""
     done: int = 0
@@ -66,6 +71,22 @@ class _Job:
     def names(self) -> Names:
         return Names(self.erasure)
 
+    def is_on_its_roads(self, trip: Trip) -> bool:
+        return self.roads is None or trip.road in self.roads
+
+
+def _job_for(erasure: Pinned, ids: AppIds, roads: Roads) -> _Job:
+    if (place := erased_roads.roads_of(erasure, ids, roads.with_exits_in_use())) is None:
+        return _Job(erasure, None)
+    driven = place & roads.in_use()
+    # The turns into a road that is emptied go with it, and no row need be written for that.
+    exits = place - driven if _has_only_a_place(erasure) else place
+    return _Job(erasure, driven, exits, roads.turning_into(exits))
+
+
+def _has_only_a_place(e: Pinned) -> bool:
+    return all(value is None for value in (e.ids, e.since, e.until, e.sources, e.journeys))
+
 
 class Eraser:
     def __init__(
@@ -81,11 +102,9 @@ class Eraser:
         self.on_erased: Callable[[list[Trip]], None] = lambda _: None
         self._again: _Job | None = None
         bounds = dict(stored.state.erasing)
-        self._jobs = [
-            _Job(e, erased_roads.roads_of(e, ids, stored.roads), bounds.get(e.given_at))
-            for e in controls.wishes.pending
-        ]
+        self._jobs = [_job_for(e, ids, stored.roads) for e in controls.wishes.pending]
         for job in self._jobs:
+            job.last = bounds.get(job.erasure.given_at)
             if rows := job.erasure.rows:
                 job.numbers = _unpacked(rows[1]) if rows[0] == stored.state.line else []
 
@@ -110,7 +129,7 @@ class Eraser:
         roads, zone = stored.roads, stored.table.zone
         erased_roads.check(erasure, ids, roads, zone)
         pinned, spared = erased_roads.pin(erasure, ids, roads, zone)
-        keys = erased_roads.roads_of(pinned, ids, roads)
+        keys = (job := _job_for(pinned, ids, roads)).roads
         plain = controls.wishes.has_erased_plain_ids
         if erasure.ids is not None and erasure.sources is None:
             pinned = replace(pinned, in_any_source=True)
@@ -133,8 +152,8 @@ class Eraser:
             same = [j for j in self._jobs if replace(j.erasure, given_at=0) == pinned]
             others = [j for j in self._jobs if not (j.is_answered and j in same)]
             given_at = max(wishes.erased_at, stored.state.added_under)
-            self._jobs = [*others, job := _Job(replace(pinned, given_at=given_at), keys)]
-            job.is_answered = False
+            job.erasure, job.is_answered = replace(pinned, given_at=given_at), False
+            self._jobs = [*others, job]
         self._wish(wishes)
         if controls.unsaved and len(json.encode(job.erasure)) > _LONG_BYTES:
             with suppress(StoreError):
@@ -221,7 +240,7 @@ class Eraser:
             if rest is None:
                 sql = f"SELECT DISTINCT sent_as, generation FROM trips WHERE {_roughly(job)}"
                 rest = {(row[0], row[1]) for row in self._database.select(sql, done, job.last)}
-            job.doomed = rest | {trip.road for trip in trips}
+            job.doomed = rest | {t.road for t in trips} | job.exits.difference(job.roads or ())
         return job.doomed
 
     def _wish(self, wishes: Wishes) -> None:
@@ -235,6 +254,10 @@ class Eraser:
 
     def _find(self, job: _Job, after: int, most: int) -> tuple[list[Trip], int]:
         """Some of its rows that come after that number, and the number that the search reached."""
+        trips, reached = self._find_with_leading(job, after, most)
+        return list(filter(job.is_on_its_roads, trips)), reached
+
+    def _find_with_leading(self, job: _Job, after: int, most: int) -> tuple[list[Trip], int]:
         erasure, table, end = job.erasure, self._stored.table, self._last_for(job)
         if erasure.ids is not None:
             job.numbers = table.named(erasure.ids) if job.numbers is None else job.numbers
@@ -259,25 +282,31 @@ class Eraser:
 
     def _delete_slice(self, job: _Job) -> bool:
         """Returns whether that was the last."""
-        e, roads = job.erasure, self._stored.roads
-        others = e.ids, e.since, e.until, e.sources, e.journeys
-        is_whole = job.roads is not None and all(value is None for value in others)
+        roads = self._stored.roads
+        is_whole = job.roads is not None and _has_only_a_place(job.erasure)
         is_whole = is_whole and all(
             roads.filed(s) <= (job.roads or set()) for s in roads.filed_under(job.roads)
         )
         while True:
-            found, done = self._find(job, job.done, self._most)
+            near, done = self._find_with_leading(job, job.done, self._most)
+            found, stay = (
+                list(filter(job.is_on_its_roads, near)),
+                filterfalse(job.is_on_its_roads, near),
+            )
+            turning = [trip for trip in stay if roads.exit_of(trip.road, trip.exit) in job.exits]
             is_last = done >= self._last_for(job)
             try:
-                if found or is_last:
+                if found or turning or is_last:
                     record = self._recorder(job, found, is_last)
-                    self._stored.delete([found], record, more=not is_last, whole_roads=is_whole)
+                    self._stored.delete(
+                        [found], record, turning, more=not is_last, whole_roads=is_whole
+                    )
                 break
             except StoreUnwritable:
-                if len(found) <= _SMALLEST_SLICE:
+                if len(found + turning) <= _SMALLEST_SLICE:
                     self._most = self._slice_rows
                     raise
-                self._most = max(_SMALLEST_SLICE, len(found) // 4)
+                self._most = max(_SMALLEST_SLICE, len(found + turning) // 4)
         job.done, job.count = done, job.count + len(found)
         if job is not self._again:
             self.on_erased(found)
@@ -349,17 +378,16 @@ def _roughly(job: _Job) -> str:
     tests = ["number > ? AND number <= ?"]
     if erasure.since or erasure.until:
         tests.append(f"time BETWEEN {first - _ZONES_APART_US} AND {last + _ZONES_APART_US}")
-    if job.roads is not None and len(job.roads) <= _ROADS_A_STATEMENT:
-        tests.append(f"sent_as IN ({','.join(str(sent_as) for sent_as, _ in job.roads)})")
+    if job.roads is not None and len(roads := job.roads | job.leading) <= _ROADS_A_STATEMENT:
+        tests.append(f"sent_as IN ({','.join(str(sent_as) for sent_as, _ in roads)})")
     return " AND ".join(tests + job.names.sql())
 
 
 def _matches(job: _Job, trip: Trip, zone: tzinfo) -> bool:
+    """On any road."""
     erasure = job.erasure
-    return (
-        (job.roads is None or trip.road in job.roads)
-        and (erasure.rows is not None or job.names.match(trip))
-        and _within(trip, erasure.since, erasure.until, zone)
+    return (erasure.rows is not None or job.names.match(trip)) and _within(
+        trip, erasure.since, erasure.until, zone
     )
 
 

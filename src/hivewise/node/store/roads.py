@@ -7,6 +7,7 @@ rewrites no observation, and any change of map can be undone.
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from contextlib import contextmanager
+from copy import copy
 from itertools import count
 from typing import Final, NamedTuple, TypeAlias
 
@@ -137,8 +138,18 @@ class Roads:
     def leading_to(self, segments: Iterable[int]) -> set[int]:
         """Those whose observations turn into these."""
         keys = {key for segment in segments for key in self._filed.get(segment, ())}
+        return self.filed_under(keys | self.turning_into(keys))
+
+    def turning_into(self, keys: Set[RoadKey]) -> set[RoadKey]:
         rows = self._rows.items() if keys else ()
-        return self.filed_under([*keys, *(k for k, row in rows if not keys.isdisjoint(row.exits))])
+        return {key for key, row in rows if not keys.isdisjoint(row.exits)}
+
+    def with_exits_in_use(self) -> "Roads":
+        """A view in which a road that observations only turn into is found like any other."""
+        view = copy(self)
+        exits = {k: replace(row, clocks=(None,)) for k, row in self._rows.items() if not row.clocks}
+        view._rows = self._rows | exits
+        return view
 
     def filed_under(self, keys: Iterable[RoadKey] | None = None) -> set[int]:
         rows = self._rows.values() if keys is None else filter(None, map(self._rows.get, keys))

@@ -41,7 +41,7 @@ from hivewise.node.store.store_state import State
 from hivewise.node.store.timing import Timing
 from hivewise.node.store.trip import on_clock
 from hivewise.node.store.trip_ends import TripEnds
-from hivewise.node.store.trip_table import Receipt, Trip, TripTable
+from hivewise.node.store.trip_table import Receipt, Trip, TripTable, put_trips
 
 _COPY_WAIT_S: Final = 5.0
 """New observations wait this long for a reader, such as a backup. What is retried waits less."""
@@ -423,6 +423,7 @@ class StoredModel:
         self,
         found: Iterable[list[Trip]],
         record: Callable[[list[Trip]], int],
+        turning: Sequence[Trip] = (),
         *,
         more: bool = False,
         whole_roads: bool = False,
@@ -431,7 +432,7 @@ class StoredModel:
 
         `record` is given the rows before the commit, and last none. It returns `State.erased`.
         Unless `more` are about to go, one slice of that work is done at once. If `whole_roads`
-        go, the rows' contexts need not be worked out.
+        go, the rows' contexts need not be worked out. The `turning` rows only lose their exits.
         """
         held, count, ways = self._held(), 0, set[tuple[RoadKey, int | None]]()
         unlearned, is_damaged = held.keys(), False
@@ -453,7 +454,11 @@ class StoredModel:
                         numbers[sample[0]].append(n)
                 # An upload that was undone leaves rows too, so even an empty erase is scrubbed.
                 state = replace(self.state, erased=record([]), held=held.trips, scrub_due=True)
-                if count:
+                put_trips(self._database, [replace(trip, exit=None) for trip in turning])
+                ways.update((trip.road, trip.exit) for trip in turning)
+                if turning:
+                    self._cache.erase(self.roads.filed_under(t.road for t in turning), {})
+                if count or turning:
                     state = self._without(state, count, whole)
                     if is_damaged:  # that row may have counted on any road
                         ways.update((key, None) for key in self.roads.in_use())
