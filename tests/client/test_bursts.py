@@ -4,16 +4,19 @@ import asyncio
 import time
 from collections import Counter
 from contextlib import suppress
+from itertools import pairwise
 from random import Random
 
 import polyline
 import pytest
+from msgspec.structs import replace
 
 from hivewise.api.errors import Unavailable
 from hivewise.api.many import Questions, ShortQuestion
 from hivewise.matching import routes
 from hivewise.matching.course import finished
 from hivewise.node.runtime import many, workload
+from tests.client.test_desk import GOOD, frame, open_stream, replies
 
 THOUSAND = [ShortQuestion(1 + n % 100, f"{n // 100:02}:00", "rain") for n in range(1000)]
 
@@ -94,12 +97,26 @@ async def test_many_calls_of_many_questions_are_asked_a_slice_at_a_time(box, mon
     monkeypatch.setattr(workload, "SLICE_S", 0.0)
     asked = Questions(THOUSAND, deadline_ms=5000)
     calls = [many.answer_all(desk, asked, time.monotonic(), True) for _ in range(5)]
-    assert [len(replies) for replies in await rounds.during(calls)] == [1000] * 5
+    assert [len(each) for each in await rounds.during(calls)] == [1000] * 5
     assert 0 < max(rounds.values()) <= 128
 
 
 async def test_questions_whose_turn_does_not_come_are_refused_as_busy(box):
     desk = box[0].device.desk
     async with desk.workload.alone(time.monotonic() + 1000):
-        replies = await many.answer_all(desk, Questions(THOUSAND), time.monotonic(), True)
-    assert Counter(reply.reason for reply in replies) == {"busy": 1000}
+        got = await many.answer_all(desk, Questions(THOUSAND), time.monotonic(), True)
+    assert Counter(reply.reason for reply in got) == {"busy": 1000}
+
+
+async def test_a_long_frame_is_asked_a_slice_at_a_time_and_the_stream_then_goes_on(box):
+    desk, (reader, writer) = box[0].device.desk, await open_stream(box[0])
+    writer.write(frame(*[replace(GOOD, id=n, hop_limit=0) for n in range(10_000)]))
+    got, ended = asyncio.create_task(replies(reader, 10_000)), [sum(desk.waits)]
+    while not got.done():
+        await asyncio.sleep(0)
+        ended.append(sum(desk.waits))
+    assert sorted(reply.id for reply in got.result()) == list(range(10_000))
+    assert 0 < max(after - before for before, after in pairwise(ended)) <= 2048
+    writer.write(frame(GOOD))
+    assert len(await replies(reader, 1)) == 1
+    writer.close()

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import Callable
 from math import isfinite
 from types import GenericAlias
@@ -19,6 +20,7 @@ from hivewise.node.runtime.driver import Driver, Output
 from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT
 
 NOTE_USE_S: Final = 1.0
+ASKS_A_TURN: Final = 1024
 _DECODER: Final[Any] = msgspec.msgpack.Decoder(GenericAlias(list, (stream.Ask,)))
 _fields: Final = msgspec.structs.astuple
 """Compiled code reads a tuple without looking up names."""
@@ -76,7 +78,10 @@ class AskStream(Frames):
         self._replies = _Replies(self, desk.driver)
         self._descriptor = -1
         """The socket, while it is used directly. Anything unusual is left to the transport."""
-        self._queued = True
+        self._queued = self._is_reading = True
+        self._is_unread = False
+        self._later: deque[tuple[list[Any], float]] = deque()
+        """Questions for the next turns, and when they came. Nothing more is read meanwhile."""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -104,20 +109,40 @@ class AskStream(Frames):
         super().write(data)
 
     def received(self, items: list[Any]) -> None:
-        driver, now = self._desk.driver, _monotonic()
+        now = _monotonic()
         if now > self._noted_at + NOTE_USE_S and self.on_use is not None:
             self._noted_at = now
             self.on_use()
+        if len(items) <= ASKS_A_TURN and not self._later:
+            self._ask_all(items, now, now)
+            return
+        if not self._later:
+            asyncio.get_running_loop().call_soon(self._go_on)
+        for start in range(0, len(items), ASKS_A_TURN):
+            self._later.append((items[start : start + ASKS_A_TURN], now))
+        self._read_if_free()
+
+    def _go_on(self) -> None:
+        if self.closed.is_set():
+            return
+        items, came = self._later.popleft()
+        if self._later:
+            asyncio.get_running_loop().call_soon(self._go_on)
+        self._read_if_free()
+        self._ask_all(items, came, _monotonic())
+
+    def _ask_all(self, items: list[Any], came: float, now: float) -> None:
+        driver = self._desk.driver
         driver.begin()
         try:
             for ask in items:
-                self._ask(_fields(ask), now)
+                self._ask(_fields(ask), came, now)
             if driver.behind_s():
                 self._replies.flush_soon()  # the client must hear that at once
         finally:
             driver.end()
 
-    def _ask(self, ask: tuple[Any, ...], now: float) -> None:
+    def _ask(self, ask: tuple[Any, ...], came: float, now: float) -> None:
         tag: int
         hour: int
         hop_limit: int
@@ -125,7 +150,7 @@ class AskStream(Frames):
         tag, segment, hour, weather, date, left_s, hop_limit, explain, sent, mode = ask
         desk = self._desk
         # The client's stamp may be false, so it affects only its own question, and not the lag.
-        waited_s: float = 0.0 if sent is None else now - float(sent)
+        waited_s: float = now - (came if sent is None else float(sent))
         try:
             if tag < 0 or tag >> 63 or tag in self._replies.open_tags:
                 raise BadRequest("id must be below 2**63, and not in use on this stream")
@@ -139,20 +164,29 @@ class AskStream(Frames):
             return
         left_s, waited_s = min(left_s, MAX_DEADLINE_S), min(max(waited_s, 0.0), MAX_DEADLINE_S)
         query_id = desk.new_id(tag)
-        self._replies.expect(query_id, tag, now)
+        self._replies.expect(query_id, tag, came)
         replies, rider = self._replies, self._by_rider
         desk.ask(query_id, context, left_s, hop_limit, explain, replies, waited_s, rider, date)
 
     def pause_writing(self) -> None:
         """A client that does not read its replies is not read from either."""
-        if self._descriptor >= 0:
-            self._desk.driver.reactor.unwatch(self._descriptor)
-        else:
-            self.transport.pause_reading()
+        self._is_unread = True
+        self._read_if_free()
 
     def resume_writing(self) -> None:
-        if self._descriptor >= 0:
+        self._is_unread = False
+        self._read_if_free()
+
+    def _read_if_free(self) -> None:
+        was_reading, self._is_reading = self._is_reading, not (self._is_unread or self._later)
+        if was_reading == self._is_reading or self.hand_over is not None:
+            return
+        if self._descriptor >= 0 and was_reading:
+            self._desk.driver.reactor.unwatch(self._descriptor)
+        elif self._descriptor >= 0:
             self._desk.driver.reactor.watch(self._descriptor, self._read)
+        elif was_reading:
+            self.transport.pause_reading()
         else:
             self.transport.resume_reading()
 
