@@ -265,7 +265,7 @@ def test_no_order_of_the_guides_steps_loses_a_deposit_or_leaves_a_zone_labelled(
         assert not tables.unsure and all(map(tables.kept, tables.all)), steps.taken
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 3032])
 @pytest.mark.long
 def test_no_haste_loses_a_deposit_while_every_disk_is_there(seed):
     steps = Steps(seed)

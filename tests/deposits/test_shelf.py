@@ -258,3 +258,22 @@ def test_a_folder_shows_that_it_was_once_put_back_from_a_backup(path, tmp_path):
     assert not may_have_gone_back(path.parent)
     os.utime(token, (1e9, 1e9))
     assert may_have_gone_back(shutil.copytree(path.parent, tmp_path / "restored"))
+
+
+def test_a_write_that_fails_after_its_note_and_then_again_spoils_nothing(path, monkeypatch):
+    file, _ = loaded(path)
+    file.write({b"r1": b"kept"})
+    for module, name in (originals, "sync_folder"), (os, "fsync"):
+        monkeypatch.setattr(module, name, no_room)
+        with pytest.raises(OSError, match="No space"):
+            file.write({b"r2": b"never acknowledged"})
+    file, rows = loaded(path)
+    assert (rows[b"r1"], file.restored) == (b"kept", False)
+
+
+def test_a_sort_leaves_no_value_in_the_blocks_that_it_frees(path):
+    file, _ = loaded(path)
+    file.write({b"r1": b"may yet be withdrawn"})
+    with path.open("rb") as old:
+        file.tidy(True)
+        assert set(old.read()) == {0}

@@ -243,6 +243,8 @@ class Past:
         annals, number = self.annals, self._mesh.directory.seating.number
         if not self.has_quorum():
             return set()
+        if not annals.intact:
+            annals.intact, annals.intact_from = True, number + 1
         if self.has_news_of_loss():
             return self._begin(unsure, None)
         if has_caught_up:  # if it lost its disk, it cannot say when records began
@@ -254,8 +256,6 @@ class Past:
         remembered = bool(annals.first_list) and all(heard)
         if remembered and has_caught_up and annals.newest_map <= revision_of(self._host.city):
             annals.mapped_list, self._mapped_at = number, self._agenda.now
-        if not annals.intact:
-            annals.intact, annals.intact_from = True, number + 1
         annals.quorum_list, self._quorum_in = number, self._hearing.spell
         if not (remembered and unsure):
             return self._begin(unsure, 1)
