@@ -51,10 +51,13 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     ),
     "a roster covers every list": (Rosters, Without("members in lists:", "members in ():"), {}),
     "a list counts until a later one is settled": (
-        Successions, Without("lists_since(self.settled)", "lists_since(seating.number)"), {},
+        Successions, Without("s = seating.lists_since(self.settled)", "s = seating.lists[:1]"), {},
     ),
     "a retired box counts until it knows": (
         Successions, Without("if self._left.get(s, 0) >= number", ""), {},
+    ),
+    "a side holds a list up only with over a third of the last": (
+        Successions, Without("has_a_third(hubs & seating.listed, last) and ", ""), {},
     ),
     "a box that has lost its disk completes no quorum": (
         Successions, Without("hubs & ~forgetful", "hubs"), RESTORED,

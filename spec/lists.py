@@ -133,7 +133,7 @@ class Successions:
     has two thirds settles its list, and tells those that it meets later.
 
     The claim: no group has two thirds, by what it takes to be settled, while the other boxes, or
-    some of them, have a quorum by the newest list among them.
+    some of them, have a quorum by the newest list among them, or think that they hold it up.
     """
 
     modules = HUB_LIST, RING, RULE
@@ -188,6 +188,11 @@ class Successions:
     def broken(self, s: State) -> bool:
         groups = list(self._groups(s))
         quorums = [set(group) for group, _, third, _ in groups if third]
+        for group, (number, settled, _), _, _ in groups:
+            (succession := self.rule.Succession()).hear((settled, {}))
+            hubs = sum(1 << n + self.rule.FIRST_LISTED for n in group)
+            if succession.is_held_up_by(hubs, self._seating(s.lists[number - 1])):
+                quorums.append(set(group))
         for group, known, _, _ in groups if self.restores else ():
             rule, lists = self.rule, self._seating(s.lists[known[0] - 1]).lists
             for restored, *_ in groups:

@@ -213,3 +213,33 @@ def test_the_word_of_a_loss_costs_a_zone_that_is_being_handed_over_nothing(after
         declare_lost(town, "f0")
     town.run(30)
     assert town.says("f2")[0] == town.says("f3")[0] == "ann"
+
+
+@pytest.mark.parametrize("was_cut_off", [False, True])
+def test_a_box_stays_whole_while_a_dead_ones_successor_is_listed_and_not_running(was_cut_off):
+    """Unless the other was alive, and may have settled the list that it has now lost touch with."""
+    town = Town(2)
+    town.run(10)
+    town.kill("ann", "bob", "cat", *["f1"] * (not was_cut_off))
+    town.run(10)
+    sign(town, "f0", lambda contents, number: contents.adding(["f2"], number))
+    town.run(0.5)
+    town.kill("f1")
+    town.run(20)
+    town.add_box("f2")
+    town.run(10)
+    town.retire("f1", "f0", switched_off=True)
+    town.run(15)
+    assert is_caught_up(town, ["f0", "f2"]) != was_cut_off
+
+
+def test_one_of_two_boxes_misses_no_receipt_while_it_stalls():
+    town = Town(2)
+    town.run(10)
+    town.kill("ann", "bob", "cat")
+    town.pause("f0")
+    town.wipe("f1")
+    town.run(10)
+    town.resume("f0")
+    town.run(10)
+    assert is_caught_up(town, town.all_boxes)

@@ -1,18 +1,20 @@
 """Changes of role, and what the service may do about hubs."""
 
 import time
+from dataclasses import replace
 
 import msgspec
 import pytest
 
 from hivewise.enrolment.orders import Orders
 from hivewise.node.runtime.kept import read_bulletin
-from hivewise.pki.authority import Authority
+from hivewise.pki.authority import Authority, service_key_in
 from hivewise.pki.bulletin import FOR_GOOD
 from hivewise.pki.certs import Credentials
-from hivewise.pki.identity import CertificateError, key_mark
+from hivewise.pki.identity import SERVICE_SERIAL_BITS, CertificateError, key_mark
 from hivewise.pki.keys import new_key
 from hivewise.pki.revocations import KnownRevocations
+from hivewise.pki.warrants import service_mark
 from tests.enrolment.keeper import Keeper
 from tests.enrolment.machine import Install
 from tests.known.issues import known_issue, should
@@ -57,6 +59,17 @@ async def test_a_box_that_is_only_shown_the_proof_of_its_revocation_is_shut_out(
     assert own.accept(other.proof(credentials.identity))
     keeper.catch_up()
     assert keeper.seals.is_shut_out
+
+
+async def test_a_box_keeps_its_tables_when_the_service_that_renewed_it_falls(city):
+    own = city.known._credentials
+    serial = service_mark(service_key_in(city.service)) << SERVICE_SERIAL_BITS
+    renewed = replace(own, identity=replace(own.identity, serial=serial))
+    city.run("delegate", city.ca, city.new_folder(), "--replace")
+    Authority(city.ca).provision("other", folder := city.new_folder(), role="fog")
+    known = KnownRevocations(replace(renewed, lists=Credentials.load(folder).lists), time.time)
+    assert known.against(renewed.identity)
+    assert key_mark(own.identity.alias_key) not in known.marks()
 
 
 async def test_sleeping_relays_do_not_slow_the_boxes_visits(city):

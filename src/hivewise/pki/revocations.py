@@ -233,8 +233,9 @@ class KnownRevocations:
         return [*self._marks, *([] if own is None or own in self._marks else [own])]
 
     def _own_mark(self) -> int | None:
+        """The fall of a service that renewed its certificate leaves its key good."""
         own = self._credentials.identity
-        return key_mark(own.alias_key) if self.against(own) else None
+        return key_mark(own.alias_key) if self.against(own) - {own.service} else None
 
     def accept(self, item: bytes) -> bool:
         """The signature is checked last, since most lists that arrive are known already."""

@@ -98,6 +98,12 @@ class Succession:
             self._gone = sum([1 << s for s, number in retired if self._left.get(s, 0) >= number])
         return has_two_thirds(hubs | self._gone, self._lists)
 
+    def is_held_up_by(self, hubs: int, seating: Seating) -> bool:
+        """Whether no later list can be settled without these hubs, nor yet with them."""
+        last = seating.lists_since(self.settled)[-1:]
+        are_enough = has_two_thirds(hubs | ~seating.listed, last)
+        return has_a_third(hubs & seating.listed, last) and not are_enough
+
     def told(self) -> tuple[int, dict[int, int]]:
         return self.settled, dict(self._left)
 
@@ -137,6 +143,9 @@ class Hearing:
         """When `init` was called, and when it last heard two thirds of the hubs."""
         self.joined_at = -inf
         """When a phone last joined its side to others, which together have two thirds."""
+        self.is_needed = False
+        """Whether it is a quorum alone, so that no receipt is given while it stalls."""
+        self._held_up_at = -inf
         self.present, self.lists = 0, Succession()
         self._passed: dict[int, tuple[float, float]] = {}
         """For each keeper that this hub has lately passed over, from when to when."""
@@ -153,13 +162,29 @@ class Hearing:
         self._seen_at = now
         self._meet(present, now)
         if not self.spell.lasts(now):
-            self.spell = Spell(now, -inf)
+            if now > self._held_up_at + PRESENT_S and not self.is_needed:
+                self.spell = Spell(now, -inf)
+            self.spell.began_at = now
         self.spell.heard_at = max(self.spell.heard_at, third_at)
         if now > self.most_at + PRESENT_S:
             self._most_since = now
         self.most_at = max(self.most_at, most_at)
         if shut:
             self._shut_at = now
+
+    def hold_up(self, at: float, now: float) -> None:
+        """A new list is not settled, and at that time this side was holding it up. If it has been
+        since before the list came, nobody has given a receipt. So its tables are whole again as
+        soon as the new boxes give it a quorum. Call after `see`.
+        """
+        if now <= self._held_up_at + PRESENT_S:
+            self._held_up_at = max(self._held_up_at, at)
+
+    def take_list(self, hubs: int, before: Seating, after: Seating, now: float) -> None:
+        if after.oldest > before.oldest and not self.spell.lasts(now):
+            self.was_passed_over(now)  # the list that it held up has ceased to count
+        elif self.lists.settled >= before.number and self.lists.is_held_up_by(hubs, before):
+            self._held_up_at = min(self.spell.heard_at, now)
 
     def was_passed_over(self, now: float) -> None:
         """Some hub may give a receipt without this one. Call before `see`."""

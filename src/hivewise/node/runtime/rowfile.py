@@ -126,7 +126,12 @@ class RowFile:
         with self._editing() as file:
             file.truncate(file.seek(self._end))
             values_at = _append(file, label, entries, filter(None, changes.values()))
-        note_original(self.path, label)
+        try:
+            note_original(self.path, label)
+        except OSError:
+            if noted_label(self.path) == label:  # so the next try must not write over this frame
+                self._enter(label, entries, values_at)
+            raise
         self._enter(label, entries, values_at)
         self._dropped, self._blotted = {}, {}
         self._is_original, self.is_behind = True, False
@@ -204,7 +209,7 @@ class RowFile:
         rows = sorted(self._places.items())
         places = [place for _, place in rows]
         entries: list[_Entry] = [(key, p.size, p.checksum) for key, p in rows]
-        with self.path.open("rb") as old:
+        with self.path.open("r+b") as old:
             values = (os.pread(old.fileno(), place.size, place.at) for place in places)
             try:
                 with replacing(self.path, secret=True) as new:
@@ -216,6 +221,7 @@ class RowFile:
                     self._unsorted, self._sort_at = set(), inf
                     self._rest()
                 self._compact_at = 2 * self._end + _SLACK_BYTES
+            _wipe(old)
 
     def _enter(self, label: str, entries: list[_Entry], at: int) -> None:
         for key, size, checksum in entries:
@@ -235,6 +241,15 @@ class RowFile:
             yield file
             file.flush()
             os.fsync(file.fileno())
+
+
+def _wipe(file: BinaryIO) -> None:
+    """Its blocks are about to be freed, with values that may yet be withdrawn."""
+    status = os.fstat(file.fileno())
+    if not status.st_nlink:  # or it is part of a backup
+        for at in range(0, status.st_size, _SLACK_BYTES):
+            os.pwrite(file.fileno(), bytes(min(_SLACK_BYTES, status.st_size - at)), at)
+        os.fsync(file.fileno())
 
 
 def _value(data: bytes, checksum: int) -> bytes | None:

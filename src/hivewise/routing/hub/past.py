@@ -9,6 +9,7 @@ fellow can fill. "I know of no receipt" never counts as "there was none".
 A zone that an edition adds starts sound on a disk that was whole while no hub had that edition.
 """
 
+from functools import partial
 from math import inf
 from typing import Final
 
@@ -73,7 +74,7 @@ class Past:
         self.deposit_s = host.settings.deposit_s if host.settings.kind == "fog" else 0.0
         annals = self.annals = _recall(host, shelved, disk.had_other_map)
         self._on_disk = Annals([], False, 0)
-        self._list_number = -1
+        self._list_number, self._seating = -1, mesh.directory.seating
         self._lost_at: dict[int | None, int] = {}
         if annals.loss is None:
             losses = self._losses().values()
@@ -97,12 +98,23 @@ class Past:
 
     def save(self) -> None:
         annals = self.annals
+        self._follow_list()
         annals.succession, self._mesh.first_list = self._hearing.lists.told(), annals.first_list
         self._mesh.forgetful &= not self._hearing.spell.lasts(self._agenda.now)
         annals.saw_init |= self._hearing.born_at >= self._started_at
         if annals != self._on_disk:
             self._on_disk = replace(annals)
             self._disk.writing.put(saved.ANNALS, encode(annals))
+
+    def _follow_list(self) -> None:
+        now, hearing, seating = self._agenda.now, self._hearing, self._mesh.directory.seating
+        if seating.number > self._seating.number:
+            hearing.take_list(self._mesh.present, self._seating, seating, now)
+        self._seating = seating
+        hearing.is_needed = has_a_third(1 << self._mesh.seat, seating.lists)
+        holds_up = partial(hearing.lists.is_held_up_by, seating=seating)
+        if hearing.lists.settled < seating.number and holds_up(self._mesh.present):
+            hearing.hold_up(self._mesh.presence.heard_at(holds_up), now)
 
     def is_lost(self) -> bool:
         """Whether it has lately lost its disk, and so labels what it asks, as any device does."""

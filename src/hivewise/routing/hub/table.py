@@ -260,10 +260,7 @@ class Table:
     # The disk
 
     def for_disk(self, held: Held) -> Record:
-        """Exact days would help a thief to join aliases, so only contested rows keep them.
-
-        A row keeps all of its days or none, since those that were kept would seem the newer.
-        """
+        """Exact days would help a thief to join aliases, so only contested rows keep them."""
         record = held.record
         coming = [(left_ms, self._blurred(items)) for left_ms, items in record.coming]
         return replace(record, items=self._blurred(record.items), coming=coming)
@@ -273,8 +270,7 @@ class Table:
         for place, item in enumerate(items):
             if (day := blurred(item.day)) != item.day:
                 row = self.rows.get(_context(item))
-                if row is None or not row.contested:
-                    items[place] = replace(item, day=day)
+                items[place] = replace(item, day=day if row is None else row.on_disk(item.day))
         return items
 
     # Questions
