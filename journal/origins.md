@@ -26,3 +26,20 @@ Two tables that are merely sound do not add up, which is what would have happene
 
 Four small fields for each zone that a page names, and for all zones when one changes: about 340 KB once for 20,000.
 `spec/origins.py` checks the rule, and `tests/deposits/test_operators_steps.py` plays it in random orders.
+
+These are the labels with this rule and those of bugs 939 and 1000 to 1013, in one simulated run each. The worlds are from
+`lab generate --devices 100 --rate 10 --seed 47`.
+
+| Labelled | 0.7.0 | Now |
+| --- | ---: | ---: |
+| `rush-hour` | 0 of 573 | 0 of 573 |
+| `churn` | 1 of 17,115 | 1 of 17,115 |
+| `blackout` | 1,082 of 1,548 | 1,089 of 1,553 |
+| `bench.rollout restart --boxes 8 --phones 40 --rate 10` | 0.1% | 0.1% |
+| The same with `map --together 5` | 0.0% | 0.0% |
+
+## What went wrong
+
+- The random orders found an heir that could not count its own disk while it weighed a loss, on 1 seed of 210.
+- A table that was given up at first began a later origin, to which a complete table could then give way. It now only unfixes its own.
+- `init` was first put in the `Tables` model, which rounds old times alike, and so took every spell for the first. It has its own.
