@@ -64,7 +64,7 @@ async def test_a_box_that_is_only_shown_the_proof_of_its_revocation_is_shut_out(
 async def test_a_box_keeps_its_tables_when_the_service_that_renewed_it_falls(city):
     own = city.known._credentials
     serial = service_mark(service_key_in(city.service)) << SERVICE_SERIAL_BITS
-    renewed = replace(own, identity=msgspec.structs.replace(own.identity, serial=serial))
+    renewed = replace(own, identity=own.identity._replace(serial=serial))
     city.run("delegate", city.ca, city.new_folder(), "--replace")
     Authority(city.ca).provision("other", folder := city.new_folder(), role="fog")
     known = KnownRevocations(replace(renewed, lists=Credentials.load(folder).lists), time.time)
