@@ -17,6 +17,7 @@ from collections import defaultdict
 from functools import cache
 from math import exp, log
 from pathlib import Path
+from random import Random
 
 import numpy as np
 
@@ -66,12 +67,12 @@ def typical(passings, by_hour):
     return list(map(others, slots.tolist(), days.tolist()))
 
 
-def forecasts(passings, usual, aheads_s, vehicles):
+def forecasts(passings, usual, aheads_s, vehicles, random):
     """For each vehicle: when it entered, its log delay, and each forecast of that."""
     level, waiting, times, levels = {}, [], [], [{}]
     for left_at, seconds in sorted((at + seconds, seconds) for at, seconds in passings):
         waiting += [(left_at, seconds, None)] * vehicles
-        level, waiting = with_vehicles(level, waiting, left_at)
+        level, waiting = with_vehicles(level, waiting, left_at, random)
         times.append(left_at)
         levels.append(level)
 
@@ -104,11 +105,13 @@ def main():
     parser.add_argument("observations", type=Path)
     parser.add_argument("--extract", type=Path)
     parser.add_argument("--vehicles", type=int, default=1, help="how many each row stands for")
+    parser.add_argument("--seed", type=int, default=1, help="of the noise")
     options = parser.parse_args()
     roads, minutes = read(options.observations, options.extract).values(), (0, 5, 15)
     times = [at for passings in roads for at, _ in passings]
     by_hour, aheads_s = max(times) - min(times) > 7 * DAY_S, [60 * m for m in minutes]
-    each = [forecasts(one, typical(one, by_hour), aheads_s, options.vehicles) for one in roads]
+    rest = aheads_s, options.vehicles, Random(options.seed)
+    each = [forecasts(one, typical(one, by_hour), *rest) for one in roads]
     rows = np.array([row for road in each for row in road])
     rows = rows[rows[:, 0] > max(times) - 7 * DAY_S]
     print(f"{len(rows):,} vehicles in the last week")

@@ -2,6 +2,8 @@
 
 import datetime as dt
 import time
+from bisect import bisect
+from collections import defaultdict
 from functools import partial
 from math import exp, log
 from random import Random
@@ -33,11 +35,13 @@ NOON = dt.datetime(2027, 1, 4, 12)
 NOON_S = NOON.replace(tzinfo=dt.UTC).timestamp()
 
 
-def said(times_s, gap_s=10):
+def said(times_s, gap_s=10, seed=1):
     """After each vehicle in turn."""
-    level, waiting, values = {}, [], []
+    level, waiting, values, random = {}, [], [], Random(seed)
     for n, seconds in enumerate(times_s):
-        level, waiting = with_vehicles(level, [*waiting, (n * gap_s, seconds, None)], n * gap_s)
+        level, waiting = with_vehicles(
+            level, [*waiting, (n * gap_s, seconds, None)], n * gap_s, random
+        )
         values.append(of_all(level, n * gap_s))
     return [now and now.seconds for now in values]
 
@@ -45,7 +49,8 @@ def said(times_s, gap_s=10):
 @pytest.mark.parametrize("before", [0, 3, 4, 5, 6, 7, 100, 101, 102])
 @pytest.mark.parametrize(("was_s", "is_s"), [(50, 150), (150, 50)])
 def test_a_threefold_change_shows_by_its_fifth_vehicle(before, was_s, is_s):
-    assert said([was_s] * before + [is_s] * 5)[-1] == pytest.approx(is_s, rel=0.2)
+    for seed in range(100):
+        assert said([was_s] * before + [is_s] * 5, seed=seed)[-1] == pytest.approx(is_s, rel=0.2)
 
 
 def test_it_takes_five_vehicles_to_begin_and_three_more_to_move():
@@ -68,6 +73,23 @@ def test_a_reader_who_knows_every_other_vehicle_is_still_left_with_a_wide_range(
         seen = said(times_s)
         fit = [s for s in others if said([*times_s[:place], s, *times_s[place + 1 :]]) == seen]
         assert log(max(fit) / min(fit)) > 0.11
+
+
+def most_within_15_percent(logs):
+    """Of the one best guess."""
+    logs = sorted(logs)
+    return max(bisect(logs, low + 0.3) - place for place, low in enumerate(logs))
+
+
+def test_that_reader_times_the_last_of_ordinary_traffic_at_under_twice_chance():
+    random, spread, blind, read = Random(1), 0.3, 0, 0
+    for _ in range(8):
+        others, by_now = [random.lognormvariate(4, spread) for _ in range(7)], defaultdict(list)
+        for last in (lasts := [random.gauss(4, spread) for _ in range(600)]):
+            by_now[said([*others, exp(last)], seed=random.random())[-1]].append(last)
+        blind += most_within_15_percent(lasts)
+        read += sum(map(most_within_15_percent, by_now.values()))
+    assert read < 2 * blind
 
 
 @pytest.fixture
@@ -151,7 +173,7 @@ def junction(random, left=1, straight=1, told=True):
 
 def factors(usual, present, exit):
     """What a leg is multiplied by, at moments when a box has timed 12 to 40 vehicles."""
-    random, found = Random(1), []
+    random, noise, found = Random(1), Random(2), []
     road, slot = grid_city().segments[1], slot_of("weekday", 12, "clear")
     for count in range(12, 41):
         past = [
@@ -162,7 +184,7 @@ def factors(usual, present, exit):
         (said,) = Model.from_history(past, NOON.date()).estimates.values()
         levels, waiting = {}, []
         for n in range(count):
-            levels, waiting = with_vehicles(levels, [*waiting, (n, *present(random))], n)
+            levels, waiting = with_vehicles(levels, [*waiting, (n, *present(random))], n, noise)
         nows = [replace(levels[way].as_of(count), exit=way) for way in levels if way]
         told = Told("box", 0, [(1, 0, now) for now in (*nows, of_all(levels, count))])
         pooled = weigh([said], exit, road)[0]

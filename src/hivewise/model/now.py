@@ -2,12 +2,14 @@
 
 Each vehicle joins one batch, with others that took its exit, and a batch gives one rounded *level*.
 All that is published comes from the levels, so comparing any two values shows no more than those.
+A level has secret noise, or a reader who knew the batch's other vehicles could time the last.
 journal/now.md has the measurements behind the constants.
 """
 
 from collections import Counter
 from functools import reduce
 from math import exp, log
+from random import Random
 from typing import Annotated, Final
 
 import msgspec
@@ -24,11 +26,15 @@ AHEAD_S: Final = 1800.0
 STALE_S: Final = 150.0
 """An exit's level that is this much older than another's may have missed a jam's start or end."""
 FIRST_BATCH: Final = 5
-_GRID: Final = 0.1  # in log time, as are the next three
+_GRID: Final = 0.1  # in log time, as are the next five
 _LONE: Final = 0.2
 """A batch's slowest counts as at most this far behind the next, so that one long wait is hidden."""
+_NOISE: Final = 0.2
+"""The most, either way, for a batch of three. Vehicles that agree have nothing to tell them apart."""
 _LEAP: Final = 0.55
 """A level this far from the earlier ones replaces them: a jam has begun, or has cleared."""
+_STEADY: Final = 0.25
+"""A batch that spans no more shows which way a mixed one was going, and replaces it."""
 _USUAL: Final = 0.1
 """Even a steady road strays by this much with no lasting cause."""
 _TOGETHER: Final = 2.0
@@ -58,6 +64,8 @@ class Level(msgspec.Struct, frozen=True, gc=False):
     log_s: float
     vehicles: float
     at: float
+    is_mixed: bool = False
+    """It is of one batch, whose vehicles differ as those before and in a jam do."""
 
     def as_of(self, at: float) -> Now | None:
         if at >= self.at + LASTS_S:
@@ -71,7 +79,7 @@ Levels = dict[int | None, Level]
 
 
 def with_vehicles(
-    levels: Levels, waiting: list[Passing], at: float
+    levels: Levels, waiting: list[Passing], at: float, random: Random
 ) -> tuple[Levels, list[Passing]]:
     """The levels once these are in batches, and those of them that are too few for one."""
     waiting = sorted([one for one in waiting if at < one[0] + LASTS_S], key=lambda one: one[0])
@@ -84,7 +92,7 @@ def with_vehicles(
     for exit in exits:
         start, own = 0, [one for one in waiting if one[2] == exit]
         for end in range(STEP + len(own) % STEP, len(own) + 1, STEP):
-            levels[exit], start = _with_batch(levels.get(exit), own[start:end], at), end
+            levels[exit], start = _with_batch(levels.get(exit), own[start:end], at, random), end
     return levels, [one for one in waiting if one[2] not in exits]
 
 
@@ -110,15 +118,19 @@ def for_its_turn(now: Now, pooled: Consensus | None) -> Now | None:
     return msgspec.structs.replace(now, seconds=seconds) if is_possible else None
 
 
-def _with_batch(before: Level | None, batch: list[Passing], at: float) -> Level:
+def _with_batch(before: Level | None, batch: list[Passing], at: float, random: Random) -> Level:
     logs = sorted([log(seconds) for _, seconds, _ in batch])
     logs[-1] = min(logs[-1], logs[-2] + _LONE)
+    span = logs[-1] - logs[0]
+    noise = random.uniform(-1, 1) * min(max(2 * (span - _GRID), 0.0), _NOISE)
+    mean = (sum(logs) + STEP * noise) / len(logs)
     # Whole minutes, or its age would say when the last vehicle left.
     left_at = at - max(at - batch[-1][0], 0.0) // 60 * 60
-    new = Level(round(sum(logs) / len(logs) / _GRID) * _GRID, len(logs), left_at)
-    if before is None or (abs(new.log_s - before.log_s) > _LEAP and left_at > before.at - 60):
+    new = Level(round(mean / _GRID) * _GRID, len(logs), left_at, span > _LEAP)
+    if before is None:
         return new
-    return _joined(before, new)
+    has_changed = abs(new.log_s - before.log_s) > _LEAP or (before.is_mixed and span <= _STEADY)
+    return new if has_changed and left_at > before.at - 60 else _joined(before, new)
 
 
 def _joined(before: Level, new: Level) -> Level:

@@ -7,6 +7,7 @@ then on it ages by a clock that nobody can set.
 import time
 from collections.abc import Callable, Iterable, Iterator
 from datetime import timedelta
+from random import SystemRandom
 from typing import Final
 
 from msgspec.structs import replace
@@ -22,6 +23,7 @@ _AHEAD_S: Final = 120.0
 """A sensor's clock may be this far ahead of its box's."""
 _LONGEST: Final = timedelta(hours=4)
 """Most of an import began longer ago than this, and is passed over quickly."""
+_SECRET: Final = SystemRandom()
 
 _Key = tuple[int, int]
 
@@ -63,7 +65,9 @@ class Timing:
                 self._rows[key] = self._rows.get(key, (trip.number, at))[0], at
         for key in touched:
             before = self._levels.get(key, {})
-            self._levels[key], self._waiting[key] = with_vehicles(before, self._waiting[key], at)
+            self._levels[key], self._waiting[key] = with_vehicles(
+                before, self._waiting[key], at, _SECRET
+            )
             self._exits[key] = self._exits_of(key)
 
     def _way_of(self, key: _Key, trip: Trip) -> int | None:
