@@ -41,6 +41,10 @@ NEXT_PIECE_S: Final = 1.25
 FEWEST_LEGS: Final = 3
 """Of a trip that has ends to hide, and a shift."""
 HOUR_S: Final = 3600.0
+_PACE_SHOWS_S: Final = 10.0
+"""The pieces of an old trip may come at its own pace for a moment, by chance."""
+_MOST_DRIFT_S: Final = 60.0
+"""An app may give its times in whole minutes."""
 
 
 class Leg(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -76,6 +80,8 @@ class HeldTrip(msgspec.Struct, frozen=True, array_like=True):
     has_ended: bool = False
     """Whether the wait is over for some of it."""
     held_since: float = 0
+    lag_s: float = 0
+    """How old it seemed then, by the app's times."""
 
 
 class Released(NamedTuple):
@@ -113,7 +119,8 @@ class HoldBack:
         arrived = [_arrived(leg, now, app_now) for leg in legs]
         trips, old, new = [], set[int](), set(_keys(arrived))
         held = (_with_a_name(trip, arrived) for trip in self._on_clock(now))
-        for trip in _in_trips([*held, *arrived], now):
+        for joined in _in_trips([*held, *arrived], now):
+            trip = _by_its_pace(joined, now, app_now) if joined.last.key in new else joined
             is_long_over = trip.waits_from < now - FRESH_S and not trip.last.ongoing
             if is_long_over and new.issuperset(keys := _keys([trip])):
                 old.update(keys)
@@ -221,9 +228,16 @@ def _arrived(leg: Leg, now: float, app_now: float | None) -> HeldTrip:
     age_s = 0 if app_now is None else max(app_now - leg.ends_at, 0)
     patience_s = 0.0 if age_s > FRESH_S else STOP_S if leg.goes_on else NEXT_PIECE_S
     not_before = now + (STOP_S if leg.ongoing else patience_s)
-    return HeldTrip(
-        {leg.zone: [leg.key]}, 1, leg.starts_at, leg, now - age_s, not_before, held_since=now
-    )
+    keys = {leg.zone: [leg.key]}
+    return HeldTrip(keys, 1, leg.starts_at, leg, now - age_s, not_before, False, now, age_s)
+
+
+def _by_its_pace(trip: HeldTrip, now: float, app_now: float | None) -> HeldTrip:
+    """Legs that look old, but keep coming as fast as they were driven, are from a slow clock."""
+    if app_now is None or trip.lag_s < STOP_S or (held_s := now - trip.held_since) < _PACE_SHOWS_S:
+        return trip
+    drift_s = abs(app_now - trip.last.ends_at - trip.lag_s)
+    return replace(trip, waits_from=now) if drift_s <= min(held_s / 4, _MOST_DRIFT_S) else trip
 
 
 def _with_a_name(trip: HeldTrip, arrived: list[HeldTrip]) -> HeldTrip:
@@ -309,6 +323,7 @@ class _Chain:
             max(part.waits_from for part in parts),
             self._final.not_before,
             held_since=self._held_since,
+            lag_s=min((part.held_since, part.lag_s) for part in parts)[1],
         )
 
 
