@@ -19,7 +19,6 @@ from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
 from hivewise.node.store.database import FILE_NAME
 from hivewise.node.store.store import StoreUnwritable
-from tests.known.issues import known_issue, should
 from tests.store.trips import (
     MORNING,
     OTHER_ROAD,
@@ -245,13 +244,24 @@ def test_an_erase_of_very_many_journeys_on_a_full_disk_outlasts_a_restart(store,
     assert start().count == 6
 
 
-@known_issue("a full disk has no room for so many areas (293)")
 def test_a_hundred_areas_that_are_given_on_a_full_disk_outlast_a_restart(store, start, stop):
     with full_disk():
         store.set_private_areas([Area(9000.0, 0, 10 + n / 7) for n in range(100)])
         stop()
     store = start()
-    should(len(store.wishes.areas) == 100, "the areas are forgotten, and sharing is off")
+    assert len(store.wishes.areas) == 100 and shown(store)
+
+
+@pytest.mark.parametrize("has_room_again", [False, True])
+def test_those_areas_still_notice_a_map_that_has_moved(store, start, stop, city, has_room_again):
+    moved = CityMap(replace(road, x=road.x + 700) for road in city.segments.values())
+    with full_disk():
+        store.set_private_areas([Area(9000.0, 0, 10 + n / 7) for n in range(100)])
+        assert not store.unsaved
+    if has_room_again:
+        store.tend(TODAY)
+        store.set_map(moved)
+    assert not shown(start(city=moved))
 
 
 def test_erasing_everything_needs_no_room(store, start, data):

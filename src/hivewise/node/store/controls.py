@@ -21,6 +21,7 @@ from typing import BinaryIO, Final, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from hivewise.model.areas import Landmarks
 from hivewise.node.folder import Folder
 from hivewise.node.originals import (
     has_note,
@@ -56,6 +57,7 @@ class ControlFiles:
         self.wishes = Wishes()
         """In force, whether or not they are saved."""
         self.unsaved: StoreError | None = None
+        self._saved_marks: tuple[Landmarks, ...] = ()
 
     def load(self, store: State | None, rows: int, went_back: bool) -> State | None:
         """Acts on what a start finds, and returns the store's state as it is to be taken.
@@ -66,6 +68,7 @@ class ControlFiles:
             found = Evidence((self.wishes, self.wishes), store, rows)
         else:
             found = self._evidence(store, rows, went_back)
+            self._saved_marks = next((copy.landmarks for copy in found.copies if copy), ())
         new = Wishes(secrets.token_bytes(32), time.time_ns() // 1000, key=Key.new())
         self.wishes, store, actions = decide(found, new)
         if found.copies != (self.wishes,) * 2 or not all(map(_is_noted, self._copies)):
@@ -136,8 +139,7 @@ class ControlFiles:
     def _save(self) -> None:
         try:
             with explained(self._copies[0]):
-                for path in self._copies:
-                    _write(path, self.wishes, _PADDED_BYTES)
+                self._write_copies()
                 self._no_share.unlink(missing_ok=True)
                 self._suspended.unlink(missing_ok=True)
                 sync_folder(self._folder)
@@ -147,9 +149,24 @@ class ControlFiles:
             self._mark(self._no_share, *[self._suspended] * self.wishes.suspended)
         self._keep_stamp()
 
+    def _write_copies(self) -> None:
+        """The landmarks of new areas can wait for room, since a start finds those that it lacks."""
+        wishes = self.wishes
+        fewer = tuple(marks for marks in wishes.landmarks if marks in self._saved_marks)
+        for path in self._copies:
+            try:
+                _write(path, wishes, _PADDED_BYTES)
+            except OSError:
+                if wishes.landmarks == fewer:
+                    raise
+                _write(path, wishes := replace(wishes, landmarks=fewer), _PADDED_BYTES)
+        self._saved_marks = wishes.landmarks
+
     def retry(self) -> None:
         if self.unsaved is not None:
             self.change(self.wishes)
+        elif self._saved_marks != self.wishes.landmarks:
+            self._save()
 
     def exist(self) -> bool:
         return any(map(Path.exists, self._copies))
