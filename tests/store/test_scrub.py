@@ -1,17 +1,21 @@
 """An erase leaves nothing of its road in the pages that an undone commit wrote to."""
 
+import os
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, nullcontext, suppress
+from random import Random
 
 import pytest
 
+from hivewise.api.device import Erasure
 from hivewise.node.store import database
+from hivewise.node.store import scrub as scrubbing
 from hivewise.node.store.database import FILE_NAME
 from hivewise.node.store.scrub import written_free_pages
 from tests.store.commits import JOURNAL, PAGE, killed_in
-from tests.store.trips import add, erase, files_of, replace_store, trip
+from tests.store.trips import add, erase, files_of, full_disk, replace_store, trip
 
 
 @pytest.fixture
@@ -61,7 +65,7 @@ def test_no_other_program_commits_while_the_file_is_blanked(start, data, monkeyp
     def beside_a_tool(*args):
         command = [sys.executable, "-c", tool, data / FILE_NAME]
         errors.append(subprocess.run(command, capture_output=True, text=True, check=False).stderr)
-        scrub(*args)
+        return scrub(*args)
 
     monkeypatch.setattr(database, "scrub", beside_a_tool)
     assert not erase(store, segments=[9]).pending
@@ -79,3 +83,35 @@ def test_an_erase_spares_the_pages_that_auto_vacuum_adds(start, stop, data, mode
         add(store, *(50 + n / 100 for n in range(3000)), segment=segment)
     assert not erase(store, segments=[5]).pending
     assert start().count == 3003 and b"trip-5-" not in files_of(data)
+
+
+def stale_bytes(content):
+    pages = (content[start : start + PAGE] for start in range(PAGE, len(content), PAGE))
+    return sum(len(page[a:b].strip(b"\0")) for page in pages for a, b in scrubbing._unused(page, 0))
+
+
+@pytest.mark.source
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_a_large_file_is_blanked_in_slices_whatever_is_stored_between(
+    start, data, monkeypatch, is_refused
+):
+    def some(segments, count):
+        return [[trip(random.uniform(30, 90), road) for road in random.choices(segments, k=count)]]
+
+    def watched(file, *args, scrub=database.scrub):
+        is_done = scrub(file, *args)
+        left.append(stale_bytes(os.pread(file.fileno(), 1 << 24, 0)))
+        return is_done
+
+    store, random, left = start(), Random(1), []
+    for _ in range(3):
+        store.add(some([1, 5, 5], 1500))
+    monkeypatch.setattr(scrubbing, "SLICE_PAGES", 100)
+    monkeypatch.setattr(database, "scrub", watched)
+    store.begin_erase(Erasure(segments=[5]))
+    while store.is_erasing:
+        with full_disk() if is_refused else nullcontext(), suppress(database.StoreUnwritable):
+            store.add(some([1, 2], 600))
+        store.work()
+    assert len(left) == 2 if is_refused else len(left) > 2
+    assert left[-1] == 0 and b"trip-5-" not in files_of(data)

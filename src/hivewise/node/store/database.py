@@ -27,7 +27,7 @@ from hivewise.node.store import journal
 from hivewise.node.store.locking import readers_kept_out
 from hivewise.node.store.schema import FORMAT, NAME, SCHEMA
 from hivewise.node.store.schema import KEY_TABLES as KEY_TABLES
-from hivewise.node.store.scrub import scrub, written_free_pages
+from hivewise.node.store.scrub import Progress, scrub, written_free_pages
 from hivewise.node.store.spare_journal import SpareJournal, format_in
 from hivewise.pki.disk import sync_folder as sync  # it serves for a file as well
 
@@ -100,6 +100,7 @@ class Database:
         self._uses_log = False
         self._untouched: tuple[BinaryIO, int] | None = None
         """The file and its page size, while a commit has all of its changes in memory."""
+        self._scrubbing: Progress | None = None
 
     def accept(self) -> None:
         """Takes the file as it is, once it has been read. A change by others then stops commits."""
@@ -311,6 +312,7 @@ class Database:
         """
         if self._uses_log:
             self.close()  # to leave that mode, if the other program has gone
+        scrubbing = self._take_scrubbing()
         try:
             if not on_any_file and self.has_changed():
                 raise StoreUnwritable(f"another program has changed {self.path}; try again")
@@ -331,6 +333,8 @@ class Database:
                     self._untouched = file, connection.execute("PRAGMA page_size").fetchone()[0]
                     yield
                     self._spare.keep(connection)
+                    if scrubbing is not None:
+                        scrubbing.changed |= journal.page_numbers(self._spare.path)
         except StoreError:
             if self._connection is not None:
                 self.close()  # the next use starts from what is on the disk
@@ -346,6 +350,19 @@ class Database:
         if not on_any_file:
             with suppress(OSError):  # the commit stands, and would only be taken for another's
                 self._as_left = self._identity()
+                if scrubbing is not None and not self._uses_log:
+                    scrubbing.identity = self._as_left
+
+    def _take_scrubbing(self) -> Progress | None:
+        """How far that has come, unless another program has changed the file since.
+
+        It is void until the caller has added its commit's pages, and the file's new identity.
+        """
+        if (progress := self._scrubbing) is None:
+            return None
+        identity, progress.identity = progress.identity, None
+        with explained(self.path):
+            return progress if identity == self._identity() else None
 
     def _end_spare(self, file: BinaryIO, failure: object, *_: object) -> None:
         if failure is None:
@@ -365,8 +382,9 @@ class Database:
             if is_held_up:
                 raise StoreUnwritable(f"another program is reading {self.log}")
 
-    def scrub(self) -> None:
-        """Blanks the file's unused bytes, which keep copies of deleted rows."""
+    def scrub(self) -> bool:
+        """Blanks some unused bytes, which keep copies of deleted rows. True once all are blank."""
+        progress, self._scrubbing = self._scrubbing, None
         with explained(self.path), ExitStack() as lock:
             connection = self.open()
             lock.callback(self.close)  # its cache holds the same bytes, and would write them back
@@ -377,11 +395,18 @@ class Database:
             lock.enter_context(readers_kept_out(self.path))
             file = lock.enter_context(self.path.open("r+b", buffering=1 << 20))
             page_bytes = connection.execute("PRAGMA page_size").fetchone()[0]
-            free_pages = written_free_pages(file, page_bytes)
+            identity = os.fstat(file.fileno()).st_ino, os.pread(file.fileno(), _HEADER_BYTES, 0)
+            # Whatever made it void could do so after every slice, so it is then done at once.
+            is_void = progress is not None and progress.identity != identity
+            if progress is None or is_void:
+                progress = Progress(identity=identity)
+            free_pages = set() if progress.done else written_free_pages(file, page_bytes)
             if free_pages and connection.execute("PRAGMA quick_check(1)").fetchall() != [("ok",)]:
                 raise StoreDamaged(self.path, "its pages do not add up")
-            scrub(file, page_bytes, free_pages)
+            is_done = scrub(file, page_bytes, free_pages, progress, is_void or self._uses_log)
             self._spare.blank()
+        self._scrubbing = None if is_done else progress
+        return is_done
 
     def destroy(self) -> None:
         """Needs no room. The next use finds an empty store.

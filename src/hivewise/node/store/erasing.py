@@ -101,6 +101,7 @@ class Eraser:
         self._most = self._slice_rows = slice_rows
         self.on_erased: Callable[[list[Trip]], None] = lambda _: None
         self._again: _Job | None = None
+        self._is_purged = False
         bounds = dict(stored.state.erasing)
         self._jobs = [_job_for(e, ids, stored.roads) for e in controls.wishes.pending]
         for job in self._jobs:
@@ -213,9 +214,11 @@ class Eraser:
         if stored.is_busy:
             stored.work()
         if stored.state.scrub_due and not stored.is_busy:
-            stored.purge()
-            self._database.scrub()
-            stored.state = replace(stored.state, scrub_due=False)
+            if not self._is_purged:
+                stored.purge()
+                self._is_purged = True
+            if self._database.scrub():
+                stored.state = replace(stored.state, scrub_due=False)
 
     def keep_bounds(self) -> None:
         """Call it before rows are added. They take the numbers after the last that is left."""
@@ -282,7 +285,7 @@ class Eraser:
 
     def _delete_slice(self, job: _Job) -> bool:
         """Returns whether that was the last."""
-        roads = self._stored.roads
+        roads, self._is_purged = self._stored.roads, False
         is_whole = job.roads is not None and _has_only_a_place(job.erasure)
         is_whole = is_whole and all(
             roads.filed(s) <= (job.roads or set()) for s in roads.filed_under(job.roads)

@@ -37,6 +37,10 @@ def first_page(journal: Path) -> bytes | None:
     return next((page for offset, page in _pages(journal) if not offset), None)
 
 
+def page_numbers(journal: Path) -> set[int]:
+    return {offset // len(page) + 1 for offset, page in _pages(journal)}
+
+
 def has_content(journal: Path) -> bool:
     return size(journal) > 0
 

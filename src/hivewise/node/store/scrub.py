@@ -4,16 +4,21 @@
 nor what a commit that was undone wrote into free pages, which SQLite does not journal.
 VACUUM would, but needs room for the whole file again. This needs none, and a crash half way does no
 harm, since it changes no byte that SQLite reads. The layout is SQLite's published file format.
+
+A large file is done a slice at a time. A commit in between may renumber the pages that it changes,
+and so move stale bytes into the part that is done. The next slice does those pages again.
 """
 
 import os
 import struct
 from collections.abc import Collection, Iterator
-from functools import partial
+from dataclasses import dataclass, field
+from itertools import chain
 from typing import BinaryIO, Final
 
 from hivewise.node.store.locking import PENDING_BYTE
 
+SLICE_PAGES: Final = 32_768
 _FILE_HEADER_BYTES: Final = 100
 _PAGE_HEADER_BYTES: Final = {2: 12, 5: 12, 10: 8, 13: 8}
 """By a tree page's first byte. Others but pointer maps start with a page number, so with 0 or 1."""
@@ -26,35 +31,64 @@ _AUTO_VACUUM: Final = struct.Struct(">20xB31xI")
 _POINTER_BYTES: Final = 5
 
 
+@dataclass
+class Progress:
+    done: int = 0
+    """The pages up to this one are blanked, but for those that have changed since."""
+    changed: set[int] = field(default_factory=set)
+    free: set[int] = field(default_factory=set)
+    """As of the last slice. A commit's journal does not name those that it takes."""
+    identity: object = None
+    """Of the file, after the last commit that is accounted for."""
+
+
 def written_free_pages(file: BinaryIO, page_bytes: int) -> set[int]:
     """The leaves of the free list that are not blank. If the list is damaged, some are in use."""
+    leaves = _free_leaves(file, page_bytes)
+    return {leaf for leaf in leaves if _page(file, page_bytes, leaf).count(0) < page_bytes}
 
-    def page(number: int) -> bytes:
-        found = os.pread(file.fileno(), page_bytes, max(number - 1, 0) * page_bytes)
-        return found.ljust(page_bytes, b"\0")
 
-    (trunk,), seen, leaves = _FIRST_TRUNK.unpack_from(page(1)), {0}, set[int]()
+def _free_leaves(file: BinaryIO, page_bytes: int) -> set[int]:
+    (trunk,), seen, leaves = _FIRST_TRUNK.unpack_from(_page(file, page_bytes, 1)), {0}, set[int]()
     while trunk not in seen:
         seen.add(trunk)
-        trunk, count = _TRUNK_HEADER.unpack_from(content := page(trunk))
+        trunk, count = _TRUNK_HEADER.unpack_from(content := _page(file, page_bytes, trunk))
         listed = content[_TRUNK_HEADER.size :][: 4 * count]
         leaves.update(leaf for (leaf,) in struct.iter_unpack(">I", listed))
-    return {leaf for leaf in leaves if page(leaf).count(0) < page_bytes}
+    return leaves
 
 
-def scrub(file: BinaryIO, page_bytes: int, free_pages: Collection[int]) -> None:
-    """No commit may be unfinished, and no other program may begin one meanwhile."""
+def _page(file: BinaryIO, page_bytes: int, number: int) -> bytes:
+    found = os.pread(file.fileno(), page_bytes, max(number - 1, 0) * page_bytes)
+    return found.ljust(page_bytes, b"\0")
+
+
+def scrub(
+    file: BinaryIO, page_bytes: int, free_pages: Collection[int], progress: Progress, at_once: bool
+) -> bool:
+    """One slice. Returns whether it was the last.
+
+    No commit may be unfinished, and no other program may begin one meanwhile.
+    """
     for number in free_pages:
         os.pwrite(file.fileno(), bytes(page_bytes), (number - 1) * page_bytes)
-    maps = _pointer_maps(file, page_bytes)
-    for number, page in enumerate(iter(partial(file.read, page_bytes), b""), 1):
+    maps, pages = _pointer_maps(file, page_bytes), os.fstat(file.fileno()).st_size // page_bytes
+    # With `auto_vacuum`, a commit moves further pages at its very end.
+    last = pages if at_once or maps else min(progress.done + SLICE_PAGES, pages)
+    free = _free_leaves(file, page_bytes)
+    again = sorted(n for n in progress.changed | (progress.free - free) if n <= progress.done)
+    for number in chain(again, range(progress.done + 1, last + 1)):
         if number in maps:
             continue
-        offset = (number - 1) * page_bytes
-        for start, end in _unused(page, 0 if offset else _FILE_HEADER_BYTES):
+        file.seek(offset := (number - 1) * page_bytes)
+        for start, end in _unused(
+            page := file.read(page_bytes), 0 if offset else _FILE_HEADER_BYTES
+        ):
             if page.count(0, start, end) < end - start <= len(page) - start:
                 os.pwrite(file.fileno(), bytes(end - start), offset + start)
     os.fsync(file.fileno())
+    progress.done, progress.changed, progress.free = last, set(), free
+    return last == pages
 
 
 def _pointer_maps(file: BinaryIO, page_bytes: int) -> set[int]:
