@@ -7,7 +7,8 @@ the map and that rider's offers, with the aliases already joined:
 
 - the first names as the home the junction that best fits a circle through where the routes begin;
 - the second names as a stop the middle of the hole in a route;
-- the third knows when the rain began, and takes the first wet road for the rider's place then.
+- the third sees roads go from a daily route, and names the far edge or the middle as a trip's end;
+- the fourth knows when the rain began, and takes the first wet road for the rider's place then.
 """
 
 import argparse
@@ -19,7 +20,7 @@ from functools import cache, partial
 from itertools import accumulate, pairwise, product
 from pathlib import Path
 from random import Random
-from statistics import fmean
+from statistics import fmean, median_low
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
 from unittest.mock import patch
@@ -115,6 +116,15 @@ def stop_on_the_way(is_paused: bool, random: Random) -> Read:
     return Read((before + after) // 2 == stop, len(shown) / len(way))
 
 
+def first_stop(guess: Callable[[Sequence[int]], float], random: Random) -> Read:
+    way, last = route((0, 0), 0, 80), random.randrange(30, 50)
+    legs = [leg for morning in MORNINGS[:3] for leg in drive(way, morning)]
+    legs += drive(way[: last + 1], MORNINGS[3])
+    shown = sorted(way.index(id) for id, _ in offers(random, legs))
+    before, after = max(pairwise(shown), key=lambda pair: pair[1] - pair[0])
+    return Read(guess(range(before + 1, after)) == last, len(shown) / len(way))
+
+
 def trip_in_a_shower(random: Random) -> Read:
     way, first_wet, legs = route((0, 0), 0, 80), random.randrange(25, 55), []
     for morning, dry in zip(MORNINGS, [0, 0, len(way), len(way), first_wet], strict=False):
@@ -134,6 +144,8 @@ READERS: dict[str, Callable[[Random], Read]] = {
     },
     "The road of a stop that is a gap": partial(stop_on_the_way, False),
     "The road of a stop that is `paused`": partial(stop_on_the_way, True),
+    "An end on a daily route, by the hole's edge": partial(first_stop, max),
+    "An end on a daily route, by the hole's middle": partial(first_stop, median_low),
     f"A trip in a shower, within {CLOSE_S} s": trip_in_a_shower,
 }
 

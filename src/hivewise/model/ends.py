@@ -4,7 +4,8 @@ From each end of a trip, roads are hidden until a secret draw stops it. Each roa
 trips that share their first roads stop at the same one, and driving it often shows no more. The
 hidden roads have no shape from which a centre could be worked out, as a circle's would. A stop is
 likelier further out, where more junctions could be the end. A private area is a circle, so each
-place where a trip crosses its edge is hidden as an end is.
+place where a trip crosses its edge is hidden as an end is. Another route that shares an end's roads
+is hidden up to a draw too, or it would come into view at the very junction.
 
 A trip that changes its hour on some road was there at the top of the hour. So its times are moved
 by a secret shift before their hours are chosen. Anyone may know when the rain began, too, so a leg
@@ -22,6 +23,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from copy import copy
 from datetime import UTC, datetime, timedelta, tzinfo
 from functools import lru_cache
+from heapq import heappop, heappush
 from itertools import chain, pairwise
 from typing import Final, NamedTuple, Self, TypeAlias
 from zlib import crc32
@@ -35,6 +37,7 @@ from hivewise.model.journeys import UNNAMED, find_journeys, journey_of, met_a_ch
 from hivewise.model.loose_legs import Given, LooseLegs, Streets, away_m
 from hivewise.model.observation import Observation
 from hivewise.model.pieces import Driven, Piece, find_pieces
+from hivewise.model.taken import Taken
 
 HOME_REACH_M: Final = 1000.0
 """The furthest that is hidden from a place that the rider leaves before noon, or reaches after."""
@@ -64,14 +67,18 @@ class _End(NamedTuple):
     hidden_at_home: tuple[Driven, ...]
     is_further_on: bool = False
     """A ride ends within a road, which it leaves untimed."""
+    road: int | None = None
+    """That of the outermost leg."""
 
     def on_any_day(self) -> "_End":
         """Without its times, so that the ends of a daily trip are equal."""
         anywhere, at_home = (
-            tuple((0.0, leg[1], 0.0, UNNAMED, 0, False) for leg in legs)
+            tuple(_any_leg_on(leg[1]) for leg in legs)
             for legs in (self.hidden, self.hidden_at_home)
         )
-        return _End(self.junction, self.may_be_home, anywhere, at_home, self.is_further_on)
+        return _End(
+            self.junction, self.may_be_home, anywhere, at_home, self.is_further_on, self.road
+        )
 
 
 def driven(o: Observation, zone: tzinfo = UTC) -> Driven:
@@ -117,6 +124,7 @@ class Ends:
         self._legs: dict[int, bytes] = {}
         self._ends: dict[int, set[_End]] = {}
         self._hours_with = Counter[_End]()
+        self._taken = Taken()
 
     def with_areas(self, is_private: Callable[[int], bool] | None) -> "Ends":
         return Ends(self._secret, self._city, self.zone, is_private).plus(self._legs_in(self._legs))
@@ -154,10 +162,23 @@ class Ends:
             if hour in changed:
                 ends[hour].add(end.on_any_day())
         ends = {h: some for h, some in ends.items() if some != self._ends.get(h, set())}
-        if (ends and after._replace_ends(ends)) or after._every_road is not self._every_road:
+        after._taken = self._taken.with_hours(self._turns_of(trips, changed))
+        if (
+            (ends and after._replace_ends(ends))
+            or after._every_road is not self._every_road
+            or after._taken.next_to is not self._taken.next_to
+        ):
             hidden = after._hidden_roads()
             after.hidden = self.hidden if hidden == self.hidden else hidden
         return after
+
+    def _turns_of(self, trips: Iterable[Piece], hours: set[int]) -> dict[int, set[tuple[int, int]]]:
+        turns, roads = {hour: set[tuple[int, int]]() for hour in hours}, self._city.segments
+        for leg, later in chain.from_iterable(pairwise(trip.legs) for trip in trips):
+            (a, b), onward = junctions(roads[leg[1]]), junctions(roads[later[1]])
+            if (a in onward or b in onward) and (hour := _hour(leg)) in hours:
+                turns[hour].add((leg[1], later[1]))
+        return turns
 
     def _digest(self) -> int:
         listed = array("q", sorted(self.hours)).tobytes()
@@ -186,7 +207,35 @@ class Ends:
             if (road := self._city.segments.get(id)) and road.length_m / 2 <= HOME_REACH_M
             if at.issuperset(junctions(road)) or not beside.isdisjoint(junctions(road))
         )
-        return frozenset(chain(stopped_on, (leg[1] for leg in _withheld(ends))))
+        withheld, homes = {leg[1] for leg in _withheld(ends)}, _homes(ends)
+        onward = (self._on_other_routes(end, end.junction in homes, withheld) for end in ends)
+        return frozenset(chain(stopped_on, withheld, *onward))
+
+    def _on_other_routes(self, end: _End, is_home: bool, withheld: set[int]) -> set[int]:
+        """A route that goes on through the end's junction is hidden as if it began there."""
+        if end.road is None:
+            return set()
+        own = {leg[1] for leg in (end.hidden_at_home if is_home else end.hidden)}
+        next_to, roads = self._taken.next_to, self._city.segments
+        if all(withheld.issuperset(next_to.get(id, ())) for id in own):
+            return own
+        firsts = {end.road}.union(
+            id
+            for id in next_to.get(end.road, set()) - withheld
+            if end.junction in junctions(roads[id]) and roads[id].length_m / 2 <= HOME_REACH_M
+        )
+        hidden, reach_m = set(firsts), HOME_REACH_M if is_home else REACH_M
+        for first in firsts:
+            seen, edge = set(firsts), [(0.0, first)]
+            while edge:
+                covered, last = heappop(edge)
+                for id in next_to.get(last, set()) - seen:
+                    seen.add(id)
+                    share = self._share(_any_leg_on(id), _any_leg_on(first), reach_m)
+                    if id in own or not (id in withheld or self._stops_at(id, covered, share)):
+                        hidden.add(id)
+                        heappush(edge, (max(covered, share), id))
+        return hidden
 
     def withheld_legs(self) -> set[Driven]:
         """Those for whose sake the roads are hidden."""
@@ -262,7 +311,7 @@ class Ends:
             for leg in piece.legs if len(piece.legs) < FEWEST_LEGS else ():
                 if (is_ride := leg[3] < UNNAMED) or piece.is_part:  # so short a one is all ends
                     for junction in piece.origin, piece.destination:
-                        yield _hour(leg), _End(junction, False, (leg,), (leg,), is_ride)
+                        yield _hour(leg), _End(junction, False, (leg,), (leg,), is_ride, leg[1])
         if not (joined := [piece for piece in pieces if len(piece.legs) > 1]):
             return
         short = (piece for piece in pieces if len(piece.legs) < FEWEST_LEGS)
@@ -298,14 +347,15 @@ class Ends:
     ) -> _End:
         """The legs lead away from the end."""
         anywhere, at_home = ((*cut_off, *self._hidden(legs, m)) for m in (REACH_M, HOME_REACH_M))
-        return _End(junction, may_be_home, anywhere, at_home, legs[0][3] < UNNAMED)
+        return _End(junction, may_be_home, anywhere, at_home, legs[0][3] < UNNAMED, legs[0][1])
 
     def _hidden(self, legs: Sequence[Driven], reach_m: float) -> Iterator[Driven]:
         """The first leg, and those up to a stop that is spread evenly over a disc."""
         yield legs[0]
-        yield from self._up_to_a_draw(
-            legs[1:], lambda leg: (away_m(self._city, leg, legs[0]) / reach_m) ** 2
-        )
+        yield from self._up_to_a_draw(legs[1:], lambda leg: self._share(leg, legs[0], reach_m))
+
+    def _share(self, leg: Driven, first: Driven, reach_m: float) -> float:
+        return (away_m(self._city, leg, first) / reach_m) ** 2
 
     def _beyond_the_edge(self, inside: Driven, legs: Sequence[Driven]) -> Iterator[Driven]:
         """A home's spread of stops, mirrored. It blurs a circle as much, and hides half as far."""
@@ -324,12 +374,23 @@ class Ends:
         covered = 0.0
         for leg in legs:
             share = share_before(leg)
-            # By its junctions, so that the way there and the way back stop at the same place.
-            street = sorted(junctions(self._city.segments[leg[1]]))
-            if secret_share(self._secret, b"end", *street) * (1 - covered) < share - covered:
+            if self._stops_at(leg[1], covered, share):
                 return
             yield leg
             covered = max(covered, share)
+
+    def _stops_at(self, road: int, covered: float, share: float) -> bool:
+        """By its junctions, so that the way there and the way back stop at the same place."""
+        draw = secret_share(self._secret, b"end", *sorted(junctions(self._city.segments[road])))
+        return share >= 1 or draw * (1 - covered) < share - covered
+
+
+def _any_leg_on(road: int) -> Driven:
+    return 0.0, road, 0.0, UNNAMED, 0, False
+
+
+def _homes(ends: Iterable[_End]) -> set[int | None]:
+    return {end.junction for end in ends if end.may_be_home}
 
 
 def _hour(leg: Driven) -> int:
@@ -337,7 +398,7 @@ def _hour(leg: Driven) -> int:
 
 
 def _withheld(ends: Collection[_End]) -> set[Driven]:
-    homes = {end.junction for end in ends if end.may_be_home}
+    homes = _homes(ends)
     return set[Driven]().union(
         *(end.hidden_at_home if end.junction in homes else end.hidden for end in ends)
     )

@@ -30,7 +30,7 @@ _GRID: Final = 0.1  # in log time, as are the next five
 _LONE: Final = 0.2
 """A batch's slowest counts as at most this far behind the next, so that one long wait is hidden."""
 _NOISE: Final = 0.2
-"""The most, either way, for a batch of three. Vehicles that agree have nothing to tell them apart."""
+"""The most, either way, for a batch of three. Vehicles that agree need none."""
 _LEAP: Final = 0.55
 """A level this far from the earlier ones replaces them: a jam has begun, or has cleared."""
 _STEADY: Final = 0.25
