@@ -27,7 +27,7 @@ With 600,000 rows, a real box left 99 of 209 questions unanswered for 20 s, wher
 | --- | --- |
 | Which rows does it take, if more arrive meanwhile? | Those up to the last row's number when it began. The store keeps that number, since a copy of the store numbers its rows in its own way. |
 | What if a row is sent again before its slice? | It passes for a repeat, and is then erased. That is right only while the erase's call is still open. So once a caller may have been told, as after a full disk or a restart, observations wait until the rows are gone. |
-| Why is the blanking not in slices? | Between two of them SQLite may renumber pages, and so move stale bytes into a part that is done. |
+| How can the blanking be in slices? | Between two of them SQLite may renumber pages, and so move stale bytes into a part that is done. So each slice does again the pages in those commits' journals, and those that left the free list. After a failed commit or another program's, the whole file is done at once. |
 | Why does a phone delete in one commit? | Each commit must know the ends of all journeys that are left, and finding them reads every row. |
 
 ## Are large erases slower than in 0.6.0?

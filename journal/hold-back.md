@@ -74,6 +74,11 @@ old. No rule is right for both cases: a trip that did end then is due on offer i
 | It waits 1.25 s for the next piece | Safe only if they follow at once | In time |
 | **That, and 5 minutes if the rider has always driven on from its last road** | Safe on known routes, which are the only ones that can take a step | In time, unless it stopped short |
 
+An app whose own clock is behind, as after a mistake over summer time, makes a live trip look old. Only the pace tells the two apart:
+live legs stay equally old on arrival, and an upload's grow younger. So a held trip keeps how old its first leg seemed. If that is over 5 minutes,
+and a later leg seems as old to within a quarter of the time since, and a minute at most, the trip waits from that arrival.
+A relay that delays every leg by the same 5 minutes or more is taken for such an app, and its trips come out that much later.
+
 ## What is stored
 
 All that is held is written in every commit, and 0.4.0 kept and went over five fields of each leg.

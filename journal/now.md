@@ -52,7 +52,27 @@ The figures are the share of the typical time's error that goes: for all vehicle
 - The benchmark's typical time is a plain median, not the network's consensus. Porto has only nine hours, so there it is over all hours, and part of the gain is merely the morning's rush.
 - Porto was looked at once before the constants were chosen (0.71% at once). Aarhus's last week was not.
 - The lab's simulator has no store, so its worlds have no `now`, and random fault schedules do not try it. `tests/deposits/test_now.py` tells its faults as stories.
-- A reader who knows all the other vehicles of a batch of three can place the last within about 15% either way, or half that if one of the others was far slower.
+
+## Hiding the last vehicle
+
+A reader who knows two vehicles of a batch can work out the third from its level (959). Here it makes the best guess for each level, and is right within 15%.
+Guessing blind gives 55% at a spread of 0.2, and 30% at 0.4. The last two columns are Porto's, from one or two runs.
+
+| A batch's level | Timed, at 0.2 | At 0.4 | Error removed at once | False alarms at 5 minutes |
+| --- | --- | --- | --- | --- |
+| The mean on a grid of 0.1, as in 0.7.0 | 95% | 89% | 1.14% | 36 |
+| A grid of 0.3 | 76% | 52% | 1.13% | 35 |
+| Noise of up to 0.15, with no grid | 71% | 55% | 1.11% | 39 |
+| Secret weights for the vehicles | 75% | 55% | 1.09% | 49 |
+| One secret vehicle left out | 77% | 63% | 1.11% | 43 |
+| The median | 83% | 66% | 1.18% | 63 |
+| **Noise that grows with the batch's span, up to 0.2, and the grid** | 69% | 47% | 1.14% | 45 |
+
+The wide grid and plain noise look as good on Porto, whose roads are wild. But they put a road whose vehicles all take 50 s anywhere from 43 to 58 s.
+
+Noise alone broke the rule that a threefold jam shows by its fifth vehicle, since the batch that straddles its start was already 17% out.
+So a lone batch of very different vehicles is now replaced by a steady one that follows it. With that, over three seeds, 1.09 to 1.11% of the error goes, with 40 to 45 false alarms.
+Through the whole rule, where a replacement tells something too, the reader times 75, 69 and 64% at spreads of 0.2, 0.3 and 0.4. With no noise it times 95 to 98%.
 
 ## The rules of 0.7.0
 

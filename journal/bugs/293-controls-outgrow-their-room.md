@@ -16,7 +16,10 @@ erase of 1,000 long ids. The call failed, and a restart then shared nothing and 
 **Since then.** If the disk refuses a long erase, the numbers of its rows are saved in its place, as compressed bits. By arithmetic, any list
 then fits in a store of up to 160,000 rows. Another line of the store cannot use those numbers, so it stops sharing.
 
-**What is left.** Very many scattered rows of a larger store, or over 28 KB of new private areas, still cannot be saved on a full disk.
-The call fails with the cause, and a restart shares nothing.
+Most of a private area's bytes are its landmarks. If the disk refuses them, new areas are saved without, and the most that a device may have then fit.
+The landmarks follow once there is room. A start before that finds them from the map, or from the store's own roads if the map has changed.
 
-**Test.** `tests/store/test_rider_control.py::test_an_erase_of_very_many_ids_on_a_full_disk_outlasts_a_restart`. The next but one is expected to fail.
+**What is left.** Very many scattered rows of a larger store still cannot be saved on a full disk.
+The call fails with the cause, and a restart shares nothing. A reserve of fixed size cannot hold every choice among any number of rows.
+
+**Test.** `tests/store/test_rider_control.py::test_an_erase_of_very_many_ids_on_a_full_disk_outlasts_a_restart`. For areas, `test_a_hundred_areas_that_are_given_on_a_full_disk_outlast_a_restart` and the next.

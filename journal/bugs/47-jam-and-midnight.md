@@ -26,6 +26,11 @@ same moments, so it does the same in both, whatever it draws at random. In the f
 by 08:20. So it does in the second, 30 minutes or more before the trip ends, which promise 3 forbids. Only the
 app can tell the two apart. It now does, by marking legs [`ongoing`](../journeys.md#under-way), or by sending the trip on arrival.
 
-**Test.** `tests/store/test_trip_ends.py`: `test_the_hour_changes_once_in_a_trip_across_midnight`.
+An app whose clock is far behind also skipped the wait. Its legs are now [known by their pace](../hold-back.md#clocks-and-pieces), if they are marked `ongoing`
+and under two days behind, or follow a usual route under 140 minutes behind. A whole trip that such an app sends on arrival is the very call that an old trip is,
+and that must be on offer in 2 s.
+
+**Test.** `tests/store/test_holdback_rule.py`: `test_legs_that_come_at_their_own_pace_wait_though_the_apps_clock_is_behind`.
+`tests/store/test_trip_ends.py`: `test_the_hour_changes_once_in_a_trip_across_midnight`.
 `tests/store/test_held_trips.py`: `test_a_jam_on_a_daily_route_shows_nothing_until_the_trip_is_over`, which passes
 with its legs so marked, and is an expected failure without.

@@ -1,13 +1,17 @@
 # 958. Withdrawn roads show where a trip first ended
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the project's own review of 0.7.0
 
-**How it showed.** A rider stops half way along a daily route for the first time. The last roads before the stop go off offer, and no others. Joined aliases, or a route's known length, can also [narrow when a trip ended](../hold-back.md). That is not measured.
+**How it showed.** A rider stops half way along a daily route. The last roads before the stop went off offer, and no others, so the hole's far edge was the stop's junction in all of 200 cases. One sweep shows that, at any later time. Joined aliases, or a route's known length, can also [narrow when a trip ended](../hold-back.md). That is not measured.
 
-**Cause.** The ends of every trip are hidden, even on roads that were on offer.
+**Cause.** An end was hidden only along its own trip, although hiding a road takes it out of every route.
 
-**What failed.** No fix was tried.
+**Fix.** The hiding follows each turn that the rider's journeys take from those roads, up to the same secret draws. A route that goes on through the junction is hidden as if it began there. The hole's edge now names the stop in none of the 200 cases, and its middle in 47% (8.5% before), as for any other stop.
 
-**Test.** `tests/known/test_other_readers.py::test_withdrawals_do_not_point_to_a_first_stop_on_a_daily_route` is expected to fail. The narrowing has no test.
+**Cost.** Over four `rush-hour` cities with no network (seeds 211 to 214), the share of questions with an answer goes from 84.9 to 84.8%. The three readers of homes go from 4.0, 6.7 and 10.8% to 4.0, 6.6 and 10.5%.
+
+**What failed.** Leaving such roads on offer, and only not counting the end's legs, would leave no hole. We did not build it: the contract has a phone keep an end's roads to itself, and `lab check` holds it to that. While the last road must go and nothing over 1,000 m away may, a reader who sees the hole has at most the junctions of 2 km of one route to choose from.
+
+**Test.** `tests/store/test_ends_on_other_routes.py`, and `first_stop` in `bench.privacy.marks`. `tests/known/test_other_readers.py::test_withdrawals_do_not_point_to_a_first_stop_on_a_daily_route` is still expected to fail.

@@ -72,7 +72,7 @@ def test_one_that_hides_only_where_its_trips_begin_is_caught(play, monkeypatch):
 
 
 def test_one_that_hides_a_single_road_is_caught(play, monkeypatch):
-    monkeypatch.setattr(ends.Ends, "_hidden", lambda _, legs, reach_m: legs[:1])
+    monkeypatch.setattr(ends.Ends, "_stops_at", lambda *_: True)
     assert play() == {"end_barely_hidden"}
 
 

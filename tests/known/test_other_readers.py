@@ -25,7 +25,7 @@ def test_withdrawals_do_not_point_to_a_first_stop_on_a_daily_route(start):
     should(not gone or abs(max(gone) - 25) > 5, f"roads {sorted(gone)} go, for a stop on 25")
 
 
-@known_issue("a box's `now` moves with every third vehicle (959)")
+@known_issue("the noise in a box's `now` hides only part of a vehicle's time (959)")
 def test_a_reader_who_knows_the_other_vehicles_cannot_time_the_last_of_a_batch():
     times_s = [30 * 4 ** (n / 100) for n in range(101)]
     shown = {last_s: said([60] * 7 + [last_s])[-1] for last_s in times_s}
