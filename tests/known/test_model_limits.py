@@ -105,13 +105,6 @@ def test_three_newer_riders_always_show_a_road_that_takes_half_as_long_again():
     should(not missed, missed)
 
 
-@known_issue("an exit looks one road ahead (940)")
-def test_a_queue_that_reaches_back_two_roads_does_not_slow_those_who_pass_it():
-    queueing, passing = rider({AHEAD: trips(24, 70)}), rider({AHEAD: trips(24, 40)})
-    pooled, _, disputed = weigh([queueing] * 3 + [passing] * 2, AHEAD)
-    should(disputed or pooled.seconds < 45, f"it takes {pooled.seconds} s for 40")
-
-
 @known_issue("a device cannot know that it will be picked from a crowd (944)")
 def test_the_best_of_a_hundred_experts_claims_no_more_than_it_achieves():
     random, best = Random(1), []

@@ -13,15 +13,28 @@ from tests.model.test_confidence import DAY, TODAY, commuted, trips
 from tests.model.test_routes import ROUTE, at, offering
 
 
-@unless_spared("a rider's own stops are taken for a light that the others missed (500)")
-async def test_a_van_that_stops_does_not_slow_the_route_of_two_cars(struck):
-    car = commuted(trips(5, 40, 0.07))
-    van = commuted([39, 41, 180, 210, 240]) if struck else car
+async def with_a_van(stops, legs, marked):
+    """The trip of two cars and a van, and its time over that of the cars alone."""
+    car, route = commuted(trips(5, 40, 0.07)), ROUTE[:legs]
+    van = commuted([39, 41, 180, 210, 240]) if stops else car
     slot = slot_of("weekday", 8, "clear")
-    oracle = Oracle({context_of(leg.segment, slot): [car, car, van] for leg in ROUTE})
-    alone = await ask_trip(ROUTE, at(8, 10), "clear", offering({8: car}, ROUTE).ask_all)
-    trip = await ask_trip(ROUTE, at(8, 10), "clear", oracle.ask_all)
-    should(trip.degraded or trip.seconds < 1.2 * alone.seconds, f"it takes {trip.seconds} s")
+    oracle = Oracle({context_of(leg.segment, slot): [car, car, van] for leg in route})
+    alone = await ask_trip(route, at(8, 10), "clear", offering({8: car}, route).ask_all)
+    trip = await ask_trip(route, at(8, 10), "clear", oracle.ask_all, marks_stops=marked)
+    return trip, trip.seconds / alone.seconds
+
+
+@pytest.mark.parametrize("stops", [False, True])
+@pytest.mark.parametrize(("legs", "marked"), [(20, False), (6, False), (20, True), (2, True)])
+async def test_a_van_that_stops_does_not_slow_the_route_of_two_cars(legs, marked, stops):
+    trip, slower = await with_a_van(stops, legs, marked)
+    assert trip.degraded == (slower > 1.2)
+
+
+@unless_spared("on a few unmarked roads, a rider's own stops may be lights (500)")
+async def test_nor_a_short_route_on_a_map_with_no_marks(struck):
+    trip, slower = await with_a_van(struck, 4, False)
+    should(trip.degraded or slower < 1.2, f"it takes {trip.seconds} s")
 
 
 @pytest.mark.parametrize("struck", [False, True])

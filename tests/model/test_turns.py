@@ -200,3 +200,15 @@ def test_a_turn_whose_few_trips_all_met_green_keeps_the_roads_light(green):
     driven = [(CONTEXT, DAY - ago, seconds, True, False, exit) for ago, seconds, exit in driven]
     said = Model.from_history(driven, TODAY).estimates[CONTEXT]
     assert weigh([said], LEFT)[0].stops.share > 0.25
+
+
+@pytest.mark.parametrize("queue_s", [42, 70, 150])
+@pytest.mark.parametrize("exit", [AHEAD, LEFT])
+@pytest.mark.parametrize(("turning", "straight"), [(3, 2), (2, 3), (8, 4), (2, 2)])
+async def test_a_queue_that_reaches_back_two_roads_is_labelled(turning, straight, exit, queue_s):
+    before = [rider({ROAD: trips(24, s)}) for s in [queue_s] * turning + [40] * straight]
+    last = [rider({LEFT: trips(24, 100)})] * turning + [rider({AHEAD: trips(24, 40)})] * straight
+    offered = {context_of(1, SLOT): before, CONTEXT: last, context_of(exit, SLOT): before[-1:]}
+    route = [Segment(1, 1, 2, 0, 0, 500, 36), ROADS[ROAD], ROADS[exit]]
+    trip = await ask_trip(route, at(8, 30), "clear", Oracle(offered, route).ask_all)
+    assert trip.degraded == (trip.vouched_share < 1) == (queue_s > 42)

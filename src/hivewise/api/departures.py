@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from typing import Final
 
 from hivewise.api.allowances import widened
+from hivewise.api.doubts import doubted
 from hivewise.api.hours import Hours, Span
 from hivewise.api.legs import KnownLegs, Times, between, pace_of, part_of, times_of, unhindered_s
 from hivewise.api.present import now_factor, slowed
@@ -40,13 +41,13 @@ class Heard:
             for place, segment in enumerate(route)
         ]
         self.replies: dict[Context, Reply] = {}
-        self._marks_stops = marks_stops
+        self.marks_stops = marks_stops
         self._times: dict[Context, Times] = {}
 
     def times(self, road: _Road, slot: int, reply: Reply, rest: KnownLegs) -> Times:
         times = self._times.get(road.context(slot))
         if times is None:
-            times = times_of(road.segment, slot, reply, rest, self._marks_stops)
+            times = times_of(road.segment, slot, reply, rest, self.marks_stops)
             if times.source != "free_flow":  # which depends on the other legs
                 self._times[road.context(slot)] = times
         return times
@@ -90,6 +91,10 @@ class Departure:
         if not missing and any("free_flow" in (x.own.source, x.other.source) for x in self.legs):
             missing = self._walk(known := _known(self.legs))
         return missing and missing + self._walk(known, keeps_pace=True)
+
+    def in_doubt(self, route_s: float) -> set[int]:
+        legs = [(leg.road.segment, leg.reply.consensus) for leg in self.legs]
+        return doubted(legs, route_s, self._heard.marks_stops)
 
     def _walk(self, known: list[KnownLegs], keeps_pace: bool = False) -> list[Context]:
         """A leg with no reply takes its free-flow time, or else keeps the trip's pace so far."""
@@ -158,12 +163,14 @@ def trip_of(departure: Departure) -> Trip:
         whole_s += times.with_delay_s
         vouched_s += times.with_delay_s * times.vouched
         free_s += leg.free_s
+    doubts = [every[place] for place in departure.in_doubt(whole_s)]
+    vouched_s = max(vouched_s - sum([times.with_delay_s * times.vouched for times in doubts]), 0.0)
     sources = [times.source for times in every]
     return Trip(
         *widened(total(every), [times.allowance for times in every], free_s),
         from_nearby=sources.count("nearby"),
         from_free_flow=sources.count("free_flow"),
-        degraded=any(times.degraded for times in every),
+        degraded=bool(doubts) or any(times.degraded for times in every),
         legs=legs,
         vouched_share=round(vouched_s / whole_s, 3) if whole_s else 0.0,
     )

@@ -13,6 +13,8 @@ from hivewise.model.now import Now as Timing
 from hivewise.model.stops import is_sound
 from hivewise.routing.interface import Answer, Outcome
 
+_BY_TURN: Final = 1.6  # the slowest way out of a road, over the quickest
+
 # Compiled code would look each of these up by name at every call, and each field of a struct too.
 _reply: Final[Any] = Reply
 _consensus: Final[Any] = Consensus
@@ -77,9 +79,11 @@ def _nearby(slot: int, answer: Answer, disputed: bool, pooled: model.Consensus |
 
 
 def _pooled(pooled: model.Consensus) -> Any:
-    seconds, low_s, high_s, experts, stops, _, trips, jam, other_turn, _, pace = _fields(pooled)
+    fields: tuple[Any, ...] = _fields(pooled)
+    seconds, low_s, high_s, experts, stops, _, trips, jam, other, turns_s, pace, divided = fields
+    by_turn = turns_s is not None and turns_s[1] > _BY_TURN * turns_s[0]
     stops = None if stops is None else _stops(stops)
-    return _consensus(seconds, low_s, high_s, experts, stops, trips, jam, other_turn, pace)
+    return _consensus(seconds, low_s, high_s, experts, stops, trips, jam, other, pace, divided, by_turn)
 
 
 def _stops(stops: model.Stops | None) -> Stops | None:

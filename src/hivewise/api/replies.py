@@ -30,6 +30,8 @@ class Consensus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     At least `trips` observations lie behind it. With `jam`, its stops fall on days when other
     roads are slow too. With `other_turn`, every expert left the road by another way than the route.
     `pace_spread` is the deviation of log time between riders, where they plainly differ.
+    With `divided`, several experts have quite another time, or most have none of its stops.
+    With `by_turn`, the road's time depends much on the way by which it is left.
     """
 
     seconds: float
@@ -41,6 +43,8 @@ class Consensus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     jam: bool = False
     other_turn: bool = False
     pace_spread: float = 0.0
+    divided: bool = False
+    by_turn: bool = False
 
 
 class Nearby(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

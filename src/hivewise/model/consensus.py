@@ -153,6 +153,8 @@ def voted(opinions: list[Opinion], road: Segment | None) -> tuple[Consensus, int
         consensus = consensus_of(left, left[0].time, low, high, left[0].stops)
         return consensus, reply, disputed or len(left) == len(opinions)
     consensus = pooled(left, road)
+    if len(opinions) - len(left) >= max(2, len(opinions) // 4):
+        consensus = replace(consensus, divided=True)
     # Two groups that are too unsure to outvote each other leave a time that nobody drove.
     gaps = sorted([opinion.time - log(consensus.seconds) for opinion in left])
     is_split = gaps[1] < 0 < gaps[-2] and min([abs(gap) for gap in gaps]) > ONE_AGAINST[1]

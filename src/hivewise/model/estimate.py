@@ -69,6 +69,8 @@ class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """If the turn matters here: the least and the most that trips by any exit usually take."""
     pace_spread: float = 0.0
     """The deviation of log time between riders, if they plainly differ. The interval has it."""
+    divided: bool = False
+    """Whether several experts have quite another time, or most have none of its stops."""
 
 
 class Published(Protocol):

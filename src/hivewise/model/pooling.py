@@ -25,6 +25,7 @@ FEW_POOLED: Final = 6
 _NARROWER: Final = 0.98  # than one expert's interval, which allows for the error of its own time
 _OWN_ERROR: Final = 0.16  # the further part of a moving spread that pooling removes
 _SURELY_APART: Final = 2.5  # standard errors of the deviation between experts
+_TWO_KINDS: Final = 0.2  # a deviation between riders that is more than their own pace
 _HELD: Final = log(1.6)
 _TO_JUDGE_TRIPS: Final = 24  # the others need this many to hold one expert's stops down,
 _TO_JUDGE_STOPS: Final = 4.5  # or to expect this many. Two or more then happen 19 times in 20
@@ -124,7 +125,14 @@ def consensus_of(
         sum([o.count for o in opinions]),
         stops is not None and jammed > 0,
         pace_spread=round(pace, 3),
+        divided=pace > _TWO_KINDS or (stops is not None and _are_of_a_few(stops, opinions)),
     )
+
+
+def _are_of_a_few(stops: Stops, opinions: list[Opinion]) -> bool:
+    met = [o for o in opinions if o.stops is not None or stopped_share(o, stops) > _NEARLY_NONE]
+    matter = stops.share * stops.wait_s > _NEARLY_NONE * stops.moving_s
+    return matter and 0 < 2 * sum([o.count for o in met]) < sum([o.count for o in opinions])
 
 
 def stopped_share(one: Opinion, seen: Stops) -> float:
