@@ -271,11 +271,32 @@ def test_a_line_from_another_map_keeps_its_way_into_a_side_street(off_m, blocks)
     assert sum(planned.shares) == pytest.approx(5 + 2 * blocks, abs=0.3)
 
 
+def with_a_ferry():
+    roads = [replace(r, ferry=r.segment == segment((4, 1), (5, 1))) for r in CITY.segments.values()]
+    return CityMap(roads, geographic=True, lines=CITY.lines)
+
+
 @pytest.mark.parametrize("wait_s", [200, 400, 1200])
 @pytest.mark.parametrize("at", [3.8, 2.5])
 def test_a_queue_for_a_ferry_is_travel_time(at, wait_s):
-    roads = [replace(r, ferry=r.segment == segment((4, 1), (5, 1))) for r in CITY.segments.values()]
     fixes = drive(sorted([*EAST, (at, 1)]), waits={(at, 1): wait_s}, error_m=3)
-    seconds = matched(fixes, CityMap(roads, geographic=True, lines=CITY.lines))[1][1:6]
+    seconds = matched(fixes, with_a_ferry())[1][1:6]
     assert None not in seconds and sum(seconds) == pytest.approx(100 + wait_s, abs=2)
     assert wait_s < 300 or seconds[3] == pytest.approx(20 + wait_s, abs=8)
+
+
+@pytest.mark.parametrize(("errand", "wait_s"), [([(3, 1.5), (3, 1)], 900), ([(3.5, 1)], 4000)])
+def test_an_errand_near_the_quay_is_not(errand, wait_s):
+    fixes = drive([*EAST[:4], *errand, *EAST[4:]], waits={errand[0]: wait_s})
+    assert max(filter(None, matched(fixes, with_a_ferry())[1])) < 25
+
+
+def test_a_jam_in_a_tunnel_is_no_wait_before_it():
+    fixes = drive(sorted([*EAST, (3.5, 1)]), 15, waits={(3.5, 1): 60})
+    del fixes[44:122]
+    assert list(filter(None, matched(fixes)[1]))[:2] == pytest.approx([15, 15], abs=5)
+
+
+def test_fixes_that_are_minutes_apart_show_no_waits():
+    fixes = drive(sorted([*EAST, (3.5, 1)]), 250, 110, waits={(3.5, 1): 60})
+    assert not any(matched(fixes)[1])

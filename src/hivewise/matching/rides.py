@@ -20,12 +20,14 @@ _GAP_S: Final = (20.0, 65.0)
 """A junction is timed between fixes that are up to `_GAP_INTERVALS` apart, but within these limits.
 If a poor fix lies between the two, the lower limit holds. Time spent standing does not count."""
 _GAP_INTERVALS: Final = 3
+_LONGEST_STEP_M: Final = 100.0
+"""In a longer one, a wait too often lies on another road than that before the junction."""
 _CLOSE_S: Final = 3.0
 """Within a longer gap, a junction is timed only this close to a fix, as at a tunnel's mouth."""
 _SHARPEST: Final = 0.5  # one plus the cosine of a turn. At sharper ones errors would grow too much
 _QUEUE_M: Final = 500.0
 _QUEUE_S: Final = 3600.0
-"""A stop that ends so near to a ferry, and so soon before boarding it, is part of its time."""
+"""A stop on the way to a ferry, so near and so soon before boarding, is part of its time."""
 _SHORTEST_S: Final = 0.01
 _AT_ONCE: Final = 1024
 
@@ -88,7 +90,7 @@ class _Trace:
         self._places = [points[came] for came, _ in stops]
         self._points, self._times, self._kept = points, times, kept
         some = range(1, len(times), len(times) // _AT_ONCE + 1)
-        usual_s = median(times[number] - times[number - 1] for number in some)
+        self._usual_s = usual_s = median(times[number] - times[number - 1] for number in some)
         self._gap_s = min(max(_GAP_INTERVALS * usual_s, _GAP_S[0]), _GAP_S[1])
 
     def time_of(self, anchor: tuple[int, float]) -> float:
@@ -118,8 +120,8 @@ class _Trace:
             if one_m <= 0 and other_m <= 0:
                 time_s += to_s - from_s
             elif (
-                one_m <= 0 and to_s - from_s > gap_s
-                and other_m - one_m <= max(gap_s * (pace := self._pace(following)), SPACING_M)
+                -road.length < one_m <= 0 and to_s - from_s > gap_s
+                and other_m - one_m <= self._step_m(pace := self._pace(following))
             ):  # fmt: skip
                 # A recorder may write nothing while the rider waits, which is before a junction.
                 time_s += max(to_s - from_s - other_m / pace, 0.0)
@@ -132,15 +134,22 @@ class _Trace:
     def _pace(self, fix: int) -> float:
         return pace_around(self._points, self._times, self._kept, bisect_left(self._kept, fix))
 
+    def _step_m(self, pace_m_s: float) -> float:
+        """The longest gap that is one step of the recorder's, and no loss of signal."""
+        if self._usual_s > self._gap_s:
+            return 0.0
+        return min(SPACING_M + 2 * self._usual_s * pace_m_s, _LONGEST_STEP_M)
+
     def stops_before(self, time_s: float) -> int:
         return bisect_left(self._left_s, time_s)
 
     def stops_in(self, from_s: float, to_s: float) -> range:
         return range(self.stops_before(from_s), bisect_right(self._came_s, to_s))
 
-    def queue_for(self, ferry: Road, boards_s: float) -> list[int]:
-        """The stops that the rider made at its quay."""
-        quay, stops = (ferry.start_x, ferry.start_y), self.stops_in(boards_s - _QUEUE_S, boards_s)
+    def queue_for(self, ferry: Road, since_s: float, boards_s: float) -> list[int]:
+        """The stops that the rider made at its quay, between those times."""
+        first = bisect_left(self._came_s, max(since_s, boards_s - _QUEUE_S))
+        quay, stops = (ferry.start_x, ferry.start_y), self.stops_in(0, boards_s)[first:]
         return [stop for stop in stops if dist(self._places[stop], quay) <= _QUEUE_M]
 
     def stood_s(self, stops: list[int], until_s: float) -> float:
@@ -167,11 +176,16 @@ def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
     junctions, queued = [(trace.time_of(run.anchors[0]), False)], set[int]()
     waited_s = [0.0] * (len(run.passes) + 1)  # by each junction, for a ferry that lies ahead
     marks = accumulate(one.end - one.start for one in run.passes)
+    onward_since_s, has_turned = junctions[0][0], False
     for (one, onward), end in zip(pairwise(run.passes), marks, strict=False):
         at_s, is_seen = trace.passing(run, end, one.road, onward.road)
         junctions.append((max(at_s, junctions[-1][0]), is_seen))
+        if has_turned or one.start > 0:
+            onward_since_s = at_s
+        has_turned = onward.road is one.road.back
         if onward.road.segment.ferry and not one.road.segment.ferry:
-            queue = [stop for stop in trace.queue_for(onward.road, at_s) if stop not in queued]
+            near = trace.queue_for(onward.road, onward_since_s, at_s)
+            queue = [stop for stop in near if stop not in queued]
             queued.update(queue)
             for place, (passed_s, _) in enumerate(junctions if queue else ()):
                 waited_s[place] += trace.stood_s(queue, passed_s)
