@@ -88,12 +88,6 @@ def test_the_first_road_of_a_jam_is_known_as_one_before_midnight():
     should(first.jam, "it is taken for a light")
 
 
-@known_issue("the time of a few trips is their mean, on a grid 32% wide (656)")
-def test_three_varied_trips_give_a_time_within_17_percent_of_their_median():
-    off = max(abs(commuted([s, 1.1 * s, 2 * s]).seconds / (1.1 * s) - 1) for s in range(40, 70))
-    should(off < 0.18, f"it is {off:.0%} off")
-
-
 @known_issue("three trips are rounded by nearly half of such a change (929)")
 def test_three_newer_riders_always_show_a_road_that_takes_half_as_long_again():
     def is_disputed(seconds):

@@ -138,3 +138,13 @@ def test_a_lone_stop_among_a_few_trips_leaves_the_typical_time_within_the_roundi
     ]
     said = Model.from_history(trips, today).estimates
     assert max(abs(said[seconds].seconds / seconds - 1) for seconds in range(8, 70)) < 0.18
+
+
+@pytest.mark.parametrize("count", [3, 4, 5])
+def test_a_few_varied_trips_give_a_time_within_the_rounding_of_their_median(count):
+    random, today = Random(count), dt.date(2027, 1, 4)
+    roads = [[random.lognormvariate(4, 0.35) for _ in range(count)] for _ in range(300)]
+    day = today.toordinal()
+    trips = [(n, day - ago, s) for n, own in enumerate(roads) for ago, s in enumerate(own)]
+    said = Model.from_history(trips, today).estimates.items()
+    assert max(abs(one.seconds / median(roads[n]) - 1) for n, one in said if not one.stops) < 0.18

@@ -200,6 +200,9 @@ def _agreed_against(one: Opinion, opinions: list[Opinion]) -> list[Opinion]:
             for ally in against
         )
     ]
+    if 2 * len(rivals) == len(opinions):  # a tie goes to the surer of the others
+        say = [(1 if o in rivals else -1) / o.own_doubt for o in opinions if o is not one]
+        rivals = rivals if fsum(say) >= 0 else []
     return rivals if len(rivals) >= _quorum(opinions) else []
 
 

@@ -33,6 +33,8 @@ def evidence_of(trips: list[Trip], fewest_to_split: int = 4) -> Evidence:
     today, slowest = trips[-1][0], slowest_moving(ordered, fewest_to_split)
     if slowest == ordered[-1]:
         evidence = _moments(trips, ordered, today)
+        if len(trips) < 2 * STEP:
+            evidence = msgspec.structs.replace(evidence, middle=median(ordered))
         if (odd := lone(ordered)) is None:
             return evidence
         # It widens the interval, but the median is among the others.

@@ -111,6 +111,10 @@ def judge(
             aware = sum([change.is_known_to(one) for one in dated])
             is_common, is_proved = 2 * aware >= len(dated), change.is_proved()
             is_accepted = is_common and change.is_known_to(leader) and (is_proved or aware > 1)
+            if is_proved and change.is_known_to(leader) and len(dated) - aware < STEP:
+                # Riders who have long since left the road do not dispute one who drives it often.
+                last = max([0, *[days[one.place] for one in dated if not change.is_known_to(one)]])
+                is_accepted = is_accepted or last <= days[leader.place] - 2 * PERIOD_DAYS
             if is_common or is_proved:
                 theirs, rival, disputed = voted(change.witnesses, road)
                 consensus = replace(theirs, turns_s=consensus.turns_s)

@@ -34,7 +34,7 @@ _NEARLY_NONE: Final = 0.25  # of the way between the two groups, within which a 
 _NEARLY_ALL: Final = 0.95  # a share of stops beyond which the wait is just the road's time
 _PRIOR_TRIPS: Final = 4  # what the map's mark is worth
 _MOST_LONGER: Final = 3.0  # times its wait, on the word of riders who show no stops
-_ABOVE_MEDIAN: Final = 1.2  # the median of three trips holds the shorter of two waits
+_ABOVE_MEDIAN: Final = 1.5  # the median of three trips holds the shorter of two waits
 _ROUNDS: Final = 3  # in which the share of stops and the hidden ones that it implies settle
 
 

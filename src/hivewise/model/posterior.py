@@ -42,6 +42,8 @@ class Evidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     repeats: float = 0.0
     """The weight of the trips that were not the first of their day, stopped or not."""
     waits: Waits | None = None
+    middle: float | None = None
+    """The trips' own median, if they are few and show no stops."""
 
     @property
     def freedom(self) -> float:

@@ -16,7 +16,7 @@ from typing import Final
 
 from hivewise.model.posterior import STEP, USUAL_SPREAD, Evidence, Waits
 
-REVISION: Final = 9
+REVISION: Final = 10
 """Raise it when the same evidence would be published differently, so that versions change too."""
 TIME_GRID: Final = 0.01
 """The finest, in log time."""
@@ -54,9 +54,19 @@ def rounded(evidence: Evidence) -> Evidence:
     width = _WIDTH / trips
     deviation, grid = _deviation(floor(log2(own) / _power_below(width)), width)
     time = (floor((evidence.median / TIME_GRID + 0.5) / grid) + 0.5) * grid - 0.5
+    if evidence.middle is not None:
+        time = _near(time, evidence.middle / TIME_GRID)
     day = evidence.day - evidence.day % PERIOD_DAYS
     squares = (count - 1) * deviation * deviation
     return Evidence(count, count, time * TIME_GRID, squares, day, waits=waits and _waits(waits))
+
+
+def _near(time: float, middle: float) -> float:
+    """Moves it by halves of the widest grid, until it is within one of the trips' own median.
+
+    Their mean is the better estimate, but rounding may have taken it further the same way.
+    """
+    return time + int((middle - time) / (_WIDEST / 2)) * _WIDEST / 2
 
 
 def _waits(waits: Waits) -> Waits:
