@@ -9,7 +9,6 @@ from hivewise.lab.sim.story import Story
 from hivewise.model.news import judge
 from hivewise.model.publishing import Model
 from hivewise.routing.peer import Peer
-from tests.known.issues import should, unless_spared
 
 ROAD, ELSEWHERE = Story.context(7), Story.context(40)
 WORKING_DAYS = [d for n in range(14) if (d := date(2026, 12, 1) + timedelta(n)).weekday() < 5]
@@ -22,6 +21,7 @@ PLOTS = {
     "over, say commuters": ([(3, 11, 3, 150), (6, 1, 24, 60)], 60, False),
     "over, say newcomers": ([(6, 0, 3, 60), (3, 4, 3, 150)], 60, None),
     "one odd newcomer": ([(8, 45, 3, 60), (1, 0, 3, 180)], 60, True),
+    "a regular, and two who left": ([(1, 0, 24, 100), (2, 71, 24, 60)], 100, False),
     "two newer, two older": ([(2, 120, 3, 90), (2, 3, 3, 38)], 38, None),
     "nothing": ([(4, 30, 12, 60), (3, 1, 24, 60), (4, 0, 3, 60)], 60, False),
 }
@@ -113,11 +113,12 @@ def test_one_verdict_live_deposited_after_a_power_cut_and_after_midnight(plot, s
     check("after midnight")
 
 
-@unless_spared("a disk keeps no exact days for a road on which all agree (830)")
-def test_riders_who_tell_of_an_old_change_only_after_a_power_cut_are_no_news(struck):
+@pytest.mark.parametrize("struck", [True, False])
+@pytest.mark.parametrize("newcomers", [3, 6])
+def test_riders_who_tell_of_an_old_change_only_after_a_power_cut_are_no_news(newcomers, struck):
     today = date(2026, 12, 4)
     models = riders_of("over, say newcomers", today, Random(1))
-    scene = Scene(models[:6], today, 3600)
+    scene = Scene(models[:newcomers], today, 3600)
     scene.story.pause(*scene.phones)
     for box in scene.boxes * struck:
         scene.story.start(box)
@@ -125,6 +126,4 @@ def test_riders_who_tell_of_an_old_change_only_after_a_power_cut_are_no_news(str
         scene.story.phone(f"late{n}", dialable=False, start=False).model = model
         scene.story.start(f"late{n}")
     scene.story.run(20)
-    disputed, seconds = scene.verdict()
-    assert disputed or seconds < 70
-    should(seconds < 70, f"the consensus is {seconds} s")
+    assert scene.verdict()[1] < 70

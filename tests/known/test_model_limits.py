@@ -22,7 +22,6 @@ from hivewise.model.publishing import Model
 from tests.known.issues import known_issue, should
 from tests.model.test_confidence import DAY, TODAY, commuted, trips
 from tests.model.test_inputs import published
-from tests.model.test_turns import AHEAD, rider
 
 
 @known_issue("a few steady trips may be luck, until the device knows its other roads")

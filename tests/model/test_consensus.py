@@ -90,7 +90,7 @@ def test_riders_who_left_long_ago_do_not_outvote_one_who_drives_the_road_daily(a
     daily = commuted(trips(50, 100, 0.12))
     former = [commuted(trips(40, then_s, 0.12), DAY - ago)] * 2
     pooled, reply, disputed = by_age([daily, *former])
-    assert (reply, disputed) == (0, then_s != 85)  # since most of the experts are dropped
+    assert (reply, disputed) == (0, False)
     assert not by_age([daily, former[0]])[2]
     assert abs(log(pooled.seconds / daily.seconds)) < min(0.08, abs(log(then_s / 100)) / 2)
 

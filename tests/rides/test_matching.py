@@ -300,3 +300,14 @@ def test_a_jam_in_a_tunnel_is_no_wait_before_it():
 def test_fixes_that_are_minutes_apart_show_no_waits():
     fixes = drive(sorted([*EAST, (3.5, 1)]), 250, 110, waits={(3.5, 1): 60})
     assert not any(matched(fixes)[1])
+
+
+@pytest.mark.parametrize("lasts_s", [3, 10])
+@pytest.mark.parametrize("firsts", [(150, 400), (5, 560), (545, 590), (30, 300)])
+def test_two_brief_strays_to_one_place_change_nothing(firsts, lasts_s):
+    fixes, _ = with_a_stop()
+    for n in [first + s for first in firsts for s in range(lasts_s)]:
+        fixes[n] = moved(fixes[n], (9, 9))
+    roads, seconds = matched(fixes)
+    assert roads == segments(EAST) and seconds.count(None) <= 4 + (lasts_s > 3)
+    assert max(filter(None, seconds)) < 22

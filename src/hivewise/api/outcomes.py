@@ -83,7 +83,9 @@ def _pooled(pooled: model.Consensus) -> Any:
     seconds, low_s, high_s, experts, stops, _, trips, jam, other, turns_s, pace, divided = fields
     by_turn = turns_s is not None and turns_s[1] > _BY_TURN * turns_s[0]
     stops = None if stops is None else _stops(stops)
-    return _consensus(seconds, low_s, high_s, experts, stops, trips, jam, other, pace, divided, by_turn)
+    return _consensus(
+        seconds, low_s, high_s, experts, stops, trips, jam, other, pace, divided, by_turn
+    )
 
 
 def _stops(stops: model.Stops | None) -> Stops | None:

@@ -48,12 +48,14 @@ def find_stops(
 ) -> Steps[list[Stop]]:
     """In order, and apart from each other. `kept` are the numbers of the spaced fixes."""
     found = yield from _scattered(points, times)
-    points = yield from _without_strays(points, times)
-    kept = yield from spaced(points)
-    found += yield from _in_gaps(points, times, kept)
-    found += yield from _Spells(points, times, _NEARBY_M).stops(_LONG_SPELL_S)
+    readings = [(points, kept)]
+    if (steady := (yield from _without_strays(points, times))) != points:
+        readings.append((steady, (yield from spaced(steady))))
     reach_m = _NEARBY_M if mode == "walk" else _ERRAND_M
-    found += yield from _Spells(points, times, reach_m).stops(_SHORT_SPELL_S)
+    for places, apart in readings:
+        found += yield from _in_gaps(places, times, apart)
+        found += yield from _Spells(places, times, _NEARBY_M).stops(_LONG_SPELL_S)
+        found += yield from _Spells(places, times, reach_m).stops(_SHORT_SPELL_S)
     stops = list[Stop]()
     for came, left in sorted(found):
         if stops and came <= stops[-1][1]:
@@ -99,8 +101,10 @@ def _without_strays(points: list[Point], times: list[float]) -> Steps[list[Point
         later = range(first + 1, min(last + 1, len(points)), (last - first) // _AT_ONCE + 1)
         back = next((fix for fix in later if dist(left, points[fix]) <= near_m), first)
         if times[back] - times[first] >= _SHORT_SPELL_S:  # a spell outvotes briefer ones
-            points[first:back], first = [left] * (back - first), back
-        first += 1
+            places = yield from spaced(points[first : back : later.step])
+            if len(places) <= 2 * _MOST_WILD:  # more are a drive, and `left` was astray
+                points[first:back] = [left] * (back - first)
+        first = back + 1
         if len(later) > _MOST_WILD or not first % _AT_ONCE:
             yield
     return points
