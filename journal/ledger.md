@@ -31,7 +31,7 @@ reinstalled phone on a large map unable to confirm an erase. And once every upgr
 1,000 phones on 576 zones would have left 2.3 million withdrawals.
 
 So a device that only guesses marks its withdrawals as *blind*. A whole table that has nothing of that alias confirms one and stores
-nothing. The entry takes the mark off if one of the zone's keepers is absent, since that one may hold a record with no receipt.
+nothing. The entry takes the mark off if any hub has been away, since that one may hold a record with no receipt ([bug 1022](bugs/1022-stand-in-revives-wiped-phone.md)).
 
 By arithmetic, a sweep of 20,000 zones sends about 1 MB. If the past is certain, it also leaves 160,000 withdrawals for three days, with eight keepers a zone.
 

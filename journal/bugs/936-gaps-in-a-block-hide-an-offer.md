@@ -1,13 +1,19 @@
 # 936. Brief gaps in a block hide a box's new offer
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** reasoning about [flapping blocks](../flapping-blocks.md), and since shown in the simulator
 
-**How it showed.** A box with 2,048 changes is blocked from the others, but for one heartbeat every 2 s. Over 10 s after its better offer, a phone that can reach it still gets a poorer answer with no label, on 16 seeds of 24. With one change, no seed of 24 shows it.
+**How it showed.** A box with 2,048 changes is blocked from the others, but for one heartbeat now and then. Over 10 s after its better offer, a phone that could reach it
+got a poorer answer with no label, in 16 of 64 stories: eight seeds, two roads, and gaps 1.4 to 3.9 s apart.
 
-**Cause.** The heartbeat says that the box is in contact, so askers do not look for a second side. A batch of over three packets needs a round trip, which the gap does not allow.
+**Cause.** A keeper labels once an entry says that it has owed it a record for 5 s. But the box forgot what it owed a keeper whenever it stopped hearing it,
+while that keeper still heard the box. So the 5 s began again.
 
-**What failed.** No fix was tried. Three were [rejected on paper](../flapping-blocks.md#other-ways-to-mend-the-label).
+**Fix.** A hub with no quorum goes on counting for 10 s after any of its links has come back. None of the 64 lacks a label.
 
-**Test.** `tests/known/test_assumptions.py::test_gaps_in_a_block_hide_no_offer_of_a_box_with_many_changes` is expected to fail.
+**Cost.** A box that flaps, and has changes that cannot cross, makes their keepers label. A plain cut still labels nothing.
+
+**What failed.** Repeating one packet's worth with no back-off, which was built for [bug 967](967-late-receipts.md), left 8 of 64.
+
+**Test.** `tests/deposits/test_blocks.py::test_gaps_in_a_block_hide_no_offer_of_a_box_with_many_changes`

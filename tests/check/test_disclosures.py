@@ -81,6 +81,7 @@ FIELDS = {
     "Passed": "id left_ms to question path seats known",
     "Carried": "id left_ms node ask onward",
     "Post": "to seats body way",
+    "Call": "phones",
     "Store": "records checked_by",
     "Stored": "held saved unmapped",
     "Pull": "stamp run cursor unsure clock succession handing_over only_clock saves_by met "

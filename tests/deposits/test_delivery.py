@@ -95,7 +95,7 @@ def test_a_phone_that_moves_stays_for_the_receipt_that_its_old_entry_is_about_to
     view = town.devices["bob"].router.role.homes.usable()[0].view
     tell(town, entry, "bob", replace(view, homes=homes))
     took_s = town.run_until(lambda: entry_of(town, "bob") == home, 1, step_s=0.01)
-    town.until_receipt("bob", within_s=GRACE_S - 4 - took_s)
+    town.until_receipt("bob", within_s=3.5 - took_s)
 
 
 @pytest.mark.long
@@ -195,3 +195,14 @@ def test_a_sweep_on_a_guess_is_stored_only_if_some_hub_has_been_away(seed, stand
     town.run(20)
     assert town.says("cat", SPARE)[0] is None
     assert stand_in or town.status("f0").gauges["records_kept"] <= 3
+
+
+def test_a_record_that_is_under_way_goes_to_the_next_entry_with_its_number(seed):
+    town = Town(seed=seed)
+    town.said_for(10, "bob")
+    town.kill(entry_of(town, "bob"))
+    said = listen(town)
+    town.publish("bob", {ROAD: 0.95})
+    town.until_receipt("bob")
+    sent = {(to, one.records[0][0].number) for _, to, one in said if isinstance(one, Deposit)}
+    assert len(sent) > 1 and len({number for _, number in sent}) == 1

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from hivewise.links.wire import Address
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import LEVEL, Carry, Deposit, Leased, Receipt
+from hivewise.routing.messages import LEVEL, Carry, Deposit, Receipt
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.pacing import BATCH_BYTES
@@ -44,10 +44,10 @@ def _give(link: Neighbour, deposit: Deposit) -> None:
 class Deposited:
     """One batch."""
 
-    def __init__(self, records: list[Leased], now: float, to: list[Neighbour]) -> None:
-        self.records = {one[0].zone: one for one in records}
+    def __init__(self, batch: Deposit, now: float, to: list[Neighbour]) -> None:
+        self.records = {one[0].zone: one for one in batch.records}
         """Those that have no receipt, and that no later record has replaced."""
-        self.sent_at, self.to = now, to
+        self.sent_at, self.to, self.news = now, to, batch.news
         self.unspread = set(self.records)
         """The zones of which no hub has had anything to say."""
 
@@ -68,7 +68,7 @@ class Carrying:
 
     def deposit(self, batch: Deposit, entries: list[Neighbour], strained: bool = False) -> None:
         now, kept = self._agenda.now, self._under_way()
-        new = Deposited(batch.records, now, list(entries))
+        new = Deposited(batch, now, list(entries))
         if not kept or now > self._called_since + GRACE_S:
             self._called, self._lost, self._called_since = set(), set(), now
         for old in kept:
@@ -81,9 +81,22 @@ class Carrying:
         for link in new.to:
             _give(link, batch)
         self._deposited = [*kept[-_KEPT_BATCHES:], new]
+        self._join(entries)
+
+    def hand_to(self, entries: list[Neighbour]) -> bool:
+        """Returns whether they have now been given all that is under way."""
+        batches = self._under_way()
+        for link in entries:
+            self._give_records(link)
+        if batches:
+            self._join(entries)
+        given = all(link in one.to for one in batches for link in entries)
+        return given and len(batches) < _KEPT_BATCHES
+
+    def _join(self, entries: list[Neighbour]) -> None:
         for one, other in combinations(entries, 2):
             self._note_apart(one.session.address, other.session.address)
-        self._kept = [note for note in self._kept if now < note[0] + HELD_S]
+        self._kept = [note for note in self._kept if self._agenda.now < note[0] + HELD_S]
         for _, given, note in self._kept:
             for link in [link for link in entries if link not in given]:
                 given.append(link)
@@ -181,4 +194,4 @@ class Carrying:
             if link not in one.to and age_ms < in_ms(HELD_S) and link.backlog_bytes < BATCH_BYTES:
                 one.to.append(link)
                 left = [(record, max(ms - age_ms, 0)) for record, ms in one.records.values()]
-                _give(link, Deposit(LEVEL, left))
+                _give(link, Deposit(LEVEL, left, news=one.news))

@@ -413,13 +413,16 @@ class Depositing:
             self._for_each(self._ledger.entries, send_if_earlier)
             self._work_on()
 
-    def entry_changed(self) -> None:
-        """A receipt comes sooner than a second side is found, which would serve the old answers."""
+    def entry_changed(self, has_all: bool) -> None:
+        """A receipt comes sooner than a second side is found, which would serve the old answers.
+
+        If it `has_all` that was under way, new numbers would only undo what keepers have confirmed.
+        """
         since = self._agenda.now - GRACE_S
         self._news_again = [zone for zone, one in self._news.items() if one[0] > since]
         self._unnamed = set(self._unsent)
         self._pacer.start_over()
-        self._repeat_within(_SOONEST_S)
+        self._repeat_within(RESEND_S if has_all else _SOONEST_S)
 
     def hubs_changed(self, needy: list[int]) -> None:
         """Other keepers are in reach. The `needy` zones may have none that has their records."""
@@ -528,6 +531,9 @@ class Depositing:
     @property
     def spread(self) -> bool:
         return all(self.zones[zone].turn.spread for zone in self.unsettled)
+
+    def has_news(self) -> bool:
+        return bool(self._ledger.owed) and not self.spread
 
     def is_all_safe_since(self, at: float) -> bool:
         return all(own.turn.safe and own.turn.sent_at >= at for own in self.zones.values())

@@ -14,7 +14,9 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from hivewise.links.handshake import BEHIND_S
 from hivewise.links.stream import WINDOW
+from hivewise.links.wire import Address
 from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.backlogs import Backlogs
@@ -25,7 +27,7 @@ from hivewise.routing.hub.seals import resealed
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Deposit, Leased, Receipt, Record
+from hivewise.routing.messages import KEPT_OUT, Deposit, Leased, Receipt, Record
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import FOG_WINDOW
 from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S, PRESENT_S
@@ -37,6 +39,7 @@ from hivewise.routing.rule import SETTLE_S, Hearing, are_half
 _BATCH_BYTES: Final = 24_000
 """Unless one record alone is larger."""
 _PACKET_BYTES: Final = 900
+_PACKETS: Final = 4
 MOST_BYTES = 16 << 20
 """Of records at one entry. Beyond that only news is taken, up to as much again. Devices repeat the
 rest."""
@@ -123,7 +126,7 @@ class Intake:
         """The records that have news, and those that the present round has yet to look at."""
         self.on_stuck: Callable[[list[Pending]], None] = lambda pending: None
         self._backlogs, self._poll_at = Backlogs(keepers.of), -inf
-        self._slow_at = self._flushed_at = self._heard_again_at = -inf
+        self._slow_at = self._flushed_at = self._heard_again_at = self._kept_out_at = -inf
         self._replied_at: dict[int, float] = {}
         self._sent_twice: dict[int, tuple[Stored, float]] = {}
         """A keeper's first reply to a batch that was sent again, and how long it took."""
@@ -226,7 +229,15 @@ class Intake:
 
     def overdue(self) -> int:
         """The keepers that this hub is failing, with a bit for each."""
-        return self._kept_waiting() | self._backlogs.overdue(self._agenda.now)
+        seats = self._kept_waiting() | self._backlogs.overdue(self._agenda.now)
+        if self._agenda.now < self._kept_out_at + PRESENT_S:
+            seats |= self._mesh.directory.seating.listed
+        return seats
+
+    def on_nudge(self, address: Address, token: int) -> None:
+        """A phone that no hub has let in may have a change for any keeper."""
+        if token == KEPT_OUT and self._agenda.waited_s >= BEHIND_S:
+            self._kept_out_at = self._agenda.now
 
     def _kept_waiting(self) -> int:
         waited_s, seats = self._agenda.listened_s, 0
@@ -298,7 +309,8 @@ class Intake:
                 begins = overdue and (one.whole or len(lacking) == 1)
             else:
                 begins = few and hearing.awaits(seat, now)
-            if (begins or hearing.passing(now) >> seat & 1) and self.is_silent(seat):
+            is_deaf = self.is_silent(seat) or self._may_be_lossy(seat)
+            if (begins or hearing.passing(now) >> seat & 1) and is_deaf:
                 hearing.pass_over(seat, now)
 
     def _send_all(self) -> None:
@@ -310,13 +322,13 @@ class Intake:
                 del self._outboxes[seat]
             elif now >= outbox.due_at and is_present(seat):
                 link = self._ways.link_to(seat)
-                on_its_way = outbox.tries and link is not None and not link.delivered
-                if not on_its_way or (self.is_silent(seat) and self._may_be_lossy(seat, outbox)):
+                if self._may_be_lossy(seat):
+                    self._scatter(seat, outbox)
+                elif not outbox.tries or link is None or link.delivered:  # or it is on its way
                     self._send(seat, outbox)
 
     def _send(self, seat: int, outbox: Outbox) -> None:
-        now, lossy = self._agenda.now, self._may_be_lossy(seat, outbox)
-        store = self._batch(outbox, _PACKET_BYTES if lossy else _BATCH_BYTES)
+        now, store = self._agenda.now, self._batch(outbox)
         outbox.has_more, link = len(store.records) < len(outbox.since), self._ways.link_to(seat)
         if link is not None and link.window <= _BULK_CHUNKS:
             share = _BULK_CHUNKS // max(len(self._mesh.peers), 1)
@@ -325,15 +337,34 @@ class Intake:
             return
         outbox.sent_at = outbox.sent_at if outbox.tries else now
         outbox.tries += 1
-        trip = self._round_trip
-        outbox.due_at = now + (trip.counts_s / 2 if lossy else trip.wait_s(outbox.tries))
+        outbox.due_at = now + self._round_trip.wait_s(outbox.tries)
+        self._post(seat, outbox, store)
+
+    def _scatter(self, seat: int, outbox: Outbox) -> None:
+        """Repeats a few packets with no back-off. Each is of use, whichever others are lost."""
+        store, room = self._batch(outbox, _PACKETS * _PACKET_BYTES), 0
+        outbox.tries += 1
+        outbox.due_at, parts = self._agenda.now + self._round_trip.counts_s / 2, list[Store]()
+        for leased in store.records:
+            if (size := size_of(leased[0])) <= _PACKET_BYTES:
+                if size > room:
+                    parts.append(Store([], store.checked_by))
+                    room = _PACKET_BYTES
+                parts[-1].records.append(leased)
+                room -= size
+        for part in parts:
+            self._post(seat, outbox, part)
+
+    def _post(self, seat: int, outbox: Outbox, store: Store) -> None:
         if outbox.tries > 1 and self._may_be_blocked(seat, outbox.sent_at):
             self._ways.post_round(seat, store)
         else:
             self._ways.post(seat, store)
 
-    def _may_be_lossy(self, seat: int, outbox: Outbox) -> bool:
-        """Whether to repeat one packet's worth with no back-off, since receipts wait for it."""
+    def _may_be_lossy(self, seat: int) -> bool:
+        """Whether small records go unanswered, though neither end is short of time."""
+        if (outbox := self._outboxes.get(seat)) is None or not outbox.since:
+            return False
         link, waited_s = self._mesh.linking.by_seat.get(seat), self._agenda.now - outbox.sent_at
         if not (outbox.tries and _SILENT_S < waited_s < HELD_S) or self._mesh.is_strained:
             return False
@@ -388,6 +419,8 @@ class Intake:
     def on_stored(self, seat: int, stored: Stored) -> None:
         outbox = self._outboxes.get(seat) or Outbox()
         owed, self._replied_at[seat] = len(outbox.since), self._agenda.now
+        keys = [(zone, node) for zone, node, _, _ in stored.held if (zone, node) in self.pending]
+        was_small = sum([self.pending[key].size for key in keys]) <= _PACKET_BYTES
         for zone, node, number, whole in stored.held:
             one = self.pending.get((zone, node))
             if one is not None and number > one.record.number:
@@ -405,7 +438,7 @@ class Intake:
         first = self._sent_twice.pop(seat, None)
         if first is not None and first[0] == stored:  # nothing was lost, so the keeper is slow
             self._round_trip.measured(first[1])
-        if len(outbox.since) < owed:
+        if len(outbox.since) < owed and not (was_small and self._may_be_lossy(seat)):
             if outbox.tries == 1:
                 self._round_trip.measured(self._agenda.now - outbox.sent_at)
             elif outbox.tries == 2:

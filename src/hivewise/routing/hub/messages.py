@@ -7,7 +7,7 @@ from typing import Annotated, Final, TypeAlias
 from msgspec import Meta
 
 from hivewise.model.context import Context
-from hivewise.routing.greetings import Count, Milliseconds, Seat, Zone
+from hivewise.routing.greetings import Count, Dialable, Milliseconds, Seat, Zone
 from hivewise.routing.interface import Answer, Timed
 from hivewise.routing.messages import Ask, Leased, Message, Question, Reading, Request
 
@@ -170,7 +170,18 @@ class NowIs(Message, tag=112):
     """How long before the ask the box had looked."""
 
 
-Letter: TypeAlias = Store | Stored | Pull | Changes | Fetch | Fetched | HasNow | AskNow | NowIs
+MOST_CALLED: Final = 256
+
+
+class Call(Message, tag=106):
+    """To a box at a new address, which these phones may not hear of."""
+
+    phones: Annotated[list[Dialable], Meta(max_length=MOST_CALLED)]
+
+
+Letter: TypeAlias = (
+    Store | Stored | Pull | Changes | Fetch | Fetched | HasNow | AskNow | NowIs | Call
+)
 
 
 class Post(Message, tag=105):

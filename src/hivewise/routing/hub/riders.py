@@ -12,7 +12,8 @@ from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import MAX_STANDBYS, in_ms
 from hivewise.routing.hub.advice import Advice
 from hivewise.routing.hub.gathering import Gathering
-from hivewise.routing.hub.intake import Intake
+from hivewise.routing.hub.intake import FEW_HUBS, Intake
+from hivewise.routing.hub.introducing import Introducing
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.live import Live
 from hivewise.routing.hub.membership.mesh import Mesh
@@ -20,14 +21,14 @@ from hivewise.routing.hub.membership.rostering import Rostering
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import LEVEL, CheckIn, Deposit, Receipt, Receipts, View
+from hivewise.routing.messages import CALL_ME, LEVEL, CheckIn, Deposit, Receipt, Receipts, View
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import FULL_MESH, PRESENT_S, ROSTER_HUBS, TRUST_S
 from hivewise.routing.pressure import STRAINED
 from hivewise.routing.records import has_figures, seal_of
 from hivewise.routing.ring import FIRST_LISTED, seats_in
-from hivewise.routing.rosters import roster_of
+from hivewise.routing.rosters import better_roster, roster_of
 from hivewise.routing.rule import Hearing
 
 LEAST_TO_OFFER: Final = 1
@@ -45,10 +46,13 @@ class Riders:
         self._keepers, self._hearing, self._tables = keepers, hearing, tables
         self._ways, self._intake, self._live = ways, intake, live
         self._rosters, self._advice = Rostering(mesh), Advice(host, mesh, keepers, ways)
+        self.introducing = Introducing(host, ways)
         self.gathering = Gathering(host, mesh, keepers, hearing, intake)
-        self._started_at, self._addresses = host.agenda.now, set[Address]()
+        self._started_at, self._addresses = host.agenda.now, set[tuple[int, Address]]()
         self._behind: set[Neighbour] = set()
         """The phones that have yet to hear of some box's address."""
+        self.recalled = b""
+        """The roster that this hub had as a phone. A new phone may have no other way to it."""
         self.add_load: Callable[[View], None] = lambda view: None
         self._told: dict[Neighbour, list[int]] = {}
         """The needy zones in each phone's last view."""
@@ -62,6 +66,7 @@ class Riders:
         now, hearing, mesh, host = self._agenda.now, self._hearing, self._mesh, self._host
         if check_in.zones is not None:
             self.parted(link)
+            self.introducing.met(link)
             self.zones[link] = [zone for zone in check_in.zones if zone in host.city.place_of]
             for zone in self.zones[link] if check_in.live else ():
                 self._live.phones[link.public(zone)] = link
@@ -76,6 +81,8 @@ class Riders:
         view.born_ms = in_ms(now - hearing.born_at) if now < hearing.born_at + TRUST_S else None
         view.steady, view.needy = hearing.is_steady(now), self.needy(zones)
         roster = self.roster(link.name)
+        if not check_in.roster and mesh.seat < FIRST_LISTED:
+            roster = better_roster(roster, self.recalled)
         view.roster = b"" if crc32(roster) == check_in.roster else roster
         view.absent = self._absent(roster, check_in.former)
         if (count := mesh.directory.seating.count) > ROSTER_HUBS:
@@ -172,21 +179,27 @@ class Riders:
         """
         mesh, behind = self._mesh, self._behind
         self._note_new_addresses()
+        if mesh.seat >= FIRST_LISTED and not all(
+            mesh.present & one for one in mesh.ring.seating.lists
+        ):
+            self.introducing.call_own()  # one that is restored may know only that list's boxes
         for link, zones in self.zones.items() if behind or mesh.missing or mesh.troubled else ():
             if link in behind or set(self.needy(zones)).difference(self._told.get(link, ())):
-                self._host.wire.nudge(link.session.address, 0)
+                self._host.wire.nudge(link.session.address, CALL_ME)
         for link in list(self._links.all.values()):
             if link.member is None and self._agenda.listened_s(link.heard_at) > _SILENT_S:
                 self._links.endpoint.drop(link)
 
     def _note_new_addresses(self) -> None:
         members = self._mesh.directory.members
-        addresses = {one.address for seat, one in members.items() if seat >= FIRST_LISTED}
+        addresses = {(seat, one.address) for seat, one in members.items() if seat >= FIRST_LISTED}
         new, self._addresses = addresses - self._addresses, addresses
+        for seat, _ in sorted(new) if len(new) <= FEW_HUBS else ():  # or this hub is the new one
+            self.introducing.introduce(seat)
         has_news: dict[bytes, bool] = {}
         for link in self.zones if new else ():
             if (roster := self.roster(link.name)) not in has_news:
-                has_news[roster] = any(to in new for _, to in roster_of(roster).hubs)
+                has_news[roster] = not new.isdisjoint(roster_of(roster).hubs)
             if has_news[roster]:
                 self._behind.add(link)
 

@@ -90,7 +90,7 @@ class Hub:
         )
         self._serving.from_copy = self.copies.reply
         self._splitting = Splitting(parts, mesh, self._serving, self.copies.has_copy_for)
-        self._riders.add_load = visits.add_load
+        self._riders.add_load, self._riders.recalled = visits.add_load, memory.roster
         self._serving.follow_up = live.follow_up
         self._door = Door(host.agenda, host.wire)
         ways.deliver, mesh.on_presence = self._deliver, self._presence_changed
@@ -109,6 +109,7 @@ class Hub:
     def start(self) -> None:
         """Once it is the links' role."""
         self._parts.depositing.on_change = self._deposit
+        self._parts.links.endpoint.on_nudge = self._intake.on_nudge
         self._parts.links.greet_all()
         for link in self._parts.links.all.values():
             self.linked(link)
@@ -305,6 +306,8 @@ class Hub:
             return
         if isinstance(letter, h.Store):
             self._intake.on_store(origin, letter)
+        elif isinstance(letter, h.Call):
+            self._riders.introducing.on_call(letter)
         elif isinstance(letter, h.Pull):
             self._merging.on_pull(origin, letter)
         elif isinstance(letter, h.Changes):

@@ -174,7 +174,8 @@ class Phone:
         if not sides or self.homes.is_moving():
             return
         if any(home not in self._entries for home in sides):
-            self._parts.depositing.entry_changed()
+            has_all = self.homes.carrying.hand_to([home.link for home in sides])
+            self._parts.depositing.entry_changed(has_all)
         self._entries = sides
         self._lease_s = min(self._parts.depositing.longest_s, views[0].lease_ms / 1000)
         self.homes.take_deposits = views[0].lease_ms > 0
@@ -258,8 +259,9 @@ class Phone:
         next_at = min(self._check_in_at, depositing.due_at)
         if watchful or homes.is_moving() or self._live or now >= next_at:
             period_s = _LIVE_TOUCH_S if self._live and not watchful else _TOUCH_S
-            if watchful and homes.look_around():
-                period_s /= 2  # so that it can tell a second side within the grace
+            homes.search.has_news = depositing.has_news()
+            if (watchful and homes.look_around()) or (self.joined and not self.knows_the_hubs):
+                period_s /= 2  # to tell a second side within the grace, or to be ready in time
             elif homes.are_slow():
                 period_s = max(period_s, _STRAINED_TOUCH_S)
             self._where.touch_s = _STRAINED_TOUCH_S if homes.are_slow() else _TOUCH_S
@@ -355,8 +357,9 @@ class Phone:
         self._soon()
 
     def _nudged(self, address: Address, token: int) -> None:
-        """Its entry's side needs its deposits again. Anyone can forge that, so it is rationed."""
-        if self.homes.link_at(address) is not None:
+        """A hub has news for it. Anyone can forge that, so it is rationed."""
+        is_home = self.homes.link_at(address) is not None
+        if token == m.CALL_ME and (is_home or self.homes.search.called_by(address)):
             self._check_in_at = min(
                 self._check_in_at, max(self._agenda.now, self._viewed_at + _TRYING_S)
             )

@@ -8,6 +8,7 @@ from typing import Final
 
 from hivewise.links.wire import BRIEF_DIAL_S, Address
 from hivewise.routing.interface import Host
+from hivewise.routing.messages import KEPT_OUT
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import PING_S
 from hivewise.routing.pressure import Backoff
@@ -51,6 +52,11 @@ class Search:
         """When each address first and last answered the present run of pings."""
         self.aside: set[Address] = set()
         """Hubs that were dialled only as spares. They become homes if they are dialled again."""
+        self.has_news = False
+        """Whether the phone has a change that no keeper has had."""
+        self._callers: list[Address] = []
+        """Those that have lately asked it to call, and may be boxes that it has not heard of."""
+        self._kept_out_since: dict[Address, float] = {}
         self._called = self._dials_left = self._turn = 0
         self._ping_at = self._pinged_at = self._others_at = -inf
         self._is_far = False
@@ -82,6 +88,7 @@ class Search:
             self.alone_at, self._others_at = now, now + wait_s + _UNHURRIED_S * (not hurried)
             self._called, self._ping_at = 0, self._others_at + max(_PINGS_AFTER_S - wait_s, 0.0)
             self._backoffs, self._woke_for = {}, homes[0] if resumes else None
+            self._kept_out_since = {}
         if hurried and self._others_at > now + 4 * _WAKING_S:  # a question has come meanwhile
             self._others_at, self._ping_at = now + PATIENCE_S, now + _PINGS_AFTER_S
         if not homes:
@@ -101,9 +108,12 @@ class Search:
                 addresses = random.sample(addresses, min(len(addresses), few))
             elif now > self.alone_at + PING_S:
                 addresses += self._standbys()
-            addresses = list(dict.fromkeys([*addresses, *homes]))
+            again = list(self._kept_out_since)[:_DIALS] if self.has_news else []
+            addresses = list(dict.fromkeys([*addresses, *homes, *self._callers, *again]))
             parts, self._turn = len(addresses) // _BURST + 1, self._turn + 1
             wait_s = _PINGS_AFTER_S if first else PING_S / parts
+            if self.has_news and not heard:  # a short roster is given as many pings as a long one
+                wait_s = max(wait_s * len(addresses) / parts / _BURST, _PINGS_AFTER_S)
             self._ping(addresses[self._turn % parts :: parts], wait_s)
             self._dials_left = _DIALS
             self._call_standbys()
@@ -142,6 +152,13 @@ class Search:
     def _hubs(self) -> list[Address]:
         return [*self._host.settings.seeds, *[to for _, to in roster_of(self.roster).hubs]]
 
+    def called_by(self, address: Address) -> bool:
+        """Returns whether that is news. A phone that cannot be dialled heeds no stranger."""
+        if self._host.settings.address is None or address in self._hubs() + self._callers:
+            return False
+        self._callers = [*self._callers, address][-_FIRST_PINGS:]
+        return True
+
     def _ping(self, addresses: list[Address], wait_s: float) -> None:
         now = self._agenda.now
         self._pinged_at, self._ping_at = now, now + wait_s
@@ -163,6 +180,10 @@ class Search:
                 return
         elif link is None:
             self.hub_heard_at = now
+            if self.has_news and self.alone_at < inf:
+                since = self._kept_out_since.setdefault(address, now)
+                if now > since + ROUND_S:
+                    self._host.wire.nudge(address, KEPT_OUT)
             if not self.roster and 0 < now - self.alone_at < _KEEN_S:
                 self._ping_at = min(self._ping_at, now + _PINGS_AFTER_S)
         if self._dials_left and self.dial(address):
