@@ -48,14 +48,10 @@ def find_stops(
 ) -> Steps[list[Stop]]:
     """In order, and apart from each other. `kept` are the numbers of the spaced fixes."""
     found = yield from _scattered(points, times)
-    readings = [(points, kept)]
+    found += yield from _in_one_place(points, times, kept, mode)
     if (steady := (yield from _without_strays(points, times))) != points:
-        readings.append((steady, (yield from spaced(steady))))
-    reach_m = _NEARBY_M if mode == "walk" else _ERRAND_M
-    for places, apart in readings:
-        found += yield from _in_gaps(places, times, apart)
-        found += yield from _Spells(places, times, _NEARBY_M).stops(_LONG_SPELL_S)
-        found += yield from _Spells(places, times, reach_m).stops(_SHORT_SPELL_S)
+        more = yield from _in_one_place(steady, times, (yield from spaced(steady)), mode)
+        found += [(a, b) for a, b in more if all(b < came or left < a for came, left in found)]
     stops = list[Stop]()
     for came, left in sorted(found):
         if stops and came <= stops[-1][1]:
@@ -63,6 +59,15 @@ def find_stops(
         else:
             stops.append((came, left))
     return stops
+
+
+def _in_one_place(
+    points: list[Point], times: list[float], kept: list[int], mode: Mode
+) -> Steps[list[Stop]]:
+    found = yield from _in_gaps(points, times, kept)
+    found += yield from _Spells(points, times, _NEARBY_M).stops(_LONG_SPELL_S)
+    reach_m = _NEARBY_M if mode == "walk" else _ERRAND_M
+    return found + (yield from _Spells(points, times, reach_m).stops(_SHORT_SPELL_S))
 
 
 def _scattered(points: list[Point], times: list[float]) -> Steps[list[Stop]]:
