@@ -56,7 +56,7 @@ FIELDS = {
     "Reply": "id load held_ms answer reason keeper reached age_ms deposited consensus best "
     "edition nearby steps gap_ms digest items now expert",
     "Consensus": "seconds low_s high_s experts stops crowded trips jam other_turn turns_s "
-    "pace_spread",
+    "pace_spread divided",
     "Step": "node chose expected why",
     "Now": "seconds vehicles age_ms node exit",
     "Ask": "id left_ms segment slot query digest claim",
