@@ -20,7 +20,7 @@ from hivewise.maps.building import build_after, match_roads
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
-from hivewise.model.history import trips_of
+from hivewise.model.history import extended, trips_of
 from hivewise.model.lines import DEGREE_M, STEPS, Line
 from hivewise.model.observation import Observation
 from hivewise.node.ids import AppIds
@@ -226,14 +226,14 @@ class Life:
 
 
 def learned(store):
-    """The times in each context, whether or not they still wait for a step."""
+    """The times that each context would keep if none still waited for a step."""
     while store.is_busy:
         store.work()
     cells = store._stored.model.cells.items()
     return Counter(
         (*split(c), *trip)
         for c, cell in cells
-        for trip in trips_of(cell.history + cell.waiting_history)
+        for trip in trips_of(extended(cell.history + cell.waiting_history, []))
     )
 
 
