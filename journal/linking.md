@@ -82,7 +82,7 @@ The target of 2% holds only for one look at riders who are alike.
   must name its expert and be at most a second old, so routing cannot hide that. Staggering
   the return would hide half of an event that the other half gives away.
 - Steps must come out within 20 minutes of one trip's end. Steps of a different size in each zone would
-  slow this reader without stopping it, and slow learning too, so we did not build them.
+  slow this reader without stopping it, and [leave trips waiting that are due on offer](bugs/88-what-a-reader-works-out.md).
 - Even a lasting name links only 18%, since other riders answer for the rest of the homes and offices.
   A sparser town would be worse.
 - These are two observers' results, not a bound.

@@ -12,6 +12,8 @@
 
 **Cost.** Such a stop now costs what any other does: 74% of a route of 8 km stays on offer, against 86%.
 
-**What is left.** A `paused` leg of under 5 minutes is no end, so it still leaves a hole.
+**What is left.** A `paused` leg of under 5 minutes is no end, so it still leaves a hole, which names its road in all of 100 cases if the rider always pauses there.
+We tried hiding every `paused` leg as a stop. The reader then names 10%, but a rider who pauses at three of ten places each day offers 5% of the route after ten days, in place of 87%.
+No rule within the contract closes it: the road has no counted trip to answer from, and its neighbours are due on offer unless a trip ends within 1,000 m. An app that sends so short a stop as a gap in time leaves no hole.
 
 **Test.** `tests/rides/test_one_drive.py`, and the second reader of `bench.privacy.marks`

@@ -34,7 +34,29 @@ that rounding hides as much as can be hidden: `bench.privacy.recovery` compares 
 
 **Cost.** None.
 
-**What failed.** One lead was not followed: where two maps differ on the zones, a phone has aliases by both, and
+**What failed.** Each reader had a further attempt, and none is kept.
+
+*Homes.* The secret stop was drawn in proportion to how many junctions have their quickest way through it, with every quickest route handed to the phone.
+With no network, on seeds 211 to 214, the three readers named 3.0, 4.1 and 8.9% of homes, in place of 4.0, 6.7 and 10.8%. That is still five to fifteen times chance,
+against readers with no clue fitted to the new rule, and it cost 0.8 points of the answers. The stop would also move with each new map and destination, and every move shows more.
+
+*Aliases.* Each zone's steps had a secret size of 3 to 6 trips, drawn anew for each step. With 6 boxes on seeds 51 to 54, polling linked 4.2% of riders in 3 days and 7.3% in 20,
+in place of 6.8 and 13.2%. One sweep still linked 4.2%. But up to five trips then wait, where three are due on offer in 2 s, and the figures depend on how the trips were batched.
+A like rule in the model failed six of its tests, among them both in `tests/model/test_order.py` that hold it to that. It would need an exception to the contract.
+
+*Two answers.* After three trips with a spread of 0.2, the reader times one from the first answer alone in 6% of cases:
+
+| Rule | With one more trip | With one swapped | Error at a spread of 0.2 | At 0.05 |
+| --- | --- | --- | --- | --- |
+| **As shipped** | 13.3% | 15.0% | 10.6% | 3.1% |
+| Grids twice as wide | 10.5% | 13.3% | 11.1% | 3.6% |
+| Four times | 11.3% | 10.6% | 11.1% | 4.3% |
+| One deviation for all roads | 8.2% | 8.0% | 10.8% | 5.7% |
+| Only multiples of three trips | 5.8% | 15.0% | 10.9% | 3.2% |
+
+Each makes answers worse, and none brings both cases down to chance.
+
+One lead was not followed: where two maps differ on the zones, a phone has aliases by both, and
 the zones overlap. That may help to join them.
 
 **Test.** The three in `tests/known/test_readers.py`, which are long and expected to fail.

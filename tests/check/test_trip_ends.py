@@ -66,13 +66,13 @@ def test_a_later_erase_does_not_excuse_it(play, monkeypatch):
 def test_one_that_hides_only_where_its_trips_begin_is_caught(play, monkeypatch):
     hidden = ends.Ends._hidden
     monkeypatch.setattr(
-        ends.Ends, "_hidden", lambda e, legs, m: hidden(e, legs, m) if legs[0] < legs[1] else ()
+        ends.Ends, "_hidden", lambda e, legs, m: hidden(e, legs, m) if legs[0] < legs[-1] else ()
     )
     assert "end_shown" in play()
 
 
 def test_one_that_hides_a_single_road_is_caught(play, monkeypatch):
-    monkeypatch.setattr(ends.Ends, "_stops_at", lambda *_: True)
+    monkeypatch.setattr(ends.Ends, "_hidden", lambda _, legs, reach_m: legs[:1])
     assert play() == {"end_barely_hidden"}
 
 

@@ -26,11 +26,5 @@ def test_a_route_that_goes_on_is_hidden_up_to_a_secret_point():
     assert len(edges := {hole[-1] for hole in holes}) >= 4 and 40 < min(edges) < max(edges) <= 45
 
 
-def test_so_is_one_from_which_the_trip_turned_off_just_before_its_end():
-    errand = [*DAILY[:41], road((41, 0), (41, 1))]
-    holes = filter(None, (hidden(seed, DAILY, errand) for seed in range(30)))
-    assert len(edges := {hole[-1] for hole in holes}) >= 4 and max(edges) <= 45
-
-
 def test_a_route_that_only_crosses_the_end_stays_whole():
     assert not hidden(1, DAILY, [road((41, y), (41, y - 1)) for y in range(30, 0, -1)])

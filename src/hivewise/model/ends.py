@@ -4,8 +4,8 @@ From each end of a trip, roads are hidden until a secret draw stops it. Each roa
 trips that share their first roads stop at the same one, and driving it often shows no more. The
 hidden roads have no shape from which a centre could be worked out, as a circle's would. A stop is
 likelier further out, where more junctions could be the end. A private area is a circle, so each
-place where a trip crosses its edge is hidden as an end is. Another route that shares an end's roads
-is hidden up to a draw too, or it would come into view at the very junction.
+place where a trip crosses its edge is hidden as an end is. Another route that goes on from an
+end's road is hidden up to a draw too, or it would come into view at the very junction.
 
 A trip that changes its hour on some road was there at the top of the hour. So its times are moved
 by a secret shift before their hours are chosen. Anyone may know when the rain began, too, so a leg
@@ -23,7 +23,6 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from copy import copy
 from datetime import UTC, datetime, timedelta, tzinfo
 from functools import lru_cache
-from heapq import heappop, heappush
 from itertools import chain, pairwise
 from typing import Final, NamedTuple, Self, TypeAlias
 from zlib import crc32
@@ -208,34 +207,20 @@ class Ends:
             if at.issuperset(junctions(road)) or not beside.isdisjoint(junctions(road))
         )
         withheld, homes = {leg[1] for leg in _withheld(ends)}, _homes(ends)
-        onward = (self._on_other_routes(end, end.junction in homes, withheld) for end in ends)
+        onward = (self._beyond(end, end.junction in homes, withheld) for end in ends)
         return frozenset(chain(stopped_on, withheld, *onward))
 
-    def _on_other_routes(self, end: _End, is_home: bool, withheld: set[int]) -> set[int]:
-        """A route that goes on through the end's junction is hidden as if it began there."""
+    def _beyond(self, end: _End, is_home: bool, withheld: set[int]) -> Iterator[int]:
+        """A route that goes on from an end's road is hidden as if it began there."""
         if end.road is None:
-            return set()
-        own = {leg[1] for leg in (end.hidden_at_home if is_home else end.hidden)}
-        next_to, roads = self._taken.next_to, self._city.segments
-        if all(withheld.issuperset(next_to.get(id, ())) for id in own):
-            return own
-        firsts = {end.road}.union(
-            id
-            for id in next_to.get(end.road, set()) - withheld
-            if end.junction in junctions(roads[id]) and roads[id].length_m / 2 <= HOME_REACH_M
-        )
-        hidden, reach_m = set(firsts), HOME_REACH_M if is_home else REACH_M
-        for first in firsts:
-            seen, edge = set(firsts), [(0.0, first)]
-            while edge:
-                covered, last = heappop(edge)
-                for id in next_to.get(last, set()) - seen:
-                    seen.add(id)
-                    share = self._share(_any_leg_on(id), _any_leg_on(first), reach_m)
-                    if id in own or not (id in withheld or self._stops_at(id, covered, share)):
-                        hidden.add(id)
-                        heappush(edge, (max(covered, share), id))
-        return hidden
+            return
+        for first in self._taken.next_to.get(end.road, set()) - withheld:
+            road = self._city.segments[first]
+            if end.junction in junctions(road) and road.length_m / 2 <= HOME_REACH_M:
+                legs = list(map(_any_leg_on, self._taken.up_to_a_fork(end.road, first)))
+                yield from (
+                    leg[1] for leg in self._hidden(legs, HOME_REACH_M if is_home else REACH_M)
+                )
 
     def withheld_legs(self) -> set[Driven]:
         """Those for whose sake the roads are hidden."""
@@ -352,10 +337,9 @@ class Ends:
     def _hidden(self, legs: Sequence[Driven], reach_m: float) -> Iterator[Driven]:
         """The first leg, and those up to a stop that is spread evenly over a disc."""
         yield legs[0]
-        yield from self._up_to_a_draw(legs[1:], lambda leg: self._share(leg, legs[0], reach_m))
-
-    def _share(self, leg: Driven, first: Driven, reach_m: float) -> float:
-        return (away_m(self._city, leg, first) / reach_m) ** 2
+        yield from self._up_to_a_draw(
+            legs[1:], lambda leg: (away_m(self._city, leg, legs[0]) / reach_m) ** 2
+        )
 
     def _beyond_the_edge(self, inside: Driven, legs: Sequence[Driven]) -> Iterator[Driven]:
         """A home's spread of stops, mirrored. It blurs a circle as much, and hides half as far."""
@@ -374,15 +358,12 @@ class Ends:
         covered = 0.0
         for leg in legs:
             share = share_before(leg)
-            if self._stops_at(leg[1], covered, share):
+            # By its junctions, so that the way there and the way back stop at the same place.
+            street = sorted(junctions(self._city.segments[leg[1]]))
+            if secret_share(self._secret, b"end", *street) * (1 - covered) < share - covered:
                 return
             yield leg
             covered = max(covered, share)
-
-    def _stops_at(self, road: int, covered: float, share: float) -> bool:
-        """By its junctions, so that the way there and the way back stop at the same place."""
-        draw = secret_share(self._secret, b"end", *sorted(junctions(self._city.segments[road])))
-        return share >= 1 or draw * (1 - covered) < share - covered
 
 
 def _any_leg_on(road: int) -> Driven:

@@ -15,6 +15,14 @@ class Taken:
         self._by_hour: dict[int, bytes] = {}
         self._hours_with = Counter[tuple[int, int]]()
 
+    def up_to_a_fork(self, before: int, first: int) -> list[int]:
+        """The roads from `first` on, to where the rider's routes end, part or meet."""
+        seen, way = {before, first}, [first]
+        while len(onward := self.next_to[way[-1]] - seen) == 1:
+            seen |= onward
+            way += onward
+        return way
+
     def with_hours(self, turns: Mapping[int, Collection[tuple[int, int]]]) -> "Taken":
         after = Taken()
         after._by_hour, after._hours_with = dict(self._by_hour), self._hours_with.copy()
