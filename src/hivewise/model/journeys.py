@@ -81,7 +81,7 @@ def _is_across_a_stop(one: Piece, other: Piece) -> bool:
 def _between_pauses(journey: Piece, city: Streets) -> Iterator[Piece]:
     """The stop may be anywhere on its road, so the journey ends at both of its junctions."""
     legs = journey.legs
-    stops = [n for n, leg in enumerate(legs) if leg[5]]
+    stops = [n for n, leg in enumerate(legs) if leg[5] and leg[2] >= STOP_S]
     if not stops or len(legs) < FEWEST_LEGS:
         yield journey
         return

@@ -325,9 +325,6 @@ class Model(Snapshot):
         cell, segment = self.cells.get(context, EMPTY), context >> SLOT_BITS
         if self.roads.get(segment) is None and self.roads and self.private(segment):
             return still_waiting(cell, trips)
-        draw = blake2b(repr(cell.evidence.day).encode(), key=self.secret).digest()[0]
-        if cell.history and cell.waiting + len(trips) < STEP + draw % 4:
-            return still_waiting(cell, trips)
         return after(cell, trips, self._driven(context))
 
     def _driven(self, context: Context) -> Segment | None:

@@ -282,9 +282,6 @@ class Cache:
         fresh = self._empty_model()
         steps = relearn(fresh, _drained(parts, later), waiting, erased, set_backs)
         ahead = yield from steps
-        for context, cell in list(fresh.cells.items()) if debt.is_uncounted else ():
-            if cell.evidence.count > 3:  # it is withheld until three more come
-                fresh.cells[context] = Cell(waiting_history=cell.history, exits=cell.exits)
         shown = {c for c in self._contexts([segment])[segment] if debt.covers(split(c)[1])}
         former |= {c: cell for c in self._guarded & shown if (cell := self._cell(c))}
         guarded = {c: cell for c, cell in former.items() if too_like(cell, fresh.cells.get(c))}

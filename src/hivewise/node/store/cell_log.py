@@ -44,8 +44,6 @@ class Debt(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The digest of the one by which its entries were sorted into slots."""
     slots: frozenset[int] | None = None
     """If only these have lost observations, the others go on answering."""
-    is_uncounted: bool = False
-    """Release 0.5.0 set it aside, and kept no count of its waiting observations."""
 
     def covers(self, slot: int) -> bool:
         return self.slots is None or slot in self.slots

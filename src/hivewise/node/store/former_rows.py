@@ -151,9 +151,6 @@ def convert_log(
     digests = {one: one.digest for one in {*calendars.values(), calendar}}
     segments = {segment for row in roads.values() for segment in row.filed_under}
     first = Changes[None]({s: Debt(True, digests[calendars.get(s, calendar)]) for s in segments})
-    for row in () if last.revision else roads.values():
-        if row.described and not row.heirs:
-            first.replaced[row.aside] = Debt(True, calendar.digest, is_uncounted=True)
     first.calendars = [*digests, calendar]
     return append_log(new, LogEnd(), first, (Entry(*one, 0, None) for one in waiting if one[2]))
 
