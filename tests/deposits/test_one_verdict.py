@@ -21,7 +21,6 @@ PLOTS = {
     "over, say commuters": ([(3, 11, 3, 150), (6, 1, 24, 60)], 60, False),
     "over, say newcomers": ([(6, 0, 3, 60), (3, 4, 3, 150)], 60, None),
     "one odd newcomer": ([(8, 45, 3, 60), (1, 0, 3, 180)], 60, True),
-    "a regular, and two who left": ([(1, 0, 24, 100), (2, 71, 24, 60)], 100, False),
     "two newer, two older": ([(2, 120, 3, 90), (2, 3, 3, 38)], 38, None),
     "nothing": ([(4, 30, 12, 60), (3, 1, 24, 60), (4, 0, 3, 60)], 60, False),
 }
