@@ -169,3 +169,14 @@ def test_a_hub_that_is_back_must_know_what_a_running_keeper_was_told(run, also_d
     run.event(51, "ready", "fog")
     run.ask(52, best, **pooled(best, old))
     assert faults(run.check()) == ({} if also_down else {"outdated_pool": 1})
+
+
+@pytest.mark.parametrize("reason", [None, "catching_up"])
+def test_one_that_was_only_paused_may_not_know_yet_if_it_labels(run, reason):
+    best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
+    run.node("fog", -30).keeps(zone_at(0, 0), ["fog", "fog2"])
+    run.event(1, "pause", "fog")
+    change(run, "c")
+    run.event(50, "resume", "fog")
+    run.ask(50.1, best, reason, **pooled(best, old))
+    assert faults(run.check()) == ({} if reason else {"outdated_pool": 1})

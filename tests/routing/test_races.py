@@ -237,12 +237,10 @@ def test_a_hub_that_floods_a_keeper_costs_it_bounded_work_and_memory():
     posts = [one for by, _, one in said if by == "f1" and isinstance(one, Post)]
     pull = next(post for post in posts if isinstance(post.body, Pull))
     said.clear()
-    story.set_speed("f0", speed=0.05)
     tell(story, "f1", "f0", *[pull] * 1000)
     story.run(3)
     bodies = [(by, type(getattr(message, "body", None))) for by, _, message in said]
-    assert 0 < bodies.count(("f0", Changes)) < 500
-    story.set_speed("f0", speed=1)
+    assert 0 < bodies.count(("f0", Changes)) < 150
     boast = replace(record, offers=[replace(record.offers[0], confidence=900)])
     ghosts = [(replace(boast, node=f"ghost{n}"), int(1000 * LIVE_S)) for n in range(900)]
     tell(story, "f1", "f0", replace(pull, body=Store(ghosts, 0)))

@@ -124,10 +124,11 @@ class News:
         overdue: Bools = due_s > take(self._offers.changed_s, offered, inf) + NEWS_S
         if overdue.any():
             each = hubs[overdue], offered[overdue], due_s[overdue]
-            overdue[overdue] = self._was_told(*each) | self._had_time_to_tell(*each)
+            vouched = self._scores.says("degraded", "false")[replies[overdue]]
+            overdue[overdue] = self._was_told(*each, vouched) | self._had_time_to_tell(*each)
         return overdue
 
-    def _was_told(self, hubs: Ints, offered: Ints, due_s: Floats) -> Bools:
+    def _was_told(self, hubs: Ints, offered: Ints, due_s: Floats, vouched: Bools) -> Bools:
         overdue: Bools = due_s > self._told_s[offered] + NEWS_S
         rows = np.flatnonzero(overdue)
         hubs, offered, due_s = hubs[rows], offered[rows], due_s[rows]
@@ -146,6 +147,8 @@ class News:
         back_s = timeline.running_since(hubs, due_s, due_s).clip(min=since_s)
         retold = due_s > self._told_by(devices, self._calm(back_s)) + NEWS_S
         beside = self._beside_a_keeper(hubs, offered, since_s, due_s)
+        # Even after a receipt, one that was only paused may give a labelled reply.
+        beside &= vouched[rows] | (timeline.next_start(hubs, since_s) < due_s)
         knew = self._kept(hubs, devices, since_s, due_s)
         overdue[rows] &= (back_s <= since_s) | knew | retold | beside
         return overdue

@@ -26,8 +26,8 @@ class Backup(NamedTuple):
 
 class Device(Station):
     __slots__ = (
-        "agenda", "backlog", "calls", "city", "clock_s", "hubs", "leaving", "memory", "model",
-        "observer", "outdated", "restored", "revoked_file", "router", "settings",
+        "agenda", "backlog", "calls", "city", "clock_s", "handed", "hubs", "leaving", "memory",
+        "model", "observer", "outdated", "restored", "revoked_file", "router", "settings",
         "shelf", "started_at", "starts", "state", "wakes_at", "wall_ahead_s", "wire", "wire_disk",
     )  # fmt: skip
     agenda: Agenda
@@ -49,6 +49,8 @@ class Device(Station):
         self.memory = b""
         self.started_at = 0.0
         self.hubs = KnownList()
+        self.handed: HubList | None = None
+        """A list that was put among its credentials while it was down, and is still unread."""
         self.wire_disk = WireDisk()
         self.revoked_file: dict[str, bool] = {}
         """The revocations among its credentials, which a restore of its data leaves alone."""
@@ -81,5 +83,5 @@ class Device(Station):
         """Its node must be down."""
         self.memory = backup.memory
         self.shelf = dict(backup.shelf)
-        self.hubs = KnownList(backup.hubs, self.hubs.verify, self.hubs.given)
+        self.hubs = KnownList(self.handed or backup.hubs, self.hubs.verify, self.hubs.given)
         self.wire_disk, self.restored = deepcopy(backup.wire_disk), True

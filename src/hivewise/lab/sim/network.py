@@ -134,7 +134,7 @@ class Network(Medium):
             device.hubs.accept(current.signed)
 
         if device.state == "down":
-            device.hubs.current = current
+            device.hubs.current = device.handed = current
         else:
             self.call(device, accept)
 
@@ -214,7 +214,7 @@ class Network(Medium):
             founder=not device.settings.seeds,
             restored=device.restored,
         )
-        device.restored = False
+        device.restored, device.handed = False, None
         device.hubs = KnownList(device.hubs.current, device.hubs.verify, device.hubs.given)
         host = Host(
             settings,

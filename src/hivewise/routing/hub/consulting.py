@@ -142,7 +142,7 @@ class Consulting:
         reply = Reply(0, keeper=query.name, best=best, edition=self._host.city.edition)
         if voices:
             verdict = self._judge(table, context, exit, voices)
-            tied = bool(unheard) and verdict.disputed and min(verdict.winners, default=0) == 0
+            tied = bool(unheard) and verdict.disputed
             if tied and self._waits(query, self._ask_opinions(query, table, unheard, _DECIDING_S)):
                 return None
             ahead = takewhile(lambda one: not one.fresh, [voices[n] for n in verdict.winners])
