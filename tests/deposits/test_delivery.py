@@ -60,7 +60,8 @@ def test_a_phone_is_blocked_from_every_box_but_one_as_it_deposits_there(seed, bo
     town.on_sent = block
     town.publish("bob", {ROAD: 0.95})
     town.run(GRACE_S)
-    assert ("ann", None) not in town.said_for(3)
+    said = town.said_for(3)
+    assert said and ("ann", None) not in said
 
 
 def test_a_keeper_that_is_back_for_a_moment_does_not_begin_the_wait_anew(seed):

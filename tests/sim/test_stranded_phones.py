@@ -2,34 +2,12 @@
 
 import pytest
 
-from hivewise.routing.messages import KEPT_OUT, View
+from hivewise.routing.messages import View
 from hivewise.routing.params import GRACE_S, TRUST_S
-from tests.sim.poor_answers import ROAD, ask_for, assert_poor_answers_are_labelled, hubs, town
-from tests.sim.town import any_seed, named
+from tests.sim.poor_answers import ROAD, ask_for, town
+from tests.sim.town import any_seed
 
 pytestmark = any_seed
-
-
-@pytest.mark.parametrize("boxes", [8, pytest.param(102, marks=pytest.mark.long)])
-def test_a_hub_keeps_out_an_expert_that_can_reach_no_other(seed, boxes):
-    story = town(seed, boxes=boxes)
-    keepers, (door, *_) = hubs(story)
-    story.sever(["ann"], [box for box in named(story, "f") if box != door])
-    story.kill("ann")
-    story.devices[door].agenda.waited_s = 0.2
-    story.models["ann"].publish({ROAD: 0.9})
-    story.start("ann")
-    story.run_until(lambda: story.status("ann").ready, 5)
-    story.run(GRACE_S)
-    assert_poor_answers_are_labelled(story.load(["bob", *keepers], [ROAD], 4, 5))
-
-
-def test_a_box_that_has_time_for_calls_labels_nothing_on_a_strangers_word(seed):
-    story = town(seed, boxes=4)
-    for box in named(story, "f"):
-        story.devices["bob"].wire.nudge(story.devices[box].address, KEPT_OUT)
-    story.run(5)
-    assert story.ask("f0", ROAD).vouched
 
 
 @pytest.mark.parametrize("box", ["added", "moved"])

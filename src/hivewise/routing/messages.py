@@ -26,11 +26,6 @@ from hivewise.routing.interface import Answer, Step
 
 LEVEL: Final = 1
 
-# The tokens of a nudge, which needs no link, and which anyone can forge
-CALL_ME: Final = 0
-KEPT_OUT: Final = 1
-"""From a phone with a change to tell, to a hub that answers its pings but takes no call."""
-
 Seat: TypeAlias = Annotated[int, Meta(ge=0, lt=1 << 20)]
 Reading: TypeAlias = Annotated[int, Meta(ge=-(1 << 50), le=1 << 50)]
 """Of a clock, in milliseconds."""

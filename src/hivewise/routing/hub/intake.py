@@ -14,9 +14,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from hivewise.links.handshake import BEHIND_S
 from hivewise.links.stream import WINDOW
-from hivewise.links.wire import Address
 from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.backlogs import Backlogs
@@ -27,7 +25,7 @@ from hivewise.routing.hub.seals import resealed
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import KEPT_OUT, Deposit, Leased, Receipt, Record
+from hivewise.routing.messages import Deposit, Leased, Receipt, Record
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import FOG_WINDOW
 from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S, PRESENT_S
@@ -126,7 +124,7 @@ class Intake:
         """The records that have news, and those that the present round has yet to look at."""
         self.on_stuck: Callable[[list[Pending]], None] = lambda pending: None
         self._backlogs, self._poll_at = Backlogs(keepers.of), -inf
-        self._slow_at = self._flushed_at = self._heard_again_at = self._kept_out_at = -inf
+        self._slow_at = self._flushed_at = self._heard_again_at = -inf
         self._replied_at: dict[int, float] = {}
         self._sent_twice: dict[int, tuple[Stored, float]] = {}
         """A keeper's first reply to a batch that was sent again, and how long it took."""
@@ -229,15 +227,7 @@ class Intake:
 
     def overdue(self) -> int:
         """The keepers that this hub is failing, with a bit for each."""
-        seats = self._kept_waiting() | self._backlogs.overdue(self._agenda.now)
-        if self._agenda.now < self._kept_out_at + PRESENT_S:
-            seats |= self._mesh.directory.seating.listed
-        return seats
-
-    def on_nudge(self, address: Address, token: int) -> None:
-        """A phone that no hub has let in may have a change for any keeper."""
-        if token == KEPT_OUT and self._agenda.waited_s >= BEHIND_S:
-            self._kept_out_at = self._agenda.now
+        return self._kept_waiting() | self._backlogs.overdue(self._agenda.now)
 
     def _kept_waiting(self) -> int:
         waited_s, seats = self._agenda.listened_s, 0

@@ -10,7 +10,6 @@ from hivewise.links.wire import Address
 from hivewise.routing.hub.messages import MOST_CALLED, Call
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import CALL_ME
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import PING_S
 
@@ -41,4 +40,4 @@ class Introducing:
 
     def on_call(self, call: Call) -> None:
         for address in call.phones:
-            self._wire.nudge(address, CALL_ME)
+            self._wire.nudge(address, 0)

@@ -21,7 +21,7 @@ from hivewise.routing.hub.membership.rostering import Rostering
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import CALL_ME, LEVEL, CheckIn, Deposit, Receipt, Receipts, View
+from hivewise.routing.messages import LEVEL, CheckIn, Deposit, Receipt, Receipts, View
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import FULL_MESH, PRESENT_S, ROSTER_HUBS, TRUST_S
@@ -185,7 +185,7 @@ class Riders:
             self.introducing.call_own()  # one that is restored may know only that list's boxes
         for link, zones in self.zones.items() if behind or mesh.missing or mesh.troubled else ():
             if link in behind or set(self.needy(zones)).difference(self._told.get(link, ())):
-                self._host.wire.nudge(link.session.address, CALL_ME)
+                self._host.wire.nudge(link.session.address, 0)
         for link in list(self._links.all.values()):
             if link.member is None and self._agenda.listened_s(link.heard_at) > _SILENT_S:
                 self._links.endpoint.drop(link)

@@ -109,7 +109,6 @@ class Hub:
     def start(self) -> None:
         """Once it is the links' role."""
         self._parts.depositing.on_change = self._deposit
-        self._parts.links.endpoint.on_nudge = self._intake.on_nudge
         self._parts.links.greet_all()
         for link in self._parts.links.all.values():
             self.linked(link)

@@ -359,7 +359,7 @@ class Phone:
     def _nudged(self, address: Address, token: int) -> None:
         """A hub has news for it. Anyone can forge that, so it is rationed."""
         is_home = self.homes.link_at(address) is not None
-        if token == m.CALL_ME and (is_home or self.homes.search.called_by(address)):
+        if is_home or self.homes.search.called_by(address):
             self._check_in_at = min(
                 self._check_in_at, max(self._agenda.now, self._viewed_at + _TRYING_S)
             )

@@ -8,7 +8,6 @@ from typing import Final
 
 from hivewise.links.wire import BRIEF_DIAL_S, Address
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import KEPT_OUT
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import PING_S
 from hivewise.routing.pressure import Backoff
@@ -56,7 +55,6 @@ class Search:
         """Whether the phone has a change that no keeper has had."""
         self._callers: list[Address] = []
         """Those that have lately asked it to call, and may be boxes that it has not heard of."""
-        self._kept_out_since: dict[Address, float] = {}
         self._called = self._dials_left = self._turn = 0
         self._ping_at = self._pinged_at = self._others_at = -inf
         self._is_far = False
@@ -88,7 +86,6 @@ class Search:
             self.alone_at, self._others_at = now, now + wait_s + _UNHURRIED_S * (not hurried)
             self._called, self._ping_at = 0, self._others_at + max(_PINGS_AFTER_S - wait_s, 0.0)
             self._backoffs, self._woke_for = {}, homes[0] if resumes else None
-            self._kept_out_since = {}
         if hurried and self._others_at > now + 4 * _WAKING_S:  # a question has come meanwhile
             self._others_at, self._ping_at = now + PATIENCE_S, now + _PINGS_AFTER_S
         if not homes:
@@ -108,8 +105,7 @@ class Search:
                 addresses = random.sample(addresses, min(len(addresses), few))
             elif now > self.alone_at + PING_S:
                 addresses += self._standbys()
-            again = list(self._kept_out_since)[:_DIALS] if self.has_news else []
-            addresses = list(dict.fromkeys([*addresses, *homes, *self._callers, *again]))
+            addresses = list(dict.fromkeys([*addresses, *homes, *self._callers]))
             parts, self._turn = len(addresses) // _BURST + 1, self._turn + 1
             wait_s = _PINGS_AFTER_S if first else PING_S / parts
             if self.has_news and not heard:  # a short roster is given as many pings as a long one
@@ -180,10 +176,6 @@ class Search:
                 return
         elif link is None:
             self.hub_heard_at = now
-            if self.has_news and self.alone_at < inf:
-                since = self._kept_out_since.setdefault(address, now)
-                if now > since + ROUND_S:
-                    self._host.wire.nudge(address, KEPT_OUT)
             if not self.roster and 0 < now - self.alone_at < _KEEN_S:
                 self._ping_at = min(self._ping_at, now + _PINGS_AFTER_S)
         if self._dials_left and self.dial(address):
