@@ -10,6 +10,6 @@
 
 **Fix.** An erase by place also finds the roads that are only turned into. A leg that stays, but turns into the place and meets the other filters, loses its exit in the same slices as the rows go. While that waits for the disk, no turn into a road with no rows is published.
 
-**Cost.** An erase by place and time also reads the roads that lead there, and they are withheld until they are learned again. A turn leaves no fingerprint, so an older `observations.db` that is put back has it again.
+**Cost.** An erase by place and time also reads the roads that lead there, and they are withheld until they are learned again. Each erased turn leaves a fingerprint, as a row does, so that an older store that is put back loses it again.
 
 **Test.** `tests/store/test_erased_turns.py`.

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.model.areas import Area
-from tests.store.trips import MORNING, ROAD, erase, full_disk, shown, trip
+from tests.store.trips import MORNING, ROAD, erase, full_disk, replace_store, shown, trip
 
 PLACES = [{"area": Area(2000.0, 0, 10)}, {"segments": [2]}]
 LAST_WEEK = MORNING - timedelta(7)
@@ -44,3 +44,14 @@ def test_only_the_turns_that_meet_the_other_filters_go(start, place):
     (store := start()).add([[*turns_into(2, LAST_WEEK), *turns_into(2), trip(9, 2, LAST_WEEK)]])
     assert erase(store, since=MORNING - timedelta(1), **place).erased == 0
     assert stored_exits(start()) == [2] * 3 + [None] * 4
+
+
+def test_an_older_store_that_is_put_back_loses_those_turns_again(start, stop, data):
+    start().add([[*turns_into(2), *turns_into(5), trip(9, 3)]])
+    stop()
+    older = (data / "observations.db").read_bytes()
+    assert erase(start(), segments=[2, 3]).erased == 1
+    stop()
+    replace_store(data, older)
+    assert stored_exits(store := start()) == [None] * 3 + [5] * 3
+    assert shown(store) and not store.warnings

@@ -12,7 +12,6 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import datetime, tzinfo
 from functools import cached_property, partial
-from itertools import filterfalse
 from typing import Final
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
@@ -70,9 +69,6 @@ class _Job:
     @cached_property
     def names(self) -> Names:
         return Names(self.erasure)
-
-    def is_on_its_roads(self, trip: Trip) -> bool:
-        return self.roads is None or trip.road in self.roads
 
 
 def _job_for(erasure: Pinned, ids: AppIds, roads: Roads) -> _Job:
@@ -258,7 +254,7 @@ class Eraser:
     def _find(self, job: _Job, after: int, most: int) -> tuple[list[Trip], int]:
         """Some of its rows that come after that number, and the number that the search reached."""
         trips, reached = self._find_with_leading(job, after, most)
-        return list(filter(job.is_on_its_roads, trips)), reached
+        return [trip for trip in trips if self._takes(job, trip)], reached
 
     def _find_with_leading(self, job: _Job, after: int, most: int) -> tuple[list[Trip], int]:
         erasure, table, end = job.erasure, self._stored.table, self._last_for(job)
@@ -275,13 +271,20 @@ class Eraser:
             with suppress(ZoneInfoNotFoundError, ValueError):
                 zone = ZoneInfo(erasure.zone)
         reached = max(trip.number for trip in trips) if len(trips) == most else end
-        if job.fingerprints is not None:
-            trips = [t for t in trips if not job.fingerprints.isdisjoint(self._fingerprints(t))]
         return [trip for trip in trips if _matches(job, trip, zone)], reached
 
-    def _fingerprints(self, trip: Trip) -> list[bytes]:
+    def _takes(self, job: _Job, trip: Trip) -> bool:
+        if job.fingerprints is None:
+            return job.roads is None or trip.road in job.roads
         names = trip.content(), trip.numbered_content(), trip.counted_content()
-        return [self._controls.fingerprint(name) for name in names]
+        return not job.fingerprints.isdisjoint(map(self._controls.fingerprint, names))
+
+    def _takes_turn(self, job: _Job, trip: Trip) -> bool:
+        if trip.exit is None or not trip.content():
+            return False
+        if job.fingerprints is None:
+            return self._stored.roads.exit_of(trip.road, trip.exit) in job.exits
+        return self._controls.fingerprint(_turn_of(trip)) in job.fingerprints
 
     def _delete_slice(self, job: _Job) -> bool:
         """Returns whether that was the last."""
@@ -292,15 +295,12 @@ class Eraser:
         )
         while True:
             near, done = self._find_with_leading(job, job.done, self._most)
-            found, stay = (
-                list(filter(job.is_on_its_roads, near)),
-                filterfalse(job.is_on_its_roads, near),
-            )
-            turning = [trip for trip in stay if roads.exit_of(trip.road, trip.exit) in job.exits]
+            found = [trip for trip in near if self._takes(job, trip)]
+            turning = [t for t in near if self._takes_turn(job, t) and not self._takes(job, t)]
             is_last = done >= self._last_for(job)
             try:
                 if found or turning or is_last:
-                    record = self._recorder(job, found, is_last)
+                    record = self._recorder(job, found, turning, is_last)
                     self._stored.delete(
                         [found], record, turning, more=not is_last, whole_roads=is_whole
                     )
@@ -315,11 +315,18 @@ class Eraser:
             self.on_erased(found)
         return is_last
 
-    def _recorder(self, job: _Job, found: list[Trip], is_last: bool) -> Callable[[list[Trip]], int]:
+    def _recorder(
+        self, job: _Job, found: list[Trip], turning: list[Trip], is_last: bool
+    ) -> Callable[[list[Trip]], int]:
         """What keeps a slice's fingerprints, and says how many the store has then obeyed."""
         erasure, erased = job.erasure, self._stored.state.erased
         if job is self._again:
             return lambda _: self._controls.wishes.erased if is_last else erased
+
+        def keep(first: int, names: list[bytes]) -> None:
+            # Those of a missed erasure only count: a later copy may have these rows anew.
+            names = [b"missed"] * len(names) if erasure.missed_at else names
+            self._controls.keep_fingerprints(first, names)
 
         def record(trips: list[Trip]) -> int:
             if trips:
@@ -338,10 +345,10 @@ class Eraser:
                     t.numbered_content() if stay and t.content() in stay else alone(t)
                     for t in trips
                 ]
-                # Those of a missed erasure only count: a later copy may have these rows anew.
-                names = [b"missed"] * len(trips) if erasure.missed_at else names
-                self._controls.keep_fingerprints(erased, names)
-            return erased + len(found)
+                keep(erased, names)
+            elif turning:
+                keep(erased + len(found), list(map(_turn_of, turning)))
+            return erased + len(found) + len(turning)
 
         return record
 
@@ -358,6 +365,10 @@ class Eraser:
         if not (erased := self._controls.fingerprints(self._stored.state.erased)):
             self._wish(replace(self._controls.wishes, share=False, lost=True))
         return _Job(Pinned(), None, fingerprints=erased)
+
+
+def _turn_of(trip: Trip) -> bytes:
+    return b"turn" + trip.counted_content()
 
 
 def _packed(numbers: list[int]) -> bytes:
