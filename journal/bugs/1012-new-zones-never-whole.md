@@ -13,6 +13,7 @@ zone needs no fellow if no two thirds have met since it came.
 
 **Cost.** None.
 
-**What failed.** Nothing.
+**What failed.** The last rule at first held for any box, which could have been off while the zone had receipts. It is now only for one of
+two. And two that were apart gave the zone two origins. An independent test of the fix found both.
 
 **Test.** The tests named `a_zone_that_comes` in `tests/deposits/test_forgetting.py`, and one in `test_disks_of_0_7_0.py`.

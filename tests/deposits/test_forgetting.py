@@ -207,3 +207,32 @@ def test_a_box_that_is_restored_before_it_is_missed_labels_what_it_asks():
     town.restore(box, town.backup(box))
     town.run(10)
     assert town.says(box) == ("ann", "catching_up")
+
+
+def test_a_zone_that_comes_to_two_boxes_apart_has_one_origin():
+    town = Town(2)
+    town.run(15)
+    heal = town.partition("f1")
+    for box in town.all_boxes:
+        town.run(15)
+        town.remap(box, edition())
+    town.run(10)
+    town.kill(*town.all_boxes)
+    heal()
+    for box in town.all_boxes:
+        town.start(box)
+    town.run(15)
+    assert not town.status("f0").gauges["zones_catching_up"]
+
+
+def test_a_zone_that_comes_late_to_half_of_its_keepers_may_have_had_receipts():
+    town = Town(4)
+    town.run(10)
+    town.kill("f3")
+    town.run(10)
+    town.kill("f0", "f1")
+    town.start("f3")
+    town.run(15)
+    town.remap("f3", edition())
+    town.run(10)
+    assert town.status("f3").gauges["zones_catching_up"] == 1

@@ -33,6 +33,10 @@ class Origins:
     def begin(self, table: Table, ago_s: float = 0.0) -> None:
         self._give(table, Origin(max(int(self._past.reading() - ago_s), 1)))
 
+    def share(self, table: Table, older: Table) -> None:
+        """For a new zone that its other keeper may begin alone too."""
+        self._give(table, older.origin)
+
     def begin_anew(self, table: Table) -> None:
         """After a loss. One that is being handed over goes with whatever origin its heirs have."""
         self._give(table, Origin(table.origin.at))

@@ -227,10 +227,11 @@ class Past:
         return number > 0 and self._keepers.has_kept(zone, number)
 
     def begin_zone(self, table: Table) -> None:
-        """A new one. It needs no fellow if no two thirds have met since it came."""
+        """A new one. It needs no fellow if it is in any two thirds, and none have met since."""
         table.standing.sound, hearing = True, self._hearing
         table.count_from(self.annals.mapped_list, 0)
-        if max(hearing.spell.began_at, hearing.most_at, hearing.joined_at) < self._mapped_at:
+        met_at = max(hearing.spell.began_at, hearing.most_at, hearing.joined_at)
+        if hearing.is_needed and met_at < self._mapped_at:
             table.standing.make_whole(hearing)
 
     def hear_of_map(self, revision: int) -> None:

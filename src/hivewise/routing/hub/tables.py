@@ -237,6 +237,8 @@ class Tables:
                 if self.is_loaded and zone not in self._disk.standings and past.is_new_zone(zone):
                     table.revision = revision_of(self._host.city)
                     past.begin_zone(table)
+                    if standing.is_whole(now):
+                        self.origins.share(table, next(iter(self.all.values())))
                 disk = 1 << own if self.is_sound(table) else 0
                 standing.merged(hearing, now, -inf, disk, table.keepers)
                 if not standing.is_whole(now):
