@@ -46,7 +46,7 @@ def test_a_hub_that_counts_no_processor_time_is_strained_while_its_input_waits()
 
 
 @pytest.mark.long
-def test_a_phone_does_not_write_its_disk_for_each_view():
+def test_a_phone_neither_saves_nor_deposits_again_at_each_change_of_its_hubs():
     """The listed phones are the weakest, so the others relieve them one by one."""
     saves = []
 
@@ -56,6 +56,7 @@ def test_a_phone_does_not_write_its_disk_for_each_view():
         return Peer(host)
 
     story = Story(router)
+    said = listen(story)
     for n in range(80):
         knows = {story.context((3 * n + 37 * step) % 256): 0.5 for step in range(4)}
         story.phone(f"p{n}", knows, capacity=100 + n * n // 4, start=False)
@@ -63,6 +64,8 @@ def test_a_phone_does_not_write_its_disk_for_each_view():
         story.start(name)
     story.settle(120)
     assert 80 < len(saves) < 80 * 10
+    sent = sends(said)
+    assert sent.total() < 0 * len(sent)
 
 
 class Counted(Shelf):

@@ -19,6 +19,11 @@ from hivewise.routing.saved import RECORD
 
 HUNG_S = 3.0
 """The ledger waits no longer for a write, or its records would miss the grace."""
+REST_S = 0.15
+"""After a keeper's smallest write. An entry repeats a batch that waits four times as long."""
+TIDY_S = 2.0
+"""While more writes are waiting, replaced rows are overwritten only so often."""
+_WORTH_A_SYNC = 16_000
 
 _log = logging.getLogger(__name__)
 
@@ -47,7 +52,7 @@ class DiskShelf(Shelf):
         """Each with whether it waits only for rows of the ledger."""
         self._writer: asyncio.Task[None] | None = None
         self._marker: asyncio.Task[None] | None = None
-        self._is_hung = False
+        self._is_hung, self._tidy_at = False, -inf
         self._timer: asyncio.TimerHandle | None = None
         self._patience: asyncio.TimerHandle | None = None
         self._closed = asyncio.Event()
@@ -141,7 +146,10 @@ class DiskShelf(Shelf):
             self._hurry.clear()
             try:
                 await self._write_waiting()
-                await in_thread(self._file.tidy, is_last := not self.is_open)
+                is_last, is_busy = not self.is_open, bool(self._waiting)
+                if is_last or not is_busy or time.monotonic() >= self._tidy_at:
+                    await in_thread(self._file.tidy, is_last)
+                    self._tidy_at = time.monotonic() + TIDY_S
             except OSError as error:
                 failure = f"{self._file.path} cannot be written: {error.strerror}"
                 if failure != self._failure:
@@ -177,6 +185,13 @@ class DiskShelf(Shelf):
             self._waiting = self._waiting[len(done) :]
             self._mark(self._is_hung and any(map(_is_own, self._unsaved)))
             self._confirm(done)
+            await self._rest(sum(map(len, filter(None, changes.values()))))
+
+    async def _rest(self, written: int) -> None:
+        """A keeper's small changes share a sync, however fast its disk is."""
+        if self.has_others and self.is_open and written < _WORTH_A_SYNC:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._hurry.wait(), REST_S * (1 - written / _WORTH_A_SYNC))
 
     async def _do_without_room(self) -> None:
         """The ledger goes on as if it were saved, and has lost its past if the node stops first."""
