@@ -6,7 +6,9 @@ from hivewise.lab.sim.story import Story
 from hivewise.links.agenda import BEHIND_S, Agenda
 from hivewise.routing.hub.messages import Post, Store
 from hivewise.routing.interface import Shelf
+from hivewise.routing.messages import Carry
 from hivewise.routing.pacing import REFRESH_S
+from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.pressure import STRAINED, Load
 from tests.deposits.test_pacing import sends
@@ -46,7 +48,7 @@ def test_a_hub_that_counts_no_processor_time_is_strained_while_its_input_waits()
 
 
 @pytest.mark.long
-def test_a_phone_neither_saves_nor_deposits_again_at_each_change_of_its_hubs():
+def test_a_phone_does_not_write_its_disk_for_each_view():
     """The listed phones are the weakest, so the others relieve them one by one."""
     saves = []
 
@@ -56,7 +58,6 @@ def test_a_phone_neither_saves_nor_deposits_again_at_each_change_of_its_hubs():
         return Peer(host)
 
     story = Story(router)
-    said = listen(story)
     for n in range(80):
         knows = {story.context((3 * n + 37 * step) % 256): 0.5 for step in range(4)}
         story.phone(f"p{n}", knows, capacity=100 + n * n // 4, start=False)
@@ -64,8 +65,37 @@ def test_a_phone_neither_saves_nor_deposits_again_at_each_change_of_its_hubs():
         story.start(name)
     story.settle(120)
     assert 80 < len(saves) < 80 * 10
-    sent = sends(said)
-    assert sent.total() < 0 * len(sent)
+
+
+def only_phones():
+    story = Story(Peer)
+    for n in range(15):
+        story.phone(f"p{n}", start=False)
+    story.phone("ann", {story.context(n): 0.5 for n in range(0, 256, 8)}, relay=False, start=False)
+    for name in story.devices:
+        story.start(name)
+    story.settle()
+    return story, [home.link.name for home in story.devices["ann"].router.role.homes.usable()]
+
+
+def test_a_phone_with_many_homes_sends_no_record_again_when_one_of_them_dies():
+    story, homes = only_phones()
+    said = listen(story)
+    story.kill(homes[-1])
+    story.run(20)
+    assert homes[-1] not in story.status("ann").neighbours
+    assert not [zone for by, zone in sends(said) if by == "ann"]
+    assert {story.ask(homes[0], story.context(n)).node for n in range(0, 256, 8)} == {"ann"}
+
+
+def test_a_phone_carries_no_notes_between_hubs_that_are_phones():
+    story, homes = only_phones()
+    said = listen(story)
+    story.pause(homes[-1])
+    story.publish("ann", {story.context(n): 0.9 for n in range(0, 256, 8)})
+    story.run(GRACE_S)
+    assert story.status("ann").shared_s is None
+    assert not [one for _, _, one in said if isinstance(one, Carry)]
 
 
 class Counted(Shelf):

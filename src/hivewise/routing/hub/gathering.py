@@ -53,8 +53,9 @@ class Gathering:
         now, stuck = self._agenda.now, dict[Neighbour, list[Pending]]()
         tallies = dict[Neighbour, Tally]()
         self._rounds = {n: one for n, one in self._rounds.items() if now <= one.began_at + POLL_S}
-        strained = self._mesh.is_strained  # polls are dear
-        for one in () if strained or self._mesh.seat < FIRST_LISTED else pending:
+        # Polls are dear. Between phones, a keeper that has many batches to take seems silent.
+        spared = self._mesh.is_strained or not self._mesh.has_boxes
+        for one in () if spared or self._mesh.seat < FIRST_LISTED else pending:
             link, listed = one.sender.link, self._keepers.listed(one.record.zone)
             if link is None or not link.usable or now <= one.stuck_since + _STUCK_S:
                 continue

@@ -14,6 +14,7 @@ from hivewise.routing.carrying import Carrying
 from hivewise.routing.messages import LEVEL, CheckIn, View
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FILLING, FULL, load_of
+from hivewise.routing.pacing import REFRESH_S
 from hivewise.routing.params import GRACE_S, HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.search import ROUND_S, Search
@@ -28,6 +29,7 @@ _ADVICE_S: Final = 5.0
 """Between requests for better homes, while those that it has are lacking. It doubles while the
 advice does not help, as when every hub is young."""
 _MOVE_S: Final = 2.0
+_STAY_S: Final = 15.0
 _MOVERS: Final = 1 / 8
 """At a check-in with a busy hub. Or all would move as soon as its strain ended."""
 _FAULTY: Final = 0.15
@@ -116,6 +118,8 @@ class Homes:
         self._review_at = inf
         """When a hub that it has been advised to leave may be fit again."""
         self._former: dict[int, Address] = dict(memory.homes)
+        self._named, self._named_at = list[int](), -inf
+        """The homes that its records name."""
         self._advised_at = self._agenda.now if memory.homes else -inf
 
     # Which to use
@@ -189,7 +193,11 @@ class Homes:
         """Of the homes through which it can be asked. A moment's silence changes no record."""
         kept, wanted = self.kept(live), self._wanted(live)
         homes = [one for one in self._proper() if one in kept or one.link.session.address in wanted]
-        return sorted([home.view.seat for home in homes if home.view is not None])
+        seats = sorted([home.view.seat for home in homes if home.view is not None])
+        # Among phones it has many, and each change would have all its records sent again.
+        if len({*seats} & {*self._named}) <= HOMES or self._agenda.now > self._named_at + REFRESH_S:
+            self._named, self._named_at = seats, self._agenda.now
+        return self._named
 
     def _wanted(self, live: bool) -> list[Address]:
         return [address for _, address in self.advised[: MOST_HOMES if live else 1]]
@@ -338,7 +346,7 @@ class Homes:
             self._seat_at = {to: seat for to, seat in self._seat_at.items() if (seat, to) in told}
             unheard = sum([1 << seat for seat in view.absent])
             self.search.roster = better_roster(view.roster, self.search.roster, unheard)
-        if view.homes and (live or self._may_advise(home)):
+        if view.homes and (not self._has_just_moved() if live else self._may_advise(home)):
             if live and view.homes == self.advised:
                 self._make_up_homes(view)
             if self.advised and self.advised != view.homes[:MOST_HOMES]:
@@ -357,8 +365,19 @@ class Homes:
                     self.search.dial(address)
         self._place(home, view)
         self._parts.depositing.refresh(view.needy)
-        if old is None or _reach(old) != _reach(view):
+        if self._is_news(home, old, view):
             self._parts.depositing.hubs_changed(view.needy)
+
+    def _is_news(self, home: Home, old: View | None, view: View) -> bool:
+        """Whether other keepers are in reach. Each further phone that says so adds nothing."""
+        is_echo = home.link.session.role != "fog" and not (old and home in self.sides())
+        known = [old, *[one.view for one in self.usable() if is_echo and one is not home]]
+        return all(one is None or _reach(one) != _reach(view) for one in known)
+
+    def _has_just_moved(self) -> bool:
+        """Among phones, one hub that seems full for a moment can change most of the advice."""
+        many = min(len(self.advised), len(self.usable())) > HOMES
+        return many and self._agenda.now < self._moved_at + _STAY_S
 
     def _may_advise(self, adviser: Home) -> bool:
         """While its entry is fit, only that moves it. Other hubs shun one that has just paused."""
