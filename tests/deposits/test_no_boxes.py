@@ -75,6 +75,7 @@ def only_phones():
     for name in story.devices:
         story.start(name)
     story.settle()
+    story.run(GRACE_S)  # until `init`, its keepers asked for its records again
     return story, [home.link.name for home in story.devices["ann"].router.role.homes.usable()]
 
 

@@ -382,7 +382,7 @@ class Homes:
     def _may_advise(self, adviser: Home) -> bool:
         """While its entry is fit, only that moves it. Other hubs shun one that has just paused."""
         entry = next((home for link, home in self.all.items() if self.is_entry(link)), adviser)
-        if entry is adviser or entry.view is None:
+        if entry is adviser or entry.view is None or entry.link.fault > _FAULTY:
             return True
         return not entry.view.steady if entry.link.usable else entry.link.silent_s > PRESENT_S
 
