@@ -136,8 +136,8 @@ def test_an_asker_is_rolled_back_to_an_image_from_before_a_cut(struck):
 def test_a_box_that_only_one_phone_can_reach_has_the_best_offer(struck):
     story = town(1, boxes=102 if struck else 16)
     story.run(60)
-    advised = [to for _, to in story.devices["bob"].router.role.homes.advised]
-    lone = next(box for box in named(story, "f")[::-1] if story.devices[box].address not in advised)
+    met = story.devices["bob"].wire_disk.names.values()  # it pings those, however few are missing
+    lone = next(box for box in named(story, "f")[::-1] if box not in met)
     story.sever([lone], [name for name in story.devices if name not in (lone, "bob")])
     story.publish(lone, {ROAD: 0.9})
     story.run(GRACE_S)
