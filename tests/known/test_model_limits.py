@@ -112,12 +112,10 @@ def test_the_best_of_a_hundred_experts_claims_no_more_than_it_achieves():
 
 @pytest.mark.long
 @pytest.mark.skipif("HIVEWISE_PORTO" not in os.environ, reason="needs the data's folder")
-@known_issue("a taxi's meter runs while it stands at either end, and most roads are guessed (951)")
 def test_arrive_by_is_on_time_for_nine_in_ten_of_portos_trips():
     files = [
         Path(os.environ["HIVEWISE_PORTO"], n) for n in ("porto-2022-11.osm.pbf", "trips.csv.gz")
     ]
     said = subprocess.check_output([sys.executable, "-m", "bench.rides.predicting", *files])
     whole, on_the_road = map(float, re.findall(rb"on time ([\d.]+)%", said))
-    assert on_the_road >= 90
-    should(whole >= 90, f"{whole}% are")
+    assert min(whole, on_the_road) >= 90

@@ -148,3 +148,15 @@ def test_a_few_varied_trips_give_a_time_within_the_rounding_of_their_median(coun
     trips = [(n, day - ago, s) for n, own in enumerate(roads) for ago, s in enumerate(own)]
     said = Model.from_history(trips, today).estimates.items()
     assert max(abs(one.seconds / median(roads[n]) - 1) for n, one in said if not one.stops) < 0.18
+
+
+async def test_a_guessed_route_is_on_time_nine_days_in_ten_where_the_rush_is_not_the_maps():
+    """Its pace differs from the guess as in Porto, on all of its roads together."""
+    route, random = [Segment(n, n, n + 1, 0, 0, 200, 15) for n in range(40)], Random(1)
+
+    async def ask_all(contexts):
+        return dict.fromkeys(contexts, reply_to(0, Outcome([], reason="unknown")))
+
+    trip = await ask_trip(route, dt.datetime(2027, 1, 4, 9, 20), "clear", ask_all, marks_stops=True)
+    true_s = [trip.seconds * random.lognormvariate(0.12, 0.35) for _ in range(1000)]
+    assert 0.9 < fmean(seconds <= trip.high_s for seconds in true_s) < 0.97

@@ -311,3 +311,11 @@ def test_two_brief_strays_to_one_place_change_nothing(firsts, lasts_s):
     roads, seconds = matched(fixes)
     assert roads == segments(EAST) and seconds.count(None) <= 4 + (lasts_s > 3)
     assert max(filter(None, seconds)) < 22
+
+
+@pytest.mark.parametrize("every_s", [10, 30])
+def test_a_place_that_is_repeated_only_roughly_is_no_wait_either(every_s):
+    fixes, first, end = drive(EAST, block_s=40, every_s=every_s), 90 // every_s, 180 // every_s
+    at = (first - 1) * every_s / 40
+    frozen = [moved(fixes[n], (at + n % 3 / 100, 1 + n % 2 / 100)) for n in range(first, end)]
+    assert matched(fixes[:first] + frozen + fixes[end:]) == matched(fixes[:first] + fixes[end:])

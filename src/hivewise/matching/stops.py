@@ -34,6 +34,8 @@ _PACE_STEPS: Final = 20
 _MOST_WILD: Final = 3
 """Fixes in a row."""
 _REPEAT_M: Final = 1.0
+_JITTER_M: Final = 10.0
+"""Repeats that are seconds apart may differ by so much."""
 _LEAP: Final = 1.5
 """Nobody sets off so much faster than they went in any of `_LEAP_STEPS` before and after."""
 _LEAP_STEPS: Final = 5
@@ -215,7 +217,8 @@ def without_frozen(points: list[Point], times: list[float]) -> Steps[list[int]]:
     """
     true = [0]
     for fix in range(1, len(points)):
-        if dist(points[first := true[-1]], points[fix]) >= _REPEAT_M:
+        jitter_m = min(_WALKING_M_S * (times[fix] - times[fix - 1]), _JITTER_M)
+        if dist(points[first := true[-1]], points[fix]) >= max(jitter_m, _REPEAT_M):
             if repeats := range(first + 1, fix):
                 true += () if _leaps(points, times, first, fix) else repeats
             true.append(fix)
