@@ -108,8 +108,7 @@ The meter runs while a passenger gets in and pays, and a trip covers only the ro
 | Within 50 m | 72 s | 1.04 | 89.3% |
 
 What is left lies in the morning rush. With 30 m, 82% of the 389 trips from 08:00 to 10:00 are on time, and all 159 from 06:00 to 08:00.
-Three quarters of the time is filled from the map, so the likely cause is that Porto's rush comes later than the prior's. That was not tested.
-No allowance was added, since a rider in their own car has no fare to pay.
+Three quarters of the time is filled from the map, so the likely cause is that Porto's rush comes later than the prior's. [951](bugs/951-arrive-by-in-porto.md) bore that out, and allows for it.
 
 ## Legs that are timed to the minute
 

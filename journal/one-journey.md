@@ -30,7 +30,7 @@ A rider has stopped who is in one place 5 minutes apart and has at most walked a
 The first version allowed a walk's worth of way for all the time since the stop began. A wait of four minutes then paid for a drive round the block.
 One step at over 4 m/s now ends a walk. That was prompted by one of the matcher's held-out tracks, which it did not mend (715).
 
-Fixes that are 100 m out and 15 s or more apart still keep most stops of 7 minutes from being found, as they did before.
+Stops whose fixes are far out have [rules of their own](bugs/1061-stop-with-stray-fixes.md).
 
 ## The edge of a private area
 

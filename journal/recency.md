@@ -31,7 +31,7 @@ Riders linked by a thief who reads the days (`bench.privacy.keepers --seed 51`):
 | **Periods, and all exact days of a row in which one rider is at 1.9 times the leader, two at 1.4 or three at 1.24** | 43.8% |
 
 We had guessed that a week would cost little. So it stays off the disk, but a running keeper has it in memory. Such a keeper
-links over 76% by the times of renewals anyway. What the disk forgets leaves [830](bugs/830-late-news-after-a-power-cut.md).
+links over 76% by the times of renewals anyway. A road's newest riders also [share one day](bugs/830-late-news-after-a-power-cut.md) there.
 
 ## The judge
 

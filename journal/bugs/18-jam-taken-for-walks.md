@@ -24,7 +24,8 @@ stops. With 40 trips, 7 in 10 of them walks with a spread of 0.15, that is about
 context can mend that. An observation is a road, a time and a duration. A rider who walks on four days in five
 and drives on the fifth gives the very observations of a driver who queues on those four. The first must publish
 the drives and the second the queue. The other legs of the same trips might tell them apart, but a trip may
-never move another context, and an app need send no other legs.
+never move another context, and an app need send no other legs. A road is also learned again from its own rows alone, so what its neighbours showed
+would need a column of its own. Kept as the row's `mode`, it would make a later import with `--mode bus` count twice.
 
 Taking a slow majority at 3.8 to 5.8 km/h for walks, with a spread up to 0.21, was built and taken out. Uneven walkers at
 5 km/h then published no walks, against 76%. But as many drivers who queue at that pace lost their queue, and so did a 200 m road

@@ -14,12 +14,13 @@ Two vans of eight trips make it 142%, against 24%. That is in the model alone (s
 **Cause.** Since the fixes of bugs 19 and 245, a few trips that met no stop may be luck, so they do not outvote a rider who shows stops.
 A ferry that two of three riders missed gives the same answers.
 
-**Fix.** None.
+**Fix.** The route is labelled if stops that most experts lack make 15% of its time, and either the map marks its signals and ferries but has none there, or they are on four
+legs in five, five at least (`api/doubts.py`). The limit is a shorter route on a map with no marks.
 
-**Cost.** None.
+**Cost.** It labels 1.5% of routes of 20 unmarked lights, crossings or ferries, and none of the score's streets, `rush-hour` or Aarhus, whose trips name no exits there.
 
 **What failed.** Letting only an expert of 12 trips excuse the others brought 69% down to 14%. But routes over ferries, known to four riders of five
 trips, then erred by 49% in log time, against 11%. Of the sweep's 1,950 cases, 121 got worse and 82 better. Letting riders of under six trips
 hold another's stops down left it at 69%, and made ferries worse too.
 
-**Test.** Expected to fail: `tests/known/test_stops_of_a_route.py::test_a_van_that_stops_does_not_slow_the_route_of_two_cars`.
+**Test.** `tests/known/test_stops_of_a_route.py`, where `test_nor_a_short_route_on_a_map_with_no_marks` is expected to fail.

@@ -27,6 +27,7 @@ with stops fell below 70%. It was undone, since other routes then became far too
 | Of four legs | 40 short legs with a crossing on every eighth covered 58%, against 81% |
 | Of two or three legs, and more by their length | 20 short legs with a crossing on every fourth covered 64 to 65%, against 79% |
 | Judge a delay as a share of the leg's time | Ordinary short legs seemed delayed, and `high_s` stayed near 1,000 s or more |
+| Halve the ordinary light | A sole rider's four trips over crossings covered 49%, and this route was still too wide |
 | Count a long leg as one delay | 80 legs with a few ferries covered 69%, against 70% |
 
 **Why it is hard.** A route of 12 known and 8 unknown legs, with ten trips, gets 103 to 383 s, where real trips take 98 to 126. A `count` of 6

@@ -12,6 +12,6 @@
 
 **Cost.** In a dense log, a car that left by a road that is not logged may take another car's exit.
 
-**Not checked.** Across calls, exits are sought only among the last 16 rows or so. A far denser log that is sent a row at a time may still favour quick legs.
+**What it missed.** Denser logs, and rows on a beat: [737](737-usual-traffic-lowers-a-route.md).
 
 **Test.** `tests/rides/test_minutes.py`

@@ -13,5 +13,6 @@
 **Cost.** The first step with stops in an hour reads that hour's other roads once.
 
 **What failed.** The first few roads have nothing to be compared with, and count as lights until their next step or midnight. Judging them again at once would let a trip move other contexts, which [links a phone's aliases](../history.md#the-devices-prior). That was not built.
+On routes of 2 to 20 such roads, only the first is wrong. `seconds` is within 3.1% of that from one call, but `high_s` is 30% lower over two roads, and 4% over 20.
 
 **Test.** `tests/model/test_known_truth.py` and `tests/store/test_jams.py`. The rest is expected to fail in `tests/known/test_model_limits.py`.

@@ -14,6 +14,6 @@
 
 **What failed.** Trusting each point within 3 m by itself made that 6.2%, as a receiver's wild fixes often lie on some road.
 
-**What is left.** A line that lies further from the map's roads is still read as a receiver's, so its lone far points may be passed over.
+**Lines from another map.** A point within 20 m of a road is also meant if the line goes there and back by exactly the same way. Raising the 3 m to 10 instead doubled how far raw traces differ.
 
 **Test.** `tests/rides/test_planning.py`

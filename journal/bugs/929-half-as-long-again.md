@@ -14,4 +14,7 @@
 
 **What failed.** A limit that found 76% disputed 0.26% of unchanged roads on that seed, where the shipped one has about 0.15%. A finer grid would show single trips.
 
+A logistic rule over nine figures of the two groups seemed to find 83% at 0.12%. But it had learned that the benchmark draws the newcomers' trips from riders who are in the pool.
+With those riders taken out, on roads of seven experts or more, it found 55%, and the plain standard error 52%. There the shipped judge finds 66%, and disputes 0.29% of unchanged roads.
+
 **Test.** `tests/model/test_large_pools.py::test_how_often_three_newcomers_get_a_road_disputed`. The rest is expected to fail in `tests/known/test_model_limits.py`.

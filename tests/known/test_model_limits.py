@@ -22,6 +22,7 @@ from hivewise.model.publishing import Model
 from tests.known.issues import known_issue, should
 from tests.model.test_confidence import DAY, TODAY, commuted, trips
 from tests.model.test_inputs import published
+from tests.model.test_turns import AHEAD, rider
 
 
 @known_issue("a few steady trips may be luck, until the device knows its other roads")
@@ -119,3 +120,10 @@ def test_arrive_by_is_on_time_for_nine_in_ten_of_portos_trips():
     said = subprocess.check_output([sys.executable, "-m", "bench.rides.predicting", *files])
     whole, on_the_road = map(float, re.findall(rb"on time ([\d.]+)%", said))
     assert min(whole, on_the_road) >= 90
+
+
+@known_issue("an exit looks one road ahead (940)")
+def test_a_queue_that_reaches_back_two_roads_does_not_slow_those_who_pass_it():
+    queueing, passing = rider({AHEAD: trips(24, 70)}), rider({AHEAD: trips(24, 40)})
+    pooled, _, disputed = weigh([queueing] * 3 + [passing] * 2, AHEAD)
+    should(disputed or pooled.seconds < 45, f"it takes {pooled.seconds} s for 40")

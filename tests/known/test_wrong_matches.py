@@ -1,4 +1,4 @@
-"""Rides whose legs get the wrong road or time."""
+"""Legs that get the wrong road or time."""
 
 from math import hypot
 
@@ -8,7 +8,11 @@ from hivewise.model.lines import offset_m
 from tests.known.issues import known_issue, should, unless_spared
 from tests.maps.extracts import way, xml_of
 from tests.rides.grid import drive
-from tests.rides.test_matching import EAST, matched
+from tests.rides.test_matching import EAST, is_a_poor_stop_found, matched
+from tests.store.conftest import data, start, stop
+from tests.store.test_logs_and_new_ids import REFUSED, SIXTH, city, observe, raised
+
+__all__ = ["city", "data", "observe", "start", "stop"]
 
 
 @known_issue("a map has no place for turn restrictions (952)")
@@ -35,3 +39,17 @@ def test_a_recorder_that_writes_a_fix_each_120_m_keeps_a_wait(struck):
         way_m = hypot(*offset_m((kept[-1].lon, kept[-1].lat), (fix.lon, fix.lat))) if kept else 999
         kept += [fix] * (way_m > (115 if struck else 45))
     should(None not in matched(kept)[1][1:-1], "the leg with the wait is not timed")
+
+
+@known_issue("a few fixes that are far out may happen not to double back (1061)")
+def test_a_stop_whose_few_fixes_are_far_out_is_always_found():
+    missed = [seed for seed in range(60) if not is_a_poor_stop_found(30, seed)]
+    assert len(missed) < 12
+    should(not missed, missed)
+
+
+@unless_spared("a log does not say whose ids it has (950)")
+def test_an_old_log_of_the_day_of_a_new_map_goes_to_no_other_road(start, city, observe, struck):
+    assert observe(start(), SIXTH) == (30, 0)
+    old_log = [(road, minute + (60 if struck else -60), s) for road, minute, s in SIXTH]
+    should(observe(start(city=raised(city, 1)), old_log) == REFUSED, "the fifth road has it")

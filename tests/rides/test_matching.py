@@ -251,17 +251,6 @@ def test_a_first_fix_at_the_last_known_place_times_no_road(lock_s):
     assert list(filter(None, matched([stale, *fixes])[1])) == pytest.approx([20] * 3, abs=0.1)
 
 
-@pytest.mark.parametrize("every_s", [15, 30])
-def test_a_stop_whose_few_fixes_are_far_out_is_usually_found(every_s):
-    def is_found(random):
-        fixes, came = with_a_stop(every_s=every_s)
-        for n in range(came + 1, came + 480 // every_s):
-            fixes[n] = moved(fixes[n], (random.gauss(2.5, 0.5), random.gauss(1, 0.5)))
-        return legs_of(fixes)[-1].stops > 0
-
-    assert sum(is_found(Random(seed)) for seed in range(20)) >= 16
-
-
 @pytest.mark.parametrize("blocks", [0.6, 1, 2])
 @pytest.mark.parametrize("off_m", [5, 9, 15])
 def test_a_line_from_another_map_keeps_its_way_into_a_side_street(off_m, blocks):
@@ -319,3 +308,15 @@ def test_a_place_that_is_repeated_only_roughly_is_no_wait_either(every_s):
     at = (first - 1) * every_s / 40
     frozen = [moved(fixes[n], (at + n % 3 / 100, 1 + n % 2 / 100)) for n in range(first, end)]
     assert matched(fixes[:first] + frozen + fixes[end:]) == matched(fixes[:first] + fixes[end:])
+
+
+def is_a_poor_stop_found(every_s, seed):
+    (fixes, came), random = with_a_stop(every_s=every_s), Random(seed)
+    for n in range(came + 1, came + 480 // every_s):
+        fixes[n] = moved(fixes[n], (random.gauss(2.5, 0.5), random.gauss(1, 0.5)))
+    return legs_of(fixes)[-1].stops > 0
+
+
+@pytest.mark.parametrize("every_s", [15, 30])
+def test_a_stop_whose_few_fixes_are_far_out_is_usually_found(every_s):
+    assert sum(is_a_poor_stop_found(every_s, seed) for seed in range(20)) >= 16
