@@ -17,7 +17,7 @@ of late offers, late starts and a central index. So CI passed partly by looking 
 | A device pooled twice within 2 s of its wipe | Nothing, since [bug 930](bugs/930-wiped-phone-is-pooled-twice.md) was fixed |
 | `unexplained_ask` in a surge and for 20 s after | Nothing. Keepers now record the asks that they make for their copies, and each explains only a repeat of its own zone and moment. |
 | `central_index`, always | Stand-ins on a small side, in 3 of the 60 schedules from 20000 ([bug 1080](bugs/1080-stand-ins-are-a-central-index.md)) |
-| A change's 10 s began only 15 s after the last fault, and anew at a hub's restart | Nothing more. They now also run while a device with no receipt runs beside the hub, and for a hub that is back beside a keeper that was told. |
+| A change's 10 s began only 15 s after the last fault, and anew at a hub's restart | Nothing more. They now also run while a device with no receipt runs beside the hub, and for a hub that is back beside a keeper that was told. One that was only paused may still label an old answer, as it may after a receipt. |
 | A box that a phone has not heard of, though the phone can be dialled | Nothing yet |
 | A late start with a seed in reach for up to 5 s | Nothing yet |
 

@@ -28,6 +28,8 @@ Most deleted tests were about the insides of cut-offs, nudges, NAT trials, stale
 
 ## What is still weaker
 
+Several of these were [later restored](bugs/978-live-experts-are-served-worse.md).
+
 | Story | Before | Now |
 | --- | --- | --- |
 | An idle expert is blocked from all but a box that has moved | Safe 43 s after the move | 70 s with deposits. At 43 s labels are missing on 5 seeds of 5. |

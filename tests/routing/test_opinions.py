@@ -73,3 +73,10 @@ def test_a_liar_cannot_outvote_its_rivals_by_posing_as_several_devices():
     story.run(5)
     outcome = story.ask("f0", ROAD).outcome
     assert (outcome.reason, outcome.answer.estimate.seconds) == ("disputed", 58.0)
+
+
+def test_a_dispute_waits_for_the_opinion_that_decides_it():
+    story = experts(1, 0, 1, 2, 480.0, links="none")
+    story.impair("p0", delay_s=0.08)
+    asked = story.ask("f0", ROAD)
+    assert (asked.node, asked.outcome.reason) == ("p0", "disputed")

@@ -73,6 +73,7 @@ def test_a_hub_that_asked_in_one_half_comes_back_as_a_phone_in_the_other(seed, d
 def test_a_home_dies_just_after_a_heal_that_a_paused_keeper_missed(seed, deposit_s):
     story = town(seed, deposit_s=deposit_s, boxes=12)
     keepers, others = hubs(story)
+    story.run_until(lambda: {*keepers} - {*story.status("ann").neighbours}, GRACE_S)
     homes = story.status("ann").neighbours
     keeper = next(name for name in keepers if name not in homes)
     far = [keeper, *[name for name in others if name not in homes][:4]]
