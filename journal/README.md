@@ -49,6 +49,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [sectors](sectors.md) | Keepers in different sectors | |
 | [triggers](triggers.md) | What kept half-busy boxes down, once keepers answered for sleepers | |
 | [whole-tables](whole-tables.md) | Tables that no fellow can make whole | |
+| [origins](origins.md) | Tables that share no past, and what may pass between them | |
 | [copies](copies.md) | Copies of hot zones | |
 | [faults-on-the-first-router](faults-on-the-first-router.md) | Faults, on the first router | |
 | [quiet-phones](quiet-phones.md) | Phones at rest, and which side they are on | |
@@ -132,6 +133,8 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [runner](runner.md) | One runner, and judging a city | |
 | [machines](machines.md) | Judging a run on several machines | |
 | [checker](checker.md) | Whose reach counts, and how a trace is recognised | |
+| [excuses](excuses.md) | The limits that a random schedule may still meet, with their proofs | |
+| [older-scripts](older-scripts.md) | The scripts of earlier tests, run again on 0.8.0 | |
 | [audit](audit.md) | Checking the promises from outside | |
 | [simulator](simulator.md) | Shards in lock-step, and what judges a schedule | |
 | [fidelity](fidelity.md) | Why the simulator was too quick | |

@@ -1,6 +1,6 @@
 # 726. A box that is cut off goes on vouching once its name has a new key
 
-**Status:** limit
+**Status:** partly fixed
 
 **Found by:** the second independent test of the operator's tools
 

@@ -1,6 +1,6 @@
 # 918. A rollback revives an erase while another keeper is only cut off
 
-**Status:** limit
+**Status:** partly fixed
 
 **Found by:** the project's own review of 0.7.0
 

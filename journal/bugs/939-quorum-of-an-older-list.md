@@ -1,6 +1,6 @@
 # 939. Boxes that go back to an older list vouch without the rest
 
-**Status:** limit
+**Status:** partly fixed
 
 **Found by:** the assumptions of [the model checker](../../spec/README.md)
 

@@ -452,7 +452,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [615](615-forked-map-serves-another-road.md) | A forked map was given another road's time | fixed |
 | [616](616-new-register-hides-sleepers.md) | A new register dropped deposits with no label | fixed |
 | [617](617-phone-made-a-box-cannot-erase.md) | A phone that is made a box is pooled twice, and cannot erase | fixed |
-| [618](618-second-upgrade-hides-a-phone.md) | Going back to 0.6.0 and upgrading again hid a running phone | partly fixed |
+| [618](618-second-upgrade-hides-a-phone.md) | Going back to 0.6.0 and upgrading again hid a running phone | limit |
 | [619](619-only-sixteen-losses.md) | Only the last 16 `ca lost` commands reached a sleeper | fixed |
 | [620](620-lapse-leaves-no-label.md) | A lapsed deposit left no label | fixed |
 | [621](621-erased-figures-stay-on-disks.md) | Erased figures stayed on keepers' disks | fixed |
@@ -490,7 +490,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [653](653-jam-depends-on-batches.md) | The same rows gave another route, by how they were batched | partly fixed |
 | [654](654-interval-ignores-riders.md) | The interval left out how riders differ | fixed |
 | [655](655-red-lights-go-missing.md) | Riders who met red lights went missing | fixed |
-| [656](656-two-figures-of-the-manual.md) | A changed week was not followed, and a lone stop moved the time | partly fixed |
+| [656](656-two-figures-of-the-manual.md) | A changed week was not followed, and a lone stop moved the time | fixed |
 | [657](657-break-in-a-gap-was-travel-time.md) | A break within a gap in the fixes was stored as travel time | fixed |
 | [658](658-line-lost-a-side-street.md) | A line lost its way into a side street and back | fixed |
 | [659](659-unknown-field-dropped.md) | An observation's unknown field is dropped | fixed |
@@ -555,12 +555,12 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [718](718-reversed-one-way.md) | Reversing a one-way street closed it for cyclists and walkers | fixed |
 | [719](719-trimmed-ride-was-doubled.md) | A trimmed ride under the same id was stored twice | fixed |
 | [720](720-stop-on-foot-was-the-only-hole.md) | A stop on foot was the only hole in a published route | fixed |
-| [721](721-old-table-of-ids-dropped.md) | Three later editions dropped the table for a node's CSV | partly fixed |
+| [721](721-old-table-of-ids-dropped.md) | Three later editions dropped the table for a node's CSV | fixed |
 | [722](722-four-files-fail-a-sound-run.md) | `lab check` fails a sound run that has only the four documented files | fixed |
 | [723](723-generate-overwrites-files.md) | `lab generate` writes over the user's map and observations | fixed |
 | [724](724-nineteenth-box-revives-an-erase.md) | A list that shrank to four keepers let three old disks revive an erase | fixed |
 | [725](725-restart-during-growth.md) | A power cut while the list grew silenced sleepers for a lease | fixed |
-| [726](726-kept-seat-lets-a-cut-off-box-vouch.md) | A box that is cut off goes on vouching once its name has a new key | open |
+| [726](726-kept-seat-lets-a-cut-off-box-vouch.md) | A box that is cut off goes on vouching once its name has a new key | limit |
 | [727](727-restored-box-founds-again.md) | A restored or wiped box founded the network again | fixed |
 | [728](728-phone-reinstalled-on-its-first-day.md) | A phone that is set up again from its issued credentials withdraws nothing | fixed |
 | [729](729-revoking-an-expired-phone.md) | Revoking a phone whose certificate has just ended leaves its deposits | fixed |
@@ -568,10 +568,10 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [731](731-failed-handshake-hides-a-side.md) | One failed handshake makes a phone ignore a box's side | fixed |
 | [732](732-reinstalled-phone-confirms-no-erase.md) | On a large map a reinstalled phone confirms no erase for three days | fixed |
 | [733](733-new-list-on-one-side-stops-receipts.md) | No receipt is gathered while one side of a cut has a newer list | fixed |
-| [734](734-unused-try-reaches-another-side.md) | A question's unused try reaches a box from the other side of a healed cut | open |
+| [734](734-unused-try-reaches-another-side.md) | A question's unused try reaches a box from the other side of a cut | fixed |
 | [735](735-crowd-fetches-spares-together.md) | A crowd that joined slow hubs overloads them again a minute later | fixed |
-| [736](736-receipted-erase-is-not-retold.md) | A box that missed an erase is not told by the phone, once that has its receipt | open |
-| [737](737-usual-traffic-lowers-a-route.md) | Forty usual vehicles lower a route with lights by about a seventh | open |
+| [736](736-receipted-erase-is-not-retold.md) | A box that missed an erase is not told by the phone, once that has its receipt | fixed |
+| [737](737-usual-traffic-lowers-a-route.md) | Exits that were guessed by chance gave a route the wrong time | fixed |
 | [740](740-unknown-segment-stopped-a-phone.md) | A leg on a road that no map had stopped a phone | fixed |
 | [741](741-repeated-erase-took-another-sources-row.md) | An erase by id, given twice, took another source's rows | fixed |
 | [742](742-now-swaps-turns.md) | After an edition, `now` swapped a road's turns | fixed |
@@ -592,15 +592,15 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [767](767-new-certificate-deposits-late.md) | A phone with a new authority's certificate loses its deposits | fixed |
 | [768](768-unjoined-legs-were-hidden.md) | Scattered rows on roads that never meet were hidden as ends | fixed |
 | [800](800-volunteers-stand-idle.md) | Volunteers served almost nothing for the first 7 s of a rush | fixed |
-| [801](801-reinstalled-boxes-look-new.md) | Reinstalled boxes can pass for a new network | open |
-| [802](802-wiped-boxes-wait-out-a-short-lease.md) | Wiped boxes with a shorter lease wait out only their own | open |
+| [801](801-reinstalled-boxes-look-new.md) | Reinstalled boxes can pass for a new network | limit |
+| [802](802-wiped-boxes-wait-out-a-short-lease.md) | Wiped boxes with a shorter lease wait out only their own | limit |
 | [803](803-handover-swamps-slow-boxes.md) | Handing zones over swamped slow boxes after a mass wipe | fixed |
 | [810](810-slow-link-never-joins.md) | A phone with a round trip of 0.6 s never reaches a hub | fixed |
 | [820](820-refused-call-was-stored.md) | A call that got 507 had been stored | fixed |
 | [821](821-impossible-walk-published.md) | With `mode = "walk"`, a time that is impossible on foot was published | fixed |
 | [822](822-relearning-moved-an-answer-by-one-trip.md) | A later journey, or a pause told later, moved an answer by one trip | fixed |
 | [823](823-exit-to-an-erased-road-stayed.md) | An exit to an erased road could stay in the store | fixed |
-| [830](830-late-news-after-a-power-cut.md) | Old news that first arrives after a power cut is taken for new | open |
+| [830](830-late-news-after-a-power-cut.md) | Old news that first arrived after a power cut was taken for new | fixed |
 | [850](850-refused-call-ended-a-journey.md) | A call that was refused still ended an ongoing journey | fixed |
 | [851](851-ride-in-the-repeated-hour.md) | In autumn's repeated hour, a ride with no offsets got wrong legs | fixed |
 | [901](901-revocation-floods-links.md) | Revoking one box stalls a network of thousands | fixed |
@@ -615,34 +615,35 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [915](915-deposits-off-and-on.md) | Turning deposits off and on hid sleepers for a day | fixed |
 | [916](916-entry-without-the-edition.md) | Keepers vouched for new zones whose records an entry was dropping | fixed |
 | [917](917-replaced-answers-served.md) | A phone that reaches only boxes that it has not heard of leaves its old answers in service | open |
-| [918](918-cut-off-keeper-looks-dead.md) | A rollback revives an erase while another keeper is only cut off | open |
+| [918](918-cut-off-keeper-looks-dead.md) | A rollback revives an erase while another keeper is only cut off | limit |
 | [919](919-ca-lost-revives-an-erase.md) | After `ca lost`, a keeper that had missed an erase served it | fixed |
+| [920](920-rolled-back-phone-shares-again.md) | A phone whose disk image is rolled back shares erased trips again | open |
 | [921](921-restored-phone-leaves-far-deposits.md) | On a map of over 2,500 zones, a restored phone's far deposits stay | fixed |
 | [922](922-lost-register-misses-phones.md) | A service that has lost its register misses phones | partly fixed |
 | [927](927-suspended-box-stops-withdrawing.md) | A suspended box stops withdrawing, and `live` is lost with the data folder | fixed |
 | [929](929-half-as-long-again.md) | A road that takes half as long again often keeps its old time | partly fixed |
 | [930](930-wiped-phone-is-pooled-twice.md) | A wiped phone was pooled twice for up to 2 s | fixed |
-| [932](932-idle-phone-hears-late-of-a-move.md) | An idle phone takes 70 s to hear that a box has moved | open |
-| [936](936-gaps-in-a-block-hide-an-offer.md) | Brief gaps in a block hide a box's new offer | open |
+| [932](932-idle-phone-hears-late-of-a-move.md) | An idle phone takes 70 s to hear that a box has moved | fixed |
+| [936](936-gaps-in-a-block-hide-an-offer.md) | Brief gaps in a block hide a box's new offer | fixed |
 | [937](937-two-missing-labels-in-weak-hubs.md) | One run of `weak-hubs` had two missing labels | open |
 | [938](938-false-tags-among-4000-boxes.md) | The run of 4,000 boxes has false tags that nobody has explained | open |
-| [939](939-quorum-of-an-older-list.md) | Boxes that go back to an older list vouch without the rest | open |
-| [940](940-queue-reaches-back.md) | A turn's queue that reaches back past one road is pooled over both turns | open |
+| [939](939-quorum-of-an-older-list.md) | Boxes that go back to an older list vouch without the rest | limit |
+| [940](940-queue-reaches-back.md) | A turn's queue that reaches back past one road is pooled over both turns | partly fixed |
 | [944](944-confidence-of-the-luckiest.md) | Confidence is too high for the best of a crowd, and too low on a first day | open |
 | [948](948-ragged-row-takes-the-next-cell.md) | With `--ragged`, a row that lost its seconds takes the next column's number | limit |
-| [949](949-slid-road-passes-to-the-next.md) | A short road that slid along itself gives its trips to the next | open |
-| [950](950-old-log-read-in-present-ids.md) | An old log that was never imported is read in the present map's ids | open |
-| [951](951-arrive-by-in-porto.md) | `arrive_by` is on time for only 79% of Porto's trips | open |
-| [952](952-deleted-ways-were-read.md) | Ways that an editor had deleted were read | partly fixed |
-| [954](954-disks-link-riders.md) | The boxes' disks link riders from home to work | open |
-| [958](958-withdrawals-show-a-first-stop.md) | Withdrawn roads show where a trip first ended | open |
-| [959](959-now-times-a-vehicle.md) | A box's `now` times one vehicle for a reader who knows the others | open |
+| [949](949-slid-road-passes-to-the-next.md) | A short road that slid along itself gave its trips to the next | fixed |
+| [950](950-old-log-read-in-present-ids.md) | An old log that was never imported is read in the present map's ids | partly fixed |
+| [951](951-arrive-by-in-porto.md) | `arrive_by` was on time for only 79% of Porto's trips | fixed |
+| [952](952-deleted-ways-were-read.md) | Deleted ways, barriers, conditional tags and turn restrictions | partly fixed |
+| [954](954-disks-link-riders.md) | The boxes' disks link riders from home to work | partly fixed |
+| [958](958-withdrawals-show-a-first-stop.md) | Withdrawn roads show where a trip first ended | partly fixed |
+| [959](959-now-times-a-vehicle.md) | A box's `now` times one vehicle for a reader who knows the others | partly fixed |
 | [963](963-authority-and-service-lack-each-others-phones.md) | The authority and the service do not know each other's phones | partly fixed |
 | [965](965-proxy-with-no-header.md) | A proxy that adds no header passes for a local app | limit |
 | [966](966-late-receipts-in-a-fast-storm.md) | A storm at five times its speed has thousands of late receipts | open |
 | [967](967-late-receipts.md) | Receipts are late when faults follow each other | open |
 | [968](968-erases-beyond-a-cut.md) | A side serves what phones have erased beyond a cut | limit |
-| [969](969-unexplained-asks.md) | After a surge, a repeat seems to have started an ask that no hop counts | open |
+| [969](969-unexplained-asks.md) | After a surge, a repeat seemed to have started an ask that no hop counts | fixed |
 | [971](971-resting-phones-begin-at-once.md) | Answers are missed when resting phones all begin to ask | open |
 | [972](972-overload-misses-its-aims.md) | Overloaded networks miss their aims | open |
 | [975](975-replacing-all-keepers.md) | Replacing all of a zone's keepers labelled it for three days | fixed |
@@ -650,12 +651,40 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [978](978-live-experts-are-served-worse.md) | Live experts are served worse than in 0.6.0 | open |
 | [979](979-seen-once.md) | Four faults were each seen once, and not traced | open |
 | [980](980-silent-ipv4.md) | A phone never tried IPv6 where IPv4 is silently dropped | fixed |
-| [981](981-one-wrong-calendar-labels-all.md) | With no edition, one box's wrong calendar has all answers labelled | open |
+| [981](981-one-wrong-calendar-labels-all.md) | With no edition, one box's wrong calendar has all answers labelled | fixed |
 | [985](985-deposit-precedes-the-calendar.md) | A phone deposits under its own time-zone rules before it has its box's | limit |
 | [986](986-not-admitted-comes-too-late.md) | A shut-out phone's `not_admitted` comes too late for the Python client | fixed |
 | [987](987-large-model-deposits-no-midnights.md) | A phone with over 10,000 contexts deposits nothing for midnight | fixed |
 | [989](989-half-closed-tls.md) | A caller that closes its sending side gets no reply over TLS | open |
-| [992](992-checks-pass-with-a-breach.md) | A run can pass though nodes broke their word | open |
+| [992](992-checks-pass-with-a-breach.md) | A run could pass though nodes broke their word | fixed |
+| [1000](1000-unchecked-record-is-served.md) | A record from a box far behind in revocations was served while it was checked | fixed |
+| [1001](1001-kill-in-a-sort-looks-like-a-restore.md) | With no birth times, a kill during a sort looked like a restore | fixed |
+| [1002](1002-old-deposits-outlast-their-service.md) | Deposits made on 0.7.0 outlasted their service | fixed |
+| [1003](1003-hung-write-leaves-a-false-receipt.md) | A hung write and a power cut left a phone with a false receipt | fixed |
+| [1004](1004-quickly-restored-box-does-not-label.md) | A box that was restored within 3 s did not label what it asked | fixed |
+| [1005](1005-new-boxes-never-inherit.md) | Boxes that replaced all of a zone's keepers never became whole | fixed |
+| [1006](1006-phones-know-deletes-deposits.md) | `--phones-know` made retired boxes delete what they had yet to hand over | fixed |
+| [1007](1007-full-disk-spoils-zones.md) | A full disk and a power cut lost every sleeper's answers | fixed |
+| [1008](1008-new-boxes-speak-for-the-past.md) | New boxes vouched for `unknown` after all the old ones were destroyed | fixed |
+| [1009](1009-lost-drops-zones-in-handover.md) | `ca lost --all` dropped zones that were only being handed over | fixed |
+| [1010](1010-one-fast-clock-deletes-deposits.md) | One fast clock deleted deposits after a power cut | fixed |
+| [1011](1011-running-phone-trusts-a-void-receipt.md) | A running phone was not told that its deposit had been cut down | fixed |
+| [1012](1012-new-zones-never-whole.md) | An edition's new zones could stay labelled for a lease | fixed |
+| [1013](1013-revoked-box-vouches.md) | A box that said it was revoked kept its deposits, and vouched for an erased one | fixed |
+| [1014](1014-failed-sync-spoils-the-file.md) | Syncs that began to fail within a write spoiled a box's whole file | fixed |
+| [1015](1015-sort-frees-figures.md) | Erased figures stayed in the blocks that a sort had freed | fixed |
+| [1016](1016-replacing-a-dead-box-loses-sleepers.md) | Replacing one dead box of two left every zone labelled, with no sleepers | fixed |
+| [1020](1020-box-without-edition-blocks-receipts.md) | A box that lacks an edition holds up every receipt in the new zones | fixed |
+| [1021](1021-box-without-edition-drops-erase.md) | An entry that lacks an edition drops an erase in the new zones | fixed |
+| [1022](1022-stand-in-revives-wiped-phone.md) | A stand-in brings back the answers of a phone that lost its data | fixed |
+| [1023](1023-slow-check-in-delays-start.md) | A wiped phone waits 4.5 s to ask its wiped box for a roster again | fixed |
+| [1024](1024-volunteer-seed-names-no-box.md) | A new phone is never ready beside a seed that has become a volunteer | fixed |
+| [1060](1060-auto-pause-lost-red-lights.md) | A recorder that writes no fix while standing lost its red lights | partly fixed |
+| [1061](1061-stop-with-stray-fixes.md) | A stop with stray fixes was stored as travel time | partly fixed |
+| [1062](1062-stale-first-fix.md) | A stale first fix, or a repeated one that jitters, gave roads wrong times | fixed |
+| [1063](1063-ferry-queue-taken-for-a-stop.md) | A ferry's queue was taken for a stop | fixed |
+| [1064](1064-former-riders-disputed-a-commuter.md) | Two riders who had long left a road disputed its daily commuter | fixed |
+| [1080](1080-stand-ins-are-a-central-index.md) | A few boxes that are cut off from the rest each hold most of the offers | partly fixed |
 | [1100](1100-erase-by-a-retired-id.md) | An erase by a road's old id missed later rides over it | fixed |
 | [1101](1101-trace-with-three-decimals.md) | A trace with semicolons was refused if one fix had three decimals | fixed |
 | [1102](1102-python-erase-hides-unplaced.md) | Python's `erase` returned as done when an area may have missed trips | fixed |
@@ -667,3 +696,9 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1108](1108-leave-at-in-autumn.md) | In autumn's repeated hour, `leave_at` could be read an hour early | fixed |
 | [1109](1109-suspended-phone-lists-offers.md) | `/v1/shared` listed a suspended phone's offers | fixed |
 | [1110](1110-erase-overtakes-a-ride.md) | An erase overtook a ride that had come before it | fixed |
+| [1111](1111-full-boxes-ignore-revocations.md) | Boxes whose disks were all full ignored a revocation | fixed |
+| [1112](1112-hung-store-holds-up-an-erase.md) | A hung `fsync` held up a rider's erase | fixed |
+| [1113](1113-van-never-asks-for-seeds.md) | A phone that only records never asked where the boxes had gone | fixed |
+| [1114](1114-batches-promise-an-end-to-labels.md) | `ca batches --new-map` promised that labels would end in 140 s | fixed |
+| [1120](1120-blank-source-erases-rides.md) | An erase by a blank source took every row that has none | fixed |
+| [1121](1121-erase-leaves-a-rides-destination.md) | An erase by area left a ride's destination in the store | fixed |
