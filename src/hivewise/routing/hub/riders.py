@@ -179,8 +179,6 @@ class Riders:
         """
         mesh, behind = self._mesh, self._behind
         self._note_new_addresses()
-        if not all(one >> mesh.seat & 1 for one in mesh.ring.seating.lists):
-            behind.update(self.zones)  # any may have been restored to a backup that lacks this box
         if mesh.seat >= FIRST_LISTED and not all(
             mesh.present & one for one in mesh.ring.seating.lists
         ):

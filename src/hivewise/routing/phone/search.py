@@ -149,8 +149,8 @@ class Search:
         return [*self._host.settings.seeds, *[to for _, to in roster_of(self.roster).hubs]]
 
     def called_by(self, address: Address) -> bool:
-        """Returns whether that is news."""
-        if address in self._hubs() + self._callers:
+        """Returns whether that is news. A phone that cannot be dialled heeds no stranger."""
+        if self._host.settings.address is None or address in self._hubs() + self._callers:
             return False
         self._callers = [*self._callers, address][-_FIRST_PINGS:]
         return True
