@@ -32,4 +32,4 @@ With the offer in hand, the keeper labels only the roads on which that box is be
 ## What remains
 
 A batch of more than three packets needs a round trip, and a lost packet is not sent again in time. A gap that is shorter
-still hides the offer for the few seconds that the asker needs to find the second side. No schedule has shown it.
+still hides the offer for the few seconds that the asker needs to find the second side. That became [bug 936](bugs/936-gaps-in-a-block-hide-an-offer.md), since mended.

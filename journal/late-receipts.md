@@ -15,7 +15,7 @@ A receipt is due once a phone has reached two thirds of the listed hubs for 10 s
 | A keeper dies, and then the entry that waited for it (20333) | Wait less for the dead. Or tell the next entry who had the record. | The second: the phone keeps a `Tally`. The receipt is for the earlier record, which the dead entry had. Without the wait, the model finds a keeper that stays whole. |
 | A keeper's disk is full | | It says after 1 s that it has the record in memory. That is all that a receipt needs of it, if half have it on disk. |
 
-The options that lost were argued, and not built. A keeper is passed over only while a whole fellow has the record. Otherwise the
+The options that lost were argued, and not built. A keeper is passed over only while a whole fellow has the record, or all of them do ([bug 967](bugs/967-late-receipts.md) has the later causes). Otherwise the
 one whole keeper of a zone could be thrown out while it is busy filling a wiped one, and the zone would be labelled for a lease.
 
 The parts were measured only together. Of 306 fresh schedules with up to 15 boxes (21000 to 21399), 13 had late receipts under the first limit below,

@@ -31,3 +31,6 @@ With `--skip 1 5 6 7 9` the gaps last 1.75 s and 3.51 s, and the same number of 
 It passes with a gap of 10 s. `python -m bench.schedules 940023` still fails.
 
 **Why it is a limit.** A phone that is silent at rest sends nothing in such a moment, and its NAT lets nothing in. It is then the phone of [bug 86](86-box-never-heard-of.md).
+
+**Since tried.** A new box now calls dialable phones, but only in its first seconds, when this phone is cut off. To call until each had answered would keep sleepers' radios on,
+as the attempt under [bug 917](917-replaced-answers-served.md) did. A phone with a change now pings a short roster every 0.35 s. The story still fails, since its phone has nothing to tell during the gap.

@@ -39,3 +39,5 @@ it was ready, on four seeds. Every poorer answer was labelled. Callers could cla
 **With [deposits](../deposits.md).** The second visit is gone, since a request is never sent again on another link (`tests/sim/test_restarted_homes.py`).
 Keepers answer for a depositing expert while it waits its turn. What is left is a limit: a *live* expert with no ticket waits behind a crowd of new callers, since a hub
 cannot know who is calling before the handshake.
+
+**Two late starts, traced.** 21279 was [bug 1023](1023-slow-check-in-delays-start.md). In 21469 the two seeds that a wiped phone called ran at a twentieth of a core, among 60 wiped boxes. They put it off for 5.7 s. Nothing was built for that.

@@ -34,3 +34,6 @@ not called by a new box. The digest has 16 bits, so one move in 65,536 goes unno
 They pass if the box is added before the cut, or keeps its address.
 
 **With deposits.** An idle phone hears of a new box at its next check-in, within a minute, or on a list of up to 100 when its entry nudges it. What it deposited before is still served.
+
+**A phone that can be dialled is called.** Entries give a new or moved box the addresses of such phones, and it nudges them (`tests/sim/test_stranded_phones.py`).
+Entries nudge their own phones for a move too, on a list of any length ([bug 932](932-idle-phone-hears-late-of-a-move.md)).

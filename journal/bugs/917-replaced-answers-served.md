@@ -1,17 +1,20 @@
-# 917. A phone that reaches only boxes that it has not heard of leaves its old answers in service
+# 917. A restored phone that reaches only newer boxes leaves its old answers in service
 
 **Status:** open
 
-**Found by:** the random schedules, with `80117 --sleep`
+**Found by:** the random schedules, with `80117 --sleep`, `22245 --sleep` and `41126 --sleep`
 
 **How it showed.** Keepers served 18 answers that their phones had replaced.
 
-**Cause.** Two boxes were added, and a phone was then blocked from all the others. It was restored from a backup that knew only those, so it had no address that worked until the block ended. That is [bug 86](86-box-never-heard-of.md), for changes in place of offers. Its status says all along how long the old answers may be served.
+**Cause.** The phone was restored from a backup that knew only boxes which it could no longer reach. Its status says all along how long the old answers may be served.
+In `22024 --sleep` the phone slept through the box's arrival, and woke behind a block. Nothing could have told it, which is [bug 86](86-box-never-heard-of.md).
 
-**Fix.** None yet. A new box that had a link to that phone could call it, and a phone with an enrolment service asks that for seeds.
+**Fix.** A box that hears none of an older list's boxes calls the dialable phones that have checked in there, and they call back. That mends 41126. A phone behind a NAT is not helped.
 
-**Cost.** None.
+**Cost.** While that lasts, up to 256 phones get a packet every 5 s.
 
-**What failed.** Nothing was built.
+**What failed.** A new box that keeps nudging every linked phone mends the story. But an idle phone's radio was then on for 595 s of 600, against 90.
+It also works only in the simulator, where a phone keeps its port. A real one binds a new port at each start, and a fixed one would let networks track it.
+The history has that commit and its revert. Keeping the roster outside the data folder is no use, since a restore puts the credentials back too.
 
-**Test.** `tests/known/test_untold_changes.py`
+**Test.** `tests/sim/test_stranded_phones.py::test_a_new_box_that_has_lost_the_old_ones_calls_a_restored_dialable_phone`. `tests/known/test_untold_changes.py` is expected to fail.

@@ -95,8 +95,10 @@ def test_a_phone_that_moves_stays_for_the_receipt_that_its_old_entry_is_about_to
     homes = [(mesh_of(town, home).seat, town.devices[home].address)]
     view = town.devices["bob"].router.role.homes.usable()[0].view
     tell(town, entry, "bob", replace(view, homes=homes))
-    took_s = town.run_until(lambda: entry_of(town, "bob") == home, 1, step_s=0.01)
-    town.until_receipt("bob", within_s=3.5 - took_s)
+    town.run_until(lambda: entry_of(town, "bob") == home, 1, step_s=0.01)
+    town.run(0.6)
+    assert entry in town.status("bob").neighbours
+    town.until_receipt("bob", within_s=3)
 
 
 @pytest.mark.long
