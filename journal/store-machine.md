@@ -41,3 +41,14 @@ To see what it would miss, we broke the store in six ways, and ran the 24 long l
 
 Its stores are too small to leave copies in split pages, so blanking rests on `test_erased_observations_leave_every_file` and `test_scrub.py`. It does not
 tear a commit, which `test_journal.py` does, and its phones hide no ends.
+
+## Fresh seeds of the winding road
+
+Five fresh lives of 80 steps in `tests.store.winding` failed, and none for a fault of the store.
+
+| Seed | Cause | The test |
+| --- | --- | --- |
+| 710001, 710008 | A context caps its published and its waiting trips apart, so it held one more than a fresh store. | Now compares what it would keep |
+| 711033 | An erase took the turns into its place (1121), and the list kept them. | Now takes them too |
+| 711043 | A new leg changed one earlier time on a joined road, and the cell rightly waits for a whole step. | Still fails |
+| 711038 | `map build` gave no successors to a CSV's road of 2,300 m that was joined to one of 100 m. An erase then spared a set-aside trip that lies far from its area. | Still fails |

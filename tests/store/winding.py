@@ -72,7 +72,7 @@ class Life:
         self.origin = (1800 + 300j) * self.has_own_ids
         if self.has_own_ids:
             self.own = drawn(self.open, False, self.origin, 10**6)
-        self.rows, self.areas, self.story = [], {}, []
+        self.rows, self.areas, self.story, self.stretches = [], {}, [], {}
         self.store = self.started("data")
 
     def started(self, folder):
@@ -101,6 +101,7 @@ class Life:
     def drive(self):
         random = self.random
         ids = self.first_ids() if self.has_own_ids or random.random() < 0.6 else self.open_ids()
+        self.stretches |= {id: stretch for stretch, id in ids.items()}
         route, legs = sorted(ids)[(first := random.randrange(6)) : first + 5], []
         for _ in range(random.choice([1, 1, 3, 5])):
             n, source = next(self.serials), random.choice([None, "van", "bus"])
@@ -177,6 +178,7 @@ class Life:
             return
         stretch, leg = self.random.choice(self.rows)
         kind = self.random.choice(["id", "journey", "segment", "area"])
+        known, place = {*self.stretches.values(), *dict(self.rows)}, set()
         if kind == "id":
             erasure = Erasure(ids=[leg.id], sources=leg.source and [leg.source])
             gone = [(stretch, leg)]
@@ -187,16 +189,19 @@ class Life:
             ids = self.first_ids() if self.has_own_ids else self.open_ids()
             named = self.random.choice(sorted(ids)[:8])
             erasure = Erasure(segments=[ids[named]])
-            gone = [row for row in self.rows if overlap(row[0], named)]
+            place = {at for at in known if overlap(at, named)}
+            gone = [row for row in self.rows if row[0] in place]
         else:
             area, has = self.some_area()
             erasure = Erasure(area=area)
             inside = [] if self.has_lines else list(filter(has, self.open))
-            gone = [r for r in self.rows if has(r[0]) or any(overlap(r[0], s) for s in inside)]
+            place = {at for at in known if has(at) or any(overlap(at, s) for s in inside)}
+            gone = [row for row in self.rows if row[0] in place]
         self.story.append(f"  {erasure}")
         self.rows = [row for row in self.rows if row not in gone]
-        # No row may show that it turned into a road whose last trip is erased.
+        # No row may show that it turned into that place, or a road whose last trip is erased.
         emptied = {leg.segment for _, leg in gone} - {leg.segment for _, leg in self.rows}
+        emptied |= {id for id, at in self.stretches.items() if at in place}
         self.rows = [
             (at, replace(leg, next_segment=None) if leg.next_segment in emptied else leg)
             for at, leg in self.rows
