@@ -46,5 +46,6 @@ def test_a_first_start_does_not_copy_every_row(start, data):
     with tarfile.open(Path(__file__).parents[1] / "store/mapped_3.tar.gz") as archive:
         (data / "observations.db").write_bytes(archive.extractfile("ids").read())
     with patch.object(conversion, "put_trips", wraps=conversion.put_trips) as put:
-        assert (rows := start().count)
+        rows = start().count
+    assert rows
     should(sum(len(call.args[1]) for call in put.call_args_list) < rows, f"it copies all {rows}")
