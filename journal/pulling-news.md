@@ -17,7 +17,8 @@ The figures for 0.7.0 are the independent review's.
 | A list, 0.7.0 | 468 | 854 | not played |
 | A list, pulled | 105 | 105 | 99 |
 
-Every box had either within 0.75 s at each size. With 128 boxes on processors that heartbeats half fill, four revocations left none steady on 0.7.0, and all 128 now.
+Every box had either within 0.75 s at each size. Among 2,048, which had some 550 links each and were opening more, a revocation took 102 and a list 120, and all had them within 1 s.
+With 128 boxes on processors that heartbeats half fill, four revocations left none steady on 0.7.0, and all 128 now.
 
 **Options that lost, on paper.**
 

@@ -21,6 +21,9 @@ Keepers froze for seconds at a restart, at midnight, and every 50 s while deposi
 On real processes that shared a busy machine, no reply was late in one run of each of the independent tests. The worst took 0.04 s at midnight
 (45 MB), where 0.7.0 took 2.2 to 3.1 s, and 0.18 s while 124 MB came in, where it took up to 2.7 s for 65 MB.
 
+In a soak of 45 minutes, with about 50 questions and 10 changes a second, four real boxes began at 78 to 82 MB and ended at 83 to 85 MB.
+After minute 16, three grew by 0.2 MB or less, and the fourth by one step of 2 MB.
+
 ## Left
 
 Going over the tables still takes a step for each zone, and a new list works out each zone's keepers in one turn.

@@ -13,6 +13,6 @@ collector still visits them all.
 
 **Cost.** After a power cut, sleepers wait until the disks have been read.
 
-**What failed.** Nothing.
+**What is left.** A new list still places all of a keeper's zones in one turn. Slicing that was not tried, since a table must leave in the turn in which its list comes.
 
 **Test.** `tests/deposits/test_slices.py`, `tests/known/test_keepers_limits.py`.

@@ -12,6 +12,6 @@
 
 **Cost.** Ten more bytes in a heartbeat at most. A list reaches all boxes in 0.75 s, where it took 0.25.
 
-**What failed.** It is shown in the simulator, on up to 1,024 boxes. It has not been played on real sockets at that size.
+**What failed.** It is shown in the simulator, on up to 2,048 boxes. It has not been played on real sockets, where packed devices cannot be revoked.
 
 **Test.** `tests/routing/test_spreading.py`, and `tests/editions/test_carrying.py::test_a_notice_from_every_neighbour_costs_a_few_passes_over_them`

@@ -6,8 +6,19 @@
 
 **How it showed.** With a twentieth of a core each, 10,000 boxes gave no answers from their collapse until the run was stopped. They also collapsed once from 1,200 joins a second.
 
-**Cause.** Not traced. One suspect is that a hub which hears under two thirds pings every missing hub each 3 s.
+**Cause.** Not traced. It may have been one of three that are mended since: floods of news (901), repeats of first deposits (904), and batches that stayed on detours (903).
 
-**What failed.** No fix was tried. Two ways into an overload are mended (901, 904), but the run has not been played again.
+**What failed.** The simulator did not show it. Boxes that were about half busy were slowed six times or more for 25 s, and then given their speed back. Each row is one run.
 
-**Test.** None. It has shown only among thousands of boxes on many machines, and a test of the suspect would not show that it is the cause.
+| Boxes | Phones | Afterwards |
+| ---: | --- | --- |
+| 144 | 1,440, asking and joining | Each had lost 129 of the others. They answered 57% in the first 12 s, 92% in the next, and then 96%. |
+| 144 | 4,320, likewise | They answered 94% in the first 12 s. |
+| 256 | None | Each had lost 247. All were found, and all tables whole, within 10 s. |
+| 1,024 | None | Each had lost 1,021. All were found within 10 s. |
+
+Two suspects grow with the network, and may still matter at 10,000. While they searched for each other, each of 256 boxes sent up to 162 packets a second, and each of 1,024 sent 301.
+And each of those closed 156 direct links, which it must dial again.
+
+**Test.** None can fail, since no size that was played on one machine has shown it.
+`tests/routing/test_spreading.py::test_half_busy_boxes_recover_under_load_from_having_lost_each_other` guards the recovery of 40.

@@ -1,21 +1,21 @@
 # 903. With no box, a thousand phones swamp their hubs
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the project's own measurements of 0.7.0
 
 **How it showed.** `no-fog` on 1,000 processes had 46% good answers and 8,179 late receipts, where 0.6.0 had 99.8%.
 
-**Cause.** When one of a phone's eight homes turned steady, it checked in with all the others, though it was already
-waiting for their replies. Late hubs then drew [repeats](904-crowd-livelocks-slow-boxes.md).
+**Cause.** Batches between hubs stayed on detours, where their repeats queued without end. Phones sent all their records again at each change of a home,
+and did not back off, since a hub that is a phone reported no load. Their syncs filled the one disk.
 
-**Fix.** It leaves out the homes that it has just asked. Among 150 simulated phones the check-ins after `init` fell from
-3,945 to 1,081. The simulator did not collapse even without the fix, with hubs at 4.5% of a core, so only real processes
-can show that this was all.
+**Fix.** See [A thousand phones with no box](../no-boxes.md). One run on 22 cores then had 95.9% good answers, and kept all five promises.
 
-**Test.** `test_phones_check_in_about_once_with_each_home_when_their_hubs_turn_steady` in
-`tests/deposits/test_pacing.py`.
+**Cost.** For up to 55 s a keeper may ask through a home that the phone has left, and must then try another. Where the hubs are phones, no receipt is gathered from several sides.
 
-**That did not mend it.** On 1,000 real processes, `python -m bench.targets no-fog --seed 8301 --seconds 15` then gave 47.6% good answers in one run, where 0.7.0 gave 46%.
-It had 2,399 late receipts and 4 missing labels, and the phones took 22 cores. So the check-ins were not the whole cause, and the rest is not traced.
-No test shows it, since the simulator does not.
+**What failed.** Fewer check-ins after `init` alone gave 47.6%.
+
+**What is left.** The share is still below 0.6.0's, and the phones take 11 cores against 6. Much slower hubs may not settle in 50 s, and if `init` is called before they have, labels can be missing.
+
+**Test.** `tests/deposits/test_no_boxes.py` and `tests/deposits/test_syncs.py`.
+`tests/known/test_overload.py::test_a_network_of_phones_forms_with_few_sends_of_each_record` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cause.** Not traced. A likely cause was mended before 0.7.0, but nothing confirms that it was this one.
 
-**Test.** None. It was seen once, and there is no known way to bring it about.
+**Test.** None can show it. It was seen in one run, whose timing no seed repeats, and there is no known way to bring it about.

@@ -10,4 +10,5 @@
 
 **What failed.** No fix was tried.
 
-**Test.** None. It was measured on 1,000 real processes, by `bench.targets rush-hour` with seed 8301.
+**Test.** `tests/known/test_overload.py::test_resting_phones_that_all_begin_to_ask_are_answered` is expected to fail. Slow simulated boxes answer 70% of a rate that they can serve once the phones have links.
+On real processes, `bench.targets rush-hour` with seed 8301 shows it.

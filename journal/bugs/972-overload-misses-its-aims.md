@@ -10,4 +10,4 @@
 
 **What failed.** No fix was tried.
 
-**Test.** None. These are benchmarks' results: `bench.losses`, `bench.targets` and `bench.triggers`.
+**Test.** `tests/known/test_overload.py::test_questions_are_answered_just_after_most_busy_boxes_die` is expected to fail. The rest are benchmarks' results: `bench.losses`, `bench.targets` and `bench.triggers`.

@@ -47,9 +47,18 @@ def test_a_hub_that_counts_no_processor_time_is_strained_while_its_input_waits()
         assert load.percent == percent
 
 
+def form_without_boxes(story):
+    """The listed phones are the weakest, so the others relieve them one by one."""
+    for n in range(80):
+        knows = {story.context((3 * n + 37 * step) % 256): 0.5 for step in range(4)}
+        story.phone(f"p{n}", knows, capacity=100 + n * n // 4, start=False)
+    for name in story.devices:
+        story.start(name)
+    story.settle(120)
+
+
 @pytest.mark.long
 def test_a_phone_does_not_write_its_disk_for_each_view():
-    """The listed phones are the weakest, so the others relieve them one by one."""
     saves = []
 
     def router(host):
@@ -57,13 +66,7 @@ def test_a_phone_does_not_write_its_disk_for_each_view():
         host.remember = lambda memory: saves.append(remember(memory))
         return Peer(host)
 
-    story = Story(router)
-    for n in range(80):
-        knows = {story.context((3 * n + 37 * step) % 256): 0.5 for step in range(4)}
-        story.phone(f"p{n}", knows, capacity=100 + n * n // 4, start=False)
-    for name in story.devices:
-        story.start(name)
-    story.settle(120)
+    form_without_boxes(Story(router))
     assert 80 < len(saves) < 80 * 10
 
 

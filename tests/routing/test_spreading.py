@@ -71,6 +71,32 @@ def test_twice_the_boxes_cost_each_box_at_most_a_quarter_more():
         assert peak_of(many, event) <= max(1.25 * peak_of(few, event), 5), event.__name__
 
 
+@pytest.mark.long
+def test_half_busy_boxes_recover_under_load_from_having_lost_each_other():
+    story = boxes(40)
+    names = list(story.devices)
+    riders = [story.phone(f"r{n}", dialable=False).name for n in range(15)]
+
+    def play(seconds):
+        """A phone joins each second. Returns the share of questions that are answered."""
+        asked = []
+        for _ in range(seconds):
+            knows = {story.context(n): 0.5 for n in range(0, 320, 40)}
+            story.phone(f"p{len(story.devices)}", knows, dialable=False)
+            asked += story.load(riders, list(knows), 40, 0.6)
+        return sum(bool(one.node) for one in asked) / len(asked)
+
+    def missing():
+        return sum(story.status(name).gauges["hubs_missing"] for name in names) / len(names)
+
+    play(20)
+    story.set_speed(*names, speed=0.001)
+    assert play(25) < 0.2 and missing() > 20
+    story.set_speed(*names, speed=0.015)
+    play(30)
+    assert play(15) > 0.9 and missing() == 0
+
+
 @pytest.mark.sweep(quick_every=4)
 @pytest.mark.parametrize("seed", range(8))
 def test_revocations_that_begin_anywhere_reach_every_box_along_any_chain(seed):
