@@ -560,7 +560,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [723](723-generate-overwrites-files.md) | `lab generate` writes over the user's map and observations | fixed |
 | [724](724-nineteenth-box-revives-an-erase.md) | A list that shrank to four keepers let three old disks revive an erase | fixed |
 | [725](725-restart-during-growth.md) | A power cut while the list grew silenced sleepers for a lease | fixed |
-| [726](726-kept-seat-lets-a-cut-off-box-vouch.md) | A box that is cut off goes on vouching once its name has a new key | limit |
+| [726](726-kept-seat-lets-a-cut-off-box-vouch.md) | A box that is cut off goes on vouching once its name has a new key | partly fixed |
 | [727](727-restored-box-founds-again.md) | A restored or wiped box founded the network again | fixed |
 | [728](728-phone-reinstalled-on-its-first-day.md) | A phone that is set up again from its issued credentials withdraws nothing | fixed |
 | [729](729-revoking-an-expired-phone.md) | Revoking a phone whose certificate has just ended leaves its deposits | fixed |
@@ -605,17 +605,17 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [851](851-ride-in-the-repeated-hour.md) | In autumn's repeated hour, a ride with no offsets got wrong legs | fixed |
 | [901](901-revocation-floods-links.md) | Revoking one box stalls a network of thousands | fixed |
 | [902](902-collapsed-network-stays-down.md) | A large network that has collapsed does not recover under load | open |
-| [903](903-phones-with-no-box-swamp-their-hubs.md) | With no box, a thousand phones swamp their hubs | open |
+| [903](903-phones-with-no-box-swamp-their-hubs.md) | With no box, a thousand phones swamp their hubs | partly fixed |
 | [904](904-crowd-livelocks-slow-boxes.md) | A crowd of new phones livelocks slow boxes | fixed |
 | [905](905-batches-are-not-bounded-in-bytes.md) | Two large deposits end the link between hubs | fixed |
 | [906](906-large-csv-map-starts-late.md) | A box with a large CSV map starts late | open |
-| [911](911-erase-blanks-in-one-step.md) | An erase in a large store holds up observations | open |
+| [911](911-erase-blanks-in-one-step.md) | An erase in a large store holds up observations | partly fixed |
 | [913](913-memory-of-visits-is-unbounded.md) | A hub's memory of visits has no bound | fixed |
 | [914](914-edited-map-hides-sleepers.md) | Editing an unpublished map dropped deposits with no label | fixed |
 | [915](915-deposits-off-and-on.md) | Turning deposits off and on hid sleepers for a day | fixed |
 | [916](916-entry-without-the-edition.md) | Keepers vouched for new zones whose records an entry was dropping | fixed |
-| [917](917-replaced-answers-served.md) | A phone that reaches only boxes that it has not heard of leaves its old answers in service | open |
-| [918](918-cut-off-keeper-looks-dead.md) | A rollback revives an erase while another keeper is only cut off | limit |
+| [917](917-replaced-answers-served.md) | A restored phone that reaches only newer boxes leaves its old answers in service | open |
+| [918](918-cut-off-keeper-looks-dead.md) | A rollback revives an erase while another keeper is only cut off | partly fixed |
 | [919](919-ca-lost-revives-an-erase.md) | After `ca lost`, a keeper that had missed an erase served it | fixed |
 | [920](920-rolled-back-phone-shares-again.md) | A phone whose disk image is rolled back shares erased trips again | open |
 | [921](921-restored-phone-leaves-far-deposits.md) | On a map of over 2,500 zones, a restored phone's far deposits stay | fixed |
@@ -627,7 +627,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [936](936-gaps-in-a-block-hide-an-offer.md) | Brief gaps in a block hide a box's new offer | fixed |
 | [937](937-two-missing-labels-in-weak-hubs.md) | One run of `weak-hubs` had two missing labels | open |
 | [938](938-false-tags-among-4000-boxes.md) | The run of 4,000 boxes has false tags that nobody has explained | open |
-| [939](939-quorum-of-an-older-list.md) | Boxes that go back to an older list vouch without the rest | limit |
+| [939](939-quorum-of-an-older-list.md) | Boxes that go back to an older list vouch without the rest | partly fixed |
 | [940](940-queue-reaches-back.md) | A turn's queue that reaches back past one road is pooled over both turns | partly fixed |
 | [944](944-confidence-of-the-luckiest.md) | Confidence is too high for the best of a crowd, and too low on a first day | open |
 | [948](948-ragged-row-takes-the-next-cell.md) | With `--ragged`, a row that lost its seconds takes the next column's number | limit |
@@ -648,7 +648,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [972](972-overload-misses-its-aims.md) | Overloaded networks miss their aims | open |
 | [975](975-replacing-all-keepers.md) | Replacing all of a zone's keepers labelled it for three days | fixed |
 | [977](977-needless-labels-linger.md) | Labels begin or linger with no need | open |
-| [978](978-live-experts-are-served-worse.md) | Live experts are served worse than in 0.6.0 | open |
+| [978](978-live-experts-are-served-worse.md) | Live experts are served worse than in 0.6.0 | partly fixed |
 | [979](979-seen-once.md) | Four faults were each seen once, and not traced | open |
 | [980](980-silent-ipv4.md) | A phone never tried IPv6 where IPv4 is silently dropped | fixed |
 | [981](981-one-wrong-calendar-labels-all.md) | With no edition, one box's wrong calendar has all answers labelled | fixed |
@@ -685,6 +685,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1063](1063-ferry-queue-taken-for-a-stop.md) | A ferry's queue was taken for a stop | fixed |
 | [1064](1064-former-riders-disputed-a-commuter.md) | Two riders who had long left a road disputed its daily commuter | fixed |
 | [1080](1080-stand-ins-are-a-central-index.md) | A few boxes that are cut off from the rest each hold most of the offers | partly fixed |
+| [1081](1081-one-lost-packet-lets-a-liar-lead.md) | One lost packet gave the first asker an outvoted time | fixed |
+| [1083](1083-stories-that-fail-on-some-seeds.md) | Some stories fail on a few of 20 seeds | open |
 | [1100](1100-erase-by-a-retired-id.md) | An erase by a road's old id missed later rides over it | fixed |
 | [1101](1101-trace-with-three-decimals.md) | A trace with semicolons was refused if one fix had three decimals | fixed |
 | [1102](1102-python-erase-hides-unplaced.md) | Python's `erase` returned as done when an area may have missed trips | fixed |
