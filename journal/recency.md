@@ -50,18 +50,22 @@ The last found only 36% of doubled roads with lights, against 0.7.0's 43%, so th
 
 ## What all the changes to the model cost
 
-These include the fixes of bugs 650 to 656 and 668.
+The first round has the fixes of bugs 650 to 656 and 668. The second adds 737, 830, 951, the rest of 656, and 1060 to 1064.
 
-| | 0.7.0 | After |
-| --- | ---: | ---: |
-| `bench.model.score --seed 54`, all groups | 56.58 | 56.60 |
-| Aarhus, error on roads: dealt, one box | 8.0%, 7.5% | 8.0%, 7.5% |
-| The same on routes of 10 legs | 11.6%, 11.6% | 11.6%, 11.5% |
-| Porto, mean error over five folds: whole trips, timed legs | 25.66%, 24.84% | 25.72%, 24.70% |
-| On time by `arrive_by` there | 79.3%, 91.6% | 79.1%, 92.0% |
-| Linked by each answer's exits (`linking`) | 3.9% | 3.9% |
-| Linked by 20 days of steps (`reader`) | 15.8% | 15.8% |
-| Homes named from every offer (`homes`) | 10.8% | 10.8% |
-| One more trip timed within 2%, after three (`recovery`) | 11% | 10% |
+| | 0.7.0 | First | Second |
+| --- | ---: | ---: | ---: |
+| `bench.model.score --seed 54`, all groups | 56.58 | 56.60 | 56.63 |
+| Aarhus, error on roads: dealt, one box | 8.0%, 7.5% | 8.0%, 7.5% | 8.0%, 7.5% |
+| The same on routes of 10 legs | 11.6%, 11.6% | 11.6%, 11.5% | 11.6%, 11.6% |
+| Porto, mean error over five folds: whole trips, timed legs | 25.66%, 24.84% | 25.72%, 24.70% | 25.70%, 24.76% |
+| On time by `arrive_by` there | 79.3%, 91.6% | 79.1%, 92.0% | 88.8%, 96.3% |
+| In the 80% interval there | 66.9%, 73.1% | | 78.0%, 79.3% |
+| False disputes (`bench.model.news`) | 0.16% | 0.12% | 0.11% |
+| Linked by each answer's exits (`linking`) | 3.9% | 3.9% | 3.9% |
+| Linked by 20 days of steps (`reader`) | 15.8% | 15.8% | 15.5% |
+| Linked by the days on disks (`keepers`) | 43.1% | 43.8% | 44.1% |
+| Homes named from every offer (`homes`) | 10.8% | 10.8% | 10.4% |
+| One more trip timed within 2%, after three (`recovery`) | 11% | 10% | 11% |
 
-Porto's later run also has that time's changes to matching. `reader` and `homes` were run before the last small changes to lone trips and turns.
+Porto's later runs also have the changes to matching. In the first round, `reader` and `homes` were run before the last small changes to lone trips and turns.
+In the second, `keepers` was run before the change to rounding, and `linking` and `recovery` just after it.

@@ -8,7 +8,7 @@ from hivewise.model.lines import offset_m
 from tests.known.issues import known_issue, should, unless_spared
 from tests.maps.extracts import way, xml_of
 from tests.rides.grid import drive
-from tests.rides.test_matching import EAST, is_a_poor_stop_found, matched
+from tests.rides.test_matching import EAST, is_a_poor_stop_found, matched, with_a_ferry
 from tests.store.conftest import data, start, stop
 from tests.store.test_logs_and_new_ids import REFUSED, SIXTH, city, observe, raised
 
@@ -53,3 +53,11 @@ def test_an_old_log_of_the_day_of_a_new_map_goes_to_no_other_road(start, city, o
     assert observe(start(), SIXTH) == (30, 0)
     old_log = [(road, minute + (60 if struck else -60), s) for road, minute, s in SIXTH]
     should(observe(start(city=raised(city, 1)), old_log) == REFUSED, "the fifth road has it")
+
+
+@unless_spared("a car parked on the way to the quay has the fixes of one in the queue (1063)")
+def test_parking_near_a_quay_is_no_part_of_the_ferrys_time(struck):
+    at = (2.5 if struck else 1.2, 1)
+    fixes = drive(sorted([*EAST, at]), every_s=5, waits={at: 2700})
+    seconds = matched(fixes, with_a_ferry())[1][4]
+    should(seconds < 25, f"the ferry takes {seconds} s")
