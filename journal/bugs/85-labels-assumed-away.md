@@ -65,7 +65,7 @@ One case remains among over 100 boxes: the only box that an expert can reach is 
 so it can label all of them or none. On a shorter list it labels all. Among thousands, some box is always that busy.
 
 **Blocked from each home is mended, among up to 100 boxes.** Once two hubs have taken a phone's call and then fallen silent on its change, it tries three more at a time for each further one.
-Slow hubs do not set that off, since they say that they are strained. Its story is in `tests/deposits/test_delivery.py`, with one box left of 20 or 100.
+Stalled hubs set that off too, at up to 6.6 dials a second, so it is rationed once a silent link has come back. Its story is in `tests/deposits/test_delivery.py`, with one box left of 20 or 100.
 
 **The busy box had another attempt** (`c7c88fe1`). A phone with a change and no home nudged a box that answered its pings but took no call. If that box was behind, it had every keeper label.
 The story of 102 boxes passed. But anyone can forge a nudge, and one lagging box would label a whole city for 130 s. Naming the zones would show an onlooker where the rider drives. It was taken back.

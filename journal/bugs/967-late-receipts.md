@@ -11,7 +11,7 @@ Receipts are still late in `24010 --deposit-s 0` and `24161 --deposit-s 0`, by 0
 
 | Seed | Cause | Now |
 | --- | --- | --- |
-| 20862 | The phone left an entry that was about to give the receipt. | It stays with each hub that has the record. |
+| 20862 | The phone left an entry that was about to give the receipt. | It stays with the hubs that have the record. |
 | `24003 --deposit-s 0` | Each new entry was given a new number, which undid what keepers had confirmed. | A record that is under way keeps its number. |
 | `21422 --deposit-s 0` | A keeper that was back for a moment began the wait of 6 s anew. | An absent keeper is passed over too, while at most eight hubs are missing. |
 | 21350 | The only whole keeper lost most packets, and could not be passed over. | It can be, if all its fellows have the record. Together they are whole again. |
@@ -38,6 +38,7 @@ A dead keeper is sent up to 32 packets a second by each entry that has records f
 **What failed.**
 
 - One packet at a time to a lossy keeper. Each reply ended its silence, so it was neither caught up nor passed over, and 20862 failed again.
+- Staying with any number of hubs. Among stalled boxes each polled all the others through the phone, which broke its ceiling on packets. It now stays with three.
 - Passing over an absent keeper only after 6 s. 21422 failed again.
 - More pings did not mend 24010. A live phone also still takes new numbers whenever its homes change, which costs 24161 its receipt.
 

@@ -1,6 +1,6 @@
 """Which hubs a phone gives its records to, and the notes that it carries between them.
 
-It stays with every hub that has a record until the receipt, which that one may be about to give.
+It stays with the hubs that have a record until the receipt, which any may be about to give.
 
 Hubs that cannot reach each other may together give the receipt that none can give alone. The phone
 reads no note, so the rule for receipts can change without it. hub/gathering.py has the hubs' part.
@@ -18,8 +18,8 @@ from hivewise.routing.interface import Host
 from hivewise.routing.messages import LEVEL, Carry, Deposit, Receipt
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
-from hivewise.routing.pacing import BATCH_BYTES
-from hivewise.routing.params import GRACE_S
+from hivewise.routing.pacing import BATCH_BYTES, REFRESH_S
+from hivewise.routing.params import GRACE_S, HOMES
 from hivewise.routing.records import HELD_S, has_figures
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.rule import POLL_S
@@ -58,6 +58,8 @@ class Carrying:
         self._called: set[Address] = set()
         """The hubs that it has turned to because others took nothing."""
         self._lost: set[Address] = set()
+        self.heard_again_at = -inf
+        """When a link that had fallen silent last came back."""
         self._deposited: list[Deposited] = []
         self._apart: dict[Address, dict[Address, float]] = {}
         """For each hub, those that it may be unable to reach, each with when that last showed."""
@@ -77,7 +79,8 @@ class Carrying:
                 del old.records[zone]
             if replaced and not strained:  # or what they have would be outbid
                 able = [link for link in old.to if link.usable and not self._lacks_zones(link)]
-                new.to += [link for link in able if link not in new.to]
+                room = max(HOMES - len(new.to), 0)  # each polls all the others through the phone
+                new.to += [link for link in able if link not in new.to][:room]
         for link in new.to:
             _give(link, batch)
         self._deposited = [*kept[-_KEPT_BATCHES:], new]
@@ -118,7 +121,7 @@ class Carrying:
 
     def awaits(self, link: Neighbour) -> bool:
         """Whether a receipt may yet come from that hub."""
-        return any(link in one.to for one in self._under_way())
+        return any(link in one.to[:HOMES] for one in self._under_way())
 
     def widen(self, hubs: list[Address]) -> None:
         """Gives its records to more hubs at once, the more have taken its call and then not them.
@@ -133,6 +136,8 @@ class Carrying:
                 more = max(more, _WIDER * (len(self._lost) - 1))
             elif all(map(self._lacks_zones, heard)) and now > one.sent_at + POLL_S:
                 more = max(more, int(len(heard) <= _WIDER))
+        if now < self.heard_again_at + REFRESH_S:  # so hubs are slow, and not blocked
+            more = min(more, self._links.spare_dials())
         untried = [to for to in hubs if to not in self._called and to not in self._lost]
         for address in self._host.random.sample(untried, min(more, len(untried))):
             self._called.add(address)
@@ -184,7 +189,8 @@ class Carrying:
         now, links = self._agenda.now, self._links.all.values()
         if not self.needs(address) or now < self._dialled_at + _DIAL_S:
             return
-        if not any(link.session.address == address and link.usable for link in links):
+        is_linked = any(link.session.address == address and link.usable for link in links)
+        if not is_linked and self._links.spare_dials():
             self._dialled_at = now
             self._links.dial(address, brief=True)
 

@@ -1,5 +1,6 @@
 """The one owner of a node's links: it opens, greets and ends them, and tells the node's role."""
 
+from math import inf
 from typing import Final, Protocol
 
 import msgspec
@@ -12,6 +13,8 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.revisions import is_foreign, name_of
 from hivewise.routing.ring import FIRST_LISTED
 
+_DIALS: Final = 6
+_DIALS_S: Final = 5.0
 _GATHER_S: Final = 0.5
 _GREETINGS: Final = 8
 _TURN_S: Final = 0.125
@@ -42,8 +45,8 @@ class Role(Protocol):
 
 class Links:
     __slots__ = (
-        "_host", "_replaced", "_telling", "_ungreeted", "all", "endpoint", "member", "role",
-        "willing",
+        "_dialled_at", "_host", "_replaced", "_telling", "_ungreeted", "all", "endpoint", "member",
+        "role", "willing",
     )  # fmt: skip
     role: Role
 
@@ -51,6 +54,7 @@ class Links:
         self._host, self._telling = host, False
         self._replaced: Neighbour | None = None
         self._ungreeted: list[Neighbour] = []
+        self._dialled_at = [-inf] * _DIALS
         settings = host.settings
         tap = None if host.observer is None else host.observer.sent
         self.endpoint = Endpoint(settings.name, host.agenda, host.wire, self, Neighbour, tap)
@@ -66,7 +70,12 @@ class Links:
 
     def dial(self, address: Address, brief: bool = False) -> None:
         if address != self._host.settings.address:
+            self._dialled_at = [*self._dialled_at[1:], self._host.agenda.now]
             self.endpoint.dial(address, brief)
+
+    def spare_dials(self) -> int:
+        """How many may be made now that it could do without."""
+        return len([at for at in self._dialled_at if self._host.agenda.now >= at + _DIALS_S])
 
     def ping(self, address: Address) -> None:
         """The role is told if anyone answers."""

@@ -354,6 +354,8 @@ class Phone:
         self._set_timer(min(self._due_at, self._agenda.now))
 
     def doubted(self, link: Neighbour) -> None:
+        if link.usable:
+            self.homes.carrying.heard_again_at = self._agenda.now
         self._soon()
 
     def _nudged(self, address: Address, token: int) -> None:
