@@ -19,7 +19,7 @@ and it would withhold every such road for the sake of some.
 **What failed.** Keeping a lost road's cells, which ends bug 114, helps only with roads that this release sets aside.
 
 We then built the withholding, and tried it on a store in which 0.5.0 itself had lost four roads. Only one of them had a trip waiting, and its answer
-now moves from 60 to 63.8 s, since a context publishes its median. The fix withheld three of the four, one with 40 trips. Those are due on offer,
+now moves from 60 to 63.8 s. The fix withheld three of the four, one with 40 trips. Those are due on offer,
 and would stay silent for good if the rider no longer drives there. So it was taken out. What the step shows is what an erase of one trip does (88).
 
 **How it ended.** The old store lacks the fact. Format 4's counts for set-aside roads are carried over.

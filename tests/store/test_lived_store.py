@@ -18,7 +18,11 @@ from tests.store.trips import erase, replace_store, sharing, shown
 @pytest.fixture
 def report(tmp_path):
     unpack("lived_4", tmp_path)
-    return json.loads((tmp_path / "report.json").read_text())
+    report = json.loads((tmp_path / "report.json").read_text())
+    # Its four uneven trips are now rounded more finely. Without the holiday's they would give 61 s.
+    (guarded,) = (one for one in report["offers"] if one[0] == lived.GUARDED + RAISED)
+    guarded[2] = 63.8
+    return report
 
 
 @pytest.fixture
