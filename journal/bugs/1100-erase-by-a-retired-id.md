@@ -15,3 +15,6 @@
 **What failed.** The store's state machine had the same gap in its own filter, so it could not find this.
 
 **Test.** `tests/store/test_erasing.py::test_an_erase_by_a_retired_id_reaches_later_rides_over_that_road`
+
+**Since then.** The test of this fix found that it also took the later trips of a neighbour of 785 m, which shared only 12 m with the retired road.
+An heir's own trips now go only if the shared stretch is three tenths of either road (`tests/store/test_erased_heirs.py`).
