@@ -42,6 +42,9 @@ def test_their_deposits_name_no_signer_and_so_outlast_no_service():
     revoke(town, "f0", [service_mark(b"leaked")])
     town.run(5)
     assert town.says("f0")[0] is town.says("f2")[0] is None
+    town.start("bob")
+    town.run(10)
+    assert town.says("f0")[0] == "bob"
 
 
 def test_an_edition_that_they_find_at_their_start_is_whole():

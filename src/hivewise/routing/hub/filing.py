@@ -232,6 +232,7 @@ class Filing:
             self._past.annals.services or ()
         ):
             self._trusts_unsigned = False
+            self._past.note_leap(inf)
             for table in list(self._tables.values()):
                 self.slices.start(self.cutting_down(table, has_no_signer))
         state = self.seals.checksum, now >= self._started_at + self._past.deposit_s
