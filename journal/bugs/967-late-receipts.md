@@ -6,6 +6,7 @@
 
 **How it showed.** Receipts came 0.3 s late, or never. `tests/deposits/test_due_receipts.py` piles faults on 2 to 9 boxes while a receipt is due. It failed 14 of 1,000 draws, and now none.
 Receipts are still late in `24010 --deposit-s 0` and `24161 --deposit-s 0`, by 0.1 and 0.2 s. In both the phone itself loses 60% of its packets.
+So it does in 20064, 20310, 20354, 20385 and 20522, which were shrunk but not traced. 20354 also pools a replaced answer, and 20385 misses a lossy phone's offer with no label.
 
 **Cause.** There were nine. The seeds were shrunk and traced before any was mended, but for 21422, whose trace is older, and 24003.
 
