@@ -49,6 +49,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [sectors](sectors.md) | Keepers in different sectors | |
 | [triggers](triggers.md) | What kept half-busy boxes down, once keepers answered for sleepers | |
 | [whole-tables](whole-tables.md) | Tables that no fellow can make whole | |
+| [no-boxes](no-boxes.md) | A thousand phones with no box | |
 | [origins](origins.md) | Tables that share no past, and what may pass between them | |
 | [copies](copies.md) | Copies of hot zones | |
 | [faults-on-the-first-router](faults-on-the-first-router.md) | Faults, on the first router | |

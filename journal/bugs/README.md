@@ -674,15 +674,17 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1014](1014-failed-sync-spoils-the-file.md) | Syncs that began to fail within a write spoiled a box's whole file | fixed |
 | [1015](1015-sort-frees-figures.md) | Erased figures stayed in the blocks that a sort had freed | fixed |
 | [1016](1016-replacing-a-dead-box-loses-sleepers.md) | Replacing one dead box of two left every zone labelled, with no sleepers | fixed |
+| [1017](1017-wiped-box-fast-clock-cuts-deposits.md) | A wiped box's wrong clock can cut deposits down after a power cut | open |
 | [1020](1020-box-without-edition-blocks-receipts.md) | A box that lacks an edition holds up every receipt in the new zones | fixed |
 | [1021](1021-box-without-edition-drops-erase.md) | An entry that lacks an edition drops an erase in the new zones | fixed |
 | [1022](1022-stand-in-revives-wiped-phone.md) | A stand-in brings back the answers of a phone that lost its data | fixed |
 | [1023](1023-slow-check-in-delays-start.md) | A wiped phone waits 4.5 s to ask its wiped box for a roster again | fixed |
 | [1024](1024-volunteer-seed-names-no-box.md) | A new phone is never ready beside a seed that has become a volunteer | fixed |
+| [1025](1025-late-receipts-after-list-changes.md) | Receipts are late after some changes of the list | open |
 | [1060](1060-auto-pause-lost-red-lights.md) | A recorder that writes no fix while standing lost its red lights | partly fixed |
 | [1061](1061-stop-with-stray-fixes.md) | A stop with stray fixes was stored as travel time | partly fixed |
 | [1062](1062-stale-first-fix.md) | A stale first fix, or a repeated one that jitters, gave roads wrong times | fixed |
-| [1063](1063-ferry-queue-taken-for-a-stop.md) | A ferry's queue was taken for a stop | fixed |
+| [1063](1063-ferry-queue-taken-for-a-stop.md) | A ferry's queue was taken for a stop | partly fixed |
 | [1064](1064-former-riders-disputed-a-commuter.md) | Two riders who had long left a road disputed its daily commuter | fixed |
 | [1080](1080-stand-ins-are-a-central-index.md) | A few boxes that are cut off from the rest each hold most of the offers | partly fixed |
 | [1081](1081-one-lost-packet-lets-a-liar-lead.md) | One lost packet gave the first asker an outvoted time | fixed |
