@@ -52,6 +52,8 @@ FULL: Final = Size(16, 1000, 200, 60)
 SMALL: Final = Size(4, 120, 80, 45)
 """For pytest."""
 _ROADS_A_BOX: Final = 25
+_KNOWN: Final = {"half-join": "late_ready"}
+"""Slow boxes cannot give a crowd of new phones their handshakes within 5 s. That is bug 79."""
 
 
 @dataclass(frozen=True)
@@ -82,7 +84,8 @@ class Result:
 
     @property
     def wrong(self) -> list[str]:
-        wrong = [f"{name}: {count}" for name, count in self.broken.items()]
+        known = _KNOWN.get(self.name)
+        wrong = [f"{name}: {count}" for name, count in self.broken.items() if name != known]
         if (self.share(*CALM) or 0) < UP_SHARE:
             wrong.append("down before the trigger")
         return wrong + ["stays down"] * (self.recovery_s is None)
@@ -92,7 +95,9 @@ class Result:
         shares = self.share(*CALM), self.share(*during), self.share(-STAYS_UP_S)
         cells = ["-" if share is None else f"{share:.1%}" for share in shares]
         cells.append("never" if self.recovery_s is None else f"{self.recovery_s} s")
-        return _row(self.name, f"{self.busy:.0%}", *cells) + "  " + ", ".join(self.wrong)
+        kind = _KNOWN.get(self.name, "")
+        known = [f"known issue, {kind}: {self.broken[kind]}"] if kind in self.broken else []
+        return _row(self.name, f"{self.busy:.0%}", *cells) + "  " + ", ".join(self.wrong + known)
 
     def course(self) -> str:
         shares = (self.share(s, s + WINDOW_S) for s in range(0, len(self.good), WINDOW_S))

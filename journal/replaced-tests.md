@@ -53,3 +53,16 @@ These old assertions were not wrong. Each loss but the last is the price of a fi
 `client/test_one_reply.py` once got `busy` where it wanted `unavailable`. A node that wakes to a backlog may report lag, and its client then rightly sheds questions for 2.5 s.
 The node is now killed under a second client, and both must reconnect. In an independent check with the throttle forced, the old form failed 3 times of 3 and the new passed as often.
 Every assertion stands. What is lost is a kill under a client that had met a stall before.
+
+## With the stricter judges
+
+| Test | Before | Now |
+| --- | --- | --- |
+| `sim/test_copies.py`, entries that carry a hot zone | 275 questions a second | Also its first load, 350, which [fails on some seeds](bugs/1083-stories-that-fail-on-some-seeds.md) |
+| `sim/test_schedules.py`, a breach that is counted under its name | With deposits, the run fails when judged by other faults | It does so asked live. With deposits, limit 968 now covers enough of that period. |
+| `deposits/test_one_verdict.py` | Had the plot "a regular, and two who left" | That is left to the judge's own test (`ef026df7`), so it is not played through keepers. |
+| `known/test_missing_labels.py`, an expert that is blocked from each home | Expected to fail | `deposits/test_delivery.py` blocks it from every box but one, with the same grace and verdict, and passes. A second reader checked it. |
+| Tests on real processes | Ignored late starts and offers, which were warnings | Those now break a promise. These tests print them and pass, since they depend on the machine's load. |
+| `bench.triggers` | Ignored late starts | Fails for them, but for `half-join`, where 187 to 400 of 500 new phones are late (bug 79) |
+| Two mutations of records | Caught by whole stories | Other rules now save those stories, so `deposits/test_second_guards.py` catches them. |
+| The mutation that forgets a settled list | Edited the keeper's copy | Edits the copy in its memory, which now makes up for that one |

@@ -13,7 +13,7 @@
 | A near equal stands in within 90 ms | An expert that had just missed an ask got its whole head start again. | For 30 s after a miss a near equal is asked with it, and its opinion is awaited for 80 ms. Restored. |
 | At most 15 phones get a session for a ping | A burst of six seconds' worth allowed seven. | Restored |
 | 1,000 pulls draw under 150 replies, on any processor | Nothing limited them. | Repeated pulls are limited. Restored. |
-| Entries carry 350 questions a second, and `test_pasts.py` waits 5 s less | None | Restored. The first keeps its wait of 15 s: without it the askers share a few seeds, which have no room. |
+| Entries carry 350 questions a second, and `test_pasts.py` waits 5 s less | Not traced | The second is restored. The first [fails on some seeds](1083-stories-that-fail-on-some-seeds.md). It keeps its wait of 15 s: without it the askers share a few seeds, which have no room. |
 | Restarted keepers have every offer in 2 s | No disk counts until its keeper has been heard for 3 s, which the model check shows to be needed. | 2 s for live experts, and 5 s for deposits |
 | The first question after two winners die is answered | A keeper refuses rather than give an outvoted figure. | Still loosened |
 | The runner-up's answer survives the loss of the last reply | It is sent once, at the last moment. | Open |

@@ -9,6 +9,7 @@ from hivewise.lab.sim.faults import IN_PLOTS, WEIGHTS, Fault, brief
 from hivewise.lab.sim.schedules import Schedule
 from hivewise.lab.world import Device
 from hivewise.routing.peer import Peer
+from tests.sim.town import both_ways
 
 
 def wrongs(seed, folder, router=Peer):
@@ -163,10 +164,14 @@ def test_a_run_is_judged_though_its_editions_have_roads_that_the_world_lacks(tmp
     assert not wrongs(942057, tmp_path)
 
 
-def test_a_breach_that_a_known_issue_accounts_for_is_counted_under_its_name(tmp_path):
+@both_ways
+def test_a_breach_that_a_known_issue_accounts_for_is_counted_under_its_name(tmp_path, deposit_s):
     phones = tuple(f"p{n}" for n in range(8))
-    schedule = replace(small_city(Fault("partition", 5, 80, phones)), deposit_s=0)
+    schedule = replace(small_city(Fault("partition", 5, 80, phones)), deposit_s=deposit_s)
     run = schedule.play(tmp_path)
     assert schedule.verdict(run) == ([], {"84, phones with nobody to dial: poor_stable_period": 1})
     unexcused = small_city(Fault("partition", 5, 80, (*phones, "f0"))).verdict(run)
-    assert not unexcused.known and unexcused.wrong[0].startswith("poor_stable_period")
+    if deposit_s:  # the boxes' side then serves what the phones have since replaced
+        assert [issue.partition(",")[0] for issue in unexcused.known] == ["968"]
+    else:
+        assert not unexcused.known and unexcused.wrong[0].startswith("poor_stable_period")
