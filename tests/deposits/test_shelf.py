@@ -277,3 +277,15 @@ def test_a_sort_leaves_no_value_in_the_blocks_that_it_frees(path):
     with path.open("rb") as old:
         file.tidy(True)
         assert set(old.read()) == {0}
+
+
+def test_the_key_of_a_phones_deleted_row_leaves_the_file(path):
+    file, _ = loaded(path)
+    file.write({b"o-home": b"sent", b"o-work": b"sent"})
+    file.write({b"o-home": None})
+    file.tidy()
+    file, _ = loaded(path)
+    assert file.sort_in_s <= rowfile.SORT_WITHIN_S or b"o-home" not in path.read_bytes()
+    file.tidy(is_last=True)
+    assert b"o-home" not in path.read_bytes()
+    assert loaded(path)[1] == {b"o-work": b"sent"}

@@ -231,7 +231,7 @@ class RowFile:
             if size is not None:
                 self._places[key] = _Place(at, size, checksum)
                 at += size
-            if not self._is_own(key):
+            if size is None or not self._is_own(key):  # only a sort takes a deleted row's key out
                 self._unsorted.add(key)
         self._label, self._end = label, at
 
