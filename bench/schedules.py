@@ -129,7 +129,7 @@ def main() -> int:
     parser.add_argument("count", type=int, nargs="?", default=1)
     parser.add_argument("--processes", type=int, default=2)
     parser.add_argument("--boxes", type=int, help="this many fog boxes, whatever the seed draws")
-    parser.add_argument("--most-boxes", type=int, help="pass over the seeds that draw more")
+    parser.add_argument("--most-boxes", type=int, help="this many, for the seeds that draw more")
     parser.add_argument("--deposit-s", type=int, help="the lease. With 0, all are asked live")
     parser.add_argument("--sleep", action="store_true", help="add what tests deposits")
     parser.add_argument("--routes", action="store_true", help="riders ask in routes")
@@ -143,9 +143,12 @@ def main() -> int:
 
     os.environ["POLARS_MAX_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
     seeds, began = range(args.first, args.first + args.count), time.monotonic()
-    drawn = (replace(Schedule.draw(s, args.boxes), skipped=frozenset(args.skip)) for s in seeds)
-    schedules = [s for s in drawn if args.most_boxes is None or s.boxes <= args.most_boxes]
-    options = f" --boxes {args.boxes}" * (args.boxes is not None)
+    schedules, options = [Schedule.draw(seed, args.boxes) for seed in seeds], ""
+    if (most := args.most_boxes) is not None:
+        schedules = [s if s.boxes <= most else Schedule.draw(s.seed, most) for s in schedules]
+        options = f" --most-boxes {most}"
+    schedules = [replace(schedule, skipped=frozenset(args.skip)) for schedule in schedules]
+    options += f" --boxes {args.boxes}" * (args.boxes is not None)
     if args.sleep:
         schedules, options = list(map(with_sleep, schedules)), options + " --sleep"
     if args.routes:
