@@ -14,3 +14,5 @@
 **Cost.** If the one stand-in dies, its zones' answers are missing on that side until the phones deposit again. Such a side gives no receipts, and labels all.
 
 **Test.** `tests/known/test_islands.py`
+
+**In large networks.** About one in six of CI's schedules with over 100 boxes passes the bound of 20/N. They are listed in `tests/known/schedules.toml` by that kind of breach, and were not traced.

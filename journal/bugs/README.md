@@ -706,5 +706,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1114](1114-batches-promise-an-end-to-labels.md) | `ca batches --new-map` promised that labels would end in 140 s | fixed |
 | [1115](1115-erased-zones-stay-in-the-ledger.md) | The numbers of erased zones stayed in a phone's file of deposits | fixed |
 | [1116](1116-long-road-joined-to-a-short-one.md) | A long road of a CSV that is joined to a short one can get no successor | open |
+| [1117](1117-stalling-boxes-start-late.md) | Starts and receipts are late among boxes that keep stalling | open |
+| [1118](1118-replaced-answers-amid-faults.md) | Amid faults, replaced answers are served or pooled for over 10 s | open |
+| [1119](1119-slow-to-recover.md) | A few schedules are slow to recover from their last faults | open |
 | [1120](1120-blank-source-erases-rides.md) | An erase by a blank source took every row that has none | fixed |
 | [1121](1121-erase-leaves-a-rides-destination.md) | An erase by area left a ride's destination in the store | fixed |
