@@ -16,3 +16,4 @@
 **Test.** `tests/known/test_islands.py`
 
 **In large networks.** About one in six of CI's schedules with over 100 boxes passes the bound of 20/N. They are listed in `tests/known/schedules.toml` by that kind of breach, and were not traced.
+Those that were read have only 24 contexts on offer, so the bound is a handful.
