@@ -83,8 +83,8 @@ class Storm:
         return town.status("bob").shared_s is None
 
 
-@pytest.mark.parametrize("draws", [range(8), pytest.param(range(8, 400), marks=pytest.mark.long)])
-def test_a_receipt_comes_in_time_through_any_storm(draws):
-    for draw in draws:
-        storm = Storm(draw)
-        assert storm.has_its_receipt(), "\n".join([f"draw {draw}", *storm.told])
+@pytest.mark.sweep(quick_every=50)
+@pytest.mark.parametrize("draw", range(400))
+def test_a_receipt_comes_in_time_through_any_storm(draw):
+    storm = Storm(draw)
+    assert storm.has_its_receipt(), "\n".join(storm.told)
