@@ -66,3 +66,13 @@ Every assertion stands. What is lost is a kill under a client that had met a sta
 | `bench.triggers` | Ignored late starts | Fails for them, but for `half-join`, where 187 to 400 of 500 new phones are late (bug 79) |
 | Two mutations of records | Caught by whole stories | Other rules now save those stories, so `deposits/test_second_guards.py` catches them. |
 | The mutation that forgets a settled list | Edited the keeper's copy | Edits the copy in its memory, which now makes up for that one |
+
+A reader who wrote none of it has since read those changes to `lab/check`, `lab/sim`, `spec` and the winding test, line by line. All are stricter or the same, but these:
+
+| Change | Verdict |
+| --- | --- |
+| A keeper's recorded ask explains a repeat at any time, and not only in a surge | Narrower in a surge, and wider outside one. It needs a record for that zone and moment, so it stands. |
+| Limit 968 also excuses a poor period | Wider, by just the answers that its proof covers |
+| A stalled simulated node counts as ready if it was at its last turn | A real one's `ready` is seen as late, so the simulator is now the kinder. The node's own start is judged as before. |
+| The winding test compares the trips that a context would keep | Trips beyond that cap go uncompared. No answer uses them. |
+| `spec` assumes less in 6 to 9 | Stricter |

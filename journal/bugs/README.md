@@ -638,7 +638,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [954](954-disks-link-riders.md) | The boxes' disks link riders from home to work | partly fixed |
 | [958](958-withdrawals-show-a-first-stop.md) | Withdrawn roads show where a trip first ended | partly fixed |
 | [959](959-now-times-a-vehicle.md) | A box's `now` times one vehicle for a reader who knows the others | partly fixed |
-| [963](963-authority-and-service-lack-each-others-phones.md) | The authority and the service do not know each other's phones | partly fixed |
+| [963](963-authority-and-service-lack-each-others-phones.md) | The authority and the service do not know each other's phones | limit |
 | [965](965-proxy-with-no-header.md) | A proxy that adds no header passes for a local app | limit |
 | [966](966-late-receipts-in-a-fast-storm.md) | A storm at five times its speed has thousands of late receipts | open |
 | [967](967-late-receipts.md) | Receipts are late when faults follow each other | open |
