@@ -55,9 +55,9 @@ def test_an_old_log_of_the_day_of_a_new_map_goes_to_no_other_road(start, city, o
     should(observe(start(city=raised(city, 1)), old_log) == REFUSED, "the fifth road has it")
 
 
-@unless_spared("a car parked on the way to the quay has the fixes of one in the queue (1063)")
-def test_parking_near_a_quay_is_no_part_of_the_ferrys_time(struck):
-    at = (2.5 if struck else 1.2, 1)
+@unless_spared("a car parked at the quay has the fixes of one in the queue (1063)")
+def test_parking_at_a_quay_is_no_part_of_the_ferrys_time(struck):
+    at = (3.5 if struck else 2.5, 1)
     fixes = drive(sorted([*EAST, at]), every_s=5, waits={at: 2700})
     seconds = matched(fixes, with_a_ferry())[1][4]
     should(seconds < 25, f"the ferry takes {seconds} s")

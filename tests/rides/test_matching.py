@@ -266,12 +266,31 @@ def with_a_ferry():
 
 
 @pytest.mark.parametrize("wait_s", [200, 400, 1200])
-@pytest.mark.parametrize("at", [3.8, 2.5])
-def test_a_queue_for_a_ferry_is_travel_time(at, wait_s):
-    fixes = drive(sorted([*EAST, (at, 1)]), waits={(at, 1): wait_s}, error_m=3)
-    seconds = matched(fixes, with_a_ferry())[1][1:6]
-    assert None not in seconds and sum(seconds) == pytest.approx(100 + wait_s, abs=2)
-    assert wait_s < 300 or seconds[3] == pytest.approx(20 + wait_s, abs=8)
+@pytest.mark.parametrize(("at", "loading_s"), [(3.8, 20), (3.4, 20), (2.5, 40), (1.7, 100)])
+def test_a_queue_for_a_ferry_is_travel_time(at, loading_s, wait_s):
+    """From the wait on, a block takes `loading_s`."""
+    before, after = [c for c in EAST if c[0] < at], [c for c in EAST if c[0] > at]
+    fixes = drive([*before, (at, 1)], error_m=3)
+    waits, start = {(at, 1): wait_s}, fixes.pop().time
+    fixes += drive([(at, 1), *after], loading_s, error_m=3, waits=waits, start=start)
+    seconds, moving_s = matched(fixes, with_a_ferry())[1][1:6], 20 * (at - 1) + loading_s * (6 - at)
+    assert None not in seconds and sum(seconds) == pytest.approx(moving_s + wait_s, abs=3)
+    assert wait_s < 300 or seconds[3] == pytest.approx(loading_s + wait_s, abs=0.4 * loading_s)
+
+
+@pytest.mark.parametrize("queue_s", [0, 100, 600])
+@pytest.mark.parametrize("at", [1.7, 2.5, 2.7])
+@pytest.mark.parametrize("parked_s", [400, 2700])
+@pytest.mark.parametrize(
+    ("mode", "block_s", "every_s"),
+    [("car", 20, 2), ("car", 28, 8), ("bike", 50, 5), ("walk", 150, 9)],
+)
+def test_parking_on_the_way_is_no_part_of_it(mode, block_s, every_s, parked_s, at, queue_s):
+    waits = {(at, 1): parked_s, (3.9, 1): queue_s}
+    fixes = drive(sorted([*EAST, *waits]), block_s, every_s, error_m=3, waits=waits)
+    seconds = matched(fixes, with_a_ferry(), mode)[1]
+    assert seconds[int(at)] is None
+    assert seconds[3] + seconds[4] == pytest.approx(2 * block_s + queue_s, abs=0.2 * block_s)
 
 
 @pytest.mark.parametrize(("errand", "wait_s"), [([(3, 1.5), (3, 1)], 900), ([(3.5, 1)], 4000)])

@@ -28,6 +28,9 @@ _SHARPEST: Final = 0.5  # one plus the cosine of a turn. At sharper ones errors 
 _QUEUE_M: Final = 500.0
 _QUEUE_S: Final = 3600.0
 """A stop on the way to a ferry, so near and so soon before boarding, is part of its time."""
+_CLEAR_M: Final = 100.0
+_LOADING_M_S: Final = {"car": 6.0, "bus": 6.0, "bike": 2.0, "walk": 0.6}
+"""No queue boards faster. A rider who went so far at a greater pace had none ahead."""
 _SHORTEST_S: Final = 0.01
 _AT_ONCE: Final = 1024
 
@@ -146,6 +149,17 @@ class _Trace:
     def stops_in(self, from_s: float, to_s: float) -> range:
         return range(self.stops_before(from_s), bisect_right(self._came_s, to_s))
 
+    def last_clear_s(self, run: Run, along: float, mode: Mode) -> float:
+        """When the rider last set out on a clear way, before that place, or 0."""
+        for last in reversed(range(bisect_right(run.anchors, along, key=_along))):
+            to = run.anchors[last]
+            since = run.anchors[max(bisect_right(run.anchors, to[1] - _CLEAR_M, key=_along) - 1, 0)]
+            if along - to[1] > 2 * _QUEUE_M or to[1] - since[1] < _CLEAR_M:
+                break
+            if to[1] - since[1] > _LOADING_M_S[mode] * (self.time_of(to) - self.time_of(since)):
+                return self.time_of(since)
+        return 0.0
+
     def queue_for(self, ferry: Road, since_s: float, boards_s: float) -> list[int]:
         """The stops that the rider made at its quay, between those times."""
         first = bisect_left(self._came_s, max(since_s, boards_s - _QUEUE_S))
@@ -184,7 +198,8 @@ def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
             onward_since_s = at_s
         has_turned = onward.road is one.road.back
         if onward.road.segment.ferry and not one.road.segment.ferry:
-            near = trace.queue_for(onward.road, onward_since_s, at_s)
+            since_s = max(onward_since_s, trace.last_clear_s(run, end, mode))
+            near = trace.queue_for(onward.road, since_s, at_s)
             queue = [stop for stop in near if stop not in queued]
             queued.update(queue)
             for place, (passed_s, _) in enumerate(junctions if queue else ()):
