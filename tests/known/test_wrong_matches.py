@@ -1,10 +1,8 @@
 """Legs that get the wrong road or time."""
 
-from math import hypot
 
 from hivewise.maps.osm import read_extract
 from hivewise.matching.roads import Roads
-from hivewise.model.lines import offset_m
 from tests.known.issues import known_issue, should, unless_spared
 from tests.maps.extracts import way, xml_of
 from tests.rides.grid import drive
@@ -30,15 +28,6 @@ def test_no_car_is_matched_to_a_turn_that_is_banned(tmp_path):
     ahead = {onward.segment.to_node for onward in roads.after(road)}
     assert 3 in ahead
     should(4 not in ahead, "it may turn left")
-
-
-@unless_spared("a wait within so long a step may lie on either road (1060)")
-def test_a_recorder_that_writes_a_fix_each_120_m_keeps_a_wait(struck):
-    fixes, kept = drive(sorted([*EAST, (3.96, 1)]), waits={(3.96, 1): 70}), []
-    for fix in fixes:
-        way_m = hypot(*offset_m((kept[-1].lon, kept[-1].lat), (fix.lon, fix.lat))) if kept else 999
-        kept += [fix] * (way_m > (115 if struck else 45))
-    should(None not in matched(kept)[1][1:-1], "the leg with the wait is not timed")
 
 
 @known_issue("a few fixes that are far out may happen not to double back (1061)")

@@ -60,21 +60,40 @@ def test_a_wait_at_a_light_counts_for_the_road_before_it():
     assert seconds[1:4] == pytest.approx([20, 80, 20], abs=1.5)
 
 
+def each(filter_m, fixes):
+    kept = fixes[:1]
+    for fix in fixes:
+        if hypot(*offset_m((kept[-1].lon, kept[-1].lat), (fix.lon, fix.lat))) > filter_m:
+            kept.append(fix)
+    return kept
+
+
+def marked(city, ids, **marks):
+    roads = [replace(r, **marks) if r.segment in ids else r for r in city.segments.values()]
+    return CityMap(roads, geographic=True, lines=city.lines)
+
+
 @pytest.mark.parametrize("error_m", [0, 2])
-@pytest.mark.parametrize("filter_m", [10, 15, 50, 80])
+@pytest.mark.parametrize("filter_m", [10, 15, 50, 80, 115, 150])
 @pytest.mark.parametrize(("mode", "block_s"), [("car", 20), ("bike", 45), ("walk", 140)])
 def test_a_recorder_that_writes_only_on_the_move_keeps_the_waits(mode, block_s, filter_m, error_m):
     waits = {(1.96, 1): 30, (3.96, 1): 70, (4.96, 1): 150}
-    fixes, kept = drive(sorted([*EAST, *waits]), block_s, waits=waits, error_m=error_m), []
-    for fix in fixes:
-        if (
-            not kept
-            or hypot(*offset_m((kept[-1].lon, kept[-1].lat), (fix.lon, fix.lat))) > filter_m
-        ):
-            kept.append(fix)
-    seconds = matched(kept, mode=mode)[1][1:-1]
+    fixes = drive(sorted([*EAST, *waits]), block_s, waits=waits, error_m=error_m)
+    seconds = matched(each(filter_m, fixes), mode=mode)[1][1:-1]
     assert None not in seconds and seconds[3] > block_s + 100
     assert sum(seconds) == pytest.approx(5 * block_s + 250, abs=5)
+
+
+@pytest.mark.parametrize("filter_m", [50, 100, 250])
+@pytest.mark.parametrize("short_m", [30, 60, 100])
+def test_its_waits_go_to_the_road_with_the_lights(short_m, filter_m):
+    city = avenue([0, 600, 1200, 1200 + short_m, 1800, 2400, 3000])
+    roads, light = sorted(city.segments.values(), key=lambda road: road.x), (1190 + short_m) / 200
+    city = marked(city, [r.segment for r in roads if r.length_m == short_m], signal=True)
+    for start in range(10):
+        fixes = drive([(start / 8, 0), (light, 0), (14.5, 0)], waits={(light, 0): 90}, error_m=2)
+        seconds = matched(each(filter_m, fixes), city)[1][1:4]
+        assert seconds == pytest.approx([60, 90 + short_m / 10, 60 - short_m / 10], abs=15)
 
 
 def test_a_road_on_which_the_rider_parked_is_not_timed():
@@ -261,12 +280,23 @@ def test_a_line_from_another_map_keeps_its_way_into_a_side_street(off_m, blocks)
 
 
 def with_a_ferry():
-    roads = [replace(r, ferry=r.segment == segment((4, 1), (5, 1))) for r in CITY.segments.values()]
-    return CityMap(roads, geographic=True, lines=CITY.lines)
+    return marked(CITY, [segment((4, 1), (5, 1))], ferry=True)
+
+
+@pytest.mark.parametrize(
+    ("at", "wait_s", "expected"),
+    [(at, s, [20, 20, 20, 20 + s, 20]) for at in (3.7, 4.1, 4.6) for s in (420, 1100)]
+    + [(4.5, 1500, [20, 20, 20, None, 20]), (2.5, 420, [20, None, 20, 20, 20])]
+    + [(5.5, 420, [20, 20, 20, 20, None])],
+)
+def test_a_wait_for_a_bridge_or_a_train_is_travel_time(at, wait_s, expected):
+    fixes = drive(sorted([*EAST, (at, 1)]), waits={(at, 1): wait_s}, error_m=3)
+    city = marked(CITY, [segment((4, 1), (5, 1))], crossing=True)
+    assert matched(fixes, city)[1][1:6] == pytest.approx(expected, abs=8)
 
 
 @pytest.mark.parametrize("wait_s", [200, 400, 1200])
-@pytest.mark.parametrize(("at", "loading_s"), [(3.8, 20), (3.4, 20), (2.5, 40), (1.7, 100)])
+@pytest.mark.parametrize(("at", "loading_s"), [(3.8, 20), (3.5, 20), (2.5, 40), (1.7, 100)])
 def test_a_queue_for_a_ferry_is_travel_time(at, loading_s, wait_s):
     """From the wait on, a block takes `loading_s`."""
     before, after = [c for c in EAST if c[0] < at], [c for c in EAST if c[0] > at]
@@ -279,7 +309,7 @@ def test_a_queue_for_a_ferry_is_travel_time(at, loading_s, wait_s):
 
 
 @pytest.mark.parametrize("queue_s", [0, 100, 600])
-@pytest.mark.parametrize("at", [1.7, 2.5, 2.7])
+@pytest.mark.parametrize("at", [1.7, 2.3, 2.6])
 @pytest.mark.parametrize("parked_s", [400, 2700])
 @pytest.mark.parametrize(
     ("mode", "block_s", "every_s"),

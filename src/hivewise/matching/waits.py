@@ -1,0 +1,101 @@
+"""Which road a wait counts for, and which long stops are waits at all.
+
+journal/matching.md has the measurements.
+"""
+
+from bisect import bisect_right
+from collections.abc import Callable
+from math import dist, exp
+from operator import itemgetter
+from typing import Final, NamedTuple
+
+from hivewise.matching.course import Pass, Point, Run, Steps
+from hivewise.model.context import Mode
+
+_BACK_M: Final = 40.0
+"""How far short of its junction a rider waits, on average."""
+_AT_LIGHTS: Final = 10.0
+"""How much likelier a wait is at a junction that the map marks."""
+_QUEUE_M: Final = 500.0
+_FERRY_S: Final = 3600.0
+_CROSSING_S: Final = 1200.0
+"""A queue is no longer than these. Nor is a crossing's road, or a stop may be anywhere else."""
+_CLEAR_M: Final = 100.0
+_QUEUE_M_S: Final = {"car": 6.0, "bus": 6.0, "bike": 2.0, "walk": 0.6}
+"""No queue moves off faster. A rider who went so far at a greater pace had none ahead."""
+
+
+class Stay(NamedTuple):
+    """A stop of 5 minutes or more."""
+
+    came_s: float
+    left_s: float
+    place: Point
+
+
+def waited_before(passes: list[Pass], number: int, before_m: float, after_m: float) -> float:
+    """Of a wait between two fixes, so far from the end of that pass, the share that lay before it.
+
+    The odds are squared, since a wait is seldom in two places.
+    """
+    before = _odds(passes, range(number, -1, -1), before_m) ** 2
+    after = _odds(passes, range(number + 1, len(passes)), after_m) ** 2
+    return before / (before + after) if before else 0.0
+
+
+def _odds(passes: list[Pass], numbers: range, metres: float) -> float:
+    """That a wait lay in so many metres of these passes, which run on from a junction or back."""
+    odds = 0.0
+    for number in numbers:
+        road = passes[number].road
+        part_m = min(metres, length_m := road.length)
+        to_end_m = length_m - part_m if numbers.step > 0 else 0.0
+        weight = _AT_LIGHTS if road.segment.signal else 1.0
+        odds += weight * (exp(-to_end_m / _BACK_M) - exp(-(to_end_m + part_m) / _BACK_M))
+        if (metres := metres - length_m) <= 0:
+            break
+    return odds
+
+
+def queues(
+    run: Run,
+    passed_s: list[float],
+    time_of: Callable[[tuple[int, float]], float],
+    stops_in: Callable[[float, float], list[Stay]],
+    mode: Mode,
+) -> Steps[dict[Stay, int]]:
+    """The stops that were for a ferry, a train or an open bridge, each with the number of its pass.
+
+    `passed_s` is when the rider entered each pass, and left the last.
+    """
+    found, along, onward_s = dict[Stay, int](), 0.0, passed_s[0]
+    for number, one in enumerate(run.passes):
+        road, before = one.road, run.passes[max(number - 1, 0)].road
+        boards = road.segment.ferry and not before.segment.ferry
+        if boards or (road.segment.crossing and road.length <= _QUEUE_M):
+            until_s, most_s = passed_s[number + (not boards)], _FERRY_S if boards else _CROSSING_S
+            since_s = max(onward_s, until_s - most_s, _last_clear_s(run, along, time_of, mode))
+            for stay in stops_in(since_s, until_s):
+                is_near = dist(stay.place, (road.start_x, road.start_y)) <= _QUEUE_M
+                if is_near and stay.came_s >= since_s:
+                    found.setdefault(stay, number)
+            yield
+        if one.start > 0 or road is before.back:  # the rider has turned round
+            onward_s = passed_s[number + 1]
+        along += one.end - one.start
+    return found
+
+
+def _last_clear_s(
+    run: Run, along: float, time_of: Callable[[tuple[int, float]], float], mode: Mode
+) -> float:
+    """When the rider last set out on a clear way, before that place, or 0."""
+    metres = itemgetter(1)
+    for last in reversed(range(bisect_right(run.anchors, along, key=metres))):
+        to = run.anchors[last]
+        since = run.anchors[max(bisect_right(run.anchors, to[1] - _CLEAR_M, key=metres) - 1, 0)]
+        if along - to[1] > 2 * _QUEUE_M or to[1] - since[1] < _CLEAR_M:
+            break
+        if to[1] - since[1] > _QUEUE_M_S[mode] * (time_of(to) - time_of(since)):
+            return time_of(since)
+    return 0.0
