@@ -33,7 +33,7 @@ def test_no_car_is_matched_to_a_turn_that_is_banned(tmp_path):
 @known_issue("a few fixes that are far out may happen not to double back (1061)")
 def test_a_stop_whose_few_fixes_are_far_out_is_always_found():
     missed = [seed for seed in range(60) if not is_a_poor_stop_found(30, seed)]
-    assert len(missed) < 12
+    assert len(missed) < 6
     should(not missed, missed)
 
 

@@ -368,4 +368,14 @@ def is_a_poor_stop_found(every_s, seed):
 
 @pytest.mark.parametrize("every_s", [15, 30])
 def test_a_stop_whose_few_fixes_are_far_out_is_usually_found(every_s):
-    assert sum(is_a_poor_stop_found(every_s, seed) for seed in range(20)) >= 16
+    assert sum(is_a_poor_stop_found(every_s, seed) for seed in range(20)) >= 18
+
+
+@pytest.mark.parametrize(("every_s", "error_m"), [(5, 60), (15, 35), (15, 60), (30, 35), (30, 60)])
+def test_a_jam_whose_fixes_are_as_poor_is_no_stop(every_s, error_m):
+    for seed in range(10):
+        fixes, random = drive(EAST, block_s=200, every_s=every_s), Random(seed)
+        for n in range(400 // every_s, 1000 // every_s):
+            errors = [random.gauss(0, error_m / BLOCK_M) for _ in "xy"]
+            fixes[n] = moved(fixes[n], (n * every_s / 200 + errors[0], 1 + errors[1]))
+        assert not legs_of(fixes)[-1].stops

@@ -6,7 +6,7 @@ Both come from the fixes alone, so a ride has the same stops on any map.
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice, pairwise
-from math import dist
+from math import dist, sqrt
 from statistics import median
 from typing import Final, TypeAlias
 
@@ -33,6 +33,11 @@ _DETOUR: Final = 1.2
 _PACE_STEPS: Final = 20
 _MOST_WILD: Final = 3
 """Fixes in a row."""
+_APART_S: Final = 14.0
+"""Fixes that are closer in time share their errors."""
+_FEWEST_TURNS: Final = 5
+_CREEP_M_S: Final = 0.25
+_CREEP_ERRORS: Final = 1.5
 _REPEAT_M: Final = 1.0
 _JITTER_M: Final = 10.0
 """Repeats that are seconds apart may differ by so much."""
@@ -73,24 +78,43 @@ def _in_one_place(
 
 
 def _scattered(points: list[Point], times: list[float]) -> Steps[list[Stop]]:
-    """Fixes that are few and far out show no one place. But unlike a drive's, they double back."""
-    runs = list[list[int]]()
-    for fix in range(1, len(points) - 1):
-        if times[fix + 1] - times[fix - 1] > _SHORT_SPELL_S:
-            a, b, c = [complex(*point) for point in points[fix - 1 : fix + 2]]
+    """Fixes that are far out show no one place.
+
+    But unlike a drive's they double back, and unlike a jam's they get nowhere.
+    """
+    fixes, runs = [0], list[list[int]]()
+    while (fix := bisect_left(times, times[fixes[-1]] + _APART_S)) < len(times):
+        fixes.append(fix)
+        if len(fixes) > 2:
+            a, b, c = [complex(*points[n]) for n in fixes[-3:]]
             if min(abs(b - a), abs(c - b)) > SPACING_M and ((c - b) / (b - a)).real < 0:
-                is_next = runs and fix - runs[-1][-1] <= _MOST_WILD + 1
-                if not (is_next and dist(points[runs[-1][0]], points[fix]) <= _ERRAND_M):
+                is_next = runs and len(fixes) - 2 - runs[-1][-1] <= 2 * _MOST_WILD
+                if not (
+                    is_next and dist(points[fixes[runs[-1][0]]], points[fixes[-2]]) <= _ERRAND_M
+                ):
                     runs.append([])
-                runs[-1].append(fix)
-        if not fix % _AT_ONCE:
+                runs[-1].append(len(fixes) - 2)
+        if not len(fixes) % _AT_ONCE:
             yield
     return [
-        (run[0], run[-1])
+        (some[0], some[-1])
         for run in runs
-        if times[run[-1]] - times[run[0]] >= STOP_S
-        and len(run) >= max(2 * _MOST_WILD, (run[-1] - run[0]) / 2)
+        for some in [fixes[run[0] : run[-1] + 1]]
+        if times[fixes[run[-1] + 1]] - times[some[0]] >= STOP_S
+        and len(run) >= max(_FEWEST_TURNS, len(some) / 3)
+        and not _gets_on([points[n] for n in some], [times[n] for n in some])
     ]
+
+
+def _gets_on(points: list[Point], times: list[float]) -> bool:
+    """Whether the line that fits them best moves by more than their errors explain."""
+    count, places = len(points), [complex(*point) for point in points]
+    middle, mean_s = sum(places) / count, sum(times) / count
+    offs = [(time - mean_s, place - middle) for time, place in zip(times, places, strict=True)]
+    squares = sum([s * s for s, _ in offs])
+    pace = sum([s * off for s, off in offs]) / squares
+    variance = sum([abs(off - s * pace) ** 2 for s, off in offs]) / (2 * count - 4)
+    return abs(pace) > _CREEP_M_S + _CREEP_ERRORS * sqrt(variance / squares)
 
 
 def _without_strays(points: list[Point], times: list[float]) -> Steps[list[Point]]:
