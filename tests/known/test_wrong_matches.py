@@ -1,6 +1,5 @@
 """Legs that get the wrong road or time."""
 
-
 from hivewise.maps.osm import read_extract
 from hivewise.matching.roads import Roads
 from tests.known.issues import known_issue, should, unless_spared
