@@ -130,15 +130,17 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
         Foundings, Without("born_at + SETTLE_S + EPOCH_S", "born_at + GRACE_S"), {},
     ),
     "most wall clocks must agree": (
-        Clocks, Without("if 2 * len(near - self.reset) > max(keepers, len(voters))", "if True"),
-        FEW_RESET,
+        Clocks, Without("if 2 * len(near - silent) > among", "if True"), FEW_RESET,
     ),
     "clocks that do not leave a doubt": (
         Clocks, Without("voters[-1][0] - voters[0][0]", "0.0"), HURRIED,
     ),
     "a majority leaves none": (
-        Clocks, Without("self.ahead_s = middle_s", "self.ahead_s, self.doubt_s = middle_s, 1.0"),
+        Clocks, Without("self.ahead_s = agreed_s", "self.ahead_s, self.doubt_s = agreed_s, 1.0"),
         FEW_RESET,
+    ),
+    "only a majority takes a doubt back": (
+        Clocks, Without("max(keepers, len(votes))", "0"), HURRIED,
     ),
     "an earlier era wins": (
         Clocks, Without("(-era, ahead_s) > (-self.era, self.ahead_s)", "ahead_s > self.ahead_s"),

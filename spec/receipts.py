@@ -325,6 +325,9 @@ class Clocks:
         known: bool = True
         doubt_s: float = 0.0
         stopped: bool = False
+        vote_s: float | None = None
+        settled_s: float | None = None
+        """What is left of its doubt, if its last meeting has settled that."""
 
     def __init__(self, rule: Rule, keepers: int, reset: int, hurried: bool = False) -> None:
         """Unless they are `hurried` they wait for a majority, and then may have no doubt."""
@@ -337,7 +340,9 @@ class Clocks:
         keepers = s[0]
         for n, keeper in enumerate(keepers):
             for error_s in (0.0, self.HOUR_S, -self.HOUR_S) if n < self.reset else [keeper.error_s]:
-                started = self.Keeper(error_s, keeper.era, False, keeper.doubt_s, True)
+                started = self.Keeper(
+                    error_s, keeper.era, False, keeper.doubt_s, True, keeper.vote_s
+                )
                 after = (*keepers[:n], started, *keepers[n + 1 :])
                 yield f"{n} restarts, out by {error_s}", (after, ())
         for group in self.groups:
@@ -348,19 +353,25 @@ class Clocks:
                 yield f"{group} meet", (tuple(met), group)
 
     def _meet(self, n: int, group: tuple[int, ...], keepers: tuple) -> Keeper:
-        clock = self.rule.Clock(keepers[n].error_s, keepers[n].era, keepers[n].doubt_s, 0.0)
-        clock.known = keepers[n].known
+        own = keepers[n]
+        clock = self.rule.Clock(own.error_s, own.era, own.doubt_s, 0.0, own.vote_s)
+        clock.known = own.known
         for other in group:
             if other != n:
                 clock.hear(other, *keepers[other][:4], 0.0)
         clock.guess(len(keepers), self.hurried and 2 * clock.voices > len(keepers))
-        return self.Keeper(clock.ahead_s, clock.era, clock.known, clock.doubt_s, keepers[n].stopped)
+        for other in group if self.hurried else ():
+            if other != n and keepers[other].vote_s is not None:
+                clock.count_vote(other, keepers[other].doubt_s, keepers[other].vote_s, len(keepers))
+        said = clock.ahead_s, clock.era, clock.known, clock.doubt_s, own.stopped, clock.vote_s
+        return self.Keeper(*said, clock.settled and clock.settled[1])
 
     def broken(self, s: tuple) -> bool:
         keepers, group = s
         if 2 * self.reset < len(keepers) and not self.hurried:
             return any(k.known and (k.error_s or k.doubt_s) for k in keepers)
         if 2 * self.reset <= len(keepers):
-            return any(k.known and not -k.doubt_s <= k.error_s <= 0 for k in keepers)
+            doubts = [(k, s) for k in keepers for s in (k.doubt_s, k.settled_s) if s is not None]
+            return any(k.known and not -doubt_s <= k.error_s <= 0 for k, doubt_s in doubts)
         met = [keepers[n] for n in group]
         return not all(k.stopped for k in met) and any(k.error_s for k in met)

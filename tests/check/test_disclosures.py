@@ -90,7 +90,7 @@ FIELDS = {
     "whole blank watermark_ms intact_from loss lapsed_by disk voided_at fresh_from writes met "
     "origins origins_version",
     "Fetch": "stamp wanted",
-    "Fetched": "stamp run records checked_by leases_ms",
+    "Fetched": "stamp run records checked_by leases",
     "HasNow": "zones",
     "AskNow": "stamp zones",
     "NowIs": "stamp zone roads earlier_ms",

@@ -9,7 +9,7 @@ from hivewise.routing.hub.writing import Writing
 from hivewise.routing.interface import Shelf
 from tests.deposits.operator import LABELS_S, declare_lost, erase_while_down
 from tests.deposits.test_pasts import revoke
-from tests.deposits.town import ROAD, Town
+from tests.deposits.town import LEASE_S, ROAD, Town
 
 
 def power_cut(town, back, **ahead_s):
@@ -126,3 +126,64 @@ def test_a_running_phone_deposits_again_what_fast_clocks_have_ended(fast):
     town.run(10)
     town.said_for(10, "ann")
     assert town.says("f0")[0] == "ann"
+
+
+def hurried(lease_s=LEASE_S, wiped=True, **hours):
+    """After a power cut f0 and f1 have had to guess the time, and f2 is yet to start."""
+    town = Town(3, lease_s=lease_s)
+    town.kill("ann", "bob", "cat")
+    power_cut(town, [])
+    for box, ahead in hours.items():
+        town.devices[box].wall_ahead_s = ahead * 3600
+    town.start("f0")
+    town.wipe("f1") if wiped else town.start("f1")
+    town.run(12)
+    return town
+
+
+@pytest.mark.parametrize("wiped", [True, False])
+@pytest.mark.parametrize("wrong", [{"f1": 96}, {"f1": -96}, {"f0": 96}, {"f1": -400_000}], ids=str)
+def test_a_late_keeper_takes_back_the_doubt_that_a_wrong_clock_caused(wrong, wiped):
+    town = hurried(wiped=wiped, **wrong)
+    town.start("f2")
+    town.run(15)
+    assert {town.says(box)[0] for box in town.all_boxes} == {"ann"}
+
+
+@pytest.mark.parametrize("restarted", [["f0"], ["f0", "f1"]])
+def test_a_doubted_deposit_is_withheld_until_the_vote_though_its_keepers_restart(restarted):
+    town = hurried(wiped=False, f1=96)
+    town.kill(*restarted)
+    for box in restarted:
+        town.start(box)
+    town.run(15)
+    assert town.says("f0")[0] is None
+    town.devices["f2"].shelf = {k: v for k, v in town.devices["f2"].shelf.items() if k[:1] != b"r"}
+    town.start("f2")
+    town.run(15)
+    assert {town.says(box)[0] for box in town.all_boxes} == {"ann"}
+
+
+@pytest.mark.parametrize("slow", ["f0", "f1"])
+def test_a_vote_for_the_later_clock_ends_the_deposit_and_deletes_its_figures(slow):
+    town = hurried(lease_s=600, **{slow: -1})
+    assert town.says("f0")[0] is None
+    town.start("f2")
+    town.run(15)
+    assert town.says("f0")[0] is None and msgpack.encode(0.8) not in town.disks()
+
+
+def test_a_keeper_that_never_stopped_takes_the_doubt_back_too():
+    town = Town(3)
+    town.kill("ann", "bob", "cat")
+    town.run(10)
+    heal = town.partition("f2")
+    town.kill("f0", "f1")
+    town.devices["f1"].wall_ahead_s = 96 * 3600
+    town.start("f0")
+    town.start("f1")
+    town.run(15)
+    assert town.says("f0")[0] is None
+    heal()
+    town.run(15)
+    assert {town.says(box)[0] for box in town.all_boxes} == {"ann"}

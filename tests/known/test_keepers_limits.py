@@ -91,17 +91,3 @@ def test_the_first_batch_of_an_upgrade_comes_to_vouch(struck):
     town.network.start(town.devices["f0"], partial(Peer, protocol=PROTOCOL + struck))
     town.run(LABELS_S)
     should(town.says("f0") == ("ann", None), "it labels")
-
-
-@unless_spared("1017, the doubt from a wiped box's clock is never taken back")
-def test_a_wiped_boxs_fast_clock_ends_no_deposit(struck):
-    town = Town(3)
-    town.run(10)
-    town.kill(*town.devices)
-    town.devices["f1"].wall_ahead_s = 96 * 3600 * struck
-    town.start("f0")
-    town.wipe("f1")
-    town.run(12)
-    town.start("f2")
-    town.run(15)
-    should(town.says("f2")[0] == "ann", "the deposit is cut down")

@@ -58,6 +58,8 @@ class Header(Part, frozen=True):
     """Of the latest map that the box has had."""
     doubt_s: float = 0.0
     """Of the common clock's doubt, the part that the records allow for."""
+    vote_s: float | None = None
+    """As in `Clock`."""
 
 
 class Kept(Part, frozen=True):
@@ -78,7 +80,8 @@ class Shelved(Part, frozen=True):
     until: float
     """By the hubs' common clock."""
     lease_s: float | None = None
-    """As in `Held`. 0.7.0 did not say."""
+    doubt_s: float = 0.0
+    """Both as in `Held`. 0.7.0 did not say."""
 
 
 class Sent(Part, frozen=True):

@@ -80,9 +80,10 @@ class Disk:
         for key in () if header.read_at else self.unread:  # 0.7.0 noted only the sound ones
             self.standings.setdefault(saved.zone_in(key), _UNSOUND)
         reading = max(host.wall() + header.ahead_s, header.read_at)
-        self.clock = Clock(reading, header.era, header.doubt_s, host.agenda.now)
+        self.clock = Clock(reading, header.era, header.doubt_s, host.agenda.now, header.vote_s)
         if header.era and host.wall() + header.ahead_s < header.read_at - AGREED_S:
             self.clock.reset.add(OWN)
+        self._doubts = 0.0, 0.0
         self._dated_by: float | None = None
         """How far the dates of its rows are ahead of this node's clock."""
 
@@ -90,10 +91,16 @@ class Disk:
     def is_dated(self) -> bool:
         return self._dated_by is not None
 
-    def date(self) -> float:
-        """Once the clock is known. Returns how much older than it says the records may be."""
+    def date(self) -> None:
+        """Once the clock is known."""
         self._dated_by = self.clock.ahead_s - self.header.shift_s
-        return max(self.clock.doubt_s - self.header.doubt_s, 0.0)
+        self._doubts = self.header.doubt_s, self.clock.doubt_s
+
+    def lease_of(self, row: saved.Shelved, lease_s: float) -> tuple[float, float]:
+        """With the doubt that has come since it was saved, and the value that this then had."""
+        before_s, doubt_s = self._doubts
+        more_s = max(doubt_s - before_s, 0.0)
+        return lease_s + more_s, doubt_s if more_s > AGREED_S else row.doubt_s
 
     def left_s(self, row: saved.Shelved) -> float:
         return row.until - (self._dated_by or 0.0) - self._agenda.now
@@ -103,7 +110,7 @@ class Disk:
 
     def put(self, record: Record, held: Held, erases: bool) -> None:
         if self._dated_by is not None:
-            row = saved.Shelved(record, held.until + self._dated_by, held.lease_s)
+            row = saved.Shelved(record, held.until + self._dated_by, held.lease_s, held.doubt_s)
             self.writing.put(_key(record), encode(row), erases)
         elif (old := self.peek(_key(record))) is not None and old.record.number < record.number:
             bare = _without_figures(old, record)
@@ -161,6 +168,7 @@ class Disk:
                 reading,
                 lineage,
                 clock.doubt_s,
+                clock.vote_s,
             )
             self.writing.put(saved.HEADER, encode(self.header))
 

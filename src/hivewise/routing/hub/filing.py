@@ -47,12 +47,13 @@ class Filing:
         self._trusts_unsigned = self.seals.services.issubset(past.annals.services)
         """Once a service falls, any deposit that names no signer may be one of its phones'."""
         self._ageing: set[Table] = set()
-        self._doubt_s, self._started_at = 0.0, host.agenda.now
+        self._started_at = host.agenda.now
         self._swept = past.annals.checked_by, False
 
     def take(
-        self, table: Table, record: Record, left_s: float, checked_by: int, lease_s: float | None
-    ) -> Held | None:
+        self, table: Table, record: Record, left_s: float, checked_by: int,
+        lease_s: float | None = None, doubt_s: float = 0.0,
+    ) -> Held | None:  # fmt: skip
         """Returns what it now holds of that device, which may be a later record. One that comes
         with no lease has just been sent.
         """
@@ -61,7 +62,7 @@ class Filing:
             self._read(saved.key_of(saved.RECORD, record.zone, record.node), data)
         old = table.held.get(record.node)
         figures = [] if old is None else old.record.items
-        held = self._file(table, record, left_s, checked_by, lease_s)
+        held = self._file(table, record, left_s, checked_by, lease_s, doubt_s)
         if held is None:
             return old
         if old is None and checked_by != self.seals.checked_by and len(table.held) > 1:
@@ -103,28 +104,35 @@ class Filing:
             yield 1 if held.is_as_read else size_of(held.record)
 
     def _file(
-        self, table: Table, record: Record, left_s: float, checked_by: int, lease_s: float | None
-    ) -> Held | None:
+        self, table: Table, record: Record, left_s: float, checked_by: int, lease_s: float | None,
+        doubt_s: float,
+    ) -> Held | None:  # fmt: skip
         old, now, record = table.held.get(record.node), self._agenda.now, self.seals.shown(record)
         if not self.wants(old, record.number, is_cut(record) or not record.items):
             return None
         if self.seals.is_revoked(record, checked_by):
             return None
         after_s, own_s = record.after_ms / 1000, self._past.deposit_s
-        left_s = min(left_s, LONGEST_LEASE_S + min(after_s, LONGEST_LEASE_S))
+        excess_s = max(left_s - LONGEST_LEASE_S - min(after_s, LONGEST_LEASE_S), 0.0)
+        left_s -= excess_s
         lasts_s = left_s - after_s
         if lease_s is None:
             lease_s = self._lease_of(lasts_s)
             serve_s = lasts_s if lasts_s <= own_s else _SERVED_SHARE * own_s
         else:
+            if doubt_s:  # a record that seems to last too long shows that the clock is behind
+                needless_s = self._disk.clock.needless_s(doubt_s)
+                lease_s -= excess_s + (needless_s or 0.0)
+                doubt_s *= needless_s is None
             serve_s = self._serve_s(lasts_s, lease_s)
-        if record.items and (serve_s <= 0 or (has_no_signer(record) and not self._trusts_unsigned)):
+        has_ended = serve_s <= 0 and not doubt_s
+        if record.items and (has_ended or (has_no_signer(record) and not self._trusts_unsigned)):
             record = cut_down(record)
         if old is not None:
             self.log.remove(old)
         cut_at = now + serve_s if record.items and serve_s < lasts_s else inf
         held = table.put(record, now + left_s, cut_at)
-        held.lease_s = lease_s
+        held.lease_s, held.doubt_s = lease_s, doubt_s
         self.log.add(held)
         if old is None and checked_by != self.seals.checksum and self.seals.is_checking(table.zone):
             table.waiting.add(record.node)
@@ -177,10 +185,12 @@ class Filing:
             yield work
 
     def backdating(self, table: Table, older_s: float) -> Iterator[int]:
-        """The deposits that came from disks may be so much older than it took them to be."""
+        """The deposits that came from disks may be so much older than it took them to be. It also
+        takes back any needless doubt.
+        """
         for held in list(table.held.values()):
             work = size_of(held.record)
-            if held.record.items and held.told_at == -inf:
+            if held.record.items and held.told_at == -inf and (older_s or held.doubt_s):
                 self._file_again(table, held, held.record, held.lease_s + older_s)
             yield work
 
@@ -189,7 +199,8 @@ class Filing:
 
     def _file_again(self, table: Table, held: Held, record: Record, lease_s: float | None) -> None:
         self.remove(table, held)
-        self.take(table, record, held.until - self._agenda.now, self.seals.checked_by, lease_s)
+        left_s, doubt_s = held.until - self._agenda.now, 0.0 if lease_s is None else held.doubt_s
+        self.take(table, record, left_s, self.seals.checked_by, lease_s, doubt_s)
 
     # The passing of time
 
@@ -217,8 +228,10 @@ class Filing:
             self.remove(table, held)
             if held.until > now:
                 withdrawal = Record(table.zone, old.node, old.seal, old.number)
-                self.take(table, withdrawal, held.until - now, self.seals.checked_by, None)
+                self.take(table, withdrawal, held.until - now, self.seals.checked_by)
             table.note_lapse(old, lapses_at)
+        elif held.cut_at <= now and held.doubt_s and old.node not in table.doubted:
+            table.doubt(held, now + self._past.deposit_s)
         elif held.cut_at <= now:
             self._cut(table, held)
         else:
@@ -253,9 +266,9 @@ class Filing:
                 disk.rewrite(replace(row, record=cut_down(row.record)))
             yield 1 if row is None else size_of(row.record)
 
-    def loading(self, doubt_s: float) -> Iterator[int]:
+    def loading(self) -> Iterator[int]:
         """Once the disk is dated. It begins with what has been taken meanwhile."""
-        disk, cursor, end, self._doubt_s = self._disk, 0, self.log.cursor, doubt_s
+        disk, cursor, end = self._disk, 0, self.log.cursor
         while run := [h for h in islice(self.log.since(cursor), _RUN) if h.logged <= end]:
             cursor = run[-1].logged
             for zone, node in [(held.record.zone, held.record.node) for held in run]:
@@ -277,14 +290,15 @@ class Filing:
             return 1
         record, table, left_s = row.record, self._table_for(row.record.zone), self._disk.left_s(row)
         lease_s = row.lease_s or self._lease_of(left_s - record.after_ms / 1000)
+        lease_s, doubt_s = self._disk.lease_of(row, lease_s)
         checked_by, held = self._past.annals.checked_by, None
         if left_s > 0:
-            held = self._file(table, record, left_s, checked_by, lease_s + self._doubt_s)
+            held = self._file(table, record, left_s, checked_by, lease_s, doubt_s)
         if held is not None:
             held.is_as_read = True
         if table.redated:
             self.slices.start(self._redate(table))
-        if held is not None and (self._doubt_s or held.record is not record):
+        if held is not None and (doubt_s or held.record is not record):
             self._disk.put(held.record, held, not held.record.items)
         elif record.node not in table.held:
             self._disk.delete(record)

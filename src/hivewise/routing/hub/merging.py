@@ -45,6 +45,15 @@ _PATIENCE_S: Final = 4.0
 """Clocks that disagree wait no longer for a majority, since receipts are due."""
 
 
+def _reading(seconds: float) -> int:
+    return int(max(min(seconds * 1000, _LAST_READING), -_LAST_READING))
+
+
+def _length(seconds: float) -> int:
+    """A clock may be wrong by more than `in_ms` allows."""
+    return max(_reading(seconds), 0)
+
+
 class Fellow:
     def __init__(self) -> None:
         self.run = self.cursor = self.origins_version = 0
@@ -125,13 +134,17 @@ class Merging:
             self._ways.post(link.seat, pull)
         if has_say and now >= self._started_at + (GRACE_S / 2 if steady else _GUESS_AFTER_S):
             voices, everyone = tables.clock.voices, len(tables.fellows) + 1
-            keepers = min(keepers_among(self._mesh.directory.seating.count) or everyone, everyone)
+            keepers = self._most_keepers()
             # After a loss, the fellows whose clocks it has waited for may be gone.
             is_lost = tables.past.has_news_of_loss() and hearing.spell.lasts(now)
             has_most = hearing.has_most(now) or now < hearing.joined_at + _PATIENCE_S
             needed = 2 * voices > keepers or has_most or is_lost
             self._needed_at = min(self._needed_at, now) if needed and not steady else inf
             tables.clock.guess(keepers, voices >= everyone or now >= self._needed_at + _PATIENCE_S)
+
+    def _most_keepers(self) -> int:
+        everyone = len(self._tables.fellows) + 1
+        return min(keepers_among(self._mesh.directory.seating.count) or everyone, everyone)
 
     def _pull(self, seat: int, fellow: Fellow) -> None:
         now, tables = self._agenda.now, self._tables
@@ -149,15 +162,19 @@ class Merging:
 
     def _clock(self) -> ClockReading:
         clock = self._tables.clock
-        reading_ms = min(int((self._agenda.now + clock.ahead_s) * 1000), _LAST_READING)
-        return reading_ms, clock.era, clock.known, in_ms(clock.doubt_s), OWN in clock.reset
+        reading_ms, doubt_ms = _reading(self._agenda.now + clock.ahead_s), _length(clock.doubt_s)
+        vote_ms = None if (vote_s := clock.vote_s) is None else _reading(vote_s)
+        return reading_ms, clock.era, clock.known, doubt_ms, OWN in clock.reset, vote_ms
 
     def _hear_clock(self, seat: int, clock: ClockReading) -> None:
-        (reading_ms, era, known, doubt_ms, is_reset), now = clock, self._agenda.now
+        reading_ms, era, known, doubt_ms, is_reset, vote_ms = clock
+        tables, doubt_s = self._tables, doubt_ms / 1000
         if is_reset:
-            self._tables.clock.reset.add(seat)
-        if known or seat in self._tables.fellows or seat in self._tables.others:
-            self._tables.clock.hear(seat, reading_ms / 1000, era, known, doubt_ms / 1000, now)
+            tables.clock.reset.add(seat)
+        if known or seat in tables.fellows or seat in tables.others:
+            tables.clock.hear(seat, reading_ms / 1000, era, known, doubt_s, self._agenda.now)
+        if vote_ms is not None and seat in tables.fellows:
+            tables.clock.count_vote(seat, doubt_s, vote_ms / 1000, self._most_keepers())
 
     def on_pull(self, seat: int, pull: Pull) -> None:
         now, tables = self._agenda.now, self._tables
@@ -300,16 +317,23 @@ class Merging:
             held = None if table is None else table.held.get(node)
             if held is not None and held.until > now:
                 fetched.records.append((held.record, in_ms(held.until - now)))
-                fetched.leases_ms.append(in_ms(held.lease_s))
+                fetched.leases.append((_length(held.lease_s), _length(held.doubt_s)))
         self._ways.post(seat, fetched)
 
     def on_fetched(self, seat: int, fetched: Fetched) -> None:
         take = self._tables.filing.take
         if fetched.stamp / 1000 < self._tables.gave_up_at - 0.001:
             return
-        for (record, left_ms), lease_ms in zip(fetched.records, fetched.leases_ms, strict=False):
+        for (record, left_ms), lease in zip(fetched.records, fetched.leases, strict=False):
             if (table := self._table_for(record.zone, record.node)) is not None:
-                take(table, record, left_ms / 1000, fetched.checked_by, lease_ms / 1000)
+                take(
+                    table,
+                    record,
+                    left_ms / 1000,
+                    fetched.checked_by,
+                    lease[0] / 1000,
+                    lease[1] / 1000,
+                )
         changes = self._fellow(seat).fetching
         if changes is not None and (changes.stamp, changes.run) == (fetched.stamp, fetched.run):
             self._fetch_at, self._fetch_s = -inf, _UNSURE_PULL_S

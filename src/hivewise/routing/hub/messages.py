@@ -17,9 +17,9 @@ NOTES: Final = 1
 MAX_POST_HOPS: Final = 16
 
 Seats: TypeAlias = Annotated[list[Seat], Meta(max_length=MAX_POST_HOPS)]
-ClockReading: TypeAlias = tuple[Reading, Count, bool, Milliseconds, bool]
-"""The common clock, its era, whether it is more than a guess, the doubt about it, and whether the
-sender's wall clock has been reset."""
+ClockReading: TypeAlias = tuple[Reading, Count, bool, Count, bool, Reading | None]
+"""The common clock, its era, whether it is more than a guess, the doubt about it in milliseconds,
+whether the sender's wall clock has been reset, and the doubt that it votes for."""
 Met: TypeAlias = tuple[Count, Count, Count, Count]
 """Of the receiver: the first disk that the sender met in it, and the last, with the run in which
 that had taken most writes, and how many."""
@@ -147,8 +147,8 @@ class Fetched(Message, tag=104):
     run: Count
     records: list[Leased]
     checked_by: Count
-    leases_ms: list[Milliseconds] = []
-    """The lease that each was sent under."""
+    leases: list[tuple[Count, Count]] = []
+    """The lease that each was sent under, and its `Held.doubt_s`, in milliseconds."""
 
 
 class HasNow(Message, tag=110):

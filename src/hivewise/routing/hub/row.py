@@ -36,6 +36,8 @@ class Held:
         self.record, self.until = record, until
         self.lease_s = LONGEST_LEASE_S
         """It was sent no longer than this before it lapses."""
+        self.doubt_s = 0.0
+        """The clock's doubt when that was added to its lease, until most keepers have voted."""
         self.cut_at = inf
         """When this keeper's own lease ends for it, if that comes before it lapses."""
         self.told_at = -inf

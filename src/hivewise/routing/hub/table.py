@@ -60,6 +60,8 @@ class Table:
         """Records whose exact days have come to matter since they were saved."""
         self.waiting: set[str] = set()
         """New aliases that are not yet served, since they may replace a key that is revoked."""
+        self.doubted: set[str] = set()
+        """Deposits that are not served, but keep their figures, since only some clocks end them."""
         self.today = 0
         self._calendar: Calendar | None = None
 
@@ -70,6 +72,9 @@ class Table:
     def put(self, record: Record, until: float, cut_at: float = inf) -> Held:
         """In place of that device's earlier record. A mere renewal disturbs no row."""
         self._forget_lapsed(record.node)
+        if record.node in self.doubted:
+            self.doubted.remove(record.node)
+            self.next_generation()
         held = self.held.get(record.node)
         if held is not None and held.until > until + AGREED_S:
             record, until = _outlasting(record, round(1000 * (held.until - until))), held.until
@@ -172,6 +177,7 @@ class Table:
     def _take_out(self, held: Held) -> list[Context]:
         del self.held[held.record.node]
         self.redated.pop(held.record.node, None)
+        self.doubted.discard(held.record.node)
         left = self._unindex(held)
         # Others may point to it for a while yet, and must not keep withdrawn figures.
         held.logged, held.record = 0, Record(self.zone, held.record.node, b"", 0)
@@ -227,6 +233,12 @@ class Table:
         held.record = replace(record, items=items, offers=offers, coming=record.coming[1:])
         self._index(held)
         self._look_again(record.node, held.due_at)
+
+    def doubt(self, held: Held, cut_at: float) -> None:
+        self.doubted.add(held.record.node)
+        held.cut_at = cut_at
+        self._look_again(held.record.node, held.due_at)
+        self.next_generation()
 
     def note_lapse(self, record: Record, at: float) -> None:
         if not record.homes and (offers := cut_down(record).offers):
@@ -290,6 +302,8 @@ class Table:
         unserved = self._hurry(row, context, now) if self.is_due(now) else []
         if self.waiting:
             unserved += [row.offers[node] for node in sorted(self.waiting) if node in row.offers]
+        if self.doubted:
+            unserved += [offer for node, offer in row.offers.items() if node in self.doubted]
         row.best_ended = max([offer.confidence for offer in unserved]) if unserved else 0
         if not serves(-inf, now):
             offers = row.offers.values()

@@ -69,6 +69,7 @@ class Tables:
         self.handover = Handover(host, mesh, keepers)
         self.writing, self.clock, self.seals = disk.writing, disk.clock, self.filing.seals
         self.is_loaded = False
+        self._settled = disk.clock.settled
         self._dropping: set[Table] = set()
         self._announced, self._today = (0, False), host.today()
         self._go_over_at, self._maps_agreed_at = -inf, host.agenda.now
@@ -157,7 +158,7 @@ class Tables:
 
     def take(self, table: Table, record: Record, left_s: float, checked_by: int) -> Held | None:
         """From its device. Returns what it now holds of that, which may be a later record."""
-        return self.filing.take(table, record, left_s, checked_by, None)
+        return self.filing.take(table, record, left_s, checked_by)
 
     @property
     def checked_by(self) -> int:
@@ -174,16 +175,19 @@ class Tables:
         if self.clock.known and not self._disk.is_dated:
             self.past.note_lease()
             self.clock.lost_s = 0.0
-            self.filing.slices.start(self._load(self._disk.date()))
-        if self.is_loaded and self.clock.lost_s > AGREED_S:
-            lost_s, self.clock.lost_s = self.clock.lost_s, 0.0
+            self._disk.date()
+            self.filing.slices.start(self._load())
+        lost_s = self.clock.lost_s if self.clock.lost_s > AGREED_S else 0.0
+        if self.is_loaded and (lost_s or self._settled != self.clock.settled):
+            self.clock.lost_s -= lost_s
+            self._settled = self.clock.settled
             self.past.note_leap(lost_s)
             for table in list(self.all.values()):
                 self.filing.slices.start(self.filing.backdating(table, lost_s))
         return self._disk.is_dated and not self.is_loaded
 
-    def _load(self, doubt_s: float) -> Iterator[int]:
-        yield from self.filing.loading(doubt_s)
+    def _load(self) -> Iterator[int]:
+        yield from self.filing.loading()
         for zone, kept in list(self._disk.standings.items()):
             table = self._table_for(zone)
             table.owed, table.revision = table.owed or kept.owed, kept.revision
