@@ -1,16 +1,27 @@
 # 920. A phone whose disk image is rolled back shares erased trips again
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the project's own review of 0.7.0
 
-**How it showed.** Its next renewal outbids the withdrawal.
+**How it showed.** Its next record outbid the withdrawal. So did that of a phone which restarted before its dead disk had taken any write of an erase.
 
-**Cause.** Its files are the very ones of before the erase, and record numbers come from the clock.
+**Cause.** Its files are the very ones of before the erase, and record numbers came from the clock.
 
-**Fix.** None. No design can tell once the withdrawal has lapsed, or while the phone is offline.
+**Fix.** The keepers remember what the disk forgot. After a start, a phone's records in a zone take numbers just above the one on its disk, until one
+has a receipt. A later record that it knows nothing of outbids them, so they are never served. The phone then acts as after a restore:
+it withdraws from every zone, and shares nothing until `control --share`.
 
-**What failed.** Nothing was built for the time before that. An unchanged renewal could take a number just above its last, so that a
-forgotten erase outbids it. The node would then stop sharing, as after a restore.
+The forgotten run began in the same way, and its erase may have been its first record. So the step above the disk's number falls with the
+time since that row's deposit, from 4,096, by 256 for each factor of e. The later start takes the lower number.
 
-**Test.** `tests/store/test_known_limits.py::test_erased_trips_are_not_shared_after_the_disk_image_is_rolled_back` is expected to fail.
+**Cost.** No message more. A phone also stops sharing after a rollback that undid no erase, or after it ran on a dead disk, since a number does not say what changed.
+
+**What failed.** On paper, a step of 1 lets the two runs use one number for different answers, and a random step misses half of the
+erases that follow a start. A step that falls evenly over a lease needs so much room that it outbids an erase made within the hour.
+
+**What is left.** No design can tell once the forgotten record has lapsed, which is within a lease: the phone and every box are then as if
+it had been switched off. Nor can it while the phone is offline, but it then serves nobody. A box is not checked, since its records last four minutes.
+The step also misses an erase within 4 s of the image, two starts whose times since the image differ by under 0.4%, and half of the cases in which the image's row had no receipt.
+
+**Test.** `tests/deposits/test_rolled_back_images.py`, on simulated and real nodes. What is left is an expected failure in `tests/store/test_known_limits.py`.

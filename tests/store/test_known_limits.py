@@ -19,7 +19,7 @@ def test_a_trip_waits_on_a_road_that_an_earlier_release_set_aside(start, city, m
     should(shown(start()) == before, "one trip moved the answer")
 
 
-@unless_spared("a node cannot tell that its whole disk image was rolled back (85)")
+@unless_spared("with no word from a keeper, a node cannot tell that its image went back (920)")
 def test_erased_trips_are_not_shared_after_the_disk_image_is_rolled_back(
     start, stop, tmp_path, struck
 ):

@@ -6,7 +6,7 @@ import logging
 import socket
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from typing import Final, TypeVar
@@ -95,6 +95,7 @@ class Device:
         self._hooks = hooks
         self._dating = self.desk.doubted, calendar, False
         self._muting = Muting(archive, self.peering.mute)
+        self.peering.on_rolled_back = lambda: self._run(self._stop_sharing())
         self._changing = asyncio.Lock()
         self._moving = asyncio.Lock()
         """Held to join, and by a suspension to leave: that cannot wait for `_changing`."""
@@ -205,6 +206,13 @@ class Device:
             self._suspensions -= 1
             await leaving
             await self._join()  # it may have had no router to withdraw with
+
+    async def _stop_sharing(self) -> None:
+        """As after a restore. No record goes out before this begins, since each waits for a row."""
+        _log.warning("the keepers have later answers than this disk knows of, so sharing is off")
+        with self._muting.at_once():
+            await self._change(self._store.assume_restore)
+        self.peering.allow_relay(self.controls.relay)
 
     def _check_saved(self) -> None:
         if error := self._store.unsaved:
@@ -346,7 +354,10 @@ class Device:
             await self._reload_config()
 
     def try_reload(self) -> None:
-        self._tasks.add(task := asyncio.create_task(self._try_reload()))
+        self._run(self._try_reload())
+
+    def _run(self, work: Coroutine[None, None, None]) -> None:
+        self._tasks.add(task := asyncio.create_task(work))
         task.add_done_callback(self._tasks.discard)
 
     async def _try_reload(self) -> None:

@@ -4,8 +4,8 @@ Only the store knows which roads an erase or an area names, and its thread may b
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from typing import Final
 
 from hivewise.node.store.archive import Archive
@@ -39,9 +39,14 @@ class Muting:
             ended = self._archive.calls_ended
             await asyncio.sleep(LOOK_S)
             looks = looks + 1 if ended == self._archive.calls_ended else 0
+        with self.at_once():
+            await asyncio.Event().wait()
+
+    @contextmanager
+    def at_once(self) -> Iterator[None]:
         self._count(1)
         try:
-            await asyncio.Event().wait()
+            yield
         finally:
             self._count(-1)
 

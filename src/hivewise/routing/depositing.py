@@ -465,7 +465,9 @@ class Depositing:
                 entry.number, entry.numbered_by = receipt.highest, inf
                 self._pacer.changed(turn, turn.rank)
                 self.unsettled.add(receipt.zone)
-                if receipt.zone == self._ledger.probe:
+                if entry.is_tentative:
+                    self._host.rolled_back()
+                if entry.is_tentative or receipt.zone == self._ledger.probe:
                     self._ledger.end_probe(True)
                     self.follow_map()
             elif receipt.reason not in ("", "outbid"):

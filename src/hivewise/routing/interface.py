@@ -206,6 +206,8 @@ class Host:
     """Of its certificate. Keepers drop its deposits when that one is replaced."""
     timed: Callable[[], list[Timed]] = list
     """The roads on which this device has just timed vehicles. Only a fog box is asked."""
+    rolled_back: Callable[[], None] = lambda: None
+    """Keepers have a later record than its disk knows of, so it may have forgotten an erase."""
 
 
 @dataclass(slots=True)

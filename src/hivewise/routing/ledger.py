@@ -8,10 +8,13 @@
   hubs that have no newer one. No keeper holds the zones that are off it then.
 - A phone that is set up twice from one copy of its credentials is new each time. So a new one
   *probes*: its first record in one zone has a number that falls with time, and a past outbids it.
+- A disk image that is rolled back looks sound. So after a start, a phone's records in a zone are
+  *tentative* until one has a receipt: numbered just above its row, where a forgotten past outbids.
 """
 
 from collections.abc import Callable, Mapping
-from math import inf
+from math import inf, log1p
+from random import Random
 from typing import Final
 from zlib import crc32
 
@@ -61,10 +64,22 @@ class Entry:
         self.row = row
         """The last that the shelf was given."""
         self.number = 0 if row is None else row.number
+        self.is_tentative = False
+        self._was_at = None if row is None else row.at
+        """When its last deposit before this run was sent, until this run has taken a number."""
         self.numbered_by = inf
         """How far ahead the hubs' clock was that gave that number, unless it has been used."""
         self.until = -inf if row is None else now + row.lease_s
         """When all the answers that were sent will have lapsed."""
+
+    def least_step(self, hubs_now: float, random: Random) -> int:
+        """Of two starts from one image, the later takes the lower number."""
+        at, self._was_at = self._was_at, None
+        if at is None:
+            return 1
+        if 0 < at <= hubs_now:
+            return max(int(256 * (16 - log1p(hubs_now - at))), 1)
+        return 1 + random.getrandbits(10)
 
 
 class Ledger:
@@ -97,6 +112,8 @@ class Ledger:
             self._swept = host.city.place_of if head.digest == self._map() else {}
             # Keepers drop all that they hold when they take a map that forks from the last.
             self.is_sound = f"{head.digest:012x}" in host.city.lineage
+        for entry in self.entries.values() if self.is_sound and settings.kind == "phone" else ():
+            entry.is_tentative = entry.number > 0
         self.probe = -1
         """The zone, until that has a receipt."""
         if settings.new_key and self.is_sound and host.city.zones and not shelved:
@@ -127,7 +144,9 @@ class Ledger:
         self.probe = -1
         if has_past:
             self._lost_until = self._all_until = self._agenda.now + LONGEST_LEASE_S
-            self.is_guessing = False
+            self.is_guessing, self._swept = False, {}
+            for entry in self.entries.values():
+                entry.is_tentative = False
         self._note_head(-1 if has_past else self._map())
 
     def assume_out(self, zone: int, share: float) -> None:
@@ -170,6 +189,8 @@ class Ledger:
         by_clock = int((max(now, (now + self._lost_until) / 2) + ahead_s) * 1000) + shift
         if zone == self.probe:
             by_clock = (entry.number or _COUNTDOWN - int((now + ahead_s) * 100)) + 1
+        elif entry.is_tentative:
+            by_clock = entry.number + entry.least_step(now + ahead_s, self._host.random)
         elif by_clock <= entry.number:  # at random, or an image that is rolled back would repeat it
             by_clock = entry.number + 1 + self._host.random.getrandbits(10)
         entry.number, entry.numbered_by = by_clock, ahead_s
@@ -188,7 +209,7 @@ class Ledger:
     ) -> None:  # fmt: skip
         """`deposited_at` is by the hubs' clock, or 0 unless keepers will go on with a deposit."""
         entry = self.entry(zone)
-        out_for_s = entry.until - sent_at
+        out_for_s, entry.is_tentative = entry.until - sent_at, False
         at = deposited_at if out_for_s < lasts_s + _SAME_S else 0.0
         row = saved.Sent(entry.number, round(out_for_s, 3), digest, at, dating)
         if row != entry.row:

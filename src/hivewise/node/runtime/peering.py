@@ -90,6 +90,7 @@ class Peering:
         self.wire: SecureWire | None = None
         self.census: Census | None = None
         self.on_reload: Callable[[], None] = lambda: None
+        self.on_rolled_back: Callable[[], None] = lambda: None
         self.reopen_listeners: list[Callable[[], None]] = []
         self._config, self._editions, self._archive = config, editions, archive
         self._desk, self._driver = desk, desk.driver
@@ -423,6 +424,7 @@ class Peering:
             today=lambda: self._desk.today.toordinal(),
             signer=lambda: self.credentials.identity.signer,
             timed=lambda: [] if host.model is _NO_MODEL else self._archive.store.timed(),
+            rolled_back=self.on_rolled_back,
         )
         router = self._make_router(host)
         if isinstance(endpoint := wire.listener, Endpoint):

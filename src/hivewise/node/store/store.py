@@ -388,6 +388,14 @@ class Store:
             self._review(self.today)
         self._stored.save()
 
+    def assume_restore(self) -> None:
+        """For one that the files cannot show."""
+        self._controls.note_gap()
+        key = self.wishes.key and self.wishes.key.after_restore()
+        self._wish(replace(self.wishes, share=False, lost=True, key=key))
+        self._review(self.today)
+        self._stored.save()
+
     def set_private_areas(self, areas: Sequence[Area]) -> None:
         """Replaces the list. Raises ValueError for a new area that would hide nothing."""
         for area in areas:

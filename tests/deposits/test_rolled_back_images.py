@@ -1,0 +1,127 @@
+"""Keepers show a phone that its disk has forgotten an erase, though no file is a copy."""
+
+from contextlib import suppress
+
+import pytest
+
+from hivewise import HivewiseError
+from hivewise.node import originals
+from hivewise.node.runtime import rowfile
+from hivewise.node.store import controls, database
+from tests.client.conftest import town  # noqa: F401
+from tests.client.town import answered, confirmed, eventually, trips
+from tests.deposits.test_real_nodes import gone, street  # noqa: F401
+from tests.deposits.test_shelf import no_room
+from tests.deposits.town import ROAD, SPARE, Town
+from tests.editions.publishing import ask
+
+
+def start_and_withdraw_if_told(story):
+    """As a node does. Returns the times at which it is told."""
+    told = []
+
+    def withdraw():
+        told.append(story.network.now)
+        story.devices["ann"].agenda.at(0, lambda: story.publish("ann", {ROAD: 0, SPARE: 0}))
+
+    story.start("ann")
+    story.devices["ann"].router._host.rolled_back = withdraw
+    return told
+
+
+@pytest.mark.parametrize("was_running", [False, True])
+@pytest.mark.parametrize("off_s", [20, 3600])
+def test_a_change_to_an_old_image_does_not_outbid_a_forgotten_erase(was_running, off_s):
+    story = Town(3)
+    story.run(15)
+    image = dict(story.devices["ann"].shelf)
+    if not was_running:
+        story.start("ann")
+    story.publish("ann", {ROAD: 0, SPARE: 0.7})
+    story.until_receipt("ann")
+    story.kill("ann")
+    story.run(off_s)
+    story.devices["ann"].shelf = image
+    story.models["ann"].publish({ROAD: 0.9, SPARE: 0})
+    told = start_and_withdraw_if_told(story)
+    assert story.said_for(12) == {("bob", None)}
+    assert len(told) == 1
+    assert story.says(context=SPARE)[0] is None, "only the forgotten past knew of that zone"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_kill_is_taken_for_a_rollback(seed):
+    story, told = Town(3, seed=seed), []
+    for n in range(12):
+        story.publish("ann", {ROAD: 0.6 + n / 100})
+        story.run((seed + 1) * 0.02 * n)
+        told.append(start_and_withdraw_if_told(story))
+    story.until_receipt("ann")
+    assert not any(told)
+    assert story.says() == ("ann", None)
+
+
+async def stays_erased(street, box):  # noqa: F811
+    async def has_stopped():
+        assert (await ask(box, 1)).outcome == "refusal"
+        return not (status := await ann.status()).controls.share and status.warnings
+
+    async with street.ann() as ann:
+        await ann.observe(trips(1, hour=9))
+        await eventually(has_stopped)
+        await confirmed(ann)
+        assert (await ask(box, 1)).outcome == "refusal"
+    async with street.ann() as ann:
+        assert await has_stopped()
+        await ann.erase(segments=[1])
+        await ann.observe(trips(2))
+        await ann.control(share=True)
+        assert (await answered(box, 2)).deposited
+
+
+@pytest.mark.long
+async def test_a_phone_whose_image_is_rolled_back_stops_sharing(street, monkeypatch):  # noqa: F811
+    # Unlike a copy, an image keeps each file's inode and birth time.
+    monkeypatch.setattr(originals, "_is_the_one_written", lambda path, note: True)
+    home = street.town.folder / "ann"
+    async with street.box() as box:
+        await street.deposit(box)
+        image = {path: path.read_bytes() for path in home.rglob("*") if path.is_file()}
+        async with street.ann() as ann:
+            await ann.erase(segments=[1])
+            await gone(box)
+        for path in {path for path in home.rglob("*") if path.is_file()} - image.keys():
+            path.unlink()
+        for path, content in image.items():
+            path.write_bytes(content)
+        await stays_erased(street, box)
+
+
+@pytest.mark.long
+async def test_so_does_one_whose_dead_disk_took_nothing_of_an_erase(street, monkeypatch):  # noqa: F811
+    def unless_hers(write):
+        def refuse(self, *arguments, **more):
+            path = getattr(self, "path", None) or self._folder
+            return no_room() if "ann" in path.parts else write(self, *arguments, **more)
+
+        return refuse
+
+    writes = {
+        rowfile.RowFile: "write mark_behind mark_hung tidy",
+        controls.ControlFiles: "_write_copies",
+    }
+    async with street.box() as box:
+        await street.deposit(box)
+        with monkeypatch.context() as dead:
+            async with street.ann() as ann:
+                for kind, names in writes.items():
+                    for name in names.split():
+                        dead.setattr(kind, name, unless_hers(getattr(kind, name)))
+                for name in "_mark", "_keep_stamp":
+                    dead.setattr(controls.ControlFiles, name, lambda *_: None)
+                dead.setattr(database.Database, "has_changed", lambda _: True)
+                dead.setattr("hivewise.node.store.store.Store._follow_file", lambda _: None)
+                with suppress(HivewiseError):
+                    await ann.erase(segments=[1])
+                await gone(box)
+        await stays_erased(street, box)
