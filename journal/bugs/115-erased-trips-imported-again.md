@@ -1,30 +1,33 @@
-# 115. Erased trips come back with a longer export
+# 115. Erased trips came back with a longer export
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the independent test of the clients
 
 **How it showed.** Six erased trips were stored and published again by the next import of their log.
 
-**Cause.** New observations are not checked against the fingerprints of erased ones.
+**Cause.** Nothing that an erase left could tell a log's row from a new one.
 
-**Fix.** None. The help and the guide say so, and that a private area keeps a place unpublished.
+**Fix.** Each erased row leaves a keyed hash in `erased-rows`, of its road's junctions and rough length, its moment, weather, seconds, mode and label.
+`observe` leaves out a row that is not stored and has such a hash, and says how many. `--with-erased` stores them.
+An erase of whole sources or of everything leaves none, so the documented way to correct a log still works. An app's own call stores a trip anew, as documented.
 
-**Cost.** None.
+**What the hashes give away.** Nothing can be read from them, and an id or a source cannot be tested without the exact road, moment and seconds.
+But whatever knows an erased row when it comes again also confirms a guess at it: the guesser need only import the guess. The 40-bit fingerprint
+did so already, with one false match in 2^40 guesses for each erased trip. A search that large now has no false matches.
 
-**What failed.** Two fixes were built, and both were undone.
+**Cost.** 8 bytes for each erased row, and 16 if it has an id. Someone who erases a part of a log and wants it back needs the option.
 
-1. `observe` left out each new row that had the fingerprint of an erased trip, unless an option said to store it. A
-   fingerprint records no clock and no id, so rows that were never erased were left out too: six of six in each of
-   three cases (bug 230). To lose sound rows is worse than this bug.
-2. Each erased trip also left a 32-bit hash of its offset and id, and a row had to match both. That stored the sound
-   rows. But the second hash could confirm a guess at the trip's id or source, and the promise is that only a 40-bit
-   keyed hash stays behind.
+**What failed.** Two earlier fixes were built, and both were undone.
 
-Both also broke the way that 0.5.0 documents to correct a log: erase, then import the corrected file. Its unchanged
-rows were left out. And neither knew a trip after `erase --everything`, or one whose equal was spared.
+1. `observe` left out each new row that had the fingerprint of an erased trip. A fingerprint records no clock and no id, so rows that
+   were never erased were left out too (bug 230).
+2. Each erased trip also left a 32-bit hash of its offset and id alone, which could confirm a guess at the id by itself.
 
-**How it ended.** Correcting a log relies on it, and refusing erased rows would need a record of what was erased.
+On paper, 40 bits for the new hash would drop nine sound rows of ten million after an erase of one million. A digest of each imported file's
+rows would show less, but knows nothing of a log that is sorted anew, or loses its oldest days.
 
-**Test.** `tests/store/test_rider_control.py::test_a_longer_export_does_not_bring_erased_trips_back`, expected
-to fail.
+**What is left.** Rows that an earlier release erased have no hash. Nor is a row known again if its log has gained ids or offsets,
+or if the map has since renumbered its junctions.
+
+**Test.** `tests/store/test_rows_like_erased_ones.py`, and `tests/client/test_import_counts.py::test_erased_rows_are_stored_again_only_on_the_users_word`.

@@ -13,10 +13,10 @@ no id.
 
 **Fix.** The fix of bug 115 is undone. An import does not look at the fingerprints.
 
-**Cost.** Bug 115 is open again: erased rows are stored anew if they are imported, as in 0.5.0.
+**Cost.** Bug 115 was open again, until it got a hash of its own.
 
 **What failed.** A second hash of each erased trip, of its offset and id, told the rows apart. It could also confirm a
 guess at the id, so it was undone too.
 
 **Test.** `tests/store/test_rows_like_erased_ones.py`, and
-`tests/client/test_import_counts.py::test_a_log_is_stored_whole_after_an_erase`.
+`tests/client/test_import_counts.py::test_erased_rows_are_stored_again_only_on_the_users_word`.

@@ -27,11 +27,17 @@ def observe(town):
 
 
 @pytest.mark.parametrize("source", ["", "--source van"])
-async def test_a_log_is_stored_whole_after_an_erase(box, observe, source):
+async def test_erased_rows_are_stored_again_only_on_the_users_word(town, box, observe, source):
     log = [(2, 0), (2, 0), (3, 1), (2, 2)]
     await observe("box", log[:3], options=source)
     assert await box[1].erase(segments=[2]) == 2
-    assert await observe("box", log, options=source) == (0, [3, 1, 0])
+    assert await observe("box", log, options=source) == (0, [1, 1, 0])
+    done = await hivewise_command(
+        f"observe {town.folder}/0.csv {source} --config {town.folder}/box/node.toml"
+    )
+    assert "0 stored, 2 already there" in done.stdout
+    assert "2 rows were left out, since they were erased" in done.stderr
+    assert await observe("box", log, options=f"{source} --with-erased") == (0, [2, 2, 0])
     assert await observe("box", log, options=source) == (0, [0, 4, 0])
 
 

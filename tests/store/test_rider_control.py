@@ -360,9 +360,8 @@ def test_a_trip_imported_again_after_its_erasure_stays(store, start):
     assert start().count == 6
 
 
-@pytest.mark.xfail(strict=True, reason="an import cannot yet be told from a wish to have them back")
 def test_a_longer_export_does_not_bring_erased_trips_back(store):
-    rows = [replace(trip(50 + n, 3), id=None, repeat=1) for n in range(4)]
+    rows = [replace(trip(50 + n, 3), id=None, repeat=1, if_erased="skip") for n in range(4)]
     store.add([rows[:3]])
     erase(store, segments=[3])
     assert store.add([rows])[0][0].stored == 1

@@ -1,6 +1,8 @@
-"""A row that only looks like an erased one is stored."""
+"""An import leaves out the rows that were erased, and stores those that only look like them."""
 
 from datetime import timedelta
+from itertools import product
+from random import Random
 from zoneinfo import ZoneInfo
 
 import pytest
@@ -9,14 +11,14 @@ from msgspec.structs import replace
 from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
 from hivewise.node.store.store import Receipt
-from tests.store.trips import MORNING, erase
+from tests.store.trips import MORNING, erase, files_of
 
 UTC, BERLIN = ZoneInfo("UTC"), ZoneInfo("Europe/Berlin")
 STORED = [Receipt(1, 0)]
 
 
 def row(segment=3, time=MORNING, source=None, repeat=1):
-    return Observation(segment, time, "rain", 40.0, None, repeat, source=source)
+    return Observation(segment, time, "rain", 40.0, None, repeat, source=source, if_erased="skip")
 
 
 @pytest.mark.parametrize(
@@ -25,8 +27,11 @@ def row(segment=3, time=MORNING, source=None, repeat=1):
         (row(source="north"), row(source="south")),
         (replace(row(), id="a"), replace(row(), id="b")),
         (row(), row(repeat=2)),
+        (replace(row(), mode="car"), replace(row(), mode="bus")),
+        (replace(row(), id="a"), replace(row(), id="a", seconds=41.0)),
+        (row(), replace(row(), if_erased=None)),
     ],
-    ids=["source", "id", "repeat"],
+    ids=["source", "id", "repeat", "mode", "corrected", "sent by an app"],
 )
 def test_an_equal_row_is_another_trip(start, erased, other):
     start().add([[erased]])
@@ -51,3 +56,65 @@ def test_a_road_that_once_had_the_id_is_another_road(start, city):
     store.add([[row(3)]])
     erase(store, segments=[3])
     assert store.add([[row(4)]])[0] == STORED
+
+
+@pytest.mark.parametrize(
+    ("first", "again"),
+    [
+        (row(), replace(row(source="van"), mode="bus")),
+        (replace(row(), id="7", mode="car"), replace(row(source="van"), id="7.0")),
+        (replace(row(repeat=0), if_erased=None), row()),
+        (replace(row(repeat=0), id="sent", if_erased=None), row()),
+        (row(time=MORNING.replace(tzinfo=UTC)), row(time=MORNING.replace(tzinfo=UTC))),
+        (row(10), row(10)),
+    ],
+    ids=["more labels", "other labels", "sent", "sent with an id", "offset", "a new road"],
+)
+def test_an_erased_row_is_known_wherever_a_stored_one_would_be(start, city, first, again):
+    start().add([[first]])
+    assert erase(start(), until=MORNING + timedelta(1)).erased == 1
+    roads = [*city.segments.values(), replace(city.segments[9], segment=10, from_node=11, x=1e4)]
+    surveyed = CityMap(replace(road, length_m=203.0) for road in roads)
+    assert start(city=surveyed, zone=BERLIN).add([[again]])[0] == [Receipt(0, 1, erased=[0])]
+
+
+@pytest.mark.parametrize("filters", [{"sources": ["van"]}, {"everything": True}], ids=str)
+def test_a_log_that_is_erased_whole_begins_anew(start, data, filters):
+    start().add([[row(source="van")]])
+    erase(store := start(), **filters)
+    assert not (data / "erased-rows").exists()
+    assert store.add([[row(source="van")]])[0] == STORED
+
+
+def test_what_is_left_of_a_row_has_no_label_and_differs_from_device_to_device(start, tmp_path):
+    left = []
+    for folder in tmp_path / "one", tmp_path / "other":
+        start(folder).add([[replace(row(source="the-van"), id="the-id")]])
+        erase(start(folder), segments=[3])
+        assert b"the-" not in files_of(folder)
+        left.append((folder / "erased-rows").read_bytes())
+        erase(start(folder))
+        assert not (folder / "erased-rows").exists()
+    assert len(left[0]) == 16
+    assert {left[0][:8], left[0][8:]}.isdisjoint([left[1][:8], left[1][8:]])
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_counters_growing_logs_add_just_the_rows_that_are_new(start, city, seed):
+    """Its rows differ only by road, hour, source and count, and the ids move along its street."""
+    random, known, store, moved = Random(seed), set(), start(), 0
+    every = list(product(range(2, 6), range(3), ["north", "south"]))
+    counts = dict.fromkeys(every, 0)
+    for _ in range(30):
+        counts[random.choice(every)] += random.randint(1, 2)
+        log = [(*one, n + 1) for one in random.sample(every, 18) for n in range(counts[one])]
+        rows = [row(id + moved, MORNING - timedelta(hours=h), *rest) for id, h, *rest in log]
+        [receipt], _ = store.add([[replace(one, map_told=True) for one in rows]])
+        assert receipt.stored == len(set(log) - known)
+        known.update(log)
+        since = MORNING - timedelta(hours=random.randrange(3))
+        erase(store, since=since, until=since + timedelta(minutes=1), sources=["north"])
+        if random.random() < 0.3:
+            moved += 1
+            roads = (replace(road, segment=n + moved) for n, road in city.segments.items())
+            store = start(city=CityMap(roads))

@@ -101,6 +101,8 @@ class Itemized(Stored, frozen=True, omit_defaults=True):
     """The places of the duplicates in the call. Empty if nothing was new."""
     bad: dict[int, str] = {}
     """The place of each bad row, with the cause. If there is any, nothing was stored."""
+    erased: list[int] = []
+    """The places of those duplicates that are not on the disk, since they were erased."""
 
 
 class Erased(msgspec.Struct, frozen=True, omit_defaults=True):

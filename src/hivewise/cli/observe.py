@@ -71,6 +71,8 @@ class Tally:
     """Why the rest of the file was not read."""
     unknown_segments: list[int] = field(default_factory=list)
     """Those that the map lacks. Their trips are kept, and count once a map has them."""
+    erased: int = 0
+    """Rows that were left out, since they had been erased."""
 
     def reject(self, error: FileError) -> None:
         self.bad_rows += 1
@@ -95,11 +97,12 @@ class _Sent(NamedTuple):
 
     def add_to_tallies(self) -> None:
         known = set(self.receipt.known if self.receipt.stored else range(len(self.taken)))
-        unknown = set(self.receipt.unknown_segments)
+        unknown, erased = set(self.receipt.unknown_segments), set(self.receipt.erased)
         for place, (tally, _, row) in enumerate(self.taken):
-            tally.duplicates += place in known
+            tally.erased += place in erased
+            tally.duplicates += place in known and place not in erased
             tally.stored += place not in known
-            if row.segment in unknown:
+            if row.segment in unknown and place not in erased:
                 at = bisect_left(listed := tally.unknown_segments, row.segment)
                 listed[at : bisect_right(listed, row.segment)] = [row.segment]
         for entry, cause in self.refused:
@@ -131,6 +134,9 @@ def observe(
         list[str] | None,
         typer.Option(metavar="NAME", help="One, such as mode, that means something else here."),
     ] = None,
+    with_erased: Annotated[
+        bool, typer.Option("--with-erased", help="Store the rows that were erased, too.")
+    ] = False,
     as_json: JsonOption = False,
     config: ConfigOption = None,
     api: ApiOption = None,
@@ -171,6 +177,8 @@ def observe(
         def batches_of(path: Path, tally: Tally) -> Iterator[list[_Entry]]:
             ordered = in_time_order if status.kind == "phone" else toward_time_order
             entries = _entries(ordered(read(path, own, zone, tally.reject)), tally)
+            if with_erased:
+                entries = (e._replace(row=replace(e.row, if_erased="store")) for e in entries)
             if own and to_apps_id:
                 entries = _in_present_ids(entries, own, to_apps_id)
             return _batches(entries, all_roads)
@@ -333,6 +341,12 @@ def _report(tally: Tally, source: str | None) -> None:
         f"{tally.bad_rows:,} bad rows left out"
         f"{'; stopped early, and it is safe to import the file again' if tally.stopped else ''}"
     )
+    if tally.erased:
+        typer.echo(
+            f"{tally.file}: {tally.erased:,} rows were left out, since they were erased from this"
+            " device. To store them anew, import with --with-erased.",
+            err=True,
+        )
     if unknown := tally.unknown_segments:
         typer.echo(
             f"{tally.file}: the map lacks {len(unknown):,} of its segments. Their trips are kept,"

@@ -8,7 +8,7 @@ from datetime import datetime, tzinfo
 from decimal import Decimal
 from heapq import heappop, heappush, heappushpop
 from pathlib import Path
-from typing import Any, Final, TypeAlias
+from typing import Any, Final, Literal, TypeAlias
 
 import msgspec
 
@@ -56,6 +56,7 @@ class _Documented(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     ongoing: bool = False
     next_segment: int | str = ""
     map_told: bool = False
+    if_erased: Literal["store"] | None = None
 
 
 def read_observations(path: Path, city: CityMap | None, zone: tzinfo) -> Iterator[Observation]:
@@ -213,7 +214,8 @@ def parse_observation(fields: Mapping[str, object], zone: tzinfo) -> Observation
     time, id = city_time(o.time.strip(), zone), o.id.strip() or None
     exit = None if o.next_segment == "" else integer(str(o.next_segment), "next_segment")
     told = o.mode, o.source.strip() or None, o.journey.strip() or None, o.paused, o.ongoing, exit
-    return Observation(segment, time, o.weather, o.seconds, id, o.repeat, *told, o.map_told)
+    of_a_file = o.map_told, o.if_erased
+    return Observation(segment, time, o.weather, o.seconds, id, o.repeat, *told, *of_a_file)
 
 
 def parse_weather(text: str) -> Weather:

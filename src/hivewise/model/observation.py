@@ -1,7 +1,7 @@
 """One trip along one segment. It never leaves the device that made it."""
 
 from datetime import datetime
-from typing import Final, TypeAlias
+from typing import Final, Literal, TypeAlias
 
 import msgspec
 
@@ -48,6 +48,8 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """The road that the rider turned into. With none, that of the journey's next leg."""
     map_told: bool = False
     """For a file's row: its user has said which map's ids it has, so they are never in doubt."""
+    if_erased: Literal["skip", "store"] | None = None
+    """For a file's row. What an app sends is stored anew."""
 
     def __post_init__(self) -> None:
         if not -(2**63) <= self.segment < 2**63:

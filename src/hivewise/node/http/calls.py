@@ -4,7 +4,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Annotated, Any, Final, NamedTuple
 
 import msgspec
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from hivewise.api.device import (
     MAX_AREAS,
@@ -119,7 +119,11 @@ async def observe(device: Device, upload: Upload) -> Stored:
         cause = f"id {receipt.conflict!r} names a different observation; nothing was stored"
         raise Conflict(cause, receipt.conflicts)
     counts = receipt.stored, receipt.duplicates, upload.unknown
-    return Itemized(*counts, receipt.known) if upload.itemize else Stored(*counts)
+    return (
+        Itemized(*counts, receipt.known, erased=receipt.erased)
+        if upload.itemize
+        else Stored(*counts)
+    )
 
 
 async def ride(device: Device, recording: Recording) -> Ride:
@@ -160,7 +164,7 @@ async def _read_observations(body: AsyncIterator[bytes], device: Device, itemize
             except ValueError as error:
                 refuse(len(observations) + len(bad), str(error))
                 continue
-            observations.append(o)
+            observations.append(replace(o, if_erased=o.if_erased or "skip") if itemize else o)
             for id in (o.segment, o.next_segment or 0):
                 if abs(id) > MAX_EXACT and id in item.values():
                     sent_as_numbers.add(id)

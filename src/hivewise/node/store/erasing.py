@@ -84,6 +84,12 @@ def _has_only_a_place(e: Pinned) -> bool:
     return all(value is None for value in (e.ids, e.since, e.until, e.sources, e.journeys))
 
 
+def _is_of_whole_logs(e: Pinned) -> bool:
+    """Such a log begins anew, as when it is to be corrected."""
+    filters = e.ids, e.segments, e.area, e.since, e.until, e.journeys
+    return all(value is None for value in filters)
+
+
 class Eraser:
     def __init__(
         self,
@@ -346,6 +352,8 @@ class Eraser:
                     for t in trips
                 ]
                 keep(erased, names)
+                if not _is_of_whole_logs(erasure):
+                    self._stored.erased_rows.keep(trips, roads)
             elif turning:
                 keep(erased + len(found), list(map(_turn_of, turning)))
             return erased + len(found) + len(turning)
@@ -358,6 +366,7 @@ class Eraser:
         self._database.destroy()
         if not wishes.erased:
             self._controls.drop_fingerprints()
+            stored.erased_rows.forget()
         stored.note_emptied(wishes.emptied, wishes.erased)
 
     def _erasing_again(self) -> _Job:

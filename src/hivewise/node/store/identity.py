@@ -9,7 +9,7 @@ stored row has room for one label of each way, and an observation with a new lab
 row that has that room free. Told modes that differ are never equal.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import count, islice
 from typing import TypeAlias
 from zlib import crc32
@@ -35,6 +35,8 @@ class Receipt(msgspec.Struct, frozen=True):
     """The places of the duplicates, if they are among new observations."""
     ambiguous: list[int] = []
     """The places of rows whose id may mean either of two roads. None of the batch was stored."""
+    erased: list[int] = []
+    """The places of a file's rows that were erased. They count among the duplicates."""
 
 
 class Arrival(msgspec.Struct, gc=False):
@@ -80,7 +82,10 @@ class _Equal:
 class Admission:
     """Matches arrivals with the stored rows that they may be, and with each other."""
 
-    def __init__(self, stored: Iterable[Trip], last_number: int) -> None:
+    def __init__(
+        self, stored: Iterable[Trip], last_number: int, is_erased: Callable[[Arrival], bool]
+    ) -> None:
+        self._is_erased, self._erased = is_erased, set[int]()
         self.new: list[Arrival] = []
         self.relabelled: dict[int, Trip] = {}
         """The stored rows that have changed, as they were before."""
@@ -102,7 +107,8 @@ class Admission:
             return Receipt(0, 0, ambiguous=doubtful)
         known = [place for place, arrival in enumerate(batch) if not self._is_stored_anew(arrival)]
         stored = len(batch) - len(known)
-        return Receipt(stored, len(known), known=known if stored else [])
+        erased = [place for place in known if id(batch[place]) in self._erased]
+        return Receipt(stored, len(known), known=known if stored else [], erased=erased)
 
     def _conflicts(self, batch: Sequence[Arrival]) -> list[int]:
         found, first = [], dict[tuple[str | None, str], Trip]()
@@ -147,6 +153,9 @@ class Admission:
                     self.relabelled.setdefault(same.number, before)
                 return False
             trip.copy = max((equal.trips[-1].copy + 1 for equal in equals), default=0)
+        if o.if_erased == "skip" and self._is_erased(arrival):
+            self._erased.add(id(arrival))
+            return False
         trip.number = next(self._numbers)
         self._keep(trip, forms[0])
         self._label(trip, o)
@@ -171,7 +180,7 @@ class Admission:
         if o.id:
             name = name_of(o.source, o.id)
             # A log may gain its source or lose it.
-            labels = [("name", _whole(name)), ("plain" if o.source else "own", _whole(o.id))]
+            labels = [("name", whole_id(name)), ("plain" if o.source else "own", whole_id(o.id))]
             labels += [("plain", hashed_id(name)), ("plain", hashed_id(o.id))]
         equals = self._equals(forms)
         if o.repeat and not o.id and len({o.mode}.union(*(e.modes for e in equals)) - {None}) > 1:
@@ -220,8 +229,8 @@ def _labels(trip: Trip) -> Iterator[_Label]:
     if trip.nth:
         yield "nth", trip.source, trip.nth
     for name in filter(None, (trip.name, trip.alias)):
-        yield "name", _whole(name)
-    if id := trip.id and _whole(trip.id):
+        yield "name", whole_id(name)
+    if id := trip.id and whole_id(trip.id):
         yield "own" if trip.source else "plain", id
         while trip.source == "" and (id := id.partition("/")[2]):
             yield "own", id
@@ -258,6 +267,6 @@ def _has_room(trip: Trip, o: Observation) -> bool:
     return bool(o.repeat) and not (trip.nth if o.source else trip.repeat)
 
 
-def _whole(id: str) -> str:
+def whole_id(id: str) -> str:
     """An export may write the id 1 as 1.0."""
     return id[:-2] if id.endswith(".0") and id[:-2].rpartition("/")[2].isdigit() else id

@@ -42,6 +42,7 @@ from hivewise.node.store.database import READINGS, Database, explained, stored_i
 from hivewise.node.store.database import StoreDamaged as StoreDamaged
 from hivewise.node.store.database import StoreError as StoreError
 from hivewise.node.store.database import StoreUnwritable as StoreUnwritable
+from hivewise.node.store.erased_rows import ErasedRows
 from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.private_roads import PrivateRoads, with_areas
 from hivewise.node.store.ride_legs import StoredLeg, stored_leg
@@ -134,6 +135,7 @@ class Store:
             calendar,
             private,
             self._freshness,
+            ErasedRows(self._tally.path.parent, wishes.secret),
             ids,
             private.inside,
         )

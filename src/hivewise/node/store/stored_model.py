@@ -30,6 +30,7 @@ from hivewise.model.rounding import REVISION
 from hivewise.node.store.cache import Cache, Lesson
 from hivewise.node.store.cell_log import Changes, LogEnd, read_log, without_cells
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
+from hivewise.node.store.erased_rows import ErasedRows
 from hivewise.node.store.false_dates import after_day_change, after_erase
 from hivewise.node.store.freshness import Freshness, uptime_s
 from hivewise.node.store.identity import Arrival
@@ -67,6 +68,7 @@ class StoredModel:
         calendar: Calendar,
         private: Callable[[int], bool],
         freshness: Freshness | None,
+        erased_rows: ErasedRows,
         ids: AppIds | None = None,
         in_areas: frozenset[int] = frozenset(),
     ) -> None:
@@ -82,7 +84,7 @@ class StoredModel:
         self._private, self._in_areas, self._freshness = private, in_areas, freshness
         self._saved: State | None = None
         self._withholding: tuple[object, object, Callable[[int], bool]] = None, None, private
-        self.roads = Roads(database, city)
+        self.roads, self.erased_rows = Roads(database, city), erased_rows
         self.timing = Timing(self.roads.now, self.roads.exit_of)
         self._load(calendar)
         self.state = replace(self._with_set_backs(today), revision=REVISION)
@@ -168,7 +170,7 @@ class StoredModel:
         held, ends = self._held(), self.ends
         try:
             with self.roads.on_trial(), self._database.transaction(wait_s=_COPY_WAIT_S):
-                receipts, arrivals, retold = self.table.admit(batches, ids)
+                receipts, arrivals, retold = self.table.admit(batches, ids, self.erased_rows)
                 new = [one.trip for one in arrivals]
                 if joined := self._joined(new):
                     new = [joined.get(trip.number, trip) for trip in new]

@@ -19,6 +19,7 @@ from hivewise.model.exits import with_exits
 from hivewise.model.observation import Observation
 from hivewise.model.posterior import STEP
 from hivewise.node.store.database import Database, Row
+from hivewise.node.store.erased_rows import ErasedRows
 from hivewise.node.store.identity import Admission, Arrival, hashed_id
 from hivewise.node.store.identity import Receipt as Receipt
 from hivewise.node.store.ride_legs import MAY_BE_OF_RIDE, is_of_ride
@@ -72,7 +73,9 @@ class TripTable:
         """For reading the rows as another calendar would."""
         return TripTable(self._database, self.roads, zone)
 
-    def admit(self, batches: Sequence[Sequence[Observation]], ids: AppIds | None) -> Admitted:
+    def admit(
+        self, batches: Sequence[Sequence[Observation]], ids: AppIds | None, erased: ErasedRows
+    ) -> Admitted:
         """Stores each batch whole or not at all."""
         sent = {id for batch in batches for o in batch for id in (o.segment, o.next_segment)}
         meant = {id: self.roads.meaning(id, ids) for id in sent if id is not None}
@@ -82,7 +85,10 @@ class TripTable:
         forms += [form for one in every for form in one.former_forms]
         names = [name_of(o.source, o.id) for batch in batches for o in batch if o.id]
         stored = {trip.number: trip for trip in self._find(forms, names) if trip.content()}
-        admission = Admission(stored.values(), last := self.last_number())
+        last = self.last_number()
+        admission = Admission(
+            stored.values(), last, lambda a: erased.has(a, meant[a.trip.sent_as].row)
+        )
         receipts = [admission.add(some) for some in arrivals]
         new, before = [one.trip for one in admission.new], admission.relabelled.values()
         changed = [stored[trip.number] for trip in before]

@@ -1,0 +1,124 @@
+"""Knows the rows of a log that were erased, so that a longer export does not bring them back.
+
+Each leaves a keyed hash of all that makes it one row: its road, time, weather, seconds, mode and
+label. So nothing can be read back, and only a guess at the whole of a row can be confirmed.
+A road counts by its junctions and rough length, which outlast a survey and new ids.
+"""
+
+import os
+from array import array
+from bisect import bisect_left
+from collections.abc import Iterable
+from contextlib import suppress
+from hashlib import blake2b
+from math import log
+from pathlib import Path
+from typing import Final
+
+from hivewise.model.citymap import junctions
+from hivewise.model.context import MODES
+from hivewise.node.store.database import explained
+from hivewise.node.store.identity import Arrival, whole_id
+from hivewise.node.store.placing import Road
+from hivewise.node.store.ride_legs import is_of_ride
+from hivewise.node.store.roads import Roads
+from hivewise.node.store.trip import Trip, name_of
+from hivewise.pki.disk import sync_folder
+
+_MARK_BYTES: Final = 8
+_TAIL_BITS: Final = 40
+"""The bits before these leave out the label, so that one look passes nearly every other row."""
+
+
+class ErasedRows:
+    def __init__(self, folder: Path, secret: bytes) -> None:
+        self._path = folder / "erased-rows"
+        self._keyed = blake2b(key=secret, digest_size=_MARK_BYTES, person=b"erased rows")
+        self._marks: array[int] | None = None
+        """Sorted, once an import has needed them."""
+
+    def keep(self, trips: Iterable[Trip], roads: Roads) -> None:
+        """Before they are deleted. Raises StoreError. A ride is never imported."""
+        marks = []
+        for trip in (trip for trip in trips if trip.content() and not is_of_ride(trip)):
+            place, length = _places(trip, roads.row(trip.road))[0]
+            head, what = self._head(trip, place)
+            marks += [head | self._tail(what, length, trip.mode, label) for label in _labels(trip)]
+        if not marks:
+            return
+        self._marks = None
+        with explained(self._path):
+            with open(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
+                size = file.seek(0, os.SEEK_END)
+                file.seek(size - size % _MARK_BYTES)  # a crash may have cut the last one short
+                file.write(b"".join(mark.to_bytes(_MARK_BYTES) for mark in sorted(marks)))
+                file.flush()
+                os.fsync(file.fileno())
+            sync_folder(self._path.parent)
+
+    def has(self, arrival: Arrival, row: Road) -> bool:
+        """Raises StoreError. As with stored rows, a log may have gained its source or its mode."""
+        if not (marks := self._loaded()):
+            return False
+        o = arrival.observation
+        for place, length in _places(arrival.trip, row):
+            head, what = self._head(arrival.trip, place)
+            if _next(marks, head) >> _TAIL_BITS != head >> _TAIL_BITS:
+                continue
+            tries = (
+                head | self._tail(what, length + off, mode, label)
+                for source in {o.source, None}
+                for label in [whole_id(name_of(source, o.id)) if o.id else (source, o.repeat)]
+                for mode in (None, *([o.mode] if o.mode else MODES))
+                for off in (0, -1, 1)
+            )
+            if any(_next(marks, mark) == mark for mark in tries):
+                return True
+        return False
+
+    def forget(self) -> None:
+        self._marks = None
+        with explained(self._path):
+            self._path.unlink(missing_ok=True)
+
+    def _loaded(self) -> "array[int]":
+        if self._marks is None:
+            content = b""
+            with explained(self._path), suppress(FileNotFoundError):
+                content = self._path.read_bytes()
+            ends = range(_MARK_BYTES, len(content) + 1, _MARK_BYTES)
+            self._marks = array(
+                "Q", sorted(int.from_bytes(content[n - _MARK_BYTES : n]) for n in ends)
+            )
+        return self._marks
+
+    def _head(self, trip: Trip, place: object) -> tuple[int, str]:
+        what = repr((place, trip.form()[1:]))
+        return self._hash(what) >> _TAIL_BITS << _TAIL_BITS, what
+
+    def _tail(self, *parts: object) -> int:
+        return self._hash(repr(parts)) % (1 << _TAIL_BITS)
+
+    def _hash(self, text: str) -> int:
+        (keyed := self._keyed.copy()).update(text.encode())
+        return int.from_bytes(keyed.digest())
+
+
+def _next(marks: "array[int]", least: int) -> int:
+    return marks[min(bisect_left(marks, least), len(marks) - 1)]
+
+
+def _places(trip: Trip, row: Road | None) -> list[tuple[object, int]]:
+    """Each with a length, in steps of 5%. A road that no map had yet is known only by its id."""
+    if row is None or row.described is None:
+        return [(trip.sent_as, 0)]
+    road = row.described.seen.road
+    return [(junctions(road), round(20 * log(max(road.length_m, 1)))), (trip.sent_as, 0)]
+
+
+def _labels(trip: Trip) -> set[object]:
+    """Under which a log may list it."""
+    source = trip.source or None
+    counts = [one for one in ((None, trip.repeat), (source, trip.nth)) if one[1]]
+    names = map(whole_id, filter(None, (trip.name, trip.alias)))
+    return {*names, *(counts or [(source, trip.copy + 1)])}
