@@ -5,6 +5,7 @@ import time
 from bisect import bisect
 from collections import defaultdict
 from functools import partial
+from itertools import pairwise
 from math import exp, log
 from random import Random
 from statistics import fmean
@@ -18,18 +19,21 @@ from hivewise.api.outcomes import now_of, reply_to
 from hivewise.api.present import now_factor
 from hivewise.api.trips import ask_arrival, ask_trip
 from hivewise.lab.sim.story import grid_city
+from hivewise.maps.building import build_after, match_roads
 from hivewise.model.citymap import CityMap
 from hivewise.model.consensus import weigh
 from hivewise.model.context import context_of, slot_of
 from hivewise.model.now import LASTS_S, factor_over, of_all, with_vehicles
 from hivewise.model.now import Now as Timed
 from hivewise.model.publishing import Model
+from hivewise.node.ids import AppIds
 from hivewise.node.store import timing
 from hivewise.node.store.store import Store
 from hivewise.routing import messages
 from hivewise.routing.interface import Answer, Outcome
 from hivewise.routing.now import Told, newest
 from tests.model.test_confidence import commuted, trips
+from tests.store.winding import drawn
 
 NOON = dt.datetime(2027, 1, 4, 12)
 NOON_S = NOON.replace(tzinfo=dt.UTC).timestamp()
@@ -238,6 +242,27 @@ def test_exits_keep_their_times_when_a_new_map_redraws_the_road(box):
     box.add([turning(23, 200.0, 1, 240)])
     said = {now.exit: now.seconds for _, _, now in box.timed() if now.exit}
     assert said == pytest.approx({8: 50, 23: 200}, rel=0.05)
+
+
+@pytest.mark.parametrize("is_timed_first", [False, True])
+@pytest.mark.parametrize("has_own_map", [False, True])
+def test_it_follows_roads_that_are_split_or_joined(box, has_own_map, is_timed_first):
+    stretches = set(pairwise([0, 4, 8, 12, 16, 19, 24, 30, 33, 39]))
+    city = drawn(stretches, False)
+    own = drawn(stretches, False, first_id=10**6) if has_own_map else city
+    box.set_map(city, AppIds(own, city))
+    ids = {road.from_node: road.segment for road in own.segments.values()}
+    rows = vehicles(ids[0]) + vehicles(ids[8]) + vehicles(ids[16])
+    rows += [replace(one, seconds=50.0) for one in vehicles(ids[12], 60)]
+    source = drawn(stretches ^ {(0, 4), (0, 1), (1, 4), (8, 12), (12, 16), (8, 16)}, False)
+    city = build_after(city, source, match_roads(city, source, None, {}))
+    box.add([rows[: is_timed_first * len(rows)]])
+    box.set_map(city, AppIds(own, city))
+    box.add([rows])
+    found = {city.segments[road].from_node: s for (road, _), s in timed(box).items()}
+    assert found == pytest.approx({0: 50, 1: 150, 8: 250, 16: 200}, rel=0.05)
+    box.erase(Erasure(ids=[rows[0].id]))
+    assert len(timed(box)) == 2
 
 
 @pytest.mark.parametrize(("age_s", "seconds"), [(60, 20), (720, 150)])

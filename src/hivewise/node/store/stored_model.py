@@ -85,7 +85,7 @@ class StoredModel:
         self._saved: State | None = None
         self._withholding: tuple[object, object, Callable[[int], bool]] = None, None, private
         self.roads, self.erased_rows = Roads(database, city), erased_rows
-        self.timing = Timing(self.roads.now, self.roads.exit_of)
+        self.timing = Timing(self.roads.row, self.roads.exit_of)
         self._load(calendar)
         self.state = replace(self._with_set_backs(today), revision=REVISION)
         if today != state.today or state.revision != REVISION:
@@ -514,7 +514,7 @@ class StoredModel:
 
     def forget_all(self) -> None:
         """In memory only."""
-        self.timing = Timing(self.roads.now, self.roads.exit_of)
+        self.timing = Timing(self.roads.row, self.roads.exit_of)
         self._cache.drop_all()
         self.roads.forget_all()
         self.ends = TripEnds(self._secret, self.roads, self.table.zone, (), self._in_areas)

@@ -7,15 +7,20 @@ then on it ages by a clock that nobody can set.
 import time
 from collections.abc import Callable, Iterable, Iterator
 from datetime import timedelta
+from math import inf
 from random import SystemRandom
 from typing import Final
 
 from msgspec.structs import replace
 
 from hivewise.model.calendar import Calendar
+from hivewise.model.citymap import Successor
+from hivewise.model.confidence import significant
 from hivewise.model.context import MODES, Mode
-from hivewise.model.now import LASTS_S, Levels, Passing, of_all, with_vehicles
+from hivewise.model.now import LASTS_S, STALE_S, Levels, Now, Passing, of_all, with_vehicles
+from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 from hivewise.node.store.freshness import uptime_s
+from hivewise.node.store.placing import Road
 from hivewise.node.store.trip import RoadKey, Trip, microseconds
 from hivewise.routing.interface import Timed
 
@@ -25,16 +30,21 @@ _LONGEST: Final = timedelta(hours=4)
 """Most of an import began longer ago than this, and is passed over quickly."""
 _SECRET: Final = SystemRandom()
 
-_Key = tuple[int, int]
+_ENOUGH: Final = 0.5
+"""With less of a joined road timed, its parts say too little about it."""
+
+_Key = tuple[int | RoadKey, int]
+"""A road and a mode. The road has no id here if it has been split or joined."""
 
 
 class Timing:
     def __init__(
         self,
-        permanent: Callable[[RoadKey], int | None],
+        row_of: Callable[[RoadKey], Road | None],
         exit_of: Callable[[RoadKey, int | None], RoadKey | None],
     ) -> None:
-        self._permanent, self._exit_of = permanent, exit_of
+        self._row_of, self._exit_of = row_of, exit_of
+        self._heirs: dict[_Key, list[Successor]] = {}
         self._roads: dict[_Key, RoadKey] = {}
         self._levels: dict[_Key, Levels] = {}
         """By each exit's place in `_ways`."""
@@ -57,8 +67,10 @@ class Timing:
             self._sweep_at = at + LASTS_S
             self._drop([key for key, (_, last) in self._rows.items() if at >= last + LASTS_S])
         for trip, ago_s in _fresh(new, calendar):
-            if (key := self._key(trip, mode)) and not private(key[0]):
+            heirs = self._heirs_of(trip.road)
+            if (key := self._key(trip, mode)) and not all(private(one.segment) for one in heirs):
                 touched.add(key)
+                self._heirs[key] = heirs
                 way = self._way_of(key, trip)
                 self._roads[key] = trip.road
                 self._waiting.setdefault(key, []).append((at - ago_s, trip.seconds, way))
@@ -69,6 +81,18 @@ class Timing:
                 before, self._waiting[key], at, _SECRET
             )
             self._exits[key] = self._exits_of(key)
+
+    def _permanent(self, road: RoadKey) -> int | None:
+        return row.segment if (row := self._row_of(road)) else None
+
+    def _heirs_of(self, road: RoadKey) -> list[Successor]:
+        return row.successors if (row := self._row_of(road)) else []
+
+    def _name(self, road: RoadKey) -> int | RoadKey | None:
+        """None for a road that the network lacks. Its app's id may be another road's there."""
+        if (row := self._row_of(road)) is None or not row.heirs:
+            return None
+        return row.segment if row.heirs[0][0] == row.segment else road
 
     def _way_of(self, key: _Key, trip: Trip) -> int | None:
         ways, exit = self._ways.setdefault(key, []), self._exit_of(trip.road, trip.exit)
@@ -91,9 +115,10 @@ class Timing:
 
     def follow(self) -> None:
         """A new map may have given the roads other ids."""
-        ids = ((key, self._permanent(road)) for key, road in self._roads.items())
+        ids = ((key, self._name(road)) for key, road in self._roads.items())
         moved = {(id, key[1]): key for key, id in ids if id is not None}
         self._roads = {now: self._roads[was] for now, was in moved.items()}
+        self._heirs = {now: self._heirs_of(road) for now, road in self._roads.items()}
         self._rows = {now: self._rows[was] for now, was in moved.items()}
         self._waiting = {now: self._waiting[was] for now, was in moved.items()}
         self._levels = {now: self._levels[was] for now, was in moved.items() if was in self._levels}
@@ -101,8 +126,7 @@ class Timing:
         self._exits = {key: self._exits_of(key) for key in self._levels}
 
     def _key(self, trip: Trip, mode: Mode | None) -> _Key | None:
-        """None for a road that the network lacks. Its app's id may be another road's there."""
-        if (segment := self._permanent(trip.road)) is None:
+        if (segment := self._name(trip.road)) is None:
             return None
         told = trip.mode if trip.mode in MODES else None  # an erased row may be damaged
         return segment, MODES.index(told or mode or "car")
@@ -111,19 +135,45 @@ class Timing:
         for key in keys:
             del self._rows[key], self._waiting[key], self._roads[key], self._ways[key]
             self._levels.pop(key, None)
+            self._heirs.pop(key, None)
             self._exits.pop(key, None)
 
     def roads(self, private: Callable[[int], bool]) -> list[Timed]:
         """Any thread may call this."""
         at, found = uptime_s(), list[Timed]()
+        parts = dict[tuple[int, int], list[tuple[Successor, Now]]]()
         for key, levels in self._levels.copy().items():
-            if (whole := of_all(levels, at)) is None or private(key[0]):
+            if (whole := of_all(levels, at)) is None:
+                continue
+            road, mode = key
+            if not isinstance(road, int):
+                for heir in self._heirs.get(key, ()):
+                    parts.setdefault((heir.segment, mode), []).append((heir, whole))
+                continue
+            if private(road):
                 continue
             for place, exit in self._exits.get(key, {}).items():
                 if place in levels and (now := levels[place].as_of(at)) and not private(exit):
-                    found.append((*key, replace(now, exit=exit)))
-            found.append((*key, whole))  # last, since a volunteer of 0.7.0 keeps only that
-        return found
+                    found.append((road, mode, replace(now, exit=exit)))
+            found.append((road, mode, whole))  # last, since a volunteer of 0.7.0 keeps only that
+        own_ms = {(road, mode): now.age_ms for road, mode, now in found}
+        carried = {
+            place: now
+            for place, some in parts.items()
+            if not private(place[0]) and (now := _carried(some))
+            if now.age_ms + 1000 * STALE_S < own_ms.get(place, inf)
+        }
+        found = [one for one in found if one[:2] not in carried]
+        return found + [(*place, now) for place, now in carried.items()]
+
+
+def _carried(parts: list[tuple[Successor, Now]]) -> Now | None:
+    """A road's time from those of the retired roads that lie on it."""
+    if (covered := sum([heir.covers for heir, _ in parts])) < _ENOUGH:
+        return None
+    seconds = significant(sum([heir.share * now.seconds for heir, now in parts]) / covered)
+    vehicles, age_ms = min([n.vehicles for _, n in parts]), max([n.age_ms for _, n in parts])
+    return Now(min(max(seconds, MIN_SECONDS), MAX_SECONDS), vehicles, age_ms)
 
 
 def _fresh(trips: Iterable[Trip], calendar: Calendar) -> Iterator[tuple[Trip, float]]:
