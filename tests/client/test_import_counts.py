@@ -3,9 +3,12 @@
 import json
 
 import pytest
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
+from hivewise.cli.observe import _Entry, _with_turns
 from tests.client.test_commands import hivewise_command
+from tests.store.commutes import STREET, drive
+from tests.store.trips import MORNING
 
 
 @pytest.fixture
@@ -94,3 +97,10 @@ async def test_a_log_may_end_on_a_new_road_while_its_map_waits(observe):
 @pytest.mark.usefixtures("waiting_map")
 async def test_a_log_with_the_wrong_ids_is_refused_while_a_new_map_waits(observe):
     assert await observe("box", [(900, 1)] * 150) == (1, [0, 0, 150])
+
+
+def test_a_leg_is_told_its_exit_though_the_next_is_in_a_later_batch():
+    legs = [replace(leg, journey=name) for name in "ab" for leg in drive(range(3), MORNING)]
+    entries = [_Entry(None, 0, leg) for leg in sorted(legs, key=lambda leg: leg.time)]
+    batches = _with_turns(([entry] for entry in entries), STREET)
+    assert [entry.row.next_segment for (entry,) in batches] == [1, 1, 2, 2, None, None]

@@ -205,7 +205,8 @@ class Machine:
         if "segments" in kinds:
             ids = random.sample(sorted(self.every_road if self.publishes else self.open), 2)
             filters["segments"], named = [id + self.offset for id in ids], self.leading_to(ids)
-            named = named.union(*map(self.descendants, ids))
+            later = ((id, heir) for id in ids for heir in self.descendants(id))
+            named |= {heir for id, heir in later if self.became(id, heir)}
             tests.append(lambda row: row.segment in named)
         elif "area" in kinds:
             filters["area"] = area = self.some_area()
@@ -248,6 +249,12 @@ class Machine:
             later = (self.every_road[heir] for heir in self.successors.get(road, ()))
             found += [s.segment for s in later if shares_a_stretch(first, s)]
         return set(found)
+
+    def became(self, id, heir):
+        """Not if it only got what a junction may move by."""
+        one, other = self.every_road[id], self.every_road[heir]
+        shared_m = (one.length_m + other.length_m) / 2 - abs(one.x - other.x)
+        return shared_m >= min(0.3 * one.length_m, 0.3 * other.length_m, 125)
 
     def leading_to(self, ids):
         return {id for id in self.every_road if self.descendants(id).intersection(ids)}
@@ -440,7 +447,8 @@ class Machine:
                 s for c, some in times_s.items() if split(c)[0] == split(context)[0] for s in some
             ]
             assert len(road) >= 3, f"{split(context)} is shown, from {len(road)} observations"
-            is_right = min(road) / 1.1 < estimate.seconds < max(road) * 1.1
+            rounding = 1.1 if max(road) < 1.25 * min(road) else 1.175  # its grid follows the spread
+            is_right = min(road) / rounding < estimate.seconds < max(road) * rounding
             assert is_right, f"{split(context)} has {estimate.seconds} s, from {sorted(road)}"
         rows = (replace(row, segment=row.segment + self.offset) for row in truth.rows)
         own = Counter(row.context_in(self.calendar) for row in rows)

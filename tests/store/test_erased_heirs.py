@@ -11,7 +11,12 @@ REST = [(20 + 3 * n, 23 + 3 * n) for n in range(20)]
 
 @pytest.mark.parametrize(
     ("stretches", "taken"),
-    [([(0, 9), (9, 20)], 1), ([(0, 5), (5, 20)], 2), ([(0, 1), (1, 10), (10, 20)], 2)],
+    [
+        ([(0, 9), (9, 20)], 1),
+        ([(0, 8), (8, 20)], 2),
+        ([(0, 5), (5, 20)], 2),
+        ([(0, 1), (1, 10), (10, 20)], 2),
+    ],
 )
 def test_a_neighbour_that_got_little_of_it_keeps_its_trips(start, stretches, taken):
     old, source = drawn([(0, 10), (10, 20), *REST], True), drawn(stretches + REST, True)

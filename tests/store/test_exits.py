@@ -94,3 +94,18 @@ def test_legs_over_roads_that_were_joined_are_added_up(start, city, times_s):
     [whole] = [e for context, e in shown(store).items() if split(context)[0] == 100]
     assert whole.seconds == pytest.approx(sum(times_s), rel=0.05)
     assert exits_of(store)[100] == [count + 1] and not store.warnings
+
+
+@pytest.mark.parametrize("size", [1, 5])
+def test_a_named_journey_gets_its_exits_whatever_rows_come_between(start, monkeypatch, size):
+    monkeypatch.setattr(stored_model, "_MOST_JOINED", 4)
+    legs = [
+        replace(leg, journey=f"car {n}", seconds=leg.seconds + n / 100, id=None)
+        for n in range(30)
+        for leg in drive(range(3), MORNING + timedelta(seconds=n / 10))
+    ]
+    legs.sort(key=lambda leg: leg.time)
+    store = start(city=STREET)
+    for first in range(0, len(legs), size):
+        store.add([legs[first : first + size]])
+    assert exits_of(store) == {0: [1], 1: [2], 2: []}

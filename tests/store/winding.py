@@ -23,6 +23,7 @@ from hivewise.model.context import split
 from hivewise.model.history import extended, trips_of
 from hivewise.model.lines import DEGREE_M, STEPS, Line
 from hivewise.model.observation import Observation
+from hivewise.model.posterior import STEP
 from hivewise.node.ids import AppIds
 from hivewise.node.store.database import stored_ids
 from hivewise.node.store.freshness import Freshness
@@ -162,7 +163,8 @@ class Life:
         centre = corner(place := self.random.randrange(a, b) + 0.5)
         if self.has_lines:
             lon, lat = in_degrees(centre)
-            return Area(lon=lon, lat=lat, radius_m=20), lambda road: road[0] < place < road[1]
+            # A wider one would come within a survey's 25 m of the next road.
+            return Area(lon=lon, lat=lat, radius_m=15), lambda road: road[0] < place < road[1]
 
         def beyond_m(road):
             return abs(corner(sum(road) / 2) - centre) - 20 - STEP_M * (road[1] - road[0]) / 2
@@ -220,6 +222,13 @@ class Life:
             own, theirs = learned(self.store), learned(fresh)
         finally:
             fresh.close()
+        for context in map(split, self.store._stored._cache._guarded):
+            # A leg that turns out to go on from a learned one moves nothing until that is a step.
+            moved = [
+                [one for one in diff if one[:2] == context] for diff in (own - theirs, theirs - own)
+            ]
+            if sum(map(len, moved)) < STEP:
+                own, theirs = own - Counter(moved[0]), theirs - Counter(moved[1])
         assert own == theirs, f"extra: {own - theirs}; missing: {theirs - own}"
         shown = {split(context)[0] for context in self.store.snapshot().estimates}
         for stretch, id in self.open_ids().items():

@@ -41,6 +41,7 @@ from hivewise.files.table import FileError, column_name
 from hivewise.maps.mapfile import MapFile
 from hivewise.maps.sources import open_map
 from hivewise.model.citymap import CityMap
+from hivewise.model.exits import with_exits
 from hivewise.model.observation import MAX_ID_BYTES, Observation
 from hivewise.node.config import local_path, path_text
 from hivewise.node.ids import AppIds
@@ -52,6 +53,7 @@ BATCH: Final = 5000
 LONGEST_BATCH: Final = 10 * BATCH
 IN_FLIGHT: Final = 2
 """So that one batch is on its way while the node stores the other."""
+_HELD_BATCHES: Final = 20
 ERRORS_SHOWN: Final = 20
 _CONFLICT: Final = (
     "id {!r} already names a different trip; correct the id, erase that trip, or give each log a"
@@ -189,7 +191,7 @@ def observe(
             entries = merge(*map(chain.from_iterable, each), key=lambda entry: entry.row.wall_time)
             jobs = [(_batches(entries, all_roads), tallies)]
         for batches, counted in jobs:
-            _import(client, batches, counted)
+            _import(client, _with_turns(batches, city) if city else batches, counted)
             for tally in counted * (not as_json):
                 _report(tally, source)
     if as_json:
@@ -287,6 +289,26 @@ def _full_batches(entries: Iterator[_Entry]) -> Iterator[list[_Entry]]:
         batch = more
     if batch:
         yield batch + more
+
+
+def _with_turns(batches: Iterable[list[_Entry]], city: CityMap) -> Iterator[list[_Entry]]:
+    """Tells each leg whose journey goes on in a later batch. The node would find that too, but
+    only after it had timed the turn by the other legs, which are the quick ones."""
+    held: deque[tuple[list[_Entry], dict[object, int]]] = deque()
+    for batch in batches:
+        firsts, lasts = dict[object, Observation](), dict[object, int]()
+        for place, (_, _, o) in enumerate(batch):
+            if o.journey:
+                firsts.setdefault(name := (o.source, o.journey, o.mode), o)
+                lasts[name] = place
+        for earlier, ends in held:
+            for name in ends.keys() & firsts.keys():
+                entry = earlier[place := ends.pop(name)]
+                earlier[place] = entry._replace(row=with_exits([entry.row, firsts[name]], city)[0])
+        held.append((batch, lasts))
+        while held and (not held[0][1] or len(held) > _HELD_BATCHES):
+            yield held.popleft()[0]
+    yield from (batch for batch, _ in held)
 
 
 def _import(

@@ -19,7 +19,7 @@ from msgspec.structs import asdict, replace
 from hivewise.api.device import Erasure
 from hivewise.model.areas import Area
 from hivewise.model.carrying import RESURVEY_M, apart_m, reach_of, with_its_junctions
-from hivewise.model.citymap import Segment, Successor, junctions, unproject
+from hivewise.model.citymap import CityMap, Segment, Successor, junctions, unproject
 from hivewise.node.areas import PlacedArea, landmarks_of, stands
 from hivewise.node.ids import AppIds
 from hivewise.node.store.placing import name_of_frame
@@ -28,7 +28,9 @@ from hivewise.node.store.wishes import Pinned, Place
 
 _SHAPE: Final = struct.Struct("<2q3d")
 _MUCH: Final = 0.3
-"""Of a retired road or of its heir. If they share less, the heir's own trips stay."""
+"""Of a retired road or of its heir."""
+_MOVED_M: Final = 125
+"""The heir's own trips stay if a retired road shares less than both with it."""
 _NEARLY_ALL: Final = 0.9
 """If so much of a retired road lies on its successors, their lines stand for its own."""
 
@@ -211,17 +213,24 @@ def _named(erasure: Pinned, segments: Iterable[int], ids: AppIds, roads: Roads) 
 
 def _become(permanent: list[int], others: list[int], ids: AppIds, roads: Roads) -> set[RoadKey]:
     """Rides over a retired road are stored under its successors, which the app may not know."""
-    later = {heir for id in others for heir in _main(ids.successors(id))}
-    later.update(heir for id in [*permanent, *later] for heir in _main(ids.city.descendants(id)))
+    later = {heir for id in others for heir in _main(ids.successors(id), ids.city)}
+    later.update(
+        heir for id in [*permanent, *later] for heir in _main(ids.city.descendants(id), ids.city)
+    )
     return {key for key in roads.in_use() if roads.now(key) in later} if later else set()
 
 
-def _main(heirs: Iterable[Successor]) -> set[int]:
+def _main(heirs: Iterable[Successor], city: CityMap) -> set[int]:
     """Not a neighbour that got a few metres when a junction moved. One may be listed in parts."""
     parts: defaultdict[int, list[tuple[float, float]]] = defaultdict(list)
     for heir in heirs:
         parts[heir.segment].append((heir.share, heir.covers))
-    return {id for id, some in parts.items() if max(map(sum, zip(*some, strict=True))) >= _MUCH}
+
+    def is_main(id: int, share: float, covers: float) -> bool:
+        road = city.segments.get(id) or city.retired[id].road
+        return max(share, covers) >= _MUCH or covers * road.length_m >= _MOVED_M
+
+    return {id for id, some in parts.items() if is_main(id, *map(sum, zip(*some, strict=True)))}
 
 
 def _reached(erasure: Pinned, ids: AppIds, roads: Roads) -> set[RoadKey]:

@@ -49,7 +49,7 @@ _COPY_WAIT_S: Final = 5.0
 _LEGS_JOINED: Final = 16
 """So many of the last legs may get their exit from a new one, and two more for each in its call."""
 _MOST_JOINED: Final = 2000
-"""A larger call is part of an import, in which nearly every leg comes with the next."""
+"""A larger call is part of an import. Only its named journeys are joined to earlier legs."""
 _LEARNED_AT_ONCE: Final = 2000
 """A road with fewer rows is learned again within the call, so nobody sees it withdrawn."""
 _MOST_UNLOGGED: Final = 16
@@ -216,11 +216,10 @@ class StoredModel:
 
     def _joined(self, new: list[Trip]) -> dict[int, Trip]:
         """A journey may come a leg at a time, or a log a road at a time."""
-        if not 0 < len(new) <= _MOST_JOINED or new[0].number == 1:
-            return {}
-        first = new[0].number - 2 * len(new) - _LEGS_JOINED
-        found = self.table.join(range(first, new[-1].number + 1), self.city)
-        return {trip.number: trip for trip in found}
+        numbers = self.table.journeys_going_on(new)
+        if 0 < len(new) <= _MOST_JOINED and new[0].number > 1:
+            numbers.update(range(new[0].number - 2 * len(new) - _LEGS_JOINED, new[-1].number + 1))
+        return {trip.number: trip for trip in self.table.join(sorted(numbers), self.city)}
 
     def release(self) -> None:
         """Learns the observations whose hold-back is over."""

@@ -4,7 +4,7 @@ A row has a key for its road and time, and one for each name. The latest rows ha
 and are searched one by one, so that storing one observation changes as few pages as it can.
 """
 
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import datetime, timedelta, tzinfo
@@ -39,6 +39,8 @@ _UNKEYED: Final = (
     f"FROM trips WHERE number > (SELECT max(number) FROM trips) / {_KEYED_EVERY} * {_KEYED_EVERY}"
 )
 _RELEARNED_AN_EXIT: Final = 256
+_MOST_JOURNEYS: Final = 50_000
+"""So many may be under way at once."""
 _ROWS_A_PUT: Final = 1000
 """So many stay in the processor's cache while they are turned into columns and back."""
 _ROWS_A_SCAN: Final = 10_000
@@ -64,6 +66,7 @@ class TripTable:
         self._database, self.roads, self.zone = database, roads, zone
         self._last_times: dict[RoadKey, dict[str | None, int]] = {}
         self._late_exits = Counter[RoadKey]()
+        self._last_legs = OrderedDict[int, int]()
         self._latest: int | None = None
         """No stored time is later than this."""
         self._rides: dict[str, tuple[int, int]] | None = None
@@ -170,6 +173,21 @@ class TripTable:
                     last[trip.source] = max(last.get(trip.source, 0), time)
             self._last_times[road] = last
         return self._last_times[road]
+
+    def journeys_going_on(self, new: Sequence[Trip]) -> set[int]:
+        """The last stored leg and the first new one of each, however many rows lie between."""
+        firsts, lasts = dict[int, Trip](), dict[int, Trip]()
+        for trip in sorted((trip for trip in new if trip.journey), key=lambda trip: trip.time):
+            firsts.setdefault(name := hash((trip.source, trip.journey, trip.mode)), trip)
+            lasts[name] = trip
+        known = self._last_legs
+        found = {
+            n for name in firsts if name in known for n in (known.pop(name), firsts[name].number)
+        }
+        known.update((name, trip.number) for name, trip in lasts.items() if trip.exit is None)
+        while len(known) > _MOST_JOURNEYS:
+            known.popitem(last=False)
+        return found
 
     def join(self, numbers: Sequence[int], city: CityMap) -> list[Trip]:
         """Gives exits to legs that came in separate calls, and returns those legs."""
