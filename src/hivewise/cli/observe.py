@@ -54,6 +54,7 @@ LONGEST_BATCH: Final = 10 * BATCH
 IN_FLIGHT: Final = 2
 """So that one batch is on its way while the node stores the other."""
 _HELD_BATCHES: Final = 20
+_Journey = tuple[str | None, str, str | None]
 ERRORS_SHOWN: Final = 20
 _CONFLICT: Final = (
     "id {!r} already names a different trip; correct the id, erase that trip, or give each log a"
@@ -294,12 +295,13 @@ def _full_batches(entries: Iterator[_Entry]) -> Iterator[list[_Entry]]:
 def _with_turns(batches: Iterable[list[_Entry]], city: CityMap) -> Iterator[list[_Entry]]:
     """Tells each leg whose journey goes on in a later batch. The node would find that too, but
     only after it had timed the turn by the other legs, which are the quick ones."""
-    held: deque[tuple[list[_Entry], dict[object, int]]] = deque()
+    held: deque[tuple[list[_Entry], dict[_Journey, int]]] = deque()
     for batch in batches:
-        firsts, lasts = dict[object, Observation](), dict[object, int]()
+        firsts, lasts = dict[_Journey, Observation](), dict[_Journey, int]()
         for place, (_, _, o) in enumerate(batch):
             if o.journey:
-                firsts.setdefault(name := (o.source, o.journey, o.mode), o)
+                name: _Journey = o.source, o.journey, o.mode
+                firsts.setdefault(name, o)
                 lasts[name] = place
         for earlier, ends in held:
             for name in ends.keys() & firsts.keys():
