@@ -1,6 +1,6 @@
 # 293. On a full disk, controls outgrew the room kept for them
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the clients and the store, as a lead
 
@@ -19,7 +19,8 @@ then fits in a store of up to 160,000 rows. Another line of the store cannot use
 Most of a private area's bytes are its landmarks. If the disk refuses them, new areas are saved without, and the most that a device may have then fit.
 The landmarks follow once there is room. A start before that finds them from the map, or from the store's own roads if the map has changed.
 
-**What is left.** Very many scattered rows of a larger store still cannot be saved on a full disk.
-The call fails with the cause, and a restart shares nothing. A reserve of fixed size cannot hold every choice among any number of rows.
+A reserve of fixed size cannot hold every choice among any number of rows. So beyond 140,000 rows it grows with the store, to between 0.2 and 0.4 bytes a row in each file.
 
-**Test.** `tests/store/test_rider_control.py::test_an_erase_of_very_many_ids_on_a_full_disk_outlasts_a_restart`. For areas, `test_a_hundred_areas_that_are_given_on_a_full_disk_outlast_a_restart` and the next.
+**What is left.** No reserve holds any number of such erases on one full disk. One that does not fit fails with the cause, and a restart shares nothing.
+
+**Test.** `tests/store/test_rider_control.py::test_an_erase_of_very_many_ids_on_a_full_disk_outlasts_a_restart`, and the one after it. For areas, `test_a_hundred_areas_that_are_given_on_a_full_disk_outlast_a_restart` and the next.

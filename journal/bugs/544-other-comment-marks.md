@@ -1,6 +1,6 @@
 # 544. A row that `//`, `--`, `%` or `;` comments out is stored, if its first cell is text
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the last fixes to reading files
 
@@ -9,15 +9,15 @@
 
 **Cause.** Only `#` starts a comment, and an id or a note may be any text.
 
-**What failed.** Nothing was built. The rule for `#` asks whether the cell would look like its neighbours without the mark. For these marks it
+**What failed.** At first nothing was built. The rule for `#` asks whether the cell would look like its neighbours without the mark. For these marks it
 would refuse sound rows: one id in 4,096 starts with `//` in base64, and with `--` in its form for URLs.
 
-**Fix.** A whole row that starts with `//`, `--`, `/*`, `%` or `;` is refused, as one with `#` is, unless its first cell is quoted or
-looks like random base64. `--hash-rows` reads them all. Such an id must also have the length of 8, 12, 16, 20, 24, 32 or 64 bytes,
-or of a Nano ID, and no mark turns one of those lengths into another. An id of another length that starts with a mark needs the option.
+A list of the usual lengths of random ids came next. A mark before an id of 9, 14, 19, 20, 25, 30, 41 or 84 characters passed it.
 
-**What is left.** A mark before an id of 9, 14, 19, 20, 25, 30, 41 or 84 characters still passes. Refusing all such rows would end that,
-but would refuse one sound row in 4,096 of the commonest ids.
+**Fix.** A whole row that starts with `//`, `--`, `/*`, `%` or `;` is refused, as one with `#` is, unless its first cell is quoted.
+It is read only if that cell looks like random base64, a row above has one just as long, and none has one shorter by the mark. `--hash-rows` reads them all.
 
-**Test.** `tests/files/test_sound_logs.py::test_another_formats_comment_mark_needs_the_users_word`, and `test_a_random_id_is_told_from_one_that_is_commented_out`.
-`test_a_row_with_any_base64_id_can_be_commented_out_with_slashes` is expected to fail.
+**Cost.** The first row of one log in 4,096 with such ids is refused, with the cause. It has the same bytes as a comment.
+
+**Test.** `tests/files/test_sound_logs.py::test_another_formats_comment_mark_needs_the_users_word`, `test_a_random_id_is_told_from_one_that_is_commented_out`
+and `test_a_row_with_any_base64_id_can_be_commented_out_with_slashes`.

@@ -347,8 +347,9 @@ def test_another_formats_comment_mark_needs_the_users_word(tmp_path, mark):
 
 @pytest.mark.parametrize("id", ["//9kQz+bX0aLr2TtYw8CFg==", "--9kQz_bX0aLr2TtYw8CFg"])
 def test_a_random_id_may_start_with_such_a_mark(tmp_path, id):
-    found, errors = read(tmp_path, [f"id,{HEAD}", f"{id},{ROWS[0]}"])
-    assert ([o.id for o in found], errors) == ([id], [])
+    ids = [f"aB{id[2:]}", id]
+    found, errors = read(tmp_path, [f"id,{HEAD}", *map(",".join, zip(ids, ROWS, strict=False))])
+    assert ([o.id for o in found], errors) == (ids, [])
 
 
 @pytest.mark.parametrize(
@@ -387,10 +388,11 @@ def test_a_ragged_row_that_lost_its_seconds_does_not_take_the_next_columns(tmp_p
     assert [(error.line, "another column's" in error.cause) for error in errors] == [(4, True)]
 
 
-@known_issue("an id of 20 characters with a mark before it is also one of 22 (544)")
-def test_a_row_with_any_base64_id_can_be_commented_out_with_slashes(tmp_path):
-    found, _ = read(tmp_path, [f"id,{HEAD}", f"//9kQz+bX0aLr2TtYw8CFg,{ROWS[0]}"])
-    should(not found, "the comment is stored")
+@pytest.mark.parametrize("above", [[], [20], [20, 22]], ids=str)
+def test_a_row_with_any_base64_id_can_be_commented_out_with_slashes(tmp_path, above):
+    ids = [*("aB" * (length // 2) for length in above), "//9kQz+bX0aLr2TtYw8CFg"]
+    found, errors = read(tmp_path, [f"id,{HEAD}", *map(",".join, zip(ids, ROWS, strict=False))])
+    assert ([o.id for o in found], len(errors)) == (ids[:-1], 1)
 
 
 @known_issue("a row that lost its seconds has the bytes of one that left out its last cell (948)")

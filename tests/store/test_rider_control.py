@@ -17,6 +17,7 @@ from hivewise.api.device import Erased, Switches
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
+from hivewise.node.store import controls
 from hivewise.node.store.database import FILE_NAME
 from hivewise.node.store.store import StoreUnwritable
 from tests.store.trips import (
@@ -235,6 +236,17 @@ def test_an_erase_of_very_many_ids_on_a_full_disk_outlasts_a_restart(store, star
     store = start()
     assert store.count == 1005 and store.wishes.share
     assert erase(store, ids=[f"{n:040}" for n in range(1, 2000, 2)]).erased == 1000
+
+
+def test_the_room_for_such_an_erase_grows_with_the_store(start, data, monkeypatch):
+    monkeypatch.setattr(controls, "_PADDED_BYTES", 1024)
+    monkeypatch.setattr(controls, "_BLOCK_BYTES", 1024)
+    (store := start()).add([[trip(60 + n / 1000, 3, id=f"{n}") for n in range(8000)]])
+    with full_disk((data / "controls.1").stat().st_size):
+        assert erase(store, ids=list(map(str, Random(1).sample(range(8000), 4000)))).pending
+        store.close()
+    store = start()
+    assert store.count == 4000 and store.wishes.share
 
 
 def test_an_erase_of_very_many_journeys_on_a_full_disk_outlasts_a_restart(store, start):

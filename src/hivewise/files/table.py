@@ -1,7 +1,8 @@
 """Reads CSV files as people and spreadsheets save them.
 
-A row is judged by its header and its own cells, never by other rows. So it is read in the same way
-in a short export, a long one and a joined one. journal/csv-rows.md has the reasons.
+A row is judged by its header and its own cells, so it is read in the same way in a short export, a
+long one and a joined one. journal/csv-rows.md has the reasons. Only an id that starts as a comment
+does is compared with those above it.
 """
 
 import csv
@@ -27,8 +28,6 @@ _MARK: Final = re.compile(r'[\s"\ufeff]*((?:[^\w\s"\ufeff]|_)*)')
 """Any punctuation at the start of a line may comment it out."""
 _OTHER_MARKS: Final = ("//", "--", "/*", "%", ";")
 _BASE64: Final = re.compile(r"(?=.*[a-z])(?=.*[A-Z])([A-Za-z0-9+/]+|[A-Za-z0-9_-]+)=*")
-_ID_LENGTHS: Final = (11, 16, 21, 22, 27, 32, 43, 86)
-"""Of 8 to 64 random bytes in base64, and of a Nano ID. None is another with a mark before it."""
 _MAY_BE_COMMENT: Final = "{!r} may start a comment or be a cell; delete or quote it"
 _HASH_ROWS: Final = ", or read all such rows with --hash-rows"
 _SPREADSHEET_ERROR: Final = re.compile(r"#N/A|#[A-Z/0]+[!?]")
@@ -173,7 +172,7 @@ def read_table(
 
 
 class _Header:
-    """All that a row is judged by, apart from its own cells. Methods raise ValueError."""
+    """What a row is judged by, apart from its own cells. Methods raise ValueError."""
 
     def __init__(
         self,
@@ -190,6 +189,7 @@ class _Header:
         self.columns = [names.index(name) if name in names else -1 for name in wanted]
         self.needed = 1 + max(self.columns[: len(required)])
         """How many cells a row must have to reach every required column."""
+        self._lengths = set[int]()
 
     def is_comment(self, row: list[str], hash_rows: bool) -> bool:
         """Of a line that starts with #. An id, a note or #N/A may start so too."""
@@ -204,10 +204,12 @@ class _Header:
         return is_spaced or not "".join(row[1:]).strip()
 
     def check_unmarked(self, row: list[str]) -> None:
-        """Other formats' marks comment a row out too. Random ids in base64 may start with some."""
-        first = row[0].strip()
-        is_marked = self.names[0] not in self._required and first.startswith(_OTHER_MARKS)
-        if is_marked and not ((id := _BASE64.fullmatch(first)) and len(id[1]) in _ID_LENGTHS):
+        """Other formats' marks comment a row out too. A random id in base64 may start with one,
+        but is then as long as the ids above it, and not longer by the mark."""
+        length = len(first := row[0].strip())
+        if self.names[0] in self._required or not first.startswith(_OTHER_MARKS):
+            self._lengths.add(length)
+        elif not (_BASE64.fullmatch(first) and self._lengths & {length, length - 2} == {length}):
             raise ValueError(_MAY_BE_COMMENT.format(first[:40]) + _HASH_ROWS)
 
     def padded(self, row: list[str], ragged: bool) -> list[str]:

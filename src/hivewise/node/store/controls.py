@@ -42,6 +42,8 @@ FINGERPRINT_BYTES: Final = 5
 """Enough to recognise an erased trip, and too few to list the trips from their fingerprints."""
 _PADDED_BYTES: Final = 32_768
 _BLOCK_BYTES: Final = 4096
+_ROWS_A_BYTE: Final = 5
+"""An erasure that has no room is saved as a bit for each row, in base64."""
 _Kept = TypeVar("_Kept")
 
 
@@ -168,6 +170,19 @@ class ControlFiles:
         elif self._saved_marks != self.wishes.landmarks:
             self._save()
 
+    def make_room(self, rows: int) -> None:
+        """For an erasure of any choice among so many, while the disk has it."""
+        needed = rows // _ROWS_A_BYTE + _BLOCK_BYTES
+        if (
+            needed > _PADDED_BYTES
+            and not self.unsaved
+            and self._saved_marks == self.wishes.landmarks
+        ):
+            with suppress(OSError):
+                for path in self._copies:
+                    if path.stat().st_size < needed:
+                        _write(path, self.wishes, _PADDED_BYTES, more_bytes=2 * needed)
+
     def exist(self) -> bool:
         return any(map(Path.exists, self._copies))
 
@@ -261,13 +276,13 @@ def _read(path: Path, kind: type[_Kept]) -> _Kept | None:
     return None
 
 
-def _write(path: Path, value: object, least_bytes: int) -> None:
+def _write(path: Path, value: object, least_bytes: int, more_bytes: int = 0) -> None:
     with _overwrite(path) as file:
         size = max(least_bytes, os.fstat(file.fileno()).st_size)
         file.write((content := sealed(msgspec.json.encode(value))).ljust(size))
         _flush(file)
         # Long controls get as much room beyond them as short ones, while the disk has it.
-        wanted = least_bytes + len(content) // _BLOCK_BYTES * _BLOCK_BYTES
+        wanted = least_bytes + more_bytes + len(content) // _BLOCK_BYTES * _BLOCK_BYTES
         if least_bytes and wanted > file.tell():
             with suppress(OSError):
                 os.write(file.fileno(), b" " * (wanted - file.tell()))

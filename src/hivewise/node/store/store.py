@@ -153,6 +153,7 @@ class Store:
             self._review(today)
         self._uncounted = wishes
         self._tend(today)
+        self._make_room()
         self._follow_tally()
 
     def _fit_controls_to_map(self, state: State | None) -> None:
@@ -333,12 +334,17 @@ class Store:
             raise self.unsaved.with_traceback(None)
         self._eraser.keep_bounds()
         added = self._stored.add(batches, ids or self.ids)
+        self._make_room()
         self._follow_tally()
         if self._stored.model.misdated():
             with suppress(StoreError):  # the trips are stored, and `tend` tries again
                 self._stored.relearn_due()
                 self._stored.save()
         return added
+
+    def _make_room(self) -> None:
+        state = self._stored.state
+        self._controls.make_room(state.count + state.erased)  # no row has a higher number
 
     def _make_way(self) -> None:
         """For new observations. Raises StoreError while a confirmed erasure has rows left."""
