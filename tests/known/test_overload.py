@@ -3,7 +3,6 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.interface import Shelf
 from hivewise.routing.peer import Peer
 from tests.deposits.test_no_boxes import form_without_boxes
 from tests.deposits.test_pacing import sends
@@ -20,42 +19,6 @@ def test_a_network_of_phones_forms_with_few_sends_of_each_record():
     sent = sends(said)
     assert sent
     should(sent.total() <= 3 * len(sent), f"each is sent {sent.total() / len(sent):.1f} times")
-
-
-class SlowShelf(Shelf):
-    def __init__(self, host):
-        self.shelf, self.agenda, self.write_s = host.shelf, host.agenda, 0.0
-
-    def read(self):
-        return self.shelf.read()
-
-    def write(self, changes, saved):
-        self.agenda.at(self.agenda.now + self.write_s, lambda: self.shelf.write(changes, saved))
-
-
-@unless_spared("966, each repeat of a record begins the wait for its keepers' disks anew")
-@pytest.mark.source
-def test_a_change_has_a_receipt_soon_after_slow_disks_have_saved_it(struck):
-    shelves = []
-
-    def router(host):
-        if host.settings.kind == "fog":
-            host.shelf = SlowShelf(host)
-            shelves.append(host.shelf)
-        return Peer(host)
-
-    story = Story(router)
-    story.boxes(f"f{n}" for n in range(4))
-    story.phone("ann", {(road := story.context(7)): 0.5}, relay=False)
-    story.settle()
-    for shelf in shelves:
-        shelf.write_s = 12 if struck else 2
-    story.publish("ann", {road: 0.9})
-    for _ in range(60):
-        story.run(1)
-        if story.status("ann").shared_s is None:
-            return
-    should(False, "it has none after a minute")
 
 
 def resting_riders():

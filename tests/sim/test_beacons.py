@@ -106,8 +106,10 @@ def test_the_loss_of_a_home_wakes_no_idle_phone_and_hides_none(seed, deposit_s):
     lost, woken, sent_at = max(homes, key=homes.count), set(), {}
 
     def note(by, to, _):
+        """One whose renewal falls due is not idle until it has its receipt."""
         if to.kind == "phone" and story.now > sent_at.get(to.name, began) + 1:
-            woken.add(to.name)
+            owns = to.router.parts.depositing.zones.values()
+            woken.update([to.name] * all(own.turn.safe for own in owns))
         sent_at[by.name] = story.now
 
     story.network.on_send, began = note, story.now

@@ -140,7 +140,7 @@ class Gathering:
         for zone, number, have in tally.had:
             one = self._intake.pending.get((zone, link.public(zone)))
             if one is not None and not one.earlier:
-                one.earlier = [(number, set(have))]
+                one.earlier = [(number, set(have), set())]
 
     def _on_poll(self, link: Neighbour, poll: Poll) -> None:
         heard, company = self._side()

@@ -77,8 +77,8 @@ class Pending:
         self.saved: set[int] = set()
         self.unmapped_at: dict[int, float] = {}
         """When each keeper last said that its map lacks the zone."""
-        self.earlier: list[tuple[int, set[int]]] = []
-        """The number of each record that it replaced, with the keepers that had that one."""
+        self.earlier: list[tuple[int, set[int], set[int]]] = []
+        """The number of each record that it replaced, and who had that one, and has it on disk."""
         self.whole = self.told_spread = self.tallied = self.answered = self.gathered = False
 
     def lacks(self, seat: int) -> bool:
@@ -176,7 +176,7 @@ class Intake:
     def _take(self, taken: list[Pending]) -> None:
         for one in taken:
             if (old := self.pending.get(one.key)) is not None:
-                earlier = [*old.earlier, (old.record.number, old.have | old.elsewhere)]
+                earlier = [*old.earlier, (old.record.number, old.have | old.elsewhere, old.saved)]
                 one.stuck_since, one.earlier = old.stuck_since, earlier[-_EARLIER:]
                 self._drop(old)
             self.pending[one.key] = one
@@ -208,7 +208,8 @@ class Intake:
         looked_at = self._to_look_at()
         for one in looked_at:
             # Were it given up while it waits its turn for a slow keeper, it would be sent again.
-            expired = now > one.began_at + HELD_S * (5 if slow and not one.told_spread else 1)
+            is_waiting = self._awaits_disks(one) if one.told_spread else slow
+            expired = now > one.began_at + HELD_S * (5 if is_waiting else 1)
             receipt = None if expired else self._receipt(one)
             done = receipt is not None and receipt.safe and receipt.number == one.record.number
             if expired or done:
@@ -224,6 +225,11 @@ class Intake:
             self.on_stuck([one for one in looked_at if one.key in self.pending])
         self._mesh.passed_over = self._hearing.passing(now)
         self._send_all()
+
+    def _awaits_disks(self, one: Pending) -> bool:
+        listed = self._keepers.listed(one.record.zone)
+        unsaved = are_half(one.have, listed) and not are_half(one.saved, listed)
+        return unsaved and self._hearing.has_most(self._agenda.now)
 
     def overdue(self) -> int:
         """The keepers that this hub is failing, with a bit for each."""
@@ -267,20 +273,24 @@ class Intake:
     def _receipt(self, one: Pending) -> Receipt | None:
         zone, number = one.record.zone, one.record.number
         now, hearing, owed = self._agenda.now, self._hearing, self._owe(one)
-        if are_half(one.saved, self._keepers.listed(zone)):
+        listed = self._keepers.listed(zone)
+        is_saved = are_half(one.saved, listed)
+        if is_saved or one.earlier:
             lacking = self.awaited(one)
             # The two thirds that it has just heard may have been of the list before.
             settled = hearing.lists.settled >= self._mesh.directory.seating.number
-            if one.gathered or (settled and hearing.may_give_receipt(lacking, now)):
+            if is_saved and (one.gathered or (settled and hearing.may_give_receipt(lacking, now))):
                 return Receipt(zone, number, True, one.whole)
-            # A keeper that has died since it took an earlier record need not hold up that receipt.
+            # An earlier record's receipt waits neither for slow disks to save this one, nor for a
+            # keeper that has died since it took that.
             for place in range(len(one.earlier) - 1, -1, -1) if settled else ():
-                before, had = one.earlier[place]
+                before, had, saved = one.earlier[place]
                 rest = [seat for seat in lacking if seat not in had or not self.is_silent(seat)]
-                if before <= number and hearing.may_give_receipt(rest, now):
+                is_safe = before <= number and are_half(saved | one.saved, listed)
+                if is_safe and hearing.may_give_receipt(rest, now):
                     del one.earlier[: place + 1]
                     return Receipt(zone, before, True, one.whole)
-            if hearing.has_most(now) or one.elsewhere:
+            if is_saved and (hearing.has_most(now) or one.elsewhere):
                 self._pass_over(one, lacking)
         if owed or not one.have:
             return None
@@ -422,6 +432,8 @@ class Intake:
                 one.whole |= whole
             elif one is not None and zone in stored.unmapped:
                 one.unmapped_at[seat] = self._agenda.now
+            for before, _, saved in one.earlier if one is not None and stored.saved else ():
+                saved.update([seat] * (before == number))
             outbox.remove((zone, node))  # if it is still owed, it goes to the back
             if one is not None and not (seat in one.have and self._is_queued(one)):
                 self.stir(one)
@@ -461,11 +473,12 @@ class Intake:
             if held is not None and number == record.number:
                 held.told_at = now
             stored.held.append((record.zone, record.node, number, whole))
+        if not stored.saved or tables.writing.is_slow:  # the next batch must not wait for the disk
+            self._ways.post(entry, replace(stored, saved=False))
         if stored.saved:
             tables.writing.then(partial(self._ways.post, entry, stored))
         else:
             self._unsaved.append((entry, Stored(stored.held, True)))
-            self._ways.post(entry, stored)
 
     def confirm_unsaved(self) -> None:
         while self._unsaved and self._tables.saving and not self._tables.writing.stuck:

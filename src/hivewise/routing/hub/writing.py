@@ -8,8 +8,10 @@ from typing import Final
 from hivewise.links.agenda import Agenda
 from hivewise.routing.greetings import encode
 from hivewise.routing.interface import Shelf
+from hivewise.routing.params import GRACE_S
 from hivewise.routing.saved import WRITES
 
+_SLOW_S: Final = 0.25
 _STUCK_S: Final = 1.0
 
 
@@ -19,6 +21,7 @@ class Writing:
         self._changes: dict[bytes, bytes | None] = {}
         self._erasing: dict[bytes, None] = {}
         self._waiting: list[Callable[[], None]] = []
+        self._slow_at = -inf
         self.count = 0
         """How many the disk has taken. Unless this is 0, each writes that number down."""
 
@@ -26,6 +29,14 @@ class Writing:
     def stuck(self) -> bool:
         """As on a disk that is full."""
         return self._agenda.now > self._busy_since + _STUCK_S
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether a write has lately taken long, or is doing so."""
+        return (
+            self._agenda.now > self._busy_since + _SLOW_S
+            or self._agenda.now < self._slow_at + GRACE_S
+        )
 
     def put(self, key: bytes, data: bytes | None, erases: bool = False) -> None:
         """One that deletes, or `erases` figures, waits behind no write that is stuck. A full disk
@@ -57,6 +68,8 @@ class Writing:
             self._saved(waiting, 0)
 
     def _saved(self, waiting: list[Callable[[], None]], writes: int) -> None:
+        if self._agenda.now > self._busy_since + _SLOW_S:
+            self._slow_at = self._agenda.now
         self._busy_since, self.count = inf, self.count and self.count + writes
         for action in waiting:
             action()
