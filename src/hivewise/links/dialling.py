@@ -132,6 +132,12 @@ class Dial:
             self._round_trip_s = self._host.agenda.now - self._sent_at
             step(self, body)
 
+    def press(self) -> None:
+        self.brief = False
+        if self._packet:
+            self._wait(self._silence)
+            self._host.send(self._packet, self.address)
+
     def give_way(self) -> None:
         """The peer's own call got through first.
 

@@ -29,6 +29,8 @@ _LEAST_RTT_S: Final = 0.001
 _UNHEEDED_S: Final = 2.0
 """A peer that acknowledges nothing for this long is suspect until it does, even if it is heard."""
 DEAD_S: Final = 8.0
+_LOSSY_S: Final = 30.0
+"""A link that has so lately lost several tries in a row gets more before it is given up."""
 _MOST_TRIES: Final = 40
 _LARGE_BYTES: Final = 400
 """Any IP path carries a chunk of this size."""
@@ -50,8 +52,8 @@ def _one_packet(late: list[tuple[int, bytes]]) -> list[tuple[int, bytes]]:
 
 class Link(Casts):
     __slots__ = (
-        "_disowned", "_heeded_at", "_sample_s", "_sampled_at", "_timer", "_tries", "_woken_at",
-        "heard_at", "opened_at", "rtt_s", "suspect_since",
+        "_disowned", "_heeded_at", "_lossy_at", "_sample_s", "_sampled_at", "_timer", "_tries",
+        "_woken_at", "heard_at", "opened_at", "rtt_s", "suspect_since",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -61,7 +63,7 @@ class Link(Casts):
         self.suspect_since: float | None = None
         """Set while the peer owes a sign of life."""
         self._sample_s = 0.0
-        self._sampled_at = self._heeded_at = -inf
+        self._sampled_at = self._heeded_at = self._lossy_at = -inf
         self._woken_at = -inf
         """When the latest wait for an idle radio ended, or will have."""
         self._tries = 0
@@ -121,6 +123,19 @@ class Link(Casts):
         else:
             self.probe()
 
+    def press(self) -> None:
+        """One more packet now, whatever the back-off. Its reply brings what the peer has left."""
+        if self.open and self._repeat_oldest():
+            self._flush_in_turn()
+        else:
+            self.probe()
+
+    def _repeat_oldest(self) -> bool:
+        flight = sorted((at, n, chunk) for n, (at, chunk) in (self._flight or {}).items())
+        for number, chunk in _one_packet([(n, chunk) for _, n, chunk in flight]):
+            self._transmit(number, chunk, urgent=True)
+        return bool(flight)
+
     def suspect(self) -> None:
         """Doubt it, and ask for a sign of life."""
         self.probe()
@@ -173,6 +188,8 @@ class Link(Casts):
             if kind == CAST:
                 self._on_casts(payload[start + HEAD_BYTES : end])
             elif (kind == DATA or kind == URGENT) and length >= DATA_BYTES:  # noqa: SIM109
+                if kind == URGENT and not start and self._is_awaited():
+                    self._repeat_oldest()  # it shares the packet of the ACK
                 self._on_data(payload, start, end)
             elif kind == ACK and length == ACK_BYTES:
                 self._on_ack(payload, start)
@@ -188,6 +205,11 @@ class Link(Casts):
         cancel(self._timer)
         self._timer = None
         super().release()
+
+    def _is_awaited(self) -> bool:
+        """Whether its resends to a phone that called it have backed off, though it has time."""
+        is_phones = not self.session.dialled and self.session.role != "fog"
+        return is_phones and self._tries > SUSPECT_TRIES and not self._endpoint.agenda.behind
 
     def _is_quiet(self) -> bool:
         return self._endpoint.agenda.now > self.heard_at + RADIO_IDLE_S
@@ -256,7 +278,7 @@ class Link(Casts):
         wait_s = min(self.resend_s * backoff, _LONGEST_RESEND_S)
         if self.resend_s > _SLOW_RESEND_S:
             when = agenda.now + wait_s
-        elif self.silent_s > _UNHEEDED_S:
+        elif self.silent_s > _UNHEEDED_S and agenda.now > self._lossy_at + _LOSSY_S:
             when = agenda.beat(3 * _SLOW_RESEND_S)
         elif wait_s >= _SLOW_RESEND_S / 2:
             when = agenda.beat(_SLOW_RESEND_S)
@@ -301,6 +323,8 @@ class Link(Casts):
             self.rtt_s = max(min(rtt_s, most_s), _LEAST_RTT_S)
         elif awake:
             self.measured(rtt_s)
+        if self._tries >= SUSPECT_TRIES and rtt_s < self.overdue_s:
+            self._lossy_at = self.heard_at
         self._tries = 1
         if self._acknowledged(following, early):
             cancel(self._timer)

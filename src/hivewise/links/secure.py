@@ -137,6 +137,13 @@ class SecureWire:
         dial.start(knock_first=False)
         return ticket.peer.name
 
+    def press(self, address: Address) -> None:
+        if address in self._dialling:
+            self._dialling[address].press()
+
+    def is_crowded(self, address: Address) -> bool:
+        return self.calls.is_crowded(address)
+
     def has_ticket(self, address: Address) -> bool:
         return self._ticket_for(address) is not None
 

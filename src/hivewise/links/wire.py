@@ -172,6 +172,12 @@ class Wire(Protocol):
         is under way, or if the question is over `MAX_EARLY`.
         """
 
+    def press(self, address: Address) -> None:
+        """The dial there, if any, sends its latest packet again now, and is no longer brief."""
+
+    def is_crowded(self, address: Address) -> bool:
+        """Whether that peer has lately said that it is busy."""
+
     def has_ticket(self, address: Address) -> bool:
         """Whether a dial there would be a resumption."""
 

@@ -182,6 +182,15 @@ class SimWire:
         self._push(call, Kind.RESUME, ticket)
         return self._disk.names[address]
 
+    def press(self, address: Address) -> None:
+        if (call := self._call_to(address)) is not None:
+            call.brief = False
+            if call.sent_at:
+                self._push(call, call.flight, call.their_id, max(call.silences, 1))
+
+    def is_crowded(self, address: Address) -> bool:
+        return self._crowd.is_crowded(address)
+
     def _call_to(self, address: Address) -> _Call | None:
         return next((call for call in self._calls.values() if call.address == address), None)
 

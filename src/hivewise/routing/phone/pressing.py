@@ -1,0 +1,65 @@
+"""A change that must get through heavy loss within the grace.
+
+Repeats usually back off, since silence mostly means a hub that is dead or busy. But one that is
+heard now and then, and is not busy, is behind a lossy path, where only many tries succeed.
+"""
+
+from math import inf
+from typing import Final
+
+from hivewise.links.wire import Address
+from hivewise.routing.pacing import REFRESH_S
+from hivewise.routing.params import GRACE_S
+from hivewise.routing.parts import Parts
+from hivewise.routing.phone.homes import Homes
+
+_EVERY_S: Final = 0.05
+_AFTER_S: Final = 0.6
+"""A sound path has carried a handshake and a deposit by then."""
+_HUBS: Final = 3
+_BURST: Final = 600
+_A_SECOND: Final = 1.0
+"""The most packets that it spends at once, and in the long run."""
+
+
+class Pressing:
+    def __init__(self, parts: Parts, homes: Homes) -> None:
+        self._parts, self._agenda, self._homes = parts, parts.host.agenda, homes
+        self._heard: dict[Address, tuple[float, float]] = {}
+        """When each hub was first and last heard out of a silence."""
+        self._spent_until = self._due_at = -inf
+
+    def heard(self, address: Address) -> None:
+        now = self._agenda.now
+        self._heard = {to: at for to, at in self._heard.items() if now < at[1] + GRACE_S / 2}
+        if address in self._heard or len(self._heard) < _HUBS:
+            self._heard[address] = self._heard.get(address, (now, now))[0], now
+
+    def run(self) -> float:
+        """Returns when to go on."""
+        now, parts, homes = self._agenda.now, self._parts, self._homes
+        hubs = [(to, at[0]) for to, at in self._heard.items() if now < at[1] + GRACE_S / 2]
+        is_calm = now > parts.depositing.strained_at + REFRESH_S and not homes.search.hub_wait_s
+        if not (hubs and parts.depositing.unsettled and is_calm):
+            return inf
+        if now < self._due_at:
+            return self._due_at
+        for address in [to for to, since in hubs if now > since + _AFTER_S]:
+            if self._press(address):
+                self._spent_until = max(self._spent_until, now) + 1 / _A_SECOND
+        self._due_at = max(now + _EVERY_S, self._spent_until - _BURST / _A_SECOND)
+        return self._due_at
+
+    def _press(self, address: Address) -> bool:
+        links, link = self._parts.links, self._homes.link_at(address)
+        if self._parts.host.wire.is_crowded(address):
+            return False
+        if link is not None:
+            link.press()
+        elif address in links.endpoint.dialling:
+            self._parts.host.wire.press(address)
+        elif self._homes.usable():
+            return False
+        else:
+            links.dial(address)
+        return True
