@@ -32,15 +32,6 @@ _DIAL_S: Final = 0.7
 """Between calls to further hubs. The first may lead to all the others that were named."""
 
 
-def _give(link: Neighbour, deposit: Deposit) -> None:
-    """A phone that is a hub must hold no rider's figures."""
-    if link.session.role != "fog":
-        records = [one for one in deposit.records if not has_figures(one[0])]
-        deposit = replace(deposit, records=records)
-    if deposit.records:
-        link.send(deposit)
-
-
 class Deposited:
     """One batch."""
 
@@ -50,6 +41,19 @@ class Deposited:
         self.sent_at, self.to, self.news = now, to, batch.news
         self.unspread = set(self.records)
         """The zones of which no hub has had anything to say."""
+        self._is_for_boxes = to[0].session.role == "fog"
+
+    def give(self, link: Neighbour, deposit: Deposit) -> None:
+        """A phone that is a hub must hold no rider's figures, and the mere offers that were made
+        for one must not replace a deposit.
+        """
+        records = deposit.records
+        if link.session.role != "fog":
+            records = [one for one in records if not has_figures(one[0])]
+        elif not self._is_for_boxes:
+            records = [one for one in records if not one[0].offers]
+        if records:
+            link.send(replace(deposit, records=records))
 
 
 class Carrying:
@@ -82,7 +86,7 @@ class Carrying:
                 room = max(HOMES - len(new.to), 0)  # each polls all the others through the phone
                 new.to += [link for link in able if link not in new.to][:room]
         for link in new.to:
-            _give(link, batch)
+            new.give(link, batch)
         self._deposited = [*kept[-_KEPT_BATCHES:], new]
         self._join(entries)
 
@@ -200,4 +204,4 @@ class Carrying:
             if link not in one.to and age_ms < in_ms(HELD_S) and link.backlog_bytes < BATCH_BYTES:
                 one.to.append(link)
                 left = [(record, max(ms - age_ms, 0)) for record, ms in one.records.values()]
-                _give(link, Deposit(LEVEL, left, news=one.news))
+                one.give(link, Deposit(LEVEL, left, news=one.news))

@@ -218,6 +218,16 @@ class Carry(Message, tag=72):
     """Whether it is instead for whichever hubs the phone deposits with in the next 10 s."""
 
 
+class Hearsay(Message, tag=80):
+    """From a former volunteer: other phones' changes, as the offers that they gave it."""
+
+    records: list[Leased]
+    heeded: list[tuple[Zone, str, Count]] = []
+    """In the reply: the zone, node and number of each that need not be told again."""
+    via: str = ""
+    """Between hubs: the volunteer's name."""
+
+
 # Questions. These are cast, and the caller resends on the same link until it has the reply.
 
 
@@ -397,4 +407,5 @@ def read(body: bytes) -> Reply:
 
 FROZEN: Final[tuple[type[Message], ...]] = (
     CheckIn, View, Elsewhere, Deposit, Receipts, Carry, Question, Reply, Ask, Ping, Route, Replies,
+    Hearsay,
 )  # fmt: skip

@@ -3,6 +3,7 @@
 from hivewise.routing.asking import Expert
 from hivewise.routing.calls import Calls
 from hivewise.routing.depositing import Depositing
+from hivewise.routing.errands import Errands
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbours import Links
 from hivewise.routing.visits import Visits
@@ -15,6 +16,7 @@ class Parts:
         self.calls, self.visits = Calls(host), Visits(host)
         self.expert = Expert(host)
         self.depositing = Depositing(host, self.expert, self.links, shelved)
+        self.errands = Errands(host.agenda)
         self.double_checks = False
         """Whether each ready reply is made anew too, and compared. The simulator turns it on. It
         would cost a real hub all that journal/ready-replies.md gains."""

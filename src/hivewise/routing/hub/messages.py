@@ -9,7 +9,7 @@ from msgspec import Meta
 from hivewise.model.context import Context
 from hivewise.routing.greetings import Count, Dialable, Milliseconds, Seat, Zone
 from hivewise.routing.interface import Answer, Timed
-from hivewise.routing.messages import Ask, Leased, Message, Question, Reading, Request
+from hivewise.routing.messages import Ask, Hearsay, Leased, Message, Question, Reading, Request
 
 PROTOCOL: Final = 2
 NOTES: Final = 1
@@ -180,7 +180,7 @@ class Call(Message, tag=106):
 
 
 Letter: TypeAlias = (
-    Store | Stored | Pull | Changes | Fetch | Fetched | HasNow | AskNow | NowIs | Call
+    Store | Stored | Pull | Changes | Fetch | Fetched | HasNow | AskNow | NowIs | Call | Hearsay
 )
 
 

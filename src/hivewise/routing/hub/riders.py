@@ -9,9 +9,11 @@ from msgspec.structs import replace
 
 from hivewise.links.wire import Address
 from hivewise.pki.identity import key_mark
+from hivewise.routing.errands import Errands
 from hivewise.routing.greetings import MAX_STANDBYS, in_ms
 from hivewise.routing.hub.advice import Advice
 from hivewise.routing.hub.gathering import Gathering
+from hivewise.routing.hub.heeding import Heeding, as_hearsay
 from hivewise.routing.hub.intake import FEW_HUBS, Intake
 from hivewise.routing.hub.introducing import Introducing
 from hivewise.routing.hub.keepers import Keepers
@@ -40,13 +42,14 @@ _SILENT_S: Final = 70.0
 class Riders:
     def __init__(
         self, host: Host, links: Links, mesh: Mesh, keepers: Keepers, hearing: Hearing,
-        tables: Tables, ways: Ways, intake: Intake, live: Live,
+        tables: Tables, ways: Ways, intake: Intake, live: Live, errands: Errands,
     ) -> None:  # fmt: skip
         self._host, self._agenda, self._links, self._mesh = host, host.agenda, links, mesh
         self._keepers, self._hearing, self._tables = keepers, hearing, tables
         self._ways, self._intake, self._live = ways, intake, live
         self._rosters, self._advice = Rostering(mesh), Advice(host, mesh, keepers, ways)
         self.introducing = Introducing(host, ways)
+        self.heeding, self._errands = Heeding(host, links, keepers, tables, ways), errands
         self.gathering = Gathering(host, mesh, keepers, hearing, intake)
         self._started_at, self._addresses = host.agenda.now, set[tuple[int, Address]]()
         self._behind: set[Neighbour] = set()
@@ -159,6 +162,9 @@ class Riders:
                 continue  # a phone of 0.7.0 gives them to every side
             elif record.node == link.public(zone) and record.seal == seal_of(mark, zone):
                 taken.append((record, left_ms))
+        news = set(deposit.news if self._mesh.seat < FIRST_LISTED else ())
+        for record, left_ms in [one for one in taken if one[0].zone in news] if news else ():
+            self._errands.add(as_hearsay(record, mark), left_ms / 1000)
         if refused:
             _tell(link, refused)
         if taken:

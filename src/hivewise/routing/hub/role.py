@@ -84,7 +84,9 @@ class Hub:
         self._serving = Serving(
             host, mesh, tables, ways, calls, visits, consulting, expert, timing, ready
         )
-        self._riders = Riders(host, links, mesh, keepers, hearing, tables, ways, intake, live)
+        self._riders = Riders(
+            host, links, mesh, keepers, hearing, tables, ways, intake, live, parts.errands
+        )
         self.copies = HubCopies(
             parts, mesh, keepers, hearing, tables, ways, live, consulting, self._serving, answering
         )
@@ -121,6 +123,7 @@ class Hub:
             m.CheckIn: partial(self._timely, self._riders.on_check_in),
             m.Deposit: self._on_deposit,
             m.Carry: partial(self._timely, self._riders.gathering.on_carry),
+            m.Hearsay: partial(self._put_off, self._riders.heeding.on_hearsay),
             m.Elsewhere: self._on_elsewhere,
             h.Speaks: self._on_speaks,
             h.Passed: partial(from_hub, self._serving.on_passed),
@@ -305,6 +308,8 @@ class Hub:
             return
         if isinstance(letter, h.Store):
             self._intake.on_store(origin, letter)
+        elif isinstance(letter, m.Hearsay):
+            self._riders.heeding.on_letter(origin, letter)
         elif isinstance(letter, h.Call):
             self._riders.introducing.on_call(letter)
         elif isinstance(letter, h.Pull):

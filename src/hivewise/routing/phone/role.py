@@ -26,6 +26,7 @@ from hivewise.routing.pacing import BATCH_BYTES, REFRESH_S
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.homes import Home, Homes
+from hivewise.routing.phone.pressing import Pressing
 from hivewise.routing.phone.routes import Routes
 from hivewise.routing.phone.search import TURN_S
 from hivewise.routing.phone.spares import Spares
@@ -84,6 +85,7 @@ class Phone:
         """Of the hubs' common clock, once a steady hub has told it."""
         self._lease_s = parts.depositing.longest_s
         self._spares = Spares(parts, self.homes)
+        self._pressing = Pressing(parts, self.homes)
         self._questions = Routes(
             parts, self.homes, self._spares, self._where, self.ask, self._judge
         )
@@ -103,6 +105,7 @@ class Phone:
             m.Receipts: self._on_receipts,
             **self.copies.handlers(),
             m.Carry: self.homes.carrying.on_carry,
+            m.Hearsay: self._parts.errands.on_heeded,
         }
 
     # Questions
@@ -280,7 +283,8 @@ class Phone:
         if self._lacks_spares():
             self._spares.fetch()
             next_at = min(next_at, now + _TICK_S)
-        next_at = min(next_at, quiet_at, self._questions.send_waiting())
+        next_at = min(next_at, self._parts.errands.run([home.link for home in homes.sides()]))
+        next_at = min(next_at, quiet_at, self._pressing.run(), self._questions.send_waiting())
         self._set_timer(max(next_at, now + SOONEST_S))
         self._remember()
         if self._may_step_up():
@@ -356,6 +360,7 @@ class Phone:
     def doubted(self, link: Neighbour) -> None:
         if link.usable:
             self.homes.carrying.heard_again_at = self._agenda.now
+            self._pressing.heard(link.session.address)
         self._soon()
 
     def _nudged(self, address: Address, token: int) -> None:
@@ -369,6 +374,7 @@ class Phone:
 
     def answered(self, address: Address) -> None:
         self.homes.search.answered(address)
+        self._pressing.heard(address)
         self.homes.carrying.answered(address)
 
     # The rest

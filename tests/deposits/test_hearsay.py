@@ -1,0 +1,109 @@
+"""A change that a phone told a volunteer reaches the boxes, though that phone never does."""
+
+import pytest
+
+from hivewise.routing.messages import Deposit, Hearsay, Record
+from hivewise.routing.params import GRACE_S, TRUST_S
+from tests.deposits.town import ROAD, SPARE, Town
+from tests.sim.town import any_seed, entry_of, listen, tell
+
+pytestmark = any_seed
+BESIDE = Town.context(7, hour=17)
+
+
+def without_boxes(seed, fault):
+    """Returns the town, and what brings its boxes back."""
+    town = Town(3, seed=seed)
+    town.phone("relay")
+    town.publish("ann", {BESIDE: 0.7, SPARE: 0.6})
+    town.run(70)
+    if fault == "cut off":
+        back = town.partition(*town.all_boxes, "cat")
+    else:
+        town.kill(*town.all_boxes)
+        back = lambda: [town.start(box) for box in town.all_boxes]  # noqa: E731
+    town.said_for(20, "ann")
+    assert town.status("relay").role == "volunteer"
+    return town, back
+
+
+@pytest.mark.parametrize("fault", ["cut off", "stopped"])
+@pytest.mark.parametrize("confidence", [0, 0.3], ids=["erased", "replaced"])
+@pytest.mark.parametrize("for_s", [1, 300])
+def test_boxes_that_return_drop_just_what_a_sleeper_changed(seed, fault, confidence, for_s):
+    town, back = without_boxes(seed, fault)
+    town.publish("ann", {ROAD: confidence})
+    town.run(1)
+    town.kill("ann")
+    town.run(for_s)
+    back()
+    town.run(GRACE_S)
+    for _ in range(2):
+        for box in town.all_boxes:
+            assert [town.ask(box, one).node for one in (ROAD, BESIDE, SPARE)] == [
+                "bob",
+                "ann",
+                "ann",
+            ]
+        town.run(5)
+        said = listen(town)
+        town.kill("relay")
+        for box in town.all_boxes:
+            town.start(box)
+        town.run(GRACE_S)
+    town.start("ann")
+    town.until_receipt("ann")
+    assert town.says(context=BESIDE)[0] == "ann"
+    assert not any(isinstance(one, Hearsay) for _, _, one in said)
+
+
+def test_hearsay_ends_once_it_is_heeded_and_spares_a_later_deposit(seed):
+    town, back = without_boxes(seed, "stopped")
+    town.publish("ann", {ROAD: 0})
+    town.run(1)
+    town.pause("relay")
+    town.publish("ann", {ROAD: 0.9})
+    back()
+    town.until_receipt("ann", 20)
+    town.kill("ann")
+    said = listen(town)
+    town.resume("relay")
+    town.run(2 * GRACE_S)
+    assert any(isinstance(one, Hearsay) for _, _, one in said)
+    said.clear()
+    town.run(TRUST_S)
+    assert not any(isinstance(one, Hearsay) for _, _, one in said)
+    assert town.says() == ("ann", None)
+
+
+def test_a_relay_that_has_only_seen_an_alias_cannot_strike_its_answers(seed):
+    town = Town(3, seed=seed)
+    town.phone("relay")
+    town.run(5)
+    alias, zone = town.ask("relay", ROAD).outcome.answer.node, town.network.city.zone_of[7]
+    for seal in b"", bytes(16):
+        tell(
+            town,
+            "relay",
+            entry_of(town, "relay"),
+            Hearsay([(Record(zone, alias, seal, 1 << 60), 1000)]),
+        )
+    town.run(2)
+    assert town.says() == ("ann", None)
+
+
+def test_the_offers_that_a_volunteer_was_given_do_not_replace_deposits_at_a_box(seed):
+    town, back = without_boxes(seed, "cut off")
+    town.publish("ann", {SPARE: 0.65})
+    town.run(1)
+    town.partition("relay")
+    said = listen(town)
+
+    def given():
+        sent = [one for by, to, one in said if by == "ann" and to in town.all_boxes]
+        return [record for one in sent if isinstance(one, Deposit) for record, _ in one.records]
+
+    back()
+    town.run_until(given, GRACE_S, step_s=0.002)
+    town.run(GRACE_S)
+    assert all(record.items for record in given())
