@@ -6,6 +6,7 @@ import pytest
 
 from hivewise.lab.check import check_run
 from hivewise.lab.sim.faults import IN_PLOTS, WEIGHTS, Fault, brief
+from hivewise.lab.sim.lateness import STALLED
 from hivewise.lab.sim.schedules import Schedule
 from hivewise.lab.world import Device
 from hivewise.routing.peer import Peer
@@ -175,3 +176,17 @@ def test_a_breach_that_a_known_issue_accounts_for_is_counted_under_its_name(tmp_
         assert [issue.partition(",")[0] for issue in unexcused.known] == ["968"]
     else:
         assert not unexcused.known and unexcused.wrong[0].startswith("poor_stable_period")
+
+
+def test_a_starved_box_counts_as_paused_only_while_it_is_starved(tmp_path):
+    wipe, starve = Fault("wipe", 4, 1, ("p0",)), Fault("starve", 2, 13, ("f0", "f1"))
+    schedule = small_city(starve, wipe)
+    run = schedule.play(tmp_path)
+    rows = [row for row in (run / "events.csv").read_text().splitlines() if "ready,p0" not in row]
+
+    def verdict(ready_s):
+        (run / "events.csv").write_text("\n".join([*rows, f"{ready_s},ready,p0"]))
+        return schedule.verdict(run)
+
+    assert verdict(19.9) == ([], {f"{STALLED}: late_ready": 1})
+    assert [line.partition(":")[0] for line in verdict(20.1).wrong] == ["late_ready"]

@@ -26,8 +26,6 @@ _SHORT_LIST: Final = 19
 """With six keepers, a hub of so few could hold half of the city's offers."""
 _INDEXED: Final = 15
 """From so many hubs on, none may hold over half of them."""
-_ISLAND: Final = 5
-"""So few of those have no quorum, and so give no receipts."""
 _GOLDEN: Final = 0x9E3779B9
 
 
@@ -77,10 +75,10 @@ def keepers_among(hubs: int) -> int:
 
 
 def live_keepers(hubs: int, present: int) -> int:
-    """Others stand in until a zone has so many. With two for each zone, a few hubs that are cut
-    off from a long list would each hold most of the city's offers.
+    """Others stand in until a zone has so many. Hubs that are too few for a quorum give no
+    receipts, and with two for each zone each would hold much of the city's offers.
     """
-    return 1 if hubs >= _INDEXED and present <= _ISLAND else LIVE_KEEPERS
+    return 1 if hubs >= _INDEXED and 3 * present <= hubs else LIVE_KEEPERS
 
 
 def candidates_among(hubs: int) -> int:
@@ -97,7 +95,7 @@ class Seating:
         self.number, self.oldest, self.count = hubs.number, hubs.contents.oldest, len(hubs.names)
         self.listed = hubs.members << FIRST_LISTED
         self._hubs = hubs
-        self.lists = self.lists_since(0)
+        self.lists = self.lists_since(self.oldest)
         self.names = {seat + FIRST_LISTED: name for seat, name in hubs.names.items()}
         self.seat_of = {name: seat for seat, name in self.names.items()}
         self.order = sorted(self.names, key=place_of)

@@ -30,11 +30,13 @@ class Holdings:
         columns = {"at_s": float, "device": str, "zone": int, "contexts": int}
         rows, contexts = run.read("held.csv", columns).sort("device", "at_s"), pl.col("contexts")
         number = (pl.col("at_s").diff().abs() > _ONE_COUNT_S).fill_null(False).cum_sum()
-        self.counts = (
-            rows.group_by("device", "zone", count=number)
-            .agg(pl.col("at_s", "contexts").max())
-            .group_by("device", "count")
-            .agg(pl.col("at_s").max(), all=contexts.sum(), rest=contexts.sum() - contexts.max())
+        zones = rows.group_by("device", "zone", count=number).agg(pl.col("at_s", "contexts").max())
+        self.counts = zones.group_by("device", "count").agg(
+            pl.col("at_s").max(),
+            "zone",
+            "contexts",
+            all=contexts.sum(),
+            rest=contexts.sum() - contexts.max(),
         )
         self.known = len(np.unique(offers.context[offers.confidence > 0]))
         boxes = np.flatnonzero(run.is_fog)

@@ -43,14 +43,13 @@ class Timeline:
     ) -> None:
         """Raises KeyError for an unknown name, and ValueError for a block with no direction.
 
-        Cuts that are `supposed` change who reaches whom. They end no stable period.
+        Cuts and pauses that are `supposed` change who runs, and who reaches whom. They end no
+        stable period.
         """
-        events, devices = sorted(events, key=lambda event: event.at_s), len(is_fog)
-        self.events = [
-            Happening(at_s, action, [index_of[name] for name in names if name != ARROW])
-            for at_s, action, names in events
-        ]
-        life = _Life(self.events, np.ones(devices, bool))
+        self.events = _happenings(events, index_of)
+        events = sorted([*events, *supposed], key=lambda event: event.at_s)
+        lived = _happenings(events, index_of) if supposed else self.events
+        life = _Life(lived, np.ones(len(is_fog), bool))
         self.starts, self._leavings = life.starts, life.leavings
         self._running, self._always_runs = life.running, life.always_runs
         self.running_since = life.running_since
@@ -60,7 +59,6 @@ class Timeline:
         self.most_disks = int(np.bincount(device).max(initial=0)) + 1
         self.disturbances = [event for event in self.events if _disturbs(event)]
         self._disturbed_s = np.array([-inf, *_unsettling(self.disturbances, is_fog, deposits)])
-        events = sorted([*events, *supposed], key=lambda event: event.at_s)
         self.reach = Reach(events, index_of, is_fog, self._runs)
 
     @cached_property
@@ -153,6 +151,13 @@ class Timeline:
         times = self._disturbed_s
         period = np.searchsorted(times, to_s, side="right") - 1
         return np.where(from_s - times[period] >= STABLE_AFTER_S, period, -1)
+
+
+def _happenings(events: Sequence[Event], index_of: Mapping[str, int]) -> list[Happening]:
+    return [
+        Happening(at_s, action, [index_of[name] for name in names if name != ARROW])
+        for at_s, action, names in sorted(events, key=lambda event: event.at_s)
+    ]
 
 
 def _parts(rows: Sequence[tuple[int, float, float]]) -> Parts:

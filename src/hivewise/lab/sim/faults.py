@@ -99,6 +99,10 @@ class Fault:
     def rounded(self) -> "Fault":
         return replace(self, at_s=round(self.at_s, 2), for_s=round(self.for_s, 2))
 
+    def as_pause(self) -> "Fault":
+        """A starved node never runs for more than an instant. Other faults stay as they are."""
+        return replace(self, kind="pause") if self.kind == "starve" else self
+
     @property
     def is_cut(self) -> bool:
         return self.kind in _CUTS

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from math import inf
 from pathlib import Path
+from typing import Final
 
 import numpy as np
 
@@ -13,16 +14,19 @@ from hivewise.lab.check.tally import Judge
 from hivewise.lab.sim.faults import Fault
 from hivewise.lab.world import Event
 
+STALLED: Final = "1117, a node that is paused again and again"
+
 
 def late_without_cause(
     folder: Path, late: Finding, faults: Sequence[Fault], unknown_ways: Sequence[Event],
-    known: Counter[str],
+    stalls: Sequence[Event], known: Counter[str],
 ) -> Finding:  # fmt: skip
     """Counts the others in `known`, by their limit. journal/excuses.md has the proofs."""
     changing = list(_changes_of_list(Run(folder), faults))
     for limit, cuts in (
         ("a new list that two thirds of the old one have yet to hear of", []),
-        ("86, a box that a phone has not heard of", list(unknown_ways)),
+        ("86, a box that a phone has not heard of", [*unknown_ways]),
+        (STALLED, [*unknown_ways, *stalls]),
     ):
         if before := late["count"]:
             late, _ = Judge(Run(folder, supposed=cuts)).receipts.late(changing)

@@ -22,7 +22,7 @@ from hivewise.lab.sim.city import City
 from hivewise.lab.sim.device import Device as Machine
 from hivewise.lab.sim.faults import Fault, brief, draw_fault, next_edition, seeds_of, some
 from hivewise.lab.sim.islands import central_without_cause
-from hivewise.lab.sim.lateness import late_without_cause
+from hivewise.lab.sim.lateness import STALLED, late_without_cause
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.plots import draw_plot
 from hivewise.lab.sim.routes import in_routes
@@ -292,12 +292,13 @@ class Schedule:
         report, known = check_run(run), Counter[str]()
         parts = report["warnings"], *report["promises"].values()
         findings: Findings = {name: finding for part in parts for name, finding in part.items()}
-        findings["late_ready"] = self._late_without_cause(Run(run), known)
+        findings["late_ready"] = self._late_without_cause(run, known)
         if findings["central_index"]["count"]:
             findings["central_index"] = central_without_cause(Run(run), known)
         if (late := findings["late_receipt"])["count"]:
-            ways = self._unheard_of()
-            findings["late_receipt"] = late_without_cause(run, late, self.happening, ways, known)
+            findings["late_receipt"] = late_without_cause(
+                run, late, self.happening, self._unheard_of(), self._stalls(), known
+            )
         if any(findings[kind]["count"] for kind in (LABEL, PERIOD, UNPOOLED)):
             findings |= self._without_cause(run, known)
         if any(findings[kind]["count"] for kind in _OUTDATED):
@@ -346,7 +347,18 @@ class Schedule:
             known.update({f"{issue}: {kind}": count for kind, count in ended.items()})
         return breaches.findings()
 
-    def _late_without_cause(self, run: Run, known: Counter[str]) -> Finding:
+    def _stalls(self) -> list[Event]:
+        return [e for f in self.happening if f.kind == "starve" for e in f.as_pause().events()]
+
+    def _late_without_cause(self, folder: Path, known: Counter[str]) -> Finding:
+        late = self._late_starts(Run(folder), known)
+        if late and (stalls := self._stalls()):
+            paused = replace(self, faults=[fault.as_pause() for fault in self.faults])
+            before, late = late, paused._late_starts(Run(folder, supposed=stalls), Counter())
+            known += Counter({f"{STALLED}: late_ready": len(before) - len(late)})
+        return listed(late)
+
+    def _late_starts(self, run: Run, known: Counter[str]) -> list[str]:
         late = []
         for start in late_starts(run):
             earlier = (s for s in run.timeline.starts if s.device == start.device and s.ready)
@@ -356,7 +368,7 @@ class Schedule:
                 known["79, a new device with no seed in reach: late_ready"] += 1
             else:
                 late.append(describe_start(run, start))
-        return listed(late)
+        return late
 
     def strands(self, name: str, from_s: float, to_s: float, ready_s: float = -inf) -> bool:
         """Whether a device was new or wiped, and had no seed in reach for a second in time.

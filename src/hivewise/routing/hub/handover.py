@@ -16,7 +16,7 @@ from hivewise.routing.rule import are_half
 
 _SAVED_S: Final = 2.0
 """By then a keeper has saved what it said it had."""
-_LIVE_S: Final = 20.0
+_LIVE_S: Final = 4.0
 """A stand-in holds mere live offers no longer. Their devices send them again, and are asked."""
 
 
