@@ -41,11 +41,12 @@ Stops whose fixes are far out have [rules of their own](bugs/1061-stop-with-stra
 | No area at all | 1,000 | 7.3% | 75.7% |
 | Nothing, as in 0.7.0 | 300 | 100% | 58.3% |
 | A home's stretch: likelier to stop further out | 300 | 6.3% | 43.9% |
-| **The same, mirrored: likelier to stop close by** | 1,000 | 6.0% | 50.0% |
+| The same, mirrored: likelier to stop close by | 1,000 | 6.0% | 50.0% |
 
 We first treated the edge exactly as a home. But a reader who does not know the radius learns nothing from the stretches' mean,
 only from their spread, so mirroring them halves the cost. An area of 300 m gives 6.4% and 73.8%.
-An area is thus no cure for a home that must not be guessed, as the manual had said. It only does no harm.
+An area is thus no cure for a home that must not be guessed, as the manual had said. We thought that it did no harm, but a better reader
+gained from the mirrored stretch, which is [now spread evenly](bugs/1282-private-area-still-helped-a-reader.md).
 
 ## The weather
 

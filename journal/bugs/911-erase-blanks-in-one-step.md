@@ -13,5 +13,6 @@
 **Cost.** The pages that change between two slices are read twice.
 
 **What failed.** The blanking was not the longest step. Erasing a day, which touches every road, still has steps of 4 to 7 s among those rows, in which the model is gone over (single runs, uncompiled, on a busy machine). Neither that nor the conversion was tried.
+Among 300,000 rows and 28,000 contexts, there are three such passes of 0.7 to 1.1 s under a profiler: the roads' return, and two renewals of the usual spread.
 
 **Test.** `tests/store/test_scrub.py::test_a_large_file_is_blanked_in_slices_whatever_is_stored_between`. `tests/known/test_long_erases.py` is expected to fail, for both the model and the conversion.

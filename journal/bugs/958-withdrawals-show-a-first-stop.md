@@ -14,6 +14,8 @@
 
 **What failed.** The hiding first followed every turn from any of an end's roads, so that it also blurred where a trip turns off a route shortly before its end. That van then offered only 14%, and commuters' homes were no safer.
 
+By arithmetic, hiding the onward route for an even 0 to 1,000 m would only take the best reader from 45 to 42%, since the trip's own end still sets the hole's near edge.
+
 Leaving such roads on offer, and only not counting the end's legs, would leave no hole. We did not build it: the contract has a phone keep an end's roads to itself, and `lab check` holds it to that. While the last road must go and nothing over 1,000 m away may, a reader who sees the hole has at most the junctions of 2 km of one route to choose from.
 
 **Test.** `tests/store/test_ends_on_other_routes.py`, and `first_stop` in `bench.privacy.marks`. `tests/known/test_other_readers.py::test_withdrawals_do_not_point_to_a_first_stop_on_a_daily_route` is still expected to fail.

@@ -39,6 +39,11 @@ def test_each_stretch_is_secret_and_the_same_on_the_way_back():
     assert max(found.values()) < 0.3 * 300
 
 
+def test_the_stretches_do_not_crowd_at_the_edge():
+    ends = Counter(max(beyond(n.to_bytes(2)) | {31}) for n in range(500))
+    assert max(ends.values()) < 0.27 * 500  # each of five roads has a fifth
+
+
 def test_they_come_and_go_with_the_area_whatever_the_disk_says(phone, monkeypatch):
     (store := phone()).add([COMMUTES])
     before = roads_of(store)

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from hivewise.api.device import Erasure
 from hivewise.maps.building import build_after, match_roads
 from hivewise.model.areas import Area
+from hivewise.model.cells import too_like, with_none_waiting
 from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
 from hivewise.model.history import extended, trips_of
@@ -220,15 +221,18 @@ class Life:
         try:
             fresh.add([[leg for _, leg in self.rows]])
             own, theirs = learned(self.store), learned(fresh)
+            # A leg that turns out to go on from a learned one moves nothing until that is a step.
+            for context in self.store._stored._cache._guarded:
+                cells = (store._stored.model.cells[context] for store in (self.store, fresh))
+                moved = [
+                    one for one in (own - theirs) + (theirs - own) if one[:2] == split(context)
+                ]
+                # Up to two more may be waiting, and count for no step yet.
+                if len(moved) <= 2 * (STEP - 1) or too_like(*map(with_none_waiting, cells)):
+                    for one in moved:
+                        del own[one], theirs[one]
         finally:
             fresh.close()
-        for context in map(split, self.store._stored._cache._guarded):
-            # A leg that turns out to go on from a learned one moves nothing until that is a step.
-            moved = [
-                [one for one in diff if one[:2] == context] for diff in (own - theirs, theirs - own)
-            ]
-            if sum(map(len, moved)) < STEP:
-                own, theirs = own - Counter(moved[0]), theirs - Counter(moved[1])
         assert own == theirs, f"extra: {own - theirs}; missing: {theirs - own}"
         shown = {split(context)[0] for context in self.store.snapshot().estimates}
         for stretch, id in self.open_ids().items():

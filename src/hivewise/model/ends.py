@@ -342,14 +342,11 @@ class Ends:
         )
 
     def _beyond_the_edge(self, inside: Driven, legs: Sequence[Driven]) -> Iterator[Driven]:
-        """A home's spread of stops, mirrored. It blurs a circle as much, and hides half as far."""
+        """It stops anywhere with the same chance. Stops that crowd at the edge would trace it."""
         length_m = self._city.segments[inside[1]].length_m
-
-        def share(leg: Driven) -> float:
-            beyond_m = away_m(self._city, leg, inside) - length_m
-            return 1 - max(1 - beyond_m / HOME_REACH_M, 0) ** 2
-
-        return self._up_to_a_draw(legs, share)
+        return self._up_to_a_draw(
+            legs, lambda leg: (away_m(self._city, leg, inside) - length_m) / HOME_REACH_M
+        )
 
     def _up_to_a_draw(
         self, legs: Iterable[Driven], share_before: Callable[[Driven], float]
