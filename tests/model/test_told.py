@@ -119,6 +119,13 @@ def test_carried_history_is_weaker_and_gives_way_to_the_roads_own():
     assert model.learn(told([94]), 3).estimates[0].seconds == pytest.approx(92, rel=0.03)
 
 
+@pytest.mark.parametrize(("own", "later"), [(3, 10), (3, 40), (40, 10)])
+def test_but_not_if_it_goes_on_after_that_has_ended(own, later):
+    old = told(trips(own, 160, 0.05), last=DAY - later)
+    said = published(old + told(trips(later, 40, 0.05), carried=True))[0]
+    assert said.seconds == pytest.approx(40, rel=0.2)
+
+
 @pytest.mark.parametrize("kind", ROADS_WITH_STOPS)
 async def test_the_maps_marks_make_up_for_the_lone_stops_that_riders_hide(kind):
     cases = [score.with_stops(kind, (4, 4), 20, True, True, seed) for seed in range(5, 9)]

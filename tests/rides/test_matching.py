@@ -1,6 +1,7 @@
 """Which roads a ride took and how long each lasted, and that trouble costs only its own legs."""
 
 from datetime import timedelta
+from itertools import pairwise
 from math import hypot
 from random import Random
 
@@ -8,10 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.maps.mapfile import write_map
-from hivewise.matching.course import finished
+from hivewise.matching.course import finished, spaced
 from hivewise.matching.rides import match_ride
 from hivewise.matching.roads import Roads
 from hivewise.matching.routes import match_line
+from hivewise.matching.stops import find_stops
 from hivewise.model.citymap import CityMap
 from hivewise.model.lines import offset_m
 from tests.rides.grid import BLOCK_M, START, ZIGZAG, drive, grid, place, segment, segments
@@ -293,10 +295,13 @@ def test_a_wait_for_a_bridge_or_a_train_is_travel_time(at, wait_s, expected):
     fixes = drive(sorted([*EAST, (at, 1)]), waits={(at, 1): wait_s}, error_m=3)
     city = marked(CITY, [segment((4, 1), (5, 1))], crossing=True)
     assert matched(fixes, city)[1][1:6] == pytest.approx(expected, abs=8)
+    assert legs_of(fixes, city)[-1].stops == (None in expected)
 
 
 @pytest.mark.parametrize("wait_s", [200, 400, 1200])
-@pytest.mark.parametrize(("at", "loading_s"), [(3.8, 20), (3.5, 20), (2.5, 40), (1.7, 100)])
+@pytest.mark.parametrize(
+    ("at", "loading_s"), [(4.02, 20), (4.95, 20), (3.8, 20), (3.5, 20), (2.5, 40), (1.7, 100)]
+)
 def test_a_queue_for_a_ferry_is_travel_time(at, loading_s, wait_s):
     """From the wait on, a block takes `loading_s`."""
     before, after = [c for c in EAST if c[0] < at], [c for c in EAST if c[0] > at]
@@ -305,6 +310,7 @@ def test_a_queue_for_a_ferry_is_travel_time(at, loading_s, wait_s):
     fixes += drive([(at, 1), *after], loading_s, error_m=3, waits=waits, start=start)
     seconds, moving_s = matched(fixes, with_a_ferry())[1][1:6], 20 * (at - 1) + loading_s * (6 - at)
     assert None not in seconds and sum(seconds) == pytest.approx(moving_s + wait_s, abs=3)
+    assert not legs_of(fixes, with_a_ferry())[-1].stops  # or a phone would hide the ferry
     assert wait_s < 300 or seconds[3] == pytest.approx(loading_s + wait_s, abs=0.4 * loading_s)
 
 
@@ -379,3 +385,28 @@ def test_a_jam_whose_fixes_are_as_poor_is_no_stop(every_s, error_m):
             errors = [random.gauss(0, error_m / BLOCK_M) for _ in "xy"]
             fixes[n] = moved(fixes[n], (n * every_s / 200 + errors[0], 1 + errors[1]))
         assert not legs_of(fixes)[-1].stops
+
+
+def stops_along(*stretches, mode="car"):
+    """Each stretch is a pace in m/s and its corners in metres."""
+    points = []
+    for pace, *corners in stretches:
+        for a, b in pairwise([*points[-1:], *corners]):
+            steps = round(abs(b - a) / pace)
+            points += [a + (b - a) * n / steps for n in range(1, steps + 1)]
+    random, times = Random(1), list(range(len(points)))
+    points = [(random.gauss(point.real, 3), random.gauss(point.imag, 3)) for point in points]
+    return finished(find_stops(points, times, finished(spaced(points)), mode))
+
+
+@pytest.mark.parametrize("wide_m", [25, 40])
+@pytest.mark.parametrize(("mode", "pace"), [("car", 0.7), ("car", 1.5), ("walk", 0.8)])
+def test_slow_traffic_round_hairpins_is_no_errand(mode, pace, wide_m):
+    long_m, around = 130 if mode == "walk" else 250, pace if mode == "walk" else 10
+    bends = [x * long_m + y * wide_m * 1j for y in range(4) for x in (y % 2, 1 - y % 2)]
+    assert not stops_along((around, -900, 0), (pace, *bends), (around, -900 + 400j), mode=mode)
+
+
+@pytest.mark.parametrize(("mode", "pace"), [("car", 10), ("car", 4), ("bike", 4)])
+def test_a_walk_from_a_parked_vehicle_is_one(mode, pace):
+    assert stops_along((pace, -900, 0), (1.3, 250j, 0), (pace, 900), mode=mode)

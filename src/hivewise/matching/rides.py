@@ -41,7 +41,7 @@ class Driven(NamedTuple):
     """Only a guess if the road could not be timed."""
     seconds: float | None
     stops: int
-    """How many long stops the ride has made before it."""
+    """How many long stops the ride has made before it. A queue is none."""
 
 
 def in_order(fixes: Sequence[Timed]) -> list[Timed]:
@@ -174,6 +174,7 @@ def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
     junctions.append((max(trace.time_of(run.anchors[-1]), junctions[-1][0]), False))
     passed_s = [at_s for at_s, _ in junctions]
     queued = yield from queues(run, passed_s, trace.time_of, trace.stops_in, mode)
+    trace.stays = [stay for stay in trace.stays if stay not in queued]
     waited_s = [0.0] * len(junctions)  # by each junction, for what lies ahead
     for stay, place in queued.items():
         for number in range(bisect_right(passed_s, stay.came_s), place + 1):
@@ -186,7 +187,7 @@ def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
         is_timed = (
             is_whole and saw_entry and saw_exit
             and _SHORTEST_S <= seconds <= MAX_SECONDS and is_possible(road, seconds, mode)
-            and (road.ferry or all(stay in queued for stay in trace.stops_in(from_s, to_s)))
+            and not trace.stops_in(from_s, to_s)
         )  # fmt: skip
         stops = trace.stops_before(from_s)
         legs.append(Driven(road, round(enters_s, 2), seconds if is_timed else None, stops))

@@ -6,7 +6,7 @@ Both come from the fixes alone, so a ride has the same stops on any map.
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice, pairwise
-from math import dist, sqrt
+from math import dist, inf, sqrt
 from statistics import median
 from typing import Final, TypeAlias
 
@@ -24,6 +24,8 @@ _NEARBY_M: Final = 150.0
 """A rider who has parked may go so far and come back. Further, they must go at a walking pace."""
 _ERRAND_M: Final = 500.0
 _WALKING_M_S: Final = 2.0
+_ERRAND_PACE: Final = 0.7
+"""An errand's is at most this share of the ride's, both before it and after."""
 _DRIVING_M_S: Final = 4.0
 """One step as fast as this is no walk, however long the rider had stood before."""
 _SETTING_OFF_M_S: Final = 20.0
@@ -191,6 +193,7 @@ class _Spells:
 
     def _last_in_the_place_of(self, first: int) -> Steps[int]:
         places, last, way_m, reach_m = self._places, first, 0.0, self._reach_m
+        stayed, has_left, errand_m_s = first, False, 0.0
         for spell in range(first + 1, len(places)):
             away_m = dist(places[first], places[spell])
             way_m += (step_m := dist(places[spell - 1], places[spell]))
@@ -199,10 +202,23 @@ class _Spells:
             since_s = self._times[self._starts[spell]] - self._times[self._starts[first]]
             if away_m > (reach_m if way_m <= _WALKING_M_S * since_s else min(reach_m, _NEARBY_M)):
                 break
-            last = spell if away_m <= _PLACE_M else last
+            if away_m <= _PLACE_M:
+                last, stayed, errand_m_s = spell, stayed if has_left else spell, way_m / since_s
+            has_left = has_left or away_m > _PLACE_M
             if not spell % _AT_ONCE:
                 yield
-        return last
+        sides = range(first, -1, -1), range(last, len(places))
+        # Slow traffic also comes back, round a hairpin, but at the pace at which it goes on.
+        is_errand = last > stayed and errand_m_s < _ERRAND_PACE * min(map(self._pace, sides))
+        return last if is_errand else stayed
+
+    def _pace(self, spells: range) -> float:
+        """Over the first of the way that they cover. It is infinite if the ride ends there."""
+        way_m, places, starts = 0.0, self._places, self._starts
+        for one, other in pairwise(spells[:_AT_ONCE]):
+            if (way_m := way_m + dist(places[one], places[other])) >= _NEARBY_M:
+                return way_m / abs(self._times[starts[other]] - self._times[starts[spells[0]]])
+        return inf
 
     def _edges(self, first: int, last: int) -> Stop:
         """The rider may have been there for part of the spell before, and of the one after."""

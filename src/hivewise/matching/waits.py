@@ -32,6 +32,11 @@ class Stay(NamedTuple):
     left_s: float
     place: Point
 
+    @property
+    def middle_s(self) -> float:
+        """Its edges may lie on the roads either side."""
+        return (self.came_s + self.left_s) / 2
+
 
 def waited_before(passes: list[Pass], number: int, before_m: float, after_m: float) -> float:
     """Of a wait between two fixes, so far from the end of that pass, the share that lay before it.
@@ -72,12 +77,17 @@ def queues(
     for number, one in enumerate(run.passes):
         road, before = one.road, run.passes[max(number - 1, 0)].road
         boards = road.segment.ferry and not before.segment.ferry
+        if road.segment.ferry:
+            aboard = stops_in(*passed_s[number : number + 2])
+            found |= {
+                s: number for s in aboard if passed_s[number] < s.middle_s < passed_s[number + 1]
+            }
         if boards or (road.segment.crossing and road.length <= _QUEUE_M):
             until_s, most_s = passed_s[number + (not boards)], _FERRY_S if boards else _CROSSING_S
             since_s = max(onward_s, until_s - most_s, _last_clear_s(run, along, time_of, mode))
             for stay in stops_in(since_s, until_s):
                 is_near = dist(stay.place, (road.start_x, road.start_y)) <= _QUEUE_M
-                if is_near and stay.came_s >= since_s:
+                if is_near and since_s <= stay.came_s and stay.middle_s <= until_s:
                     found.setdefault(stay, number)
             yield
         if one.start > 0 or road is before.back:  # the rider has turned round

@@ -16,6 +16,7 @@ from hivewise.model.history import (
     last_day,
     marks_of,
     packed,
+    size_of,
     stands_for,
     trips_of,
 )
@@ -158,12 +159,14 @@ def _weakened(evidence: Evidence) -> Evidence:
 def _learned(
     cell: Cell, arrivals: list[Arrival], exits: tuple[int, ...]
 ) -> tuple[Cell, list[Trip]]:
-    """The cell and its counted trips. Carried ones count only until the road has its own."""
+    """The cell and its counted trips. Carried ones give way to the road's own, unless they go on."""
     history = extended(cell.history + cell.waiting_history, arrivals)
     own = trips_of(history, CARRIED)
     trips, carried = counted(own) if own else [], False
-    if len(trips) < STEP and len(every := trips_of(history)) > len(own):
-        trips, carried = counted(every), True
+    if len(own) < size_of(history):
+        days = [day for day, _ in trips_of(history, CARRIED, CARRIED)]
+        if len(trips) < STEP or sum([day > trips[-STEP][0] for day in days]) >= STEP:
+            trips, carried = counted(trips_of(history)), True
     if len(trips) < STEP:
         return EMPTY, trips
     turns = _turns(cell, history, carried)

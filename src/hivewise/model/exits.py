@@ -19,7 +19,7 @@ from hivewise.model.citymap import Segment, junctions
 from hivewise.model.holdback import STOP_S
 from hivewise.model.loose_legs import Streets
 from hivewise.model.observation import Observation
-from hivewise.model.pieces import MINUTE_S, MOST_AT_ONCE
+from hivewise.model.pieces import MINUTE_S, MOST_AT_ONCE, find_pieces
 
 SEAMLESS_S: Final = 2.0
 """With no name, only a leg that begins as another ends may be the same vehicle's."""
@@ -103,10 +103,28 @@ def _is_busy(starts_s: list[float]) -> bool:
 def _following_by_name(
     batch: Sequence[Observation], places: list[int], times: list[float], city: Streets
 ) -> Iterator[tuple[int, int]]:
-    for place, after in pairwise(places):
+    pairs = list(pairwise(places))
+    is_tied = 1 < len({times[place] for place in places}) < len(places)
+    if is_tied and not all(_meet(city, batch[one], batch[other]) for one, other in pairs):
+        pairs = list(_by_the_map(batch, places, times, city))
+    for place, after in pairs:
         gap_s = times[after] - times[place] - batch[place].seconds
         if gap_s < STOP_S and _meet(city, batch[place], batch[after]):
             yield place, after
+
+
+def _by_the_map(
+    batch: Sequence[Observation], places: list[int], times: list[float], city: Streets
+) -> Iterator[tuple[int, int]]:
+    """Each leg of a journey and its next. Those that share a minute may come in any order."""
+    roads = {id: road for n in places if (road := city.segments.get(id := batch[n].segment))}
+    legs = [(times[n], batch[n].segment, batch[n].seconds, n, 0, False) for n in places]
+    for piece in find_pieces(legs, roads):
+        for one, other in pairwise(piece.legs):
+            if piece.is_timed or roads[one[1]].to_node == roads[other[1]].from_node:
+                yield one[3], other[3]
+            elif roads[other[1]].to_node == roads[one[1]].from_node:
+                yield other[3], one[3]
 
 
 def _following_by_seconds(
