@@ -1,5 +1,6 @@
 """Slow trips that a route adds up as if they were red lights, which anyone meets by chance."""
 
+from itertools import chain
 from random import Random
 
 import pytest
@@ -49,3 +50,18 @@ async def test_a_route_that_is_jammed_one_day_a_week_takes_its_usual_time(struck
     oracle = Oracle({c: [one] for c, one in Model.from_history(samples, TODAY).estimates.items()})
     trip = await ask_trip(ROUTE, at(8, 10), "clear", oracle.ask_all)
     should(trip.degraded or trip.seconds < 1.15 * 45 * len(ROUTE), f"it takes {trip.seconds} s")
+
+
+@pytest.mark.parametrize(("days", "legs"), [(60, 2), (20, 3), (20, 8), (10, 6), (10, 20)])
+async def test_and_the_same_in_whatever_order_its_roads_were_imported(days, legs):
+    times = [(DAY - ago, (140 if ago % 5 == 2 else 40) + ago % 3) for ago in range(days)]
+    route, slot, found = ROUTE[:legs], slot_of("weekday", 8, "clear"), set()
+    roads = [[(context_of(leg.segment, slot), *trip) for trip in times] for leg in route]
+    for batches in [list(chain(*roads))], roads, roads[::-1], Random(1).sample(roads, legs):
+        model = Model(TODAY)
+        for batch in batches:
+            model.apply(model.learn(batch, 1))
+        oracle = Oracle({context: [one] for context, one in model.estimates.items()})
+        trip = await ask_trip(route, at(8, 10), "clear", oracle.ask_all)
+        found.add((trip.seconds, trip.low_s, trip.high_s))
+    assert len(found) == 1

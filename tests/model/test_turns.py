@@ -4,6 +4,7 @@ from itertools import cycle
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from bench.model.trip import Oracle
 from hivewise.api.trips import ask_trip
@@ -212,3 +213,32 @@ async def test_a_queue_that_reaches_back_two_roads_is_labelled(turning, straight
     route = [Segment(1, 1, 2, 0, 0, 500, 36), ROADS[ROAD], ROADS[exit]]
     trip = await ask_trip(route, at(8, 30), "clear", Oracle(offered, route).ask_all)
     assert trip.degraded == (trip.vouched_share < 1) == (queue_s > 42)
+
+
+@pytest.mark.parametrize("back", [1, 3])
+@pytest.mark.parametrize("is_one_device", [False, True])
+@pytest.mark.parametrize("by_turn", [False, True])
+async def test_so_is_one_that_reaches_further_or_that_one_device_met(by_turn, is_one_device, back):
+    ways = trips(24, 200), trips(24, 40)
+    before = [rider({ROAD: times}) for times in ways for _ in range(3)]
+    before = [rider({ROAD: ways[0] + ways[1]})] if is_one_device else before
+    before = [replace(one, turns=()) for one in before]
+    route = [Segment(100 + n, 100 + n, 101 + n, 0, 0, 500, 36) for n in range(back)]
+    offered = {context_of(road.segment, SLOT): before for road in route}
+    offered[CONTEXT] = [rider({LEFT: ways[not by_turn], AHEAD: ways[1]})]
+    offered[context_of(AHEAD, SLOT)] = [commuted(ways[1])]
+    route += [ROADS[ROAD], ROADS[AHEAD]]
+    trip = await ask_trip(route, at(8, 30), "clear", Oracle(offered, route).ask_all)
+    assert trip.degraded == by_turn and (trip.seconds * trip.vouched_share < 100) == by_turn
+
+
+async def test_a_queue_for_a_withheld_road_is_not_taken_for_another_turns():
+    def rider(ways):
+        model = Model.from_history(samples(ways), TODAY, roads=ROADS, private=LEFT.__eq__)
+        return model.estimates[CONTEXT]
+
+    assert rider({LEFT: trips(24, 60)}) == rider({None: trips(24, 60)})
+    queueing = rider({LEFT: trips(24, 200)})
+    assert queueing.turns == (Turn(ROAD),) and (await route_by(AHEAD, queueing)).degraded
+    trip = await route_by(AHEAD, queueing, queueing, commuted(trips(6, 40)))
+    assert trip.legs[0].seconds == pytest.approx(40, rel=0.1) and not trip.degraded

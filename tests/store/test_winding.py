@@ -17,6 +17,5 @@ def test_a_long_life(tmp_path, seed):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: no successor (1116)")
 def test_a_life_in_which_a_long_road_is_joined_to_a_short_one(tmp_path):
     play(tmp_path, 711038, steps=80)

@@ -16,19 +16,28 @@ def doubted(
 ) -> set[int]:
     """Their places. They keep their times, since nothing tells which kind the asker's trip is.
 
-    An exit looks one road ahead, so riders who differ just before a road whose turns differ may
-    have been in different queues. And a few riders' stops may be their own, as a van's are, if the
-    map has no cause for them, or if they are on nearly every leg.
+    An exit looks one road ahead, so trips that differ on the roads before one whose turns differ
+    may have been in different queues. And a few riders' stops may be their own, as a van's are, if
+    the map has no cause for them, or if they are on nearly every leg.
     """
-    queues, delays_s = set[int](), dict[int, float]()
-    for place, (road, pooled) in enumerate(legs):
-        if pooled is None or not pooled.divided:
+    queues, is_before_turn = set[int](), False
+    queued_s, own_s = dict[int, float](), dict[int, float]()
+    for place, (road, pooled) in reversed(list(enumerate(legs))):
+        if pooled is None:
+            is_before_turn = False
             continue
         if pooled.stops is None:
-            if any(ahead is not None and ahead.by_turn for _, ahead in legs[place + 1 : place + 2]):
+            if is_before_turn := is_before_turn and pooled.divided:
                 queues.add(place)
-        elif not (road.signal or road.crossing or road.ferry):
-            delays_s[place] = pooled.stops.share * pooled.stops.wait_s
-    has_no_cause = marks_stops or len(delays_s) >= max(_NEARLY_ALL * len(legs), _FEWEST)
-    is_much = sum(delays_s.values()) > _MUCH * route_s
-    return queues.union(delays_s) if has_no_cause and is_much else queues
+        elif road.signal or road.crossing or road.ferry:
+            is_before_turn = False
+        else:
+            delay_s = pooled.stops.share * pooled.stops.wait_s
+            queued_s |= {place: delay_s} if is_before_turn else {}
+            own_s |= {place: delay_s} if pooled.divided else {}
+        is_before_turn = is_before_turn or pooled.by_turn
+    has_no_cause = marks_stops or len(own_s) >= max(_NEARLY_ALL * len(legs), _FEWEST)
+    for delays_s in queued_s, own_s if has_no_cause else {}:
+        if sum(delays_s.values()) > _MUCH * route_s:
+            queues.update(delays_s)
+    return queues

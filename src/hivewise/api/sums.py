@@ -27,6 +27,7 @@ DRAWS: Final = 255
 """Imagined journeys. Their median errs by under a tenth of the deviation of the stops' sum."""
 _SHUFFLES: Final = 13  # applied in an order with no pattern, a few are as good as one for each leg
 _SPREAD_GRID: Final = 0.05
+_ALIKE: Final = 0.15  # of a share of stops. It is under one step of their grid
 
 
 def total(legs: list[Times]) -> Three:
@@ -43,17 +44,37 @@ def total(legs: list[Times]) -> Three:
     longer = 1 + likely_unseen_s([leg.allowance for leg in legs]) / delay_s
     deviation = deviation_of(moving)
     totals = [seconds * math.exp(deviation * rank) for rank in _ranks(DRAWS)]
-    jams = [0.0] * DRAWS
+    jams, jammed = [0.0] * DRAWS, _jammed(legs)
     for number, leg in enumerate(legs):
         # Also past a leg with no stops, or the total would leap when that leg began to have some.
         totals = list(_shuffle(crc32(b"%d" % number) % _SHUFFLES)(totals))
         for part, stops, is_jam in leg.waits:
             spread = math.sqrt(math.log(1 + (stops.wait_deviation_s / stops.wait_s) ** 2))
-            held, wait_s = jams if is_jam else totals, longer * part * stops.wait_s
+            held = jams if is_jam or number in jammed else totals
+            wait_s = longer * part * stops.wait_s
             for draw, times in enumerate(_waits(stops.share, round(spread / _SPREAD_GRID))):
                 held[draw] += times * wait_s
     totals = sorted(map(add, totals, _shuffle(_SHUFFLES)(jams)))
     return totals[DRAWS // 2], totals[DRAWS // 10], totals[-1 - DRAWS // 10]
+
+
+def _jammed(legs: list[Times]) -> set[int]:
+    """The places of legs that stop as often as a jam next to them.
+
+    A device that learns a jam's roads one by one has nothing to compare the first few with.
+    """
+    found = set[int]()
+    for numbers in range(len(legs)), range(len(legs) - 1, -1, -1):
+        share = 0.0
+        for number in numbers:
+            waits = legs[number].waits
+            if any(is_jam for _, _, is_jam in waits):
+                share = max([stops.share for _, stops, is_jam in waits if is_jam])
+            elif waits and all(abs(stops.share - share) < _ALIKE * share for _, stops, _ in waits):
+                found.add(number)
+            else:
+                share = 0.0
+    return found
 
 
 @lru_cache(maxsize=256)

@@ -174,12 +174,8 @@ class _Comparing:
         kept.update(self._winners(_moved_together(possible, roads)))
 
         lost, taken = [road for road in roads if road.segment not in kept], set(kept.values())
-        # A road that may still be there, whole, is in doubt and was not split.
-        whole = [pair for pair in possible if pair.now.segment not in taken]
-        carried = [self._carry(road) for road in set(lost) - {pair.was for pair in whole}]
-        claimed = taken | {pair.now.segment for pair in whole}
-        junction_of = self._junctions(around, kept)
-        successors = find_successors(carried, self._city, junction_of, claimed, self._carry.slack_m)
+        carried, junction_of = list(map(self._carry, lost)), self._junctions(around, kept)
+        successors = find_successors(carried, self._city, junction_of, taken, self._carry.slack_m)
         doubts = {}
         for road in lost:
             others = free[road.segment]

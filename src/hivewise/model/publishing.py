@@ -42,7 +42,7 @@ from hivewise.model.jams import Days, jammed
 from hivewise.model.observation import Observation
 from hivewise.model.posterior import STEP, Evidence
 from hivewise.model.rounding import PERIOD_DAYS
-from hivewise.model.turns import turns_of
+from hivewise.model.turns import queues_for_a_withheld_exit, turns_of
 
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
 _GAP_DAYS: Final = (7, 30)
@@ -360,6 +360,9 @@ class Model(Snapshot):
             Turn(exit, None if own is None else _figures(estimate(own, usual, day)))
             for exit, own in turns_of(cell, self._driven(context), private)
         ]
+        road = None if turns or mode_number(context) > 1 else self.roads.get(context >> SLOT_BITS)
+        if road is not None and queues_for_a_withheld_exit(cell, whole, road, private):
+            turns = [Turn(road.segment)]  # which no route takes
         return msgspec.structs.replace(
             whole, turns=tuple(turns), jam=cell.jam and whole.stops is not None
         )

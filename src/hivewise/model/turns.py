@@ -14,13 +14,16 @@ from msgspec.structs import replace
 
 from hivewise.model.cells import Cell, counted_in, drives, shown
 from hivewise.model.citymap import Segment
+from hivewise.model.estimate import Estimate
 from hivewise.model.history import EXIT, Trip, marks_of, trips_of
 from hivewise.model.moments import evidence_of, is_a_step
 from hivewise.model.posterior import STEP, Evidence
 from hivewise.model.rounding import rounded
+from hivewise.model.stops import mean_s
 
 _APART: Final = (2.0, log(1.15))
 """How far a turn's mean lies from the other trips': in standard errors, and in log time."""
+_HELD_UP: Final = (1.5, 20.0)  # times the free-flow time, and seconds more
 
 
 def turns_of(
@@ -50,6 +53,16 @@ def turns_of(
         else:
             turns.append((exit, _without_stops(cell, road, own, rest)))
     return turns
+
+
+def queues_for_a_withheld_exit(
+    cell: Cell, said: Estimate, road: Segment, private: Callable[[int], bool]
+) -> bool:
+    """Such an exit looks like none at all, unless its queue would then pass for every turn's."""
+    withheld = [place for place, exit in enumerate(cell.exits, 1) if private(exit)]
+    took = sum([len(trips_of(cell.history, EXIT, place)) for place in withheld])
+    seconds = said.seconds if said.stops is None else mean_s(said.stops)
+    return took >= STEP and seconds > _HELD_UP[0] * road.free_flow_s + _HELD_UP[1]
 
 
 def _drives(cell: Cell, road: Segment | None, trips: list[Trip]) -> list[Trip]:
