@@ -114,11 +114,13 @@ async def score(name: str, oracle: Oracle, weather: str, driven: list[Driven]) -
     both = [(trip, seconds) for trip, (*_, seconds) in zip(trips, driven, strict=True)]
     filled = fmean((t.from_nearby + t.from_free_flow) / len(t.legs) for t in trips)
     covered = fmean(t.low_s <= s <= t.high_s for t, s in both)
+    on_time = fmean(s <= t.high_s for t, s in both)
     off = median(t.seconds / s for t, s in both) - 1
     error = fmean(abs(math.log(t.seconds / s)) for t, s in both)
     plain = median(sum(leg.seconds for leg in t.legs) / s for t, s in both) - 1
     print(
-        f"{name:<56}{len(trips):6}{filled:8.1%}{covered:8.1%}{off:+8.1%}{plain:+8.1%}{error:8.1%}",
+        f"{name:<56}{len(trips):6}{filled:8.1%}{covered:8.1%}{off:+8.1%}{plain:+8.1%}{error:8.1%}"
+        f"{on_time:9.1%}",
         flush=True,
     )
     return error
@@ -224,7 +226,9 @@ def chains(
 
 async def coverage(args: argparse.Namespace) -> None:
     print("The 80% interval's coverage, the bias of the time and of a plain sum, and the error")
-    print(f"{'':<56}{'trips':>6}{'filled':>8}{'covered':>8}{'time':>8}{'sum':>8}{'error':>8}")
+    print(
+        f"{'':<56}{'trips':>6}{'filled':>8}{'covered':>8}{'time':>8}{'sum':>8}{'error':>8}  on time"
+    )
     for seed in args.seeds:
         await generated(seed)
         await with_stops(seed)

@@ -65,3 +65,22 @@ async def test_and_the_same_in_whatever_order_its_roads_were_imported(days, legs
         trip = await ask_trip(route, at(8, 10), "clear", oracle.ask_all)
         found.add((trip.seconds, trip.low_s, trip.high_s))
     assert len(found) == 1
+
+
+@unless_spared("each road has the same answer whether its slow days are the others' too (1269)")
+async def test_a_route_whose_roads_are_slow_on_the_same_days_is_on_time(struck):
+    random, slot = Random(1), slot_of("weekday", 8, "clear")
+
+    def journey():
+        day = random.lognormvariate(0, 0.25)
+        return [40 * (day if struck else random.lognormvariate(0, 0.25)) for _ in ROUTE]
+
+    samples = [
+        (context_of(leg.segment, slot), DAY - ago, seconds)
+        for ago in range(60)
+        for leg, seconds in zip(ROUTE, journey(), strict=True)
+    ]
+    oracle = Oracle({c: [one] for c, one in Model.from_history(samples, TODAY).estimates.items()})
+    trip = await ask_trip(ROUTE, at(8, 10), "clear", oracle.ask_all)
+    on_time = sum(sum(journey()) <= trip.high_s for _ in range(1000)) / 1000
+    should(on_time > 0.88, f"{on_time:.0%} are on time")

@@ -242,3 +242,22 @@ async def test_a_queue_for_a_withheld_road_is_not_taken_for_another_turns():
     assert queueing.turns == (Turn(ROAD),) and (await route_by(AHEAD, queueing)).degraded
     trip = await route_by(AHEAD, queueing, queueing, commuted(trips(6, 40)))
     assert trip.legs[0].seconds == pytest.approx(40, rel=0.1) and not trip.degraded
+
+
+@pytest.mark.parametrize("has_cleared", [False, True])
+@pytest.mark.parametrize("told", [False, True])
+@pytest.mark.parametrize("days", [4, 8])
+async def test_one_jammed_morning_is_neither_a_turns_time_nor_lights(days, told, has_cleared):
+    """A sensor has timed the roads for weeks. Today's vehicles may have told their exits."""
+    random, route = Random(1), [Segment(n, n, n + 1, 0, 0, 500, 36) for n in range(5)]
+    times = [(7 * (1 + n % days), 40) for n in range(6 * days)]
+    times += [(0, 133)] * 6 + [(0, 40)] * 4 * has_cleared
+    rows = [
+        (context_of(n, SLOT), DAY - ago, s * random.uniform(0.9, 1.1), True, False, exit)
+        for n in range(5)
+        for ago, s in times
+        for exit in [n + 1 if told and not ago else None]
+    ]
+    offered = {c: [said] for c, said in Model.from_history(rows, TODAY).estimates.items()}
+    trip = await ask_trip(route, at(8, 30), "clear", Oracle(offered, route).ask_all)
+    assert trip.seconds == pytest.approx(200, rel=0.1)

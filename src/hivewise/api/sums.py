@@ -27,6 +27,7 @@ DRAWS: Final = 255
 """Imagined journeys. Their median errs by under a tenth of the deviation of the stops' sum."""
 _SHUFFLES: Final = 13  # applied in an order with no pattern, a few are as good as one for each leg
 _SPREAD_GRID: Final = 0.05
+_FIRST_FEW: Final = 4
 _ALIKE: Final = 0.15  # of a share of stops. It is under one step of their grid
 
 
@@ -65,15 +66,17 @@ def _jammed(legs: list[Times]) -> set[int]:
     """
     found = set[int]()
     for numbers in range(len(legs)), range(len(legs) - 1, -1, -1):
-        share = 0.0
+        share, beside = 0.0, list[int]()
         for number in numbers:
             waits = legs[number].waits
-            if any(is_jam for _, _, is_jam in waits):
-                share = max([stops.share for _, stops, is_jam in waits if is_jam])
-            elif waits and all(abs(stops.share - share) < _ALIKE * share for _, stops, _ in waits):
-                found.add(number)
+            shares = [stops.share for _, stops, is_jam in waits if is_jam]
+            is_like = all(abs(stops.share - share) < _ALIKE * share for _, stops, _ in waits)
+            if waits and is_like and not shares:
+                beside.append(number)
             else:
-                share = 0.0
+                found.update(beside if len(beside) <= _FIRST_FEW else ())
+                share, beside = max(shares, default=0.0), []
+        found.update(beside if len(beside) <= _FIRST_FEW else ())
     return found
 
 

@@ -159,7 +159,7 @@ def _weakened(evidence: Evidence) -> Evidence:
 def _learned(
     cell: Cell, arrivals: list[Arrival], exits: tuple[int, ...]
 ) -> tuple[Cell, list[Trip]]:
-    """The cell and its counted trips. Carried ones give way to the road's own, unless they go on."""
+    """The cell and its counted trips. Carried ones give way to its own, unless they go on."""
     history = extended(cell.history + cell.waiting_history, arrivals)
     own = trips_of(history, CARRIED)
     trips, carried = counted(own) if own else [], False

@@ -43,7 +43,18 @@ class Days:
             together += sum(own) * (total - mean)
             variance += sum(own) ** 2 * max(squares - mean * mean, 0.0)
             most += sum([off * off for off in own]) * (roads - 1)
-        return most > 0 and together > max(_PLAIN * sqrt(variance), _SHARED * most)
+        is_shared = together > _SHARED * most > 0
+        return is_shared and (together > _PLAIN * sqrt(variance) or _is_by_day(offs))
+
+
+def _is_by_day(offs: dict[int, list[float]]) -> bool:
+    """Whether two trips of one day share their luck. A few days then suffice to show a jam."""
+    together = pairs = squares = trips = 0.0
+    for own in offs.values():
+        squares += (square := sum([off * off for off in own]))
+        together += (sum(own) ** 2 - square) / 2
+        pairs, trips = pairs + len(own) * (len(own) - 1) / 2, trips + len(own)
+    return pairs > 0 and together * trips / squares > max(_PLAIN * sqrt(pairs), _SHARED * pairs)
 
 
 def jammed(cells: Mapping[Context, Cell], slots: dict[int, Days]) -> set[Context]:

@@ -43,7 +43,7 @@ def turns_of(
     for (exit, place), own in zip(named, groups, strict=False):
         others = [trips for trips in groups if trips is not own]
         rest = [trip for trips in others for trip in trips]
-        if len(own) < STEP:
+        if len(own) < STEP or _is_one_odd_day(own, groups[-1], rest):
             continue
         # The whole may have missed a change that this exit shows, or have dropped this exit.
         rivals = [rest, *others, whole if is_a_step(whole, own) else []]
@@ -63,6 +63,12 @@ def queues_for_a_withheld_exit(
     took = sum([len(trips_of(cell.history, EXIT, place)) for place in withheld])
     seconds = said.seconds if said.stops is None else mean_s(said.stops)
     return took >= STEP and seconds > _HELD_UP[0] * road.free_flow_s + _HELD_UP[1]
+
+
+def _is_one_odd_day(own: list[Trip], untold: list[Trip], rest: list[Trip]) -> bool:
+    """Whether it may be the day that differs from trips of no known exit, and not the turn."""
+    day = own[0][0]
+    return day == own[-1][0] and len(untold) >= STEP and all(other != day for other, _ in rest)
 
 
 def _drives(cell: Cell, road: Segment | None, trips: list[Trip]) -> list[Trip]:
