@@ -174,7 +174,7 @@ class _Comparing:
         kept.update(self._winners(_moved_together(possible, roads)))
 
         lost, taken = [road for road in roads if road.segment not in kept], set(kept.values())
-        carried, junction_of = list(map(self._carry, lost)), self._junctions(around, kept)
+        carried, junction_of = [self._carry(road) for road in lost], self._junctions(around, kept)
         successors = find_successors(carried, self._city, junction_of, taken, self._carry.slack_m)
         doubts = {}
         for road in lost:
