@@ -337,7 +337,7 @@ class Clocks:
         self.groups = [tuple(n for n in range(keepers) if mark[n]) for mark in marks][1:]
 
     def after(self, s: tuple):
-        keepers = s[0]
+        keepers = tuple(keeper._replace(settled_s=None) for keeper in s[0])
         for n, keeper in enumerate(keepers):
             for error_s in (0.0, self.HOUR_S, -self.HOUR_S) if n < self.reset else [keeper.error_s]:
                 started = self.Keeper(
@@ -349,7 +349,8 @@ class Clocks:
             met = [
                 self._meet(n, group, keepers) if n in group else k for n, k in enumerate(keepers)
             ]
-            if all(keeper.era <= 3 and keeper.doubt_s <= 2 * self.HOUR_S for keeper in met):
+            spans = [span for k in met for span in (k.doubt_s, 2 * abs(k.vote_s or 0.0))]
+            if all(keeper.era <= 3 for keeper in met) and max(spans) <= 2 * self.HOUR_S:
                 yield f"{group} meet", (tuple(met), group)
 
     def _meet(self, n: int, group: tuple[int, ...], keepers: tuple) -> Keeper:
@@ -361,8 +362,8 @@ class Clocks:
                 clock.hear(other, *keepers[other][:4], 0.0)
         clock.guess(len(keepers), self.hurried and 2 * clock.voices > len(keepers))
         for other in group if self.hurried else ():
-            if other != n and keepers[other].vote_s is not None:
-                clock.count_vote(other, keepers[other].doubt_s, keepers[other].vote_s, len(keepers))
+            if other != n and (its := keepers[other]).known and its.vote_s is not None:
+                clock.count_vote(other, its.doubt_s, its.error_s + its.vote_s, len(keepers))
         said = clock.ahead_s, clock.era, clock.known, clock.doubt_s, own.stopped, clock.vote_s
         return self.Keeper(*said, clock.settled and clock.settled[1])
 

@@ -53,19 +53,19 @@ class Clock:
 
     @property
     def vote_s(self) -> float | None:
-        """What the doubt should be, by its wall clock as that stood when the doubt arose."""
+        """What the doubt should be, by its own wall clock. Its disk has since taken the guess."""
         doubt_s, vote_s = self._on_disk
-        if abs(self.doubt_s - doubt_s) <= AGREED_S:
-            return vote_s
-        has_say = self.known and OWN not in self.reset
-        return doubt_s + self._guesses[OWN][0] - self.ahead_s if has_say else None
+        vote_s = vote_s if abs(self.doubt_s - doubt_s) <= AGREED_S else doubt_s
+        if vote_s is None or OWN in self.reset:
+            return None
+        return vote_s + self._guesses[OWN][0] - self.ahead_s
 
-    def count_vote(self, seat: int, doubt_s: float, vote_s: float, keepers: int) -> None:
-        self._votes[seat] = doubt_s, vote_s
+    def count_vote(self, seat: int, doubt_s: float, ahead_s: float, keepers: int) -> None:
+        """Its vote, added to how far its common clock is ahead of this node's."""
+        self._votes[seat] = doubt_s, ahead_s
         if self.known and self.settled is None:
-            votes = {
-                s: v for s, (of, v) in self._votes.items() if abs(of - self.doubt_s) <= AGREED_S
-            }
+            alike = [s for s, one in self._votes.items() if abs(one[0] - self.doubt_s) <= AGREED_S]
+            votes = {seat: self._votes[seat][1] - self.ahead_s for seat in alike}
             votes |= {} if (own_s := self.vote_s) is None else {OWN: own_s}
             self._settle(_agreed(votes, set(), max(keepers, len(votes))) if votes else None)
 

@@ -173,8 +173,9 @@ class Merging:
             tables.clock.reset.add(seat)
         if known or seat in tables.fellows or seat in tables.others:
             tables.clock.hear(seat, reading_ms / 1000, era, known, doubt_s, self._agenda.now)
-        if vote_ms is not None and seat in tables.fellows:
-            tables.clock.count_vote(seat, doubt_s, vote_ms / 1000, self._most_keepers())
+        if known and vote_ms is not None and seat in tables.fellows:
+            ahead_s = (reading_ms + vote_ms) / 1000 - self._agenda.now
+            tables.clock.count_vote(seat, doubt_s, ahead_s, self._most_keepers())
 
     def on_pull(self, seat: int, pull: Pull) -> None:
         now, tables = self._agenda.now, self._tables
