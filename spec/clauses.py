@@ -129,6 +129,9 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     "`init` covers only the spell that it began": (
         Foundings, Without("born_at + SETTLE_S + EPOCH_S", "born_at + GRACE_S"), {},
     ),
+    "a list that phones have left counts until the next is settled": (
+        Successions, Without("max(seating.lists, lists, key=len)", "seating.lists"), {},
+    ),
     "most wall clocks must agree": (
         Clocks, Without("if 2 * len(near - silent) > among", "if True"), FEW_RESET,
     ),

@@ -168,7 +168,7 @@ class Successions:
             succession.hear((number, {}))
         settled, left = succession.told()
         after = number, settled, tuple(left.items())
-        return after, rule.has_a_third(hubs, seating.lists), most
+        return after, rule.has_a_third(hubs, succession.held(seating)), most
 
     def after(self, s: State):
         for group, known, _, _ in self._groups(s):
@@ -179,6 +179,8 @@ class Successions:
             added = last.adding(_names(count, len(s.boxes)), number)
             boxes = (*s.boxes, *[(number, 0, ())] * count)
             yield f"{count} are added", self.State((*s.lists, added), boxes)
+            closed = added.closing(number)
+            yield f"{count} are added, as phones know", self.State((*s.lists, closed), boxes)
             staying, retired = [e.name for e in last.seats if not e.removed], last
             for name in staying[1:][-count:]:
                 retired = retired.retiring(name, number)
@@ -194,7 +196,8 @@ class Successions:
             if succession.is_held_up_by(hubs, self._seating(s.lists[number - 1])):
                 quorums.append(set(group))
         for group, known, _, _ in groups if self.restores else ():
-            rule, lists = self.rule, self._seating(s.lists[known[0] - 1]).lists
+            (succession := self.rule.Succession()).hear((known[1], {}))
+            rule, lists = self.rule, succession.held(self._seating(s.lists[known[0] - 1]))
             for restored, *_ in groups:
                 hubs, forgetful = (
                     sum(1 << n + rule.FIRST_LISTED for n in some)

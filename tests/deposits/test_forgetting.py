@@ -236,3 +236,24 @@ def test_a_zone_that_comes_late_to_half_of_its_keepers_may_have_had_receipts():
     town.remap("f3", edition())
     town.run(10)
     assert town.status("f3").gauges["zones_catching_up"] == 1
+
+
+@pytest.mark.parametrize("cut_off", [["f0"], []])
+def test_word_that_phones_know_the_new_boxes_is_no_word_that_the_old_ones_do(cut_off):
+    town = Town(2)
+    town.run(10)
+    for n in range(2, 6):
+        town.add_box(f"f{n}", seeds=["f1"])
+    heal = town.partition(*cut_off, "bob")
+    town.run(20)
+    sign(town, "f1", lambda old, number: old.closing(old.number).adding([], number))
+    town.run(10)
+    town.publish("ann", {ROAD: 0})
+    town.run(25)
+    if cut_off:
+        assert town.says("f0")[0] == "ann" and town.status("ann").shared_s is not None
+        heal()
+    town.until_receipt("ann", 20)
+    town.kill("f0", "f1")
+    town.publish("ann", {ROAD: 0.3})
+    town.until_receipt("ann", 20)

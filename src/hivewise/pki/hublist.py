@@ -74,6 +74,12 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
     formers: tuple[Former, ...] = ()
     told_from: int = 0
     """The members and sectors of every list from this number on can be worked out."""
+    held_from: int | None = None
+    """As `oldest`, for boxes, if they may still hold a list that no phone does."""
+
+    @property
+    def oldest_held(self) -> int:
+        return self.oldest if self.held_from is None else self.held_from
 
     def adding(self, names: Iterable[str], number: int) -> "Contents":
         """Each takes the lowest free seat. A name that has one keeps it, even if it was retired."""
@@ -129,8 +135,8 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
         return replace(self, seats=tuple(seats))
 
     def closing(self, oldest: int) -> "Contents":
-        """Earlier lists count no longer. Their retired boxes keep their seats, to hand over."""
-        return replace(self, oldest=max(self.oldest, oldest))
+        """No phone has an earlier list. A box that is cut off may, and others yet hand over."""
+        return replace(self, oldest=max(self.oldest, oldest), held_from=self.oldest_held)
 
     def forgetting(self, oldest: int) -> "Contents":
         """Frees the seats of boxes that were only on lists which nobody uses any more."""
@@ -139,7 +145,10 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
             if entry and 0 < entry.removed <= oldest:
                 seats[seat] = None
                 formers.append(Former(entry.removed, seat, entry.sector, _flips(entry)))
-        return self.closing(oldest)._with(seats, formers)
+        held_from = self.held_from if oldest < self.oldest_held else oldest
+        held_from = held_from if oldest < self.oldest else None
+        older = replace(self, oldest=max(self.oldest, oldest), held_from=held_from)
+        return older._with(seats, formers)
 
     def _with(self, seats: list[Entry | None], formers: list[Former]) -> "Contents":
         formers = sorted([*self.formers, *formers], key=lambda one: one.until)
@@ -148,9 +157,9 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
         return replace(self, seats=tuple(seats), formers=kept, told_from=told_from)
 
     def oldest_at(self, unix_s: float) -> int:
-        """What `oldest` has become by then. A number is no earlier than the time of its signing."""
+        """What `oldest_held` is by then. A number is no earlier than the time of its signing."""
         changes = (at for e in self.seats if e for at in (e.added, *e.gaps, e.removed))
-        return max([self.oldest, *(at for at in changes if at <= unix_s - IN_USE_S)])
+        return max([self.oldest_held, *(at for at in changes if at <= unix_s - IN_USE_S)])
 
 
 def _versions(seats: list[tuple[int, tuple[int, ...]]], first: int) -> dict[int, int]:
@@ -176,11 +185,11 @@ class HubList:
         self.names = {seat: entry.name for seat, entry in entries if not entry.removed}
         self.seat_of = {name: seat for seat, name in self.names.items()}
         self._flips = [(seat, _flips(entry)) for seat, entry in entries]
-        self.versions = list(_versions(self._flips, contents.oldest).items())
+        self.versions = list(_versions(self._flips, contents.oldest_held).items())
         """Each number at which the members changed, with who they then were, oldest first."""
         self.members = self.versions[-1][1]
-        self.in_use = self.since(0)
-        """The members of each list that a node may still hold, this one included."""
+        self.in_use = self.since(contents.oldest)
+        """The members of each list that a phone may still hold, this one included."""
 
     def since(self, number: int) -> list[int]:
         """The members of the list with that number, and of each later one."""
@@ -206,7 +215,7 @@ class HubList:
         """Without the lists that have gone out of use since it was signed."""
         lately = (number for day, number in served if day * _DAY_S > unix_s - IN_USE_S)
         oldest = min([self.contents.oldest_at(unix_s), *lately])
-        if oldest <= self.contents.oldest:
+        if oldest <= self.contents.oldest_held:
             return self
         return HubList(self.contents.forgetting(oldest), self.signed)
 

@@ -1,6 +1,6 @@
 """The authority's rules for the list of hubs. journal/enrolment.md has the reasons."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from math import inf
 from typing import Final
 
@@ -40,7 +40,7 @@ class Seating:
         first = self._ledger.on_first_list
         self.admit(name, role)
         if first:
-            self.forget_earlier()
+            self.forget_earlier(Contents.forgetting)
             self._ledger.on_first_list = True
 
     def publish(self) -> None:
@@ -49,12 +49,12 @@ class Seating:
         if self._ledger.hubs_number:
             self._ledger.on_first_list = False
 
-    def forget_earlier(self) -> None:
+    def forget_earlier(self, how: Callable[[Contents, int], Contents] = Contents.closing) -> None:
         """Only up to the last change. Phones heed no hub with an earlier list, and a successor that
         is not known here may have the same hubs under that number."""
         contents = self._ledger.hubs
         self._number = max(self._number, contents.number + 1)
-        self._sign(contents.closing(contents.oldest_at(inf)))
+        self._sign(how(contents, contents.oldest_at(inf)))
 
     def vacate(self, name: str) -> None:
         """For a new key. The box that was retired may still run, cut off, and vouch in its seat."""

@@ -87,15 +87,24 @@ class Succession:
         self._left: dict[int, int] = {}
         """The seats of retired boxes, each with a list that the box is known to hold."""
         self._seating: Seating | None = None
-        self._lists, self._gone = list[int](), 0
+        self._lists, self._held, self._gone = list[int](), list[int](), 0
 
-    def has_most(self, hubs: int, seating: Seating) -> bool:
-        """A box that knows that it is retired adds to no quorum, wherever it is."""
+    def _follow(self, seating: Seating) -> None:
         if seating is not self._seating:
             lists = seating.lists_since(self.settled)
             self._seating, self._lists = seating, lists[:1] + lists[1:][-1:]
+            self._held = max(seating.lists, lists, key=len)
             retired = seating.retired.items()
             self._gone = sum([1 << s for s, number in retired if self._left.get(s, 0) >= number])
+
+    def held(self, seating: Seating) -> list[int]:
+        """The lists of a quorum. One that phones have left counts until the next is settled."""
+        self._follow(seating)
+        return self._held
+
+    def has_most(self, hubs: int, seating: Seating) -> bool:
+        """A box that knows that it is retired adds to no quorum, wherever it is."""
+        self._follow(seating)
         return has_two_thirds(hubs | self._gone, self._lists)
 
     def is_held_up_by(self, hubs: int, seating: Seating) -> bool:

@@ -111,7 +111,7 @@ class Past:
         if seating.number > self._seating.number:
             hearing.take_list(self._mesh.present, self._seating, seating, now)
         self._seating = seating
-        hearing.is_needed = has_a_third(1 << self._mesh.seat, seating.lists)
+        hearing.is_needed = has_a_third(1 << self._mesh.seat, hearing.lists.held(seating))
         holds_up = partial(hearing.lists.is_held_up_by, seating=seating)
         if hearing.lists.settled < seating.number and holds_up(self._mesh.present):
             hearing.hold_up(self._mesh.presence.heard_at(holds_up), now)

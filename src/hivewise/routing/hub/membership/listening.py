@@ -23,8 +23,8 @@ class Listening:
         folded = 0
         for epoch in presence.since(now - PRESENT_S):
             folded |= epoch.forgetful
-        forgetful = unfolded(folded)
-        third_at = presence.heard_at(lambda hubs: is_a_quorum(hubs, forgetful, seating.lists))
+        forgetful, lists = unfolded(folded), self.hearing.lists.held(seating)
+        third_at = presence.heard_at(lambda hubs: is_a_quorum(hubs, forgetful, lists))
         most_at = presence.heard_at(lambda hubs: self.hearing.lists.has_most(hubs, seating))
         self.most_at, self.shut = max(self.most_at, most_at), door_shut
         if door_shut:
