@@ -257,3 +257,21 @@ def test_word_that_phones_know_the_new_boxes_is_no_word_that_the_old_ones_do(cut
     town.kill("f0", "f1")
     town.publish("ann", {ROAD: 0.3})
     town.until_receipt("ann", 20)
+
+
+def test_a_withdrawal_lets_in_no_later_deposit_from_a_box_that_has_yet_to_give_it_up():
+    town = Town(6)
+    early, late, *lost = listed_keepers(town)
+    for confidence, stopped in (0, [early]), (0.8, [late]), (0, [*lost, "ann"]):
+        town.publish("ann", {ROAD: confidence})
+        town.until_receipt("ann", 20)
+        town.run(2)
+        town.kill(*stopped)
+    town.start(early)
+    for box in lost:
+        town.wipe(box)
+    town.run(10)
+    declare_lost(town, early)
+    town.run(30)
+    town.start(late)
+    assert "ann" not in {node for node, _ in town.said_for(30, early)}

@@ -279,7 +279,8 @@ class Merging:
         for zone, node, number, has_no_figures in changes.heads:
             table = self._table_for(zone, node)
             held = None if table is None else table.held.get(node)
-            is_doubted = (zone in foreign or (is_apart and held is None)) and not has_no_figures
+            is_proved = held is not None and bool(held.record.items)  # so a later one is too
+            is_doubted = (zone in foreign or (is_apart and not is_proved)) and not has_no_figures
             if table and not is_doubted and tables.filing.wants(held, number, has_no_figures):
                 wanted.append((zone, node))
         if not wanted:
