@@ -289,3 +289,45 @@ def test_the_key_of_a_phones_deleted_row_leaves_the_file(path):
     file.tidy(is_last=True)
     assert b"o-home" not in path.read_bytes()
     assert loaded(path)[1] == {b"o-work": b"sent"}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_writes_go_on_between_the_steps_of_a_sort_and_a_kill_in_any_loses_none(
+    path, monkeypatch, seed
+):
+    monkeypatch.setattr(rowfile, "STEP_BYTES", 500)
+    random, now, gone, steps = Random(seed), [0.0], [], 0
+    file = RowFile(path, lambda: now[0])
+    file.load(lambda key: False)
+    rows = {b"r%d" % n: random.randbytes(50) for n in range(60)}
+    file.write(rows)
+    now[0], first = rowfile.SORT_WITHIN_S, path.stat().st_ino
+    with path.open("rb") as old:
+        while not steps or file.is_sorting:
+            file.tidy()
+            keys = [b"r%d" % n for n in random.sample(range(70), 2 * file.is_sorting)]
+            changes = {key: random.choice([None, random.randbytes(50)]) for key in keys}
+            gone += [rows[key] for key in keys if key in rows]
+            rows, steps = {k: v for k, v in (rows | changes).items() if v}, steps + 1
+            if changes:
+                file.write(changes)
+            after_a_kill, its_rows = loaded(path)
+            assert its_rows == rows and not after_a_kill.restored
+        assert steps > 12 and path.stat().st_ino != first and set(old.read()) == {0}
+    assert not any(value in path.read_bytes() for value in gone)
+
+
+@pytest.mark.parametrize("steps", [2, 8])
+@pytest.mark.parametrize("end", ["stop", "full disk"])
+def test_a_sort_that_is_cut_short_leaves_no_second_copy(path, monkeypatch, steps, end):
+    monkeypatch.setattr(rowfile, "STEP_BYTES", 500)
+    monkeypatch.setattr(rowfile, "REST_S", -1.0)
+    file, _ = loaded(path)
+    file.write(rows := {b"r%d" % n: b"%50d" % n for n in range(60)})
+    for _ in range(steps):
+        file.tidy()
+    assert file.is_sorting
+    file.tidy(is_last=True) if end == "stop" else file.blot({}, lambda old, new: None)
+    file.tidy()
+    assert not file.is_sorting and not list(path.parent.glob("*.new"))
+    assert loaded(path)[1] == rows

@@ -5,12 +5,13 @@ label. So a frame after the noted one was never acknowledged, and a file in whic
 cannot be reached is an older copy, or damaged. Replaced values are overwritten where they lie.
 
 Rows that came together may be one phone's, so the file is sorted anew once a few of them have.
+That goes in steps, with writes between them.
 """
 
 import os
 import struct
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from math import inf
 from pathlib import Path
@@ -44,6 +45,8 @@ _REST_BYTES_S: Final = 1 << 20
 """Between sorts it rests so long, and a second more for so many bytes, as in a refill."""
 _RETRY_SORT_S: Final = 600.0
 """A sort that fails for lack of room fills the disk for a moment."""
+STEP_BYTES = 16 << 20
+"""A write waits while a sort copies or wipes so much."""
 _BEHIND: Final = "-behind"
 _BLOT: Final = b"\xc1"
 """No MessagePack begins with this byte. After it come a head, and the value that stands in."""
@@ -70,12 +73,14 @@ class RowFile:
         self._blotted: Changes = {}
         self._sort_at, self._rest_until, self._is_original = inf, -inf, False
         self._unsorted: set[bytes] = set()
+        self._sort: Generator[bool, None, None] | None = None
         self._is_own: Callable[[bytes], bool] = lambda key: False
         self._hung = path.with_name(f"{path.name}.hung")
         self._label, self._end, self._compact_at = "", 0, _SLACK_BYTES
 
     def load(self, outlasts_restore: Callable[[bytes], bool]) -> dict[bytes, bytes]:
         """Call it before any write. Of a restored file, only rows with such keys are kept."""
+        self._end_sort()
         data, marked = b"", noted_label(self.path)
         noted = marked and marked.removesuffix(_BEHIND)
         with suppress(FileNotFoundError):
@@ -135,6 +140,9 @@ class RowFile:
         self._enter(label, entries, values_at)
         self._dropped, self._blotted = {}, {}
         self._is_original, self.is_behind = True, False
+        self._plan_sort()
+
+    def _plan_sort(self) -> None:
         if len(self._unsorted) > UNSORTED_SHARE * len(self._places):
             self._sort_at = self._rest_until
         elif self._unsorted:
@@ -146,6 +154,7 @@ class RowFile:
         """For changes that the disk has no room for. Each old value is overwritten with what
         `shorten` makes of it and the new one, if anything. Raises OSError.
         """
+        self._end_sort()
         new = [one for one in changes.items() - self._blotted.items() if one[0] in self._places]
         if new:
             with self._editing() as file:
@@ -175,15 +184,26 @@ class RowFile:
     @property
     def sort_in_s(self) -> float:
         """When `tidy` should next be called, if nothing more is written."""
-        return self._sort_at - self._clock()
+        return 0.0 if self.is_sorting else self._sort_at - self._clock()
+
+    @property
+    def is_sorting(self) -> bool:
+        return self._sort is not None
+
+    def _end_sort(self) -> None:
+        sort, self._sort = self._sort, None
+        if sort is not None:
+            sort.close()
 
     def _rest(self) -> None:
         self._rest_until = self._clock() + REST_S + self._end / _REST_BYTES_S
 
     def tidy(self, is_last: bool = False) -> None:
         """Overwrites what has been replaced, which takes no room. Raises OSError."""
-        # A crash may have left one, with values that have been deleted since.
-        self.path.with_name(f"{self.path.name}.new").unlink(missing_ok=True)
+        if is_last:
+            self._end_sort()
+        if self._sort is None:  # a crash may have left one, with values that are deleted since
+            self.path.with_name(f"{self.path.name}.new").unlink(missing_ok=True)
         is_due = self.sort_in_s <= 0 or (is_last and bool(self._unsorted))
         self._is_pressing |= bool(self._replaced) and (is_last or self._end > self._compact_at)
         if not (self._is_pressing or is_due):
@@ -195,33 +215,47 @@ class RowFile:
                 file.seek(place.at)
                 file.write(bytes(place.size))
         self._replaced, self._is_pressing = [], False
-        if is_due:
+        if is_due and self._sort is None:
             self._sort_at = self._rest_until = self._clock() + _RETRY_SORT_S
-        if is_noted:
-            try:
-                if is_due or self._end > self._compact_at:
-                    self._compact()
-            finally:
-                note_original(self.path, label)
+        if not is_noted:
+            return self._end_sort()
+        try:
+            if is_due or self._end > self._compact_at:
+                sort, self._sort = self._sort or self._sorting(), None
+                self._sort = sort if any(goes_on and not is_last for goes_on in sort) else None
+        finally:
+            note_original(self.path, label)
 
-    def _compact(self) -> None:
-        note_replacement(self.path)
-        rows = sorted(self._places.items())
-        places = [place for _, place in rows]
-        entries: list[_Entry] = [(key, p.size, p.checksum) for key, p in rows]
+    def _sorting(self) -> Generator[bool, None, None]:
+        """It copies the rows as they were at first. What is written meanwhile is a second frame."""
+        first, frames = dict(sorted(self._places.items())), []
         with self.path.open("r+b") as old:
-            values = (os.pread(old.fileno(), place.size, place.at) for place in places)
             try:
                 with replacing(self.path, secret=True) as new:
-                    values_at = _append(new, self._label, entries, values)
+                    frames.append((yield from _copying(old, new, self._label, first, STEP_BYTES)))
+                    if self._label != frames[0][0]:
+                        changed = {key for key, _ in first.items() ^ self._places.items()}
+                        later = {key: self._places.get(key) for key in sorted(changed)}
+                        frames.append((yield from _copying(old, new, self._label, later, inf)))
+                    note_replacement(self.path)
             finally:  # it can fail before the new file takes the name, or after
                 if not os.path.samestat(os.fstat(old.fileno()), self.path.stat()):
                     self._places = {}
-                    self._enter(self._label, entries, values_at)
+                    self._enter(*frames[0])
                     self._unsorted, self._sort_at = set(), inf
+                    for frame in frames[1:]:
+                        self._enter(*frame)
                     self._rest()
+                    self._plan_sort()
                 self._compact_at = 2 * self._end + _SLACK_BYTES
-            _wipe(old)
+            wiping = _wiping(old)
+            try:
+                if self._replaced:
+                    yield True
+                while next(wiping, False):
+                    yield True
+            finally:
+                all(wiping)
 
     def _enter(self, label: str, entries: list[_Entry], at: int) -> None:
         for key, size, checksum in entries:
@@ -243,12 +277,33 @@ class RowFile:
             os.fsync(file.fileno())
 
 
-def _wipe(file: BinaryIO) -> None:
+def _copying(
+    old: BinaryIO, new: BinaryIO, label: str, rows: Mapping[bytes, _Place | None], step: float
+) -> Generator[bool, None, tuple[str, list[_Entry], int]]:
+    entries: list[_Entry] = [
+        (key, None, 0) if place is None else (key, place.size, place.checksum)
+        for key, place in rows.items()
+    ]
+    values_at, room = _append(new, label, entries, ()), step
+    for place in filter(None, rows.values()):
+        if room <= 0:
+            new.flush()
+            os.fsync(new.fileno())
+            room = step
+            yield True
+        room -= new.write(os.pread(old.fileno(), place.size, place.at))
+    return label, entries, values_at
+
+
+def _wiping(file: BinaryIO) -> Iterator[bool]:
     """Its blocks are about to be freed, with values that may yet be withdrawn."""
     status = os.fstat(file.fileno())
-    if not status.st_nlink:  # or it is part of a backup
-        for at in range(0, status.st_size, _SLACK_BYTES):
-            os.pwrite(file.fileno(), bytes(min(_SLACK_BYTES, status.st_size - at)), at)
+    for at in range(0, 0 if status.st_nlink else status.st_size, STEP_BYTES):  # or a backup has it
+        if at:
+            yield True
+        file.seek(at)
+        file.write(bytes(min(STEP_BYTES, status.st_size - at)))
+        file.flush()
         os.fsync(file.fileno())
 
 

@@ -147,7 +147,8 @@ class DiskShelf(Shelf):
             try:
                 await self._write_waiting()
                 is_last, is_busy = not self.is_open, bool(self._waiting)
-                if is_last or not is_busy or time.monotonic() >= self._tidy_at:
+                is_due = self._file.is_sorting or time.monotonic() >= self._tidy_at
+                if is_last or not is_busy or is_due:
                     await in_thread(self._file.tidy, is_last)
                     self._tidy_at = time.monotonic() + TIDY_S
             except OSError as error:
@@ -169,7 +170,8 @@ class DiskShelf(Shelf):
     def _tidy_later(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
-        if self.is_open and self.has_others and (wait_s := self._file.sort_in_s) < inf:
+        has_work = self.has_others or self._file.is_sorting
+        if self.is_open and has_work and (wait_s := self._file.sort_in_s) < inf:
             self._timer = asyncio.get_running_loop().call_later(wait_s, self._start_writer)
 
     async def _write_waiting(self) -> None:
