@@ -138,3 +138,41 @@ def test_answers_from_boxes_that_are_cut_off_too_do_not_put_off_the_search_for_a
         town.start(mate)
         town.run(1.6)
     assert set(far) <= tried
+
+
+@any_seed
+def test_a_phone_tells_a_keeper_that_is_passed_over_of_a_change_that_has_its_receipt(seed):
+    town = Town(seed=seed)
+    town.run(10)
+    entry = entry_of(town, "ann")
+    fitful = next(box for box in town.keepers() if box != entry)
+    lose(town, (Store, Fetched), senders=all_but(town, fitful))
+    drops, deaf = town.network.drops, town.devices[fitful]
+    town.network.drops = lambda sender, to, *more: drops(sender) and to is deaf
+    town.publish(entry, {ROAD: 0.1})
+    town.until_receipt(entry)  # so it is already passing that keeper over
+    town.publish("ann", {ROAD: 0})
+    town.until_receipt("ann", 1)
+    town.run(1)
+    town.pause("ann")
+    town.run(GRACE_S)
+    assert town.says(fitful)[0] != "ann"
+
+
+@any_seed
+def test_a_box_that_no_phone_has_heard_of_finds_the_volunteers_of_its_side(seed):
+    town = Town(2, seed=seed)
+    for n in range(6):
+        town.said_for(1, town.phone(f"van{n}").name)
+    town.said_for(10, "ann")
+    heal = town.partition("f1", town.add_box("f2", seeds=["f1"]).name)
+    town.run(20)
+    assert town.says("f2")[0] == "ann"
+    town.kill("f0")
+    town.publish("ann", {ROAD: 0})
+    town.run(15)
+    town.kill("f1")
+    town.run(4)
+    heal()
+    town.run(GRACE_S)
+    assert town.says("f2")[0] != "ann"

@@ -13,7 +13,7 @@ from hivewise.routing.hub.messages import PROTOCOL, Note
 from hivewise.routing.messages import Carry
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import seating_of
-from tests.deposits.operator import declare_lost, listed_keepers, sign, zone_of
+from tests.deposits.operator import LABELS_S, declare_lost, listed_keepers, sign, zone_of
 from tests.deposits.town import ROAD, Town
 from tests.sim.town import listen
 
@@ -243,3 +243,16 @@ def test_one_of_two_boxes_misses_no_receipt_while_it_stalls():
     town.resume("f0")
     town.run(10)
     assert is_caught_up(town, town.all_boxes)
+
+
+@pytest.mark.long
+def test_a_box_is_not_said_to_be_steady_while_it_labels_the_zones_that_it_has_gained():
+    town = Town(8)
+    town.run(10)
+    town.retire(listed_keepers(town)[0], via="f0")
+    town.run(30)
+    staying = listed_keepers(town)
+    gauges = town.status(staying[-1]).gauges
+    assert not gauges["steady"] and not gauges["zones_catching_up"]
+    town.run(LABELS_S)
+    assert all(town.status(box).gauges["steady"] for box in staying)

@@ -107,7 +107,7 @@ def _why_not_vouching(now: Status) -> str:
         return "not yet: it labels its answers, since it may be cut off from some hubs"
     if not gauges.get("steady", 1):
         missing = f"{gauges['hubs_missing']:.0f} of {gauges['hubs']:.0f} hubs are missing"
-        return f"not yet: it has lately started, been cut off or heard of trouble; {missing}"
+        return f"not yet: it has lately started, gained zones or had trouble; {missing}"
     return "not yet: it is catching up on some zones" if gauges.get("zones_catching_up") else ""
 
 

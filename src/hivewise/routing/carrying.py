@@ -6,7 +6,7 @@ Hubs that cannot reach each other may together give the receipt that none can gi
 reads no note, so the rule for receipts can change without it. hub/gathering.py has the hubs' part.
 """
 
-from itertools import combinations
+from itertools import chain, combinations
 from math import inf
 from typing import Final
 
@@ -43,6 +43,11 @@ class Deposited:
         """The zones of which no hub has had anything to say."""
         self._is_for_boxes = to[0].session.role == "fog"
 
+    def news_alone(self) -> "Deposited":
+        """A copy, which no receipt empties."""
+        news = [self.records[zone] for zone in self.news if zone in self.records]
+        return Deposited(Deposit(LEVEL, news, news=self.news), self.sent_at, self.to)
+
     def give(self, link: Neighbour, deposit: Deposit) -> None:
         """A phone that is a hub must hold no rider's figures, and the mere offers that were made
         for one must not replace a deposit.
@@ -69,6 +74,8 @@ class Carrying:
         """For each hub, those that it may be unable to reach, each with when that last showed."""
         self._kept: list[tuple[float, list[Neighbour], bytes]] = []
         """Notes for its next entry, each with when it came and who has it."""
+        self._passed: dict[Address, list[Deposited]] = {}
+        """Keepers that a receipt has left out, each with what it is yet to be given."""
         self._pinged_at: dict[Address, float] = {}
         self._noted_at = self._dialled_at = self._called_since = -inf
 
@@ -77,6 +84,10 @@ class Carrying:
         new = Deposited(batch, now, list(entries))
         if not kept or now > self._called_since + GRACE_S:
             self._called, self._lost, self._called_since = set(), set(), now
+        for old in chain(*self._passed.values()):
+            old.records = {
+                zone: one for zone, one in old.records.items() if zone not in new.records
+            }
         for old in kept:
             replaced = old.records.keys() & new.records.keys()
             for zone in replaced:
@@ -156,8 +167,23 @@ class Carrying:
         return link.hello is not None and link.hello.map.revision < revision_of(self._host.city)
 
     def greeted(self, link: Neighbour) -> None:
-        if link.session.address in self._called and link.member is not None:
-            self._give_records(link)
+        if link.member is not None:
+            self._give_records(link, self._passed.pop(link.session.address, []))
+            if link.session.address in self._called:
+                self._give_records(link)
+
+    def _tell_passed(self, hubs: list[Address]) -> None:
+        """Their entry cannot get to them, and they would go on serving what has been replaced."""
+        since, passed = self._agenda.now - HELD_S, self._passed
+        self._passed = {to: its for to, its in passed.items() if its and its[-1].sent_at > since}
+        links = {one.session.address: one for one in self._links.all.values() if one.usable}
+        for address in hubs:
+            owed = [one for one in self._passed.get(address, ()) if one.sent_at > since]
+            self._passed[address] = [*owed, *[one.news_alone() for one in self._under_way()]]
+            if address in links:
+                self.greeted(links[address])
+            elif self._links.spare_dials():
+                self._links.dial(address, brief=True)
 
     def _note_apart(self, one: Address, other: Address) -> None:
         self._apart.setdefault(one, {})[other] = self._agenda.now
@@ -174,6 +200,8 @@ class Carrying:
         if carry.keep:
             self._kept = [*self._kept[-_KEPT:], (self._agenda.now, [sender], carry.note)]
             return
+        if not carry.note:
+            return self._tell_passed(carry.hubs)
         now = self._noted_at = self._agenda.now
         self._apart = {to: others for to, others in self._apart.items() if self.needs(to)}
         self._pinged_at = {to: at for to, at in self._pinged_at.items() if now < at + _PING_S}
@@ -198,8 +226,8 @@ class Carrying:
             self._dialled_at = now
             self._links.dial(address, brief=True)
 
-    def _give_records(self, link: Neighbour) -> None:
-        for one in reversed(self._deposited):
+    def _give_records(self, link: Neighbour, batches: list[Deposited] | None = None) -> None:
+        for one in reversed(self._deposited if batches is None else batches):
             age_ms = in_ms(self._agenda.now - one.sent_at)
             if link not in one.to and age_ms < in_ms(HELD_S) and link.backlog_bytes < BATCH_BYTES:
                 one.to.append(link)

@@ -23,7 +23,7 @@ class Reporting:
         self, agenda: Agenda, router: Router, editions: Following, is_phone: bool,
         expires_at: Callable[[], float],
     ) -> None:  # fmt: skip
-        self._agenda, self._router, self._editions = agenda, router, editions
+        self._router, self._editions = router, editions
         self._is_phone, self._expires_at = is_phone, expires_at
         self._versions: dict[Link, str] = {}
         self.census = Census(agenda, self._mesh, self._report)
@@ -57,10 +57,11 @@ class Reporting:
     def _mesh(self) -> Mesh | None:
         return hub.mesh if (hub := self._hub()) else None
 
-    def _vouches(self, mesh: Mesh) -> bool:
+    def _vouches(self) -> bool:
         """As `hivewise status` has it."""
-        is_unsure = (hub := self._hub()) is None or hub.tables.unsure or self._editions.rivals()
-        return mesh.hearing.is_steady(self._agenda.now) and not is_unsure
+        if (hub := self._hub()) is None or hub.tables.unsure or self._editions.rivals():
+            return False
+        return hub.tables.is_steady()
 
     def _report(self, mesh: Mesh) -> Report:
         return Report(
@@ -68,7 +69,7 @@ class Reporting:
             hivewise.__version__,
             self._editions.held.signed.edition.number,
             mesh.load,
-            self._vouches(mesh),
+            self._vouches(),
             int(self._expires_at()),
             dict(Counter(self._versions.values()).most_common(MAX_VERSIONS)),
         )

@@ -15,6 +15,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from hivewise.links.stream import WINDOW
+from hivewise.links.wire import Address
 from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.backlogs import Backlogs
@@ -25,7 +26,7 @@ from hivewise.routing.hub.seals import resealed
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Deposit, Leased, Receipt, Record
+from hivewise.routing.messages import Carry, Deposit, Leased, Receipt, Record
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import FOG_WINDOW
 from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S, PRESENT_S
@@ -62,6 +63,8 @@ class Sender:
         self.tell, self.link = tell, link
         self.mark = -1 if link is None else key_mark(link.session.alias_key)
         self.receipts: list[Receipt] = []
+        self.passed: list[Address] = []
+        """The keepers that those have left out."""
 
 
 class Pending:
@@ -214,10 +217,15 @@ class Intake:
             done = receipt is not None and receipt.safe and receipt.number == one.record.number
             if expired or done:
                 self._drop(one)
+            if done and one.is_news and not self._mesh.is_strained:
+                self._name_passed(one)
             if receipt is not None:
                 senders += [] if one.sender.receipts else [one.sender]
                 one.sender.receipts.append(receipt)
         for sender in senders:
+            if sender.passed and sender.link is not None:
+                sender.link.send(Carry(b"", sender.passed))
+            sender.passed = []
             receipts, sender.receipts = sender.receipts, []
             sender.tell(receipts)
         if self.pending and now >= self._poll_at:
@@ -225,6 +233,14 @@ class Intake:
             self.on_stuck([one for one in looked_at if one.key in self.pending])
         self._mesh.passed_over = self._hearing.passing(now)
         self._send_all()
+
+    def _name_passed(self, one: Pending) -> None:
+        """A keeper that comes and goes is in no view's `absent`, but the phone may reach it."""
+        passing, members = self._hearing.passing(self._agenda.now), self._mesh.directory.members
+        for seat in self._keepers.listed(one.record.zone) if passing else ():
+            is_passed = passing >> seat & 1 and one.lacks(seat) and seat in members
+            if is_passed and members[seat].address not in one.sender.passed:
+                one.sender.passed.append(members[seat].address)
 
     def _awaits_disks(self, one: Pending) -> bool:
         listed = self._keepers.listed(one.record.zone)

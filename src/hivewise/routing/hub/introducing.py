@@ -35,8 +35,9 @@ class Introducing:
             post = partial(self._ways.post, seat, Call(list(self._phones)))
             self._agenda.at(self._agenda.now + earlier * PING_S, post)
 
-    def call_own(self) -> None:
-        self.on_call(Call(list(self._phones)))
+    def call_own(self, standbys: list[Address]) -> None:
+        """A standby may have stepped up, for phones that cannot be dialled."""
+        self.on_call(Call(list(dict.fromkeys([*self._phones, *standbys]))))
 
     def on_call(self, call: Call) -> None:
         for address in call.phones:

@@ -188,7 +188,8 @@ class Riders:
         if mesh.seat >= FIRST_LISTED and not all(
             mesh.present & one for one in mesh.ring.seating.lists
         ):
-            self.introducing.call_own()  # one that is restored may know only that list's boxes
+            standbys = roster_of(self.roster("")).standbys
+            self.introducing.call_own(standbys)  # a phone may know only that list's boxes
         for link, zones in self.zones.items() if behind or mesh.missing or mesh.troubled else ():
             if link in behind or set(self.needy(zones)).difference(self._told.get(link, ())):
                 self._host.wire.nudge(link.session.address, 0)

@@ -102,7 +102,7 @@ class Hub:
         self._direct: set[Neighbour] = set()
         self._memory, self._saved = memory, (-1, False, False, 0)
         self._placed_for = -1
-        self._review_at = self._sweep_at = self._report_at = -inf
+        self._review_at = self._sweep_at = self._report_at = self._nudged_at = -inf
         self._alone_at, self._sure_at, self._retire_at = now, now, inf
         self._needy: list[int] = []
         self._footing = 0, False
@@ -111,6 +111,7 @@ class Hub:
     def start(self) -> None:
         """Once it is the links' role."""
         self._parts.depositing.on_change = self._deposit
+        self._parts.links.endpoint.on_nudge = self._nudged
         self._parts.links.greet_all()
         for link in self._parts.links.all.values():
             self.linked(link)
@@ -205,7 +206,7 @@ class Hub:
         gauges["list_number"] = mesh.directory.seating.number
         gauges["hubs"] = (mesh.present & mesh.directory.known | mesh.missing).bit_count()
         gauges["hubs_missing"] = mesh.missing.bit_count()
-        gauges["steady"] = int(self.hearing.is_steady(self._agenda.now))
+        gauges["steady"] = int(self.tables.is_steady())
         gauges["zones_kept"], gauges["zones_catching_up"] = len(tables), len(self.tables.unsure)
         gauges["zones_handing_over"] = len(self.tables.leaving)
         gauges["contexts_kept"] = sum([len(table.rows) for table in tables])
@@ -259,6 +260,12 @@ class Hub:
 
     def answered(self, address: Address) -> None:
         self.mesh.linking.answered(address)
+
+    def _nudged(self, address: Address, token: int) -> None:
+        """A box that this volunteer has never heard of may be calling. Anyone can forge that."""
+        if self.mesh.seat < FIRST_LISTED and self._agenda.now >= self._nudged_at + EPOCH_S:
+            self._nudged_at = self._agenda.now
+            self._parts.links.dial(address, brief=True)
 
     # Messages
 

@@ -337,6 +337,12 @@ class Tables:
         """Whether some zone that the list gives this hub is not whole."""
         return any(self._is_listed(table) for table in self.unsure)
 
+    def is_steady(self) -> bool:
+        """Whether it vouches in every zone that is whole. One that it has gained takes time."""
+        now, hearing = self._agenda.now, self._hearing
+        whole = [t.standing for t in self.all.values() if t.standing.is_whole(now)]
+        return hearing.is_steady(now) and all(one.vouches(hearing, now) for one in whole)
+
     def is_empty(self) -> bool:
         return not (self.all or self._disk.unread) and (self.is_loaded or not self._disk.is_dated)
 
