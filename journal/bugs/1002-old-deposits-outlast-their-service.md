@@ -14,4 +14,4 @@
 
 **What failed.** Nothing.
 
-**Test.** `tests/deposits/test_disks_of_0_7_0.py::test_their_deposits_name_no_signer_and_so_outlast_no_service`.
+**Test.** `tests/deposits/test_disks_of_0_7_0.py::test_their_deposits_name_no_signer_and_so_outlast_none`.

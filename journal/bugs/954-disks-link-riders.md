@@ -12,8 +12,8 @@ which records came together.
 **Fix.** The file is sorted anew once a 64th of its rows have come since the last sort, after a start, and at a stop. With every
 renewal in one rush hour, a real file's order now links 42 to 43%, which the figures do alone.
 
-**Cost.** A file is written over up to 64 times as much, and at most 1 MB a second. Writes wait for a sort: 1.7 to 1.9 s for 300 MB on
-a busy machine, at most every five minutes.
+**Cost.** A file is written over up to 64 times as much, and at most 1 MB a second. A sort goes in steps of 16 MB, with writes between them.
+In three runs with 300 MB on a busy machine, a write waited at most 0.24 to 0.37 s. In one piece that was 1.6 to 1.7 s.
 
 **What failed.** Encrypting the file was rejected on paper, since a box that starts unattended has the key on the same disk.
 

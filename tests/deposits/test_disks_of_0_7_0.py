@@ -3,9 +3,10 @@
 import json
 from pathlib import Path
 
+import pytest
+
 from hivewise.pki.warrants import service_mark
 from tests.deposits.operator import LABELS_S, edition, erase_while_down
-from tests.deposits.test_pasts import revoke
 from tests.deposits.town import Town
 
 SAMPLE = Path(__file__).with_name("disks_of_0_7_0.json")
@@ -35,11 +36,13 @@ def test_they_are_sound_and_keep_both_deposits_and_erases():
     assert town.says("f0") == town.says("f2") == ("bob", None)
 
 
-def test_their_deposits_name_no_signer_and_so_outlast_no_service():
+@pytest.mark.parametrize("fallen", [f" {service_mark(b'leaked'):x}", "the authority"])
+def test_their_deposits_name_no_signer_and_so_outlast_none(fallen):
     town = upgraded_town()
     town.run(10)
     assert town.says("f0")[0] == "bob"
-    revoke(town, "f0", [service_mark(b"leaked")])
+    box = town.devices["f0"]
+    town.network.call(box, lambda _: box.wire.revocations.revoke(fallen, False))
     town.run(5)
     assert town.says("f0")[0] is town.says("f2")[0] is None
     town.start("bob")

@@ -10,7 +10,7 @@ from hivewise.pki.identity import key_mark
 from hivewise.routing.hub import seals
 from hivewise.routing.messages import Deposit
 from hivewise.routing.peer import Peer
-from tests.deposits.operator import LABELS_S, declare_lost
+from tests.deposits.operator import LABELS_S, declare_lost, roll_out_lease
 from tests.deposits.town import LEASE_S, ROAD, Town
 from tests.sim.town import listen
 
@@ -175,3 +175,19 @@ def test_a_box_that_learns_that_it_is_revoked_keeps_no_deposit():
     town.run(5)
     assert msgpack.encode(0.8) not in b"".join(town.devices["f0"].shelf.values())
     assert msgpack.encode(0.8) in town.disks()
+
+
+def test_a_phone_heeds_a_loss_whose_number_is_behind_the_hubs_clock():
+    town = Town(2)
+    roll_out_lease(town, LEASE_S / 2)
+    roll_out_lease(town, LEASE_S)
+    town.said_for(10, "ann")
+    town.pause("ann")
+    for box in town.all_boxes:
+        town.wipe(box)
+    town.run(70)
+    declare_lost(town, "f0")
+    town.run(20)
+    town.resume("ann")
+    town.run(5)
+    assert town.says("f0")[0] == "ann"

@@ -136,6 +136,9 @@ class Revocations(Protocol):
     def disowns(self, signer: bytes) -> bool:
         """Whether that service is revoked, or that authority no longer trusted."""
 
+    def authorities(self) -> list[bytes]:
+        """Those that are trusted, each as a signer."""
+
     def accept(self, item: bytes) -> bool:
         """Whether it is authentic and new. If so, the sessions that it revokes have ended."""
 

@@ -134,6 +134,9 @@ class KnownRevocations:
     def spares_boxes(self, mark: int) -> bool:
         return mark not in self and mark != self._own_mark()
 
+    def authorities(self) -> list[bytes]:
+        return [authority_id(one) for one in self._credentials.authorities]
+
     def disowns(self, signer: bytes) -> bool:
         trusted = map(authority_id, self._credentials.authorities)
         return signer[:4] not in trusted or int.from_bytes(signer[4:]) in self

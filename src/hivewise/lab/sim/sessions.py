@@ -52,6 +52,9 @@ class SimRevocations:
     def spares_boxes(self, mark: int) -> bool:
         return False
 
+    def authorities(self) -> list[bytes]:
+        return [b"the authority"]
+
     def disowns(self, signer: bytes) -> bool:
         return signer.decode(errors="replace") in self._revoked
 

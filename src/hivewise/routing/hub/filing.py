@@ -42,13 +42,20 @@ class Filing:
         self._waiting: list[tuple[int, Table, str]] = []
         self._unchecked: dict[Table, None] = {}
         """Those whose new aliases wait for a check against the revocations."""
+        self._revocations = host.wire.revocations
         if past.annals.services is None:
             past.annals.services = sorted(self.seals.services)
-        self._trusts_unsigned = self.seals.services.issubset(past.annals.services)
-        """Once a service falls, any deposit that names no signer may be one of its phones'."""
+        past.annals.authorities = past.annals.authorities or self._revocations.authorities()
+        self._trusts_unsigned = not self._has_signer_fallen()
         self._ageing: set[Table] = set()
         self._started_at = host.agenda.now
         self._swept = past.annals.checked_by, False
+
+    def _has_signer_fallen(self) -> bool:
+        """Any deposit that names no signer may then be one of its phones'."""
+        annals = self._past.annals
+        has_dropped = any(map(self._revocations.disowns, annals.authorities))
+        return has_dropped or not self.seals.services.issubset(annals.services or ())
 
     def take(
         self, table: Table, record: Record, left_s: float, checked_by: int,
@@ -241,9 +248,7 @@ class Filing:
         now = self._agenda.now
         self.seals.follow()
         self._end_waiting()
-        if self._trusts_unsigned and self.seals.services.difference(
-            self._past.annals.services or ()
-        ):
+        if self._trusts_unsigned and self._has_signer_fallen():
             self._trusts_unsigned = False
             self._past.note_leap(inf)
             for table in list(self._tables.values()):

@@ -217,7 +217,7 @@ class Intake:
             done = receipt is not None and receipt.safe and receipt.number == one.record.number
             if expired or done:
                 self._drop(one)
-            if done and one.is_news and not self._mesh.is_strained:
+            if done and one.is_news and self._mesh.has_boxes and not self._mesh.is_strained:
                 self._name_passed(one)
             if receipt is not None:
                 senders += [] if one.sender.receipts else [one.sender]

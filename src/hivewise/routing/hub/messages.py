@@ -264,6 +264,8 @@ class Annals(Message):
     """As `intact_from`, if its credentials were no copy from before an earlier run. Or 0."""
     services: list[Count] | None = None
     """Those that were revoked already when it first told records' signers apart."""
+    authorities: list[bytes] = []
+    """Those that it trusted then."""
 
 
 ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, Passed, Carried, Post

@@ -367,8 +367,6 @@ class Past:
         """
         zone, number = table.zone, self._loss_in(table.zone)
         self._given_up.add(zone)
-        if self.annals.voided_at >= number:  # phones of 0.7.0 are told only the later of the two
-            self.note_leap(inf)
         if table.left_at == inf and number > self.annals.quorum_list > 0:
             kept = self._keepers.has_kept(zone, number)
             table.standing.sound |= kept

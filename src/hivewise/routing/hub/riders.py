@@ -35,6 +35,7 @@ from hivewise.routing.rule import Hearing
 
 LEAST_TO_OFFER: Final = 1
 """The oldest level of phone whose confidences can be ranked with today's."""
+_VOIDINGS: Final = 1 << 28
 _SILENT_S: Final = 70.0
 """A phone's link is forgotten after this long. The phone has given it up by then."""
 
@@ -92,12 +93,12 @@ class Riders:
             view.missing = min(-(-1000 * mesh.missing.bit_count() // count), 999)
         # Keepers drop what a replaced signer admitted, so under the next all is deposited again.
         # The sum must rise even if the phone has left a lost zone, so it counts every zone's loss.
-        view.loss = generation = link.session.generation
+        generation, voided_at, lost = link.session.generation, self._tables.past.annals.voided_at, 0
         for loss in host.hubs.current.contents.losses:
-            if generation or not loss.zones or set(zones) & set(loss.zones):
-                view.loss = loss.number + generation
-        if voided_at := self._tables.past.annals.voided_at:  # a phone of 0.7.0 reads only `loss`
-            view.loss = max(view.loss, voided_at + generation)
+            if generation or voided_at or not loss.zones or set(zones) & set(loss.zones):
+                lost = loss.number
+        # A phone of 0.7.0 reads only `loss`. The hubs' clock must not outbid the authority's there.
+        view.loss = (lost + generation) * _VOIDINGS + min(voided_at // 16, _VOIDINGS - 1)
         view.voided_ms = min(1000 * voided_at, max(clock_ms, 0) + 1)
         self.add_load(view)
         if check_in.advise or self._advice.is_due():
