@@ -139,3 +139,15 @@ def test_a_short_road_that_slid_along_itself_keeps_its_trips(tmp_path, monkeypat
     now = [id] if id in new.segments else [heir.segment for heir in new.successors(id)]
     heirs = {ends(new.segments[heir]) for heir in now}
     assert heirs == {(1, 2)}
+
+
+def test_so_does_one_of_a_few_metres_that_a_survey_has_turned():
+    def town(east_m, north_m):
+        nodes = {1: (440, 400), 2: (440 + east_m, 400 + north_m), 11: (440, 320), 12: (450, 480)}
+        ways = {2: way(201, 202, 1, 2, 203, 204), 51: way(1, 11), 52: way(2, 12)}
+        return NODES | nodes, WAYS | ways
+
+    old, new, _ = updated(town(6, 0), town(3, 5))
+    assert {road.segment for road in old.segments.values() if ends(road) == (1, 2)} <= {
+        *new.segments
+    }

@@ -97,6 +97,11 @@ def overlay(old: CityMap, new: CityMap) -> Comparison:
     for was, some in shared.items():
         length_m, found_m = before[was].length_m, sum(some.values())
         if found_m < _ENOUGH * length_m:
+            # A survey can turn a road of a few metres any way, so that its line shows nothing.
+            same = between.get(before[was].ends)
+            if same and length_m <= RESURVEY_M and as_long(length_m, same.length_m):
+                is_taken = inherited[same.id] > (same.id in some) or same.id in kept.values()
+                kept |= {} if is_taken else {was: same.id}
             continue
         now = next(iter(some))
         is_alone = len(some) == inherited[now] == 1 and found_m >= _ALL * length_m
