@@ -261,3 +261,18 @@ async def test_one_jammed_morning_is_neither_a_turns_time_nor_lights(days, told,
     offered = {c: [said] for c, said in Model.from_history(rows, TODAY).estimates.items()}
     trip = await ask_trip(route, at(8, 30), "clear", Oracle(offered, route).ask_all)
     assert trip.seconds == pytest.approx(200, rel=0.1)
+
+
+def test_a_rare_turn_keeps_a_queue_that_it_meets_now_and_then():
+    both = rider({LEFT: trips(6, 40, 0.05) + [230, 240, 250], AHEAD: trips(45, 40, 0.05)})
+    assert weigh([both], LEFT)[0].high_s > 200 and weigh([both], AHEAD)[0].stops is None
+
+
+@pytest.mark.parametrize("legs", [1, 2])
+async def test_a_line_that_begins_just_before_the_lights_meets_all_of_their_waits(legs):
+    route = [replace(ROADS[ROAD], signal=True), ROADS[AHEAD]][:legs]
+    offered = {CONTEXT: [commuted(trips(12, 40, 0.05) + trips(18, 100, 0.05))]}
+    offered[context_of(AHEAD, SLOT)] = [commuted(trips(24, 40, 0.05))]
+    ask_all = Oracle(offered, route).ask_all
+    trip = await ask_trip(route, at(8, 30), "clear", ask_all, shares={0: 0.15})
+    assert trip.seconds == pytest.approx(6 + 60 + 40 if legs == 2 else 15, rel=0.15)

@@ -408,5 +408,6 @@ def test_slow_traffic_round_hairpins_is_no_errand(mode, pace, wide_m):
 
 
 @pytest.mark.parametrize(("mode", "pace"), [("car", 10), ("car", 4), ("bike", 4)])
-def test_a_walk_from_a_parked_vehicle_is_one(mode, pace):
-    assert stops_along((pace, -900, 0), (1.3, 250j, 0), (pace, 900), mode=mode)
+@pytest.mark.parametrize("walk", [(250j, 0), (600j, 400 + 600j, 400, 0), (2000j, 0)])
+def test_a_walk_from_a_parked_vehicle_is_one(walk, mode, pace):
+    assert stops_along((pace, -900, 0), (1.3, *walk), (pace, 900), mode=mode)

@@ -24,6 +24,8 @@ _NONE_KNOWN: Final = KnownLegs()
 class _Road:
     def __init__(self, segment: Segment, free_s: float, share: float) -> None:
         self.segment, self.id, self.free_s, self.share = segment, segment.segment, free_s, share
+        self.passes_lights = False
+        """Whether it is driven only in part, but to the signal at its end."""
 
     def context(self, slot: int) -> Context:
         return self.id << SLOT_BITS | slot
@@ -40,6 +42,10 @@ class Heard:
             _Road(segment, unhindered_s(segment, slot), shares.get(place, 1.0))
             for place, segment in enumerate(route)
         ]
+        for place in shares:
+            road, onward = route[place], route[min(place + 1, len(route) - 1)]
+            goes_on = onward.from_node == road.to_node and onward.to_node != road.from_node
+            self.roads[place].passes_lights = road.signal and goes_on
         self.replies: dict[Context, Reply] = {}
         self.marks_stops = marks_stops
         self._times: dict[Context, Times] = {}
@@ -64,7 +70,7 @@ class _Walked:
         self.now_factor = now_factor(times, reply.now, ahead_s)
         if self.now_factor != 1:
             times = slowed(times, self.now_factor)
-        self.times = times if road.share == 1 else part_of(times, road.share)
+        self.times = times if road.share == 1 else part_of(times, road.share, road.passes_lights)
 
 
 class Departure:

@@ -202,10 +202,16 @@ def between(own: Times, other: Times, weight: float) -> Times:
     return times
 
 
-def part_of(times: Times, share: float) -> Times:
-    """For a leg that covers only so much of its road. It meets that share of the waits."""
-    waits = [(share * part, stops, jam) for part, stops, jam in times.waits]
-    return times.scaled(share, waits, blended(NO_ALLOWANCE, times.allowance, share))
+def part_of(times: Times, share: float, passes_lights: bool) -> Times:
+    """For a leg that covers only so much of its road. It meets that share of the waits, or all."""
+    if not passes_lights:
+        waits = [(share * part, stops, jam) for part, stops, jam in times.waits]
+        return times.scaled(share, waits, blended(NO_ALLOWANCE, times.allowance, share))
+    found = times.scaled(share, list(times.waits), times.allowance)
+    ranks = zip(found.moving, times.whole, times.moving, strict=True)
+    a, b, c = [part_s + max(whole_s - moving_s, 0.0) for part_s, whole_s, moving_s in ranks]
+    found.whole, found.delay_s = (a, min(a, b), max(a, c)), times.delay_s
+    return found
 
 
 def _by_ratios(one: Three, two: Three, weight: float) -> Three:

@@ -22,7 +22,8 @@ _SHORT_SPELL_S: Final = 15.0
 """A spell's place is its middle fix. Long ones outvote poor fixes, and short ones show a walk."""
 _NEARBY_M: Final = 150.0
 """A rider who has parked may go so far and come back. Further, they must go at a walking pace."""
-_ERRAND_M: Final = 500.0
+_ERRAND_M: Final = 3000.0
+_SCATTER_M: Final = 500.0
 _WALKING_M_S: Final = 2.0
 _ERRAND_PACE: Final = 0.7
 """An errand's is at most this share of the ride's, both before it and after."""
@@ -92,7 +93,7 @@ def _scattered(points: list[Point], times: list[float]) -> Steps[list[Stop]]:
             if min(abs(b - a), abs(c - b)) > SPACING_M and ((c - b) / (b - a)).real < 0:
                 is_next = runs and len(fixes) - 2 - runs[-1][-1] <= 2 * _MOST_WILD
                 if not (
-                    is_next and dist(points[fixes[runs[-1][0]]], points[fixes[-2]]) <= _ERRAND_M
+                    is_next and dist(points[fixes[runs[-1][0]]], points[fixes[-2]]) <= _SCATTER_M
                 ):
                     runs.append([])
                 runs[-1].append(len(fixes) - 2)

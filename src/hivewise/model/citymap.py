@@ -292,9 +292,6 @@ class CityMap:
         """The first zone at or after a place, going round the end of the line."""
         return self.zones[bisect_left(self._places, place % LINE) % len(self.zones)]
 
-    def zones_between(self, first: int, end: int) -> list[int]:
-        return between(self.zones, first, end)
-
     def meeting(self) -> Mapping[int, list[Segment]]:
         """The segments at each junction."""
         return self._meeting

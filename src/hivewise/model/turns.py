@@ -7,7 +7,7 @@ trips, less those of one exit, would show the one or two that are left. See jour
 
 from bisect import bisect_left
 from collections.abc import Callable
-from math import log, sqrt
+from math import comb, log, sqrt
 from typing import Final
 
 from msgspec.structs import replace
@@ -23,6 +23,8 @@ from hivewise.model.stops import mean_s
 
 _APART: Final = (2.0, log(1.15))
 """How far a turn's mean lies from the other trips': in standard errors, and in log time."""
+_A_STOP: Final = log(1.3)
+_LUCK: Final = 0.02
 _HELD_UP: Final = (1.5, 20.0)  # times the free-flow time, and seconds more
 
 
@@ -90,8 +92,17 @@ def _without_stops(
     return shown(replace(cell, evidence=replace(cell.evidence, waits=None)), None)
 
 
+def _has_all_stops(one: list[Trip], other: list[Trip]) -> bool:
+    """More of them than luck explains. Their means may still be close, for so wide a spread."""
+    limit = max([value for _, value in other]) + _A_STOP
+    stops = sum([value > limit for _, value in one])
+    return stops >= STEP and comb(len(one), stops) < _LUCK * comb(len(one) + len(other), stops)
+
+
 def _differ(one: list[Trip], other: list[Trip], has_changed: bool) -> bool:
     """A few trips may all have met green, so they are taken to vary no less than both kinds do."""
+    if _has_all_stops(one, other) or _has_all_stops(other, one):
+        return True
     means, squares, doubt = [], 0.0, 0.0
     for trips in (one, other):
         means.append(mean := sum([value for _, value in trips]) / len(trips))
