@@ -68,7 +68,7 @@ their witnesses, also gave no wrong road in 42,908.
 - **Always removing the usual shift.** A survey that moved roads 15 m each way left half of them 30 m off.
 - **A run that turns back.** A street's two directions passed for one road that was split, and swapped.
 - **Seeking successors for roads that were only in doubt.** Long runs of them matched round corners, and three
-  streets in 1,800 exports got their other direction.
+  streets in 1,800 exports got their other direction. [It is done now](bugs/1116-long-road-joined-to-a-short-one.md), but for runs that match road for road.
 - **Believing any fit that has the map's outline.** An even grid that was cut one block further east, with row
   numbers as ids, passed for one that had moved. Each road got its neighbour's time, with no label, as in
   [an old bug](bugs/140-doubted-roads-vouched-past.md). Now two rival readings are tried: that the map stayed,

@@ -1,6 +1,6 @@
 # 1060. A recorder that writes no fix while standing lost its red lights
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the third independent test of the clients
 
@@ -8,10 +8,11 @@
 
 **Cause.** A junction within a gap of over 20 s was not timed, however short the way across that gap.
 
-**Fix.** If the gap is about one step of the recorder's, and at most 100 m, the wait goes before its first junction.
+**Fix.** A gap that is about one of the recorder's usual steps is timed, however long that step is. What the rider's pace does not explain is a wait. It goes to the junctions within the step by how likely a wait is before each, and a marked signal is ten times as likely. [matching.md](../matching.md#recorders-that-write-by-distance) has the figures.
 
-**Cost.** A wait just after a junction may count for the road before it. With steps of over 100 m, legs with long waits are still dropped.
+**Cost.** A wait may count for a neighbouring road, as it does with a fix every 30 s. With steps of 100 m, 3.9% of legs are over 50% wrong, against 1.1% when those with waits were dropped.
 
 **What failed.** The first rule took any gap that the rider's pace could cover in the usual limit. An independent test found that it timed a jammed tunnel as free, and that with a fix every 90 s, 102 of 379 legs on real tracks were over 50% wrong. Now none of 20 is, as before.
+The second stopped at steps of 100 m, which left such a recorder's routes 16% too quick. It also gave every wait to the step's first junction, so with a fix every 50 m a short road's light slowed the road before it.
 
-**Test.** `tests/rides/test_matching.py`. The rest is expected to fail in `tests/known/test_wrong_matches.py`.
+**Test.** `tests/rides/test_matching.py`.

@@ -8,12 +8,13 @@
 
 **Cause.** Only a stop on the ferry's own leg counted, and the queue is on the road before it.
 
-**Fix.** A stop within 500 m of the quay, and an hour of boarding, counts for the ferry, unless the rider turned round since. A phone still hides it as a stop.
+**Fix.** A stop within 500 m of the quay, and an hour of boarding, counts for the ferry, unless the rider has since turned round or covered 100 m at a clear road's pace (6 m/s in a car). No queue boards that fast.
 
-**Cost.** A new wrong time: 45 minutes parked on the way to the quay, or in a loop off it, make a ferry of 375 s take 3,070 s. At the roadside, its fixes are those of a queue.
-The old bug was worse. It took the long waits of every rider on every ferry, so nobody could dispute it. This one needs a rider who parks there with the recorder on.
-A lone such trip of over five times the median does not count, and other riders can outvote a regular's.
+**Cost.** Parking within some 100 to 150 m of the ramp counts as a queue. So does a stop of under 20 minutes [by a crossing](1260-bridge-openings-were-dropped.md).
+No rule can part those: a car that is parked there and one that waits there give the same fixes on the same map, and only one of them is travel time. Dropping both is the old bug, which took the long waits of every rider.
+A wait that is further back, and is followed by a quick drive to the ramp, is dropped as before.
 
 **What failed.** The first rule took any stop near the quay that ended within the hour. An independent test made a ferry take four hours with a morning at work.
+The second only asked that the rider had not turned round. Then 45 minutes parked on the way made a ferry of 375 s take 3,070 s.
 
-**Test.** `tests/rides/test_matching.py`. Parking is expected to fail in `tests/known/test_wrong_matches.py`.
+**Test.** `tests/rides/test_matching.py`. Parking at the quay is expected to fail in `tests/known/test_wrong_matches.py`.

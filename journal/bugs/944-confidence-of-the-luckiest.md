@@ -14,5 +14,6 @@
 
 **What failed.** [A more modest formula](../pool.md#what-failed) and [a prior that follows each trip](../history.md#the-devices-prior) were both measured, and each broke more than it mended.
 Taking a first day's confidence from the trips' own spread mends the steady roads. But on ordinary ones with eight riders, lucky ones then win: the error rose from 5.8 to 7.3%, and the winner claimed 0.10 too much, against 0.01.
+The first day also shows in `test_known_truth.py`. On three of five fresh sets of seeds, four trips' intervals on a steady road covered just over its limit of 97%.
 
 **Test.** Both are expected to fail in `tests/known/test_model_limits.py`.

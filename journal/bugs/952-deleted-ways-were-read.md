@@ -14,4 +14,6 @@
 
 **What failed.** Turn restrictions need a new part of the map's format, which 0.7.0's phones would drop as they rebuild a map. That was not built. In Porto's centre, 77 of 9,717 timed legs end in a turn that a map seven years newer bans. How many were truly driven is not known.
 
+Their lack hardly shows in times. Made-up drives that obey that map's 28 banned turns were matched with fixes 1, 15, 30 and 60 s apart. Of 23,534 timed legs, 62 were over 50% wrong, and one of those was beside a banned turn.
+
 **Test.** `tests/maps/test_osm.py`. A banned turn is expected to fail in `tests/known/test_wrong_matches.py`.

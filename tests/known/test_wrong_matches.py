@@ -4,8 +4,15 @@ from hivewise.maps.osm import read_extract
 from hivewise.matching.roads import Roads
 from tests.known.issues import known_issue, should, unless_spared
 from tests.maps.extracts import way, xml_of
-from tests.rides.grid import drive
-from tests.rides.test_matching import EAST, is_a_poor_stop_found, matched, with_a_ferry
+from tests.rides.grid import drive, segment
+from tests.rides.test_matching import (
+    CITY,
+    EAST,
+    is_a_poor_stop_found,
+    marked,
+    matched,
+    with_a_ferry,
+)
 from tests.store.conftest import data, start, stop
 from tests.store.test_logs_and_new_ids import REFUSED, SIXTH, city, observe, raised
 
@@ -49,3 +56,10 @@ def test_parking_at_a_quay_is_no_part_of_the_ferrys_time(struck):
     fixes = drive(sorted([*EAST, at]), every_s=5, waits={at: 2700})
     seconds = matched(fixes, with_a_ferry())[1][4]
     should(seconds < 25, f"the ferry takes {seconds} s")
+
+
+@unless_spared("and one parked at a level crossing those of one that waits for a train (1063)")
+def test_nor_is_a_short_stop_by_a_crossing_a_wait(struck):
+    fixes = drive(sorted([*EAST, (4.5, 1)]), waits={(4.5, 1): 600 if struck else 1500})
+    seconds = matched(fixes, marked(CITY, [segment((4, 1), (5, 1))], crossing=True))[1][4]
+    should(seconds is None, f"the road takes {seconds} s")

@@ -264,7 +264,7 @@ async def test_one_jammed_morning_is_neither_a_turns_time_nor_lights(days, told,
 
 
 def test_a_rare_turn_keeps_a_queue_that_it_meets_now_and_then():
-    both = rider({LEFT: trips(6, 40, 0.05) + [230, 240, 250], AHEAD: trips(45, 40, 0.05)})
+    both = rider({LEFT: [*trips(6, 40, 0.05), 230, 240, 250], AHEAD: trips(45, 40, 0.05)})
     assert weigh([both], LEFT)[0].high_s > 200 and weigh([both], AHEAD)[0].stops is None
 
 

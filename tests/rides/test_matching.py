@@ -411,3 +411,7 @@ def test_slow_traffic_round_hairpins_is_no_errand(mode, pace, wide_m):
 @pytest.mark.parametrize("walk", [(250j, 0), (600j, 400 + 600j, 400, 0), (2000j, 0)])
 def test_a_walk_from_a_parked_vehicle_is_one(walk, mode, pace):
     assert stops_along((pace, -900, 0), (1.3, *walk), (pace, 900), mode=mode)
+
+
+def test_a_round_trip_on_foot_with_no_mode_is_none():
+    assert not stops_along((1.3, 0, 600j, 400 + 600j, 400, 0))

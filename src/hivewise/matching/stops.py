@@ -210,7 +210,7 @@ class _Spells:
                 yield
         sides = range(first, -1, -1), range(last, len(places))
         # Slow traffic also comes back, round a hairpin, but at the pace at which it goes on.
-        is_errand = last > stayed and errand_m_s < _ERRAND_PACE * min(map(self._pace, sides))
+        is_errand = last > stayed and errand_m_s < _ERRAND_PACE * min(map(self._pace, sides)) < inf
         return last if is_errand else stayed
 
     def _pace(self, spells: range) -> float:

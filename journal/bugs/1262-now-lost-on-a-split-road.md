@@ -1,0 +1,15 @@
+# 1262. A split road had no `now` from sensors that kept their ids
+
+**Status:** fixed
+
+**Found by:** the fourth independent test of the clients
+
+**How it showed.** Twelve vehicles took 240 s, and the trip said 44 s with no label.
+
+**Cause.** A level was kept under the retired road's id, and that was withheld.
+
+**Fix.** Its successors get it, scaled by length. A joined road adds up its parts, if they cover half of it.
+
+**Cost.** Such a level names no exit.
+
+**Test.** `tests/now/test_levels.py::test_it_follows_roads_that_are_split_or_joined`

@@ -1,0 +1,17 @@
+# 1267. The queue for a withheld road slowed every turn
+
+**Status:** fixed
+
+**Found by:** the fourth independent test of the clients
+
+**How it showed.** Riders always queued to turn into a road that they hid. Straight on was vouched for at 297 s, for 120.
+
+**Cause.** They named no exit, and such an expert is heard for any turn.
+
+**Fix.** If that road is held up, to 1.5 times its free-flow time and 20 s more, the answer names the road itself as its exit. No route takes that one.
+
+**Cost.** On such a road a reader can tell a withheld exit from none. It still cannot tell which.
+
+**What failed.** Naming it on every road would have shown that for all of a phone's hidden ends.
+
+**Test.** `tests/model/test_turns.py::test_a_queue_for_a_withheld_road_is_not_taken_for_another_turns`
