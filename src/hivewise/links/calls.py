@@ -11,6 +11,7 @@ from hivewise.links.wire import Address
 WINDOW: Final = 16
 """HELLOs that await their WELCOME. With more, a slow node would begin all and finish none."""
 _CROWDED_S: Final = 30.0
+_BUSY_S: Final = 5.0
 _MAX_TROUBLED: Final = 512
 _RECENT_DIALS: Final = 8
 """A hub that is far behind may answer a dial after this many more have failed."""
@@ -75,6 +76,10 @@ class Calls:
     def is_crowded(self, address: Address) -> bool:
         """If so, silence is more likely a long queue than a lost packet."""
         return address in self._troubled and self.wait_s(address) > -_CROWDED_S
+
+    def is_busy(self, address: Address) -> bool:
+        """The same, of the last few seconds."""
+        return address in self._troubled and self.wait_s(address) > -_BUSY_S
 
     def _trouble(self, address: Address) -> _Trouble:
         if address not in self._troubled and len(self._troubled) >= _MAX_TROUBLED:

@@ -44,10 +44,10 @@ _CONNECTING_S: Final = 0.25
 """The same for the phone's own first packet, which need not wait for a turn."""
 
 
-def _one_packet(late: list[tuple[int, bytes]]) -> list[tuple[int, bytes]]:
-    """The first chunk, and as many more as leave the packet small enough for any path."""
+def _one_packet(late: list[tuple[int, bytes]], room: int = _LARGE_BYTES) -> list[tuple[int, bytes]]:
+    """The first chunk, and as many more as fit. By default the packet is small enough for any path."""
     sizes = accumulate(DATA_BYTES + len(chunk) for _, chunk in late)
-    return late[: max(sum(size <= _LARGE_BYTES for size in sizes), 1)]
+    return late[: max(sum(size <= room for size in sizes), 1)]
 
 
 class Link(Casts):
@@ -125,14 +125,16 @@ class Link(Casts):
 
     def press(self) -> None:
         """One more packet now, whatever the back-off. Its reply brings what the peer has left."""
-        if self.open and self._repeat_oldest():
+        if self.open and self._repeat_oldest(inf):
             self._flush_in_turn()
         else:
             self.probe()
 
-    def _repeat_oldest(self) -> bool:
+    def _repeat_oldest(self, by: float) -> bool:
         flight = sorted((at, n, chunk) for n, (at, chunk) in (self._flight or {}).items())
-        for number, chunk in _one_packet([(n, chunk) for _, n, chunk in flight]):
+        for number, chunk in _one_packet(
+            [(n, one) for at, n, one in flight if at < by], FRAME_BYTES
+        ):
             self._transmit(number, chunk, urgent=True)
         return bool(flight)
 
@@ -188,8 +190,8 @@ class Link(Casts):
             if kind == CAST:
                 self._on_casts(payload[start + HEAD_BYTES : end])
             elif (kind == DATA or kind == URGENT) and length >= DATA_BYTES:  # noqa: SIM109
-                if kind == URGENT and not start and self._is_awaited():
-                    self._repeat_oldest()  # it shares the packet of the ACK
+                if kind == URGENT and end == size and self._is_awaited():
+                    self._repeat_oldest(self.heard_at - self.overdue_s)  # in the ACK's packet
                 self._on_data(payload, start, end)
             elif kind == ACK and length == ACK_BYTES:
                 self._on_ack(payload, start)
@@ -207,9 +209,9 @@ class Link(Casts):
         super().release()
 
     def _is_awaited(self) -> bool:
-        """Whether its resends to a phone that called it have backed off, though it has time."""
+        """Whether a phone that called it lacks something, and this node has time to spare."""
         is_phones = not self.session.dialled and self.session.role != "fog"
-        return is_phones and self._tries > SUSPECT_TRIES and not self._endpoint.agenda.behind
+        return is_phones and self._flight is not None and not self._endpoint.agenda.behind
 
     def _is_quiet(self) -> bool:
         return self._endpoint.agenda.now > self.heard_at + RADIO_IDLE_S

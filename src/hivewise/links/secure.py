@@ -142,7 +142,7 @@ class SecureWire:
             self._dialling[address].press()
 
     def is_crowded(self, address: Address) -> bool:
-        return self.calls.is_crowded(address)
+        return self.calls.is_busy(address)
 
     def has_ticket(self, address: Address) -> bool:
         return self._ticket_for(address) is not None

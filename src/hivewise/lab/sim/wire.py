@@ -189,7 +189,7 @@ class SimWire:
                 self._push(call, call.flight, call.their_id, max(call.silences, 1))
 
     def is_crowded(self, address: Address) -> bool:
-        return self._crowd.is_crowded(address)
+        return self._crowd.is_busy(address)
 
     def _call_to(self, address: Address) -> _Call | None:
         return next((call for call in self._calls.values() if call.address == address), None)

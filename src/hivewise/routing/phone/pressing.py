@@ -8,7 +8,7 @@ from math import inf
 from typing import Final
 
 from hivewise.links.wire import Address
-from hivewise.routing.pacing import REFRESH_S
+from hivewise.routing.pacing import RESEND_S
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.homes import Homes
@@ -37,9 +37,9 @@ class Pressing:
 
     def run(self) -> float:
         """Returns when to go on."""
-        now, parts, homes = self._agenda.now, self._parts, self._homes
+        now, parts = self._agenda.now, self._parts
         hubs = [(to, at[0]) for to, at in self._heard.items() if now < at[1] + GRACE_S / 2]
-        is_calm = now > parts.depositing.strained_at + REFRESH_S and not homes.search.hub_wait_s
+        is_calm = now > parts.depositing.strained_at + RESEND_S
         if not (hubs and parts.depositing.unsettled and is_calm):
             return inf
         if now < self._due_at:
