@@ -1,18 +1,24 @@
 # 966. A storm at five times its speed has thousands of late receipts
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the project's own measurements of 0.7.0
 
-**How it showed.** `bench.targets storm` on 1,000 processes, with seed 8301, had [6,757 late receipts](../fair-rivals.md#on-the-final-code).
+**How it showed.** `bench.targets storm` on 1,000 processes, with seed 8301, had [6,757 late receipts](../fair-rivals.md#on-the-final-code). Two later runs on a crowded machine also had 144 and 8 outdated pools.
 
-**Cause.** All the devices share one disk. A few seconds into the storm their syncs outrun it, and a keeper's write then waits 10 to 30 s. The boxes' processors keep up.
-A phone repeats its record after 9 s under a new number, which begins the entry's wait for the disks anew, so no receipt comes at all.
-The same world in the simulator, where each device has its own disk, has no late receipt among 47,068.
+**Cause.** All the devices share one disk. A few seconds into the storm their syncs outrun it, and a keeper's write then waits 10 to 30 s. Slow disks in the simulator show two faults.
 
-**What failed.** [Fewer syncs](../no-boxes.md) by keepers and ledgers were kept, but the phones alone still fill the disk: one run had 3,845 late receipts, 12,418 late offers and 43 late starts.
-With the disks in memory, and only about 11 cores free, the phones were starved of processor time instead. That run had 875 late receipts and 251,005 late offers.
-It also had 144 outdated pools, and an earlier crowded run had 8, and one outdated deposit. Those were not traced.
-Repeating a record under its old number was not tried.
+- An entry has one batch at a time on its way to a keeper, which replied only once that was on disk. So changes reached its memory at the pace of its syncs. With 0.9 s for each, four phones' changes were served for over 10 s. Slower disks counted as stuck, and did better.
+- A phone repeats its record after 9 s under a new number, which began the entry's wait for the disks anew. So no receipt came at all
 
-**Test.** `tests/known/test_overload.py::test_a_change_has_a_receipt_soon_after_slow_disks_have_saved_it` is expected to fail.
+**Fix.** A keeper whose writes have lately taken over 0.25 s replies at once, and again when the batch is saved. An entry counts the disks that have saved each earlier number, gives the receipt for that, and waits up to 50 s for them.
+
+**Cost.** A second reply to each batch while a disk is slow. An entry holds records for longer meanwhile, within the same bound.
+
+**What failed.** [Fewer syncs](../no-boxes.md) were kept, but the phones alone still fill the disk: one run had 3,845 late receipts, 12,418 late offers and 43 late starts.
+With the disks in memory, and only about 11 cores free, the phones were starved of processor time instead. That run had the 144 pools, so slow disks cannot be their only cause.
+The first simulation also held each device's own record for its ledger's write, and had many outdated pools. A real node waits only 3 s for that, and with this limit 14 schedules had none.
+
+**What is left.** A receipt cannot come before half of the keepers' disks have synced, so it is late where that takes 10 s
+
+**Test.** `tests/deposits/test_slow_disks.py`

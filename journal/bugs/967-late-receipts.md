@@ -1,12 +1,11 @@
 # 967. Receipts are late when faults follow each other
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the random schedules
 
 **How it showed.** Receipts came 0.3 s late, or never. `tests/deposits/test_due_receipts.py` piles faults on 2 to 9 boxes while a receipt is due. It failed 14 of 1,000 draws, and now none.
-Receipts are still late in `24010 --deposit-s 0` and `24161 --deposit-s 0`, by 0.1 and 0.2 s. In both the phone itself loses 60% of its packets.
-So it does in 20064, 20310, 20354, 20385 and 20522, which were shrunk but not traced. 20354 also pools a replaced answer, and 20385 misses a lossy phone's offer with no label.
+Nine more schedules failed while the phone itself lost 60% of its packets. One also pooled a replaced answer, and one missed a label. They are [below](#a-phone-that-loses-most-packets).
 
 **Cause.** There were nine. The seeds were shrunk and traced before any was mended, but for 21422, whose trace is older, and 24003.
 
@@ -43,4 +42,27 @@ A dead keeper is sent up to 32 packets a second by each entry that has records f
 - Passing over an absent keeper only after 6 s. 21422 failed again.
 - More pings did not mend 24010. A live phone also still takes new numbers whenever its homes change, which costs 24161 its receipt.
 
-**Test.** `tests/deposits/test_due_receipts.py` and `tests/deposits/test_delivery.py`. `tests/known/test_late_receipts.py` is expected to fail.
+**Test.** `tests/deposits/test_due_receipts.py`, `test_delivery.py` and `test_heavy_loss.py`, and `tests/secure/test_pressed_dials.py`. `tests/known/test_late_receipts.py` is expected to fail.
+
+## A phone that loses most packets
+
+20064, 20206, 20310, 20354, 20385, 20522, 21518, and 24010 and 24161 with `--deposit-s 0`, were shrunk. Each needs a burst of loss. 20064, 20310, 20385 and 24010 were traced packet by packet.
+One round trip in six succeeds, or one in 40 if the box is lossy too. Yet everything backed off as for a dead hub: a link to one try in 2.25 s, a dial to four tries, and the hub's replies alike.
+In 20385 the phone took 9 s to have a link on which to send its change.
+
+A hub that answers a ping now and then, and does not say that it is busy, is neither dead nor slow. While a change has no receipt the phone *presses* up to three such hubs, with a packet every 50 ms.
+A hub puts what the phone still lacks into its acknowledgement, so it sends no packet unasked. These had no receipt after 10 s, of 200 seeds each, among five boxes.
+
+| The phone loses 60%, and | Before | After | Its packets, before and after |
+| --- | ---: | ---: | --- |
+| Has been at rest | 3 | 0 | 34, 34 |
+| Has just been cut off | 25 | 0 | 66, 89 |
+| The same, asked live | 60 | 0 | 79, 170 |
+| Reaches only one box, which it has never met | 160 | 7 | 117, 130 |
+| Three boxes lose as much | 85 | 31 | 95, 207 |
+| All five do | 197 | 197 | 119, 328 |
+
+Fuller packets, and pressing sooner after a busy spell, then took the fifth row to 5 of 100. It costs a phone up to 600 packets at once, and one a second in the long run.
+Dialling further boxes while one link works, and pressing for 10 s after the last sign, made no clear difference and were left out.
+
+**What is left.** Boxes that all lose most packets do not hear two thirds of each other, as in 21518. No number of tries makes any row impossible.

@@ -1,0 +1,53 @@
+"""A change gets through heavy loss within the grace, and costs little where nothing gets through."""
+
+import pytest
+
+from hivewise.routing.params import GRACE_S
+from tests.deposits.test_delivery import HEAVY_LOSS
+from tests.deposits.town import ROAD, Town
+from tests.sim.town import any_seed, both_ways
+
+pytestmark = any_seed
+
+
+def packets_of(town, name):
+    sizes = []
+    town.devices[name].on_packet = sizes.append
+    return sizes
+
+
+@pytest.mark.long
+@both_ways
+@pytest.mark.parametrize("chunk", range(2))
+def test_a_phone_comes_back_from_a_cut_and_loses_most_packets(seed, deposit_s, chunk):
+    for draw in range(15):
+        town = Town(5, deposit_s, 30 * seed + 15 * chunk + draw)
+        town.run(10 + 2 * draw)
+        heal = town.partition("bob")
+        town.publish("bob", {ROAD: 0.95})
+        town.run(15)
+        heal()
+        town.impair("bob", **HEAVY_LOSS)
+        town.until_receipt("bob")
+
+
+def test_a_phone_does_not_press_boxes_that_it_cannot_hear(seed):
+    town = Town(5, seed=seed)
+    town.said_for(10, "bob")
+    town.partition("bob")
+    sent = packets_of(town, "bob")
+    town.publish("bob", {ROAD: 0.95})
+    town.run(GRACE_S)
+    assert 0 < len(sent) < 20 * GRACE_S
+
+
+def test_a_phone_that_can_get_no_receipt_through_its_loss_soon_stops_pressing(seed):
+    town = Town(3, seed=seed)
+    town.run(10)
+    town.kill("f1", "f2")
+    town.impair("bob", **HEAVY_LOSS)
+    town.publish("bob", {ROAD: 0.95})
+    town.run(120)
+    sent = packets_of(town, "bob")
+    town.run(120)
+    assert 0 < len(sent) < 10 * 120
