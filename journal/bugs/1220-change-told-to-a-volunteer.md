@@ -12,6 +12,7 @@
 
 **Cost.** One more message, and up to 2 MB of a volunteer's memory. A relay that a phone has called can strike that phone's answers until it next deposits. The changes are lost if that volunteer stops before a box is back. The phone then has no receipt, as before.
 
-**What failed.** Nothing was built and dropped. Passing on the live record, or one that is cut down, would take less code. But either withholds the zone's unchanged answers, which have a receipt.
+**What failed.** At first a struck answer left nothing behind, so 841079 with `--most-boxes 10 --sleep` vouched for `unknown` where the phone had a better offer. The new confidences now stay, for labels.
+Passing on the live record, or one that is cut down, would take less code. But either withholds the zone's unchanged answers, which have a receipt.
 
 **Test.** `tests/deposits/test_hearsay.py`

@@ -107,3 +107,13 @@ def test_the_offers_that_a_volunteer_was_given_do_not_replace_deposits_at_a_box(
     town.run_until(given, GRACE_S, step_s=0.002)
     town.run(GRACE_S)
     assert all(record.items for record in given())
+
+
+def test_an_answer_that_is_struck_for_a_better_one_still_counts_for_labels(seed):
+    town, back = without_boxes(seed, "cut off")
+    town.publish("ann", {ROAD: 0.9})
+    town.run(1)
+    town.kill("ann")
+    back()
+    town.run(GRACE_S)
+    assert town.said_for(3) == {("bob", "expert_lost")}

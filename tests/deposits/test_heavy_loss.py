@@ -1,4 +1,4 @@
-"""A change gets through heavy loss within the grace, and costs little where nothing gets through."""
+"""A change gets through heavy loss within the grace, and costs little where nothing can."""
 
 import pytest
 

@@ -45,7 +45,7 @@ _CONNECTING_S: Final = 0.25
 
 
 def _one_packet(late: list[tuple[int, bytes]], room: int = _LARGE_BYTES) -> list[tuple[int, bytes]]:
-    """The first chunk, and as many more as fit. By default the packet is small enough for any path."""
+    """The first chunk, and as many more as fit. By default any path carries that packet."""
     sizes = accumulate(DATA_BYTES + len(chunk) for _, chunk in late)
     return late[: max(sum(size <= room for size in sizes), 1)]
 

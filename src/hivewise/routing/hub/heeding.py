@@ -16,7 +16,7 @@ from hivewise.routing.hub.table import Table
 from hivewise.routing.hub.tables import Tables
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Hearsay, Item, Leased, Record
+from hivewise.routing.messages import Hearsay, Item, Leased, Offered, Record
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 
@@ -29,14 +29,21 @@ def as_hearsay(record: Record, mark: int) -> Record:
     return Record(record.zone, record.node, seal, record.number, offers=record.offers)
 
 
-def _still_offered(items: list[Item], told: Record) -> list[Item]:
-    offers = {(one.segment, one.slot): (one.confidence, one.count, one.idle) for one in told.offers}
-    return [
-        one
-        for one in items
-        if offers.get((one.segment, one.slot))
-        == (round(1000 * one.estimate.confidence), one.estimate.count, idle_of(one.estimate))
-    ]
+def _struck(old: Record, told: Record) -> Record:
+    """What is left takes the next number, so that it wins at every keeper. The phone is already
+    beyond that. Its other offers count for labels.
+    """
+    offers = {(one.segment, one.slot): one for one in told.offers}
+    items = [one for one in old.items if _is_same(one, offers.get((one.segment, one.slot)))]
+    kept = {(one.segment, one.slot) for one in items}
+    bare = [Offered(*key, one.confidence) for key, one in offers.items() if key not in kept]
+    coming = [(ms, [i for i in its if (i.segment, i.slot) in kept]) for ms, its in old.coming]
+    return replace(old, number=old.number + 1, items=items, offers=bare, coming=coming * bool(kept))
+
+
+def _is_same(item: Item, offer: Offered | None) -> bool:
+    said = round(1000 * item.estimate.confidence), item.estimate.count, idle_of(item.estimate)
+    return offer is not None and said == (offer.confidence, offer.count, offer.idle)
 
 
 class Heeding:
@@ -69,21 +76,11 @@ class Heeding:
             tables.writing.then(partial(self._ways.post, entry, Hearsay([], heeded, hearsay.via)))
 
     def _strike(self, table: Table, told: Record) -> None:
-        """What is left takes the next number, so that it wins at every keeper. The phone is
-        already beyond that.
-        """
         held, tables = table.held.get(told.node), self._tables
         if held is None or (old := held.record).number >= told.number:
             return
-        items = _still_offered(old.items, told)
-        if len(items) < len(old.items) and old.seal[:_TAG] in (told.seal[:_TAG], told.seal[_TAG:]):
-            kept = {(one.segment, one.slot) for one in items}
-            coming = [
-                (ms, [i for i in its if (i.segment, i.slot) in kept]) for ms, its in old.coming
-            ]
-            record = replace(
-                old, number=old.number + 1, items=items, coming=coming if items else []
-            )
+        record, is_its = _struck(old, told), old.seal[:_TAG] in (told.seal[:_TAG], told.seal[_TAG:])
+        if is_its and len(record.items) < len(old.items):
             left_s, told_at = held.until - self._agenda.now, held.told_at
             new = tables.filing.take(
                 table, record, left_s, tables.checked_by, held.lease_s, held.doubt_s
