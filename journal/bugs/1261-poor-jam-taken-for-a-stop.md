@@ -10,6 +10,6 @@
 
 **Fix.** The line that fits them best must also get nowhere. Of 3,200 made-up jams at 1 m/s, 46 are now stops, against 704.
 
-**Cost.** At 0.5 m/s, 17% still are, against 30%. Most of those have fixes 60 to 100 m out, which is as far as they move in 2 or 3 minutes.
+**Cost.** At 0.5 m/s, 16% still are, against 30%. Most of those have fixes 60 to 100 m out, which is as far as they move in 2 or 3 minutes.
 
 **Test.** `tests/rides/test_matching.py`
