@@ -76,7 +76,7 @@ FIELDS = {
     "Heartbeat": "heard_ms load steady digest epochs network_age_ms at_least phones linked "
     "spares_bridges founding list_number revocations",
     "Epoch": "number age_ms hubs oldest_list newest_list owed troubled other_maps passed_over "
-    "first_list oldest_map forgetful",
+    "first_list oldest_map forgetful behind has_start",
     "Piece": "first hubs echoed",
     "Speaks": "protocol direct",
     "Passed": "id left_ms to question path seats known",

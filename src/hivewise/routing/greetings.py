@@ -123,6 +123,10 @@ class Epoch(Part, frozen=True):
     oldest_map: Count = 0
     forgetful: Folded = b""
     """Hubs that have had no quorum since they lost their disks."""
+    behind: Marks = b""
+    """Keepers for which some device is still sending a long backlog."""
+    has_start: bool = False
+    """Whether some hub has just started, and so forgotten any such backlog."""
 
 
 class Roster(Part, frozen=True):

@@ -154,6 +154,8 @@ class Hearing:
         """When a phone last joined its side to others, which together have two thirds."""
         self.is_needed = False
         """Whether it is a quorum alone, so that no receipt is given while it stalls."""
+        self.is_behind = False
+        """Whether overdue changes are still on their way to it."""
         self._held_up_at = -inf
         self.present, self.lists = 0, Succession()
         self._passed: dict[int, tuple[float, float]] = {}
@@ -208,7 +210,7 @@ class Hearing:
         self.present = present
 
     def is_steady(self, now: float) -> bool:
-        mended_at = max(self.spell.began_at, self._shut_at)
+        mended_at = now if self.is_behind else max(self.spell.began_at, self._shut_at)
         return self.spell.lasts(now) and not _matters(mended_at, self.born_at, now)
 
     def was_with(self, seat: int, since: float, until: float, now: float) -> bool:

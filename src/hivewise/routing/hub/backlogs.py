@@ -7,6 +7,10 @@ _OVERDUE_S: Final = 5.0
 """The zones' keepers are then told to label, which takes up the rest of the grace."""
 _GIVEN_UP_S: Final = 15.0
 """A phone that has sent no batch for this long has fallen asleep, or gone elsewhere."""
+_TOLD_S: Final = 3.0
+"""For so long before that, the keepers are told that it may never come."""
+_ROUND_TRIPS: Final = 8
+"""The first word of a backlog comes with a batch, which has taken about so many."""
 _ZONES_A_LOOK: Final = 1000
 
 
@@ -25,9 +29,11 @@ class Backlogs:
         self._keepers_of = keepers_of
         self._all: dict[object, Backlog] = {}
 
-    def note(self, sender: object, zones: Iterable[int], come: list[int], now: float) -> None:
+    def note(
+        self, sender: object, zones: Iterable[int], come: list[int], now: float, rtt_s: float = 0.0
+    ) -> None:
         """Adds the `zones`, and takes out those that have `come`."""
-        one = self._all.pop(sender, None) or Backlog(now)
+        one = self._all.pop(sender, None) or Backlog(now - _ROUND_TRIPS * rtt_s)
         one.zones.difference_update(come)
         one.zones.update(zones)
         if one.zones:
@@ -37,10 +43,12 @@ class Backlogs:
         if sender in self._all:
             self._all[sender].zones = set()
 
-    def overdue(self, now: float) -> int:
-        """The keepers who are to label. Each call looks at some of the zones."""
+    def overdue(self, now: float) -> tuple[int, int]:
+        """The keepers whose backlogs it is giving up, and all that have one which is overdue. Each
+        call looks at some of the zones.
+        """
         self._all = {key: one for key, one in self._all.items() if now < one.heard_at + _GIVEN_UP_S}
-        seats, share = 0, _ZONES_A_LOOK // (len(self._all) or 1) + 1
+        given_up, seats, share = 0, 0, _ZONES_A_LOOK // (len(self._all) or 1) + 1
         for one in self._all.values():
             one.unseen = one.unseen or list(one.zones)
             for zone in one.unseen[-share:]:
@@ -51,4 +59,6 @@ class Backlogs:
                 one.seats, one.found = one.found, 0
             if now > one.began_at + _OVERDUE_S:
                 seats |= one.seats | one.found
-        return seats
+            if now > one.heard_at + _GIVEN_UP_S - _TOLD_S:
+                given_up |= one.seats | one.found
+        return given_up, seats

@@ -157,7 +157,8 @@ class Intake:
         if not deposit.more:
             self._backlogs.clear(link)
         come = [record.zone for record, _ in deposit.records]
-        self._backlogs.note(link, places.keys() & deposit.backlog, come, now)
+        rtt_s = 0.0 if link is None else min(link.rtt_s, _OVERDUE_S / 10)
+        self._backlogs.note(link, places.keys() & deposit.backlog, come, now, rtt_s)
         if shed:
             self._backlogs.note(self, shed, [], now)
         if link is None:
@@ -247,9 +248,10 @@ class Intake:
         unsaved = are_half(one.have, listed) and not are_half(one.saved, listed)
         return unsaved and self._hearing.has_most(self._agenda.now)
 
-    def overdue(self) -> int:
-        """The keepers that this hub is failing, with a bit for each."""
-        return self._kept_waiting() | self._backlogs.overdue(self._agenda.now)
+    def overdue(self) -> tuple[int, int]:
+        """The keepers that this hub is failing, and those that a backlog is still coming for."""
+        given_up, coming = self._backlogs.overdue(self._agenda.now)
+        return self._kept_waiting() | given_up, coming
 
     def _kept_waiting(self) -> int:
         waited_s, seats = self._agenda.listened_s, 0

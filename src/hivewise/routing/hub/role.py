@@ -348,7 +348,7 @@ class Hub:
         load = self._parts.visits.load
         load.advance()
         mesh.load, mesh.phones = load.percent, len(self._riders.zones)
-        mesh.owed = self._intake.overdue()
+        mesh.owed, mesh.behind = self._intake.overdue()
         self._sure_at = self._sure_at if self.tables.lacks_own() else now
         mesh.troubled = now > self._sure_at + GRACE_S  # so that phones deposit here again
         mesh.door_shut = self._door.is_shut()

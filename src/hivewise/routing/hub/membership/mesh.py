@@ -43,7 +43,7 @@ class Mesh:
     ) -> None:  # fmt: skip
         self._agenda, self._links = host.agenda, links
         now = self._judged_at = self._beat_at = self._retest_at = host.agenda.now
-        self._behind_at = -inf
+        self._behind_at, self._started_at = -inf, now
         self.directory, self.seat = directory, directory.own.seat
         self.linking = Linking(host, links, directory, strangers)
         self._pulling = Pulling(host, links)
@@ -65,7 +65,7 @@ class Mesh:
         self.outdated = False
         """Whether this volunteer has found the listed hubs again, and lacks their map."""
         # The hub sets these before each tick.
-        self.load = self.phones = self.owed = self.passed_over = self.first_list = 0
+        self.load = self.phones = self.owed = self.behind = self.passed_over = self.first_list = 0
         self.revision = revision_of(host.city)
         self.troubled = self.door_shut = self.other_protocols = self.forgetful = False
         self.changes = 0
@@ -211,6 +211,8 @@ class Mesh:
 
     def _enter(self, epoch: Epoch) -> None:
         epoch.owed, epoch.passed_over = marks_of(self.owed), marks_of(self.passed_over)
+        epoch.behind = marks_of(self.behind)
+        epoch.has_start = self._agenda.now < self._started_at + 2 * PRESENT_S
         epoch.first_list, epoch.oldest_map = self.first_list, self.revision
         epoch.troubled = int(self.troubled) << self.seat % 64
         epoch.forgetful = int(self.forgetful and not self.age.founding) << self.seat % 64

@@ -45,15 +45,17 @@ def unfolded(bits: int) -> int:
 
 class Epoch:
     __slots__ = (
-        "began_at", "first_list", "forgetful", "hubs", "newest_list", "number", "oldest_list",
-        "oldest_map", "other_maps", "owed", "passed_over", "sources", "troubled",
+        "began_at", "behind", "first_list", "forgetful", "has_start", "hubs", "newest_list",
+        "number", "oldest_list", "oldest_map", "other_maps", "owed", "passed_over", "sources",
+        "troubled",
     )  # fmt: skip
 
     def __init__(self, number: int, began_at: float, list_number: int) -> None:
         self.number, self.began_at = number, began_at
         self.oldest_list = self.newest_list = list_number
         self.hubs = self.owed = self.passed_over = self.troubled = self.first_list = 0
-        self.other_maps, self.oldest_map, self.forgetful = False, 0, 0
+        self.other_maps = self.has_start = False
+        self.oldest_map = self.forgetful = self.behind = 0
         self.sources: list[tuple[Neighbour, int]] = []
         """Each neighbour that told of new hubs, with all that were known after that. Followed from
         hub to hub, these lead to each."""
@@ -63,7 +65,7 @@ class Epoch:
             self.number, m.in_ms(now - self.began_at), hubs, self.oldest_list, self.newest_list,
             m.pack_seats(self.owed), m.pack_seats(self.troubled), self.other_maps,
             m.pack_seats(self.passed_over), self.first_list, self.oldest_map,
-            m.pack_seats(self.forgetful),
+            m.pack_seats(self.forgetful), m.pack_seats(self.behind), self.has_start,
         )  # fmt: skip
 
 
@@ -112,6 +114,9 @@ class Presence:
                 epoch.oldest_list = min(epoch.oldest_list, theirs.oldest_list)
                 epoch.newest_list = max(epoch.newest_list, theirs.newest_list)
                 epoch.other_maps |= theirs.other_maps
+                epoch.has_start |= theirs.has_start
+                if theirs.behind:
+                    epoch.behind |= m.unpack_seats(theirs.behind)
                 epoch.first_list = min(epoch.first_list, theirs.first_list)
                 epoch.oldest_map = min(epoch.oldest_map, theirs.oldest_map)
                 if theirs.owed or theirs.passed_over or theirs.troubled or theirs.forgetful:
