@@ -107,3 +107,13 @@ def test_the_garbage_collector_walks_no_deposits_answers(town):
     tables = town.devices[town.keepers()[0]].router.role.tables.all.values()
     helds = [held for table in tables for held in table.held.values() if held.record.items]
     assert helds and not any(gc.is_tracked(h.record.items) for h in helds)
+
+
+def test_the_garbage_collector_visits_nothing_for_each_deposited_answer():
+    town = Town(1)
+    town.publish("ann", {context_of(n, slot): 0.5 for n in range(40) for slot in range(50)})
+    town.until_receipt("ann", 20)
+    tables = town.devices["f0"].router.role.tables.all.values()
+    rows = [row for table in tables for row in table.rows.values()]
+    parts = [part for row in rows for part in (row, row.offers, *row.offers.values())]
+    assert len(rows) >= 2000 and not any(map(gc.is_tracked, parts))

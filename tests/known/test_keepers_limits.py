@@ -1,17 +1,17 @@
 """What keepers cannot tell, or cannot do without a compiler."""
 
-import gc
+from collections import Counter
 from functools import partial
 
 import pytest
 
 from hivewise.pki.hublist import IN_USE_S, Contents, HubList
 from hivewise.routing.hub.messages import PROTOCOL
-from hivewise.routing.hub.row import Row
 from hivewise.routing.peer import Peer
-from hivewise.routing.ring import seating_of
+from hivewise.routing.ring import Seating, seating_of
 from hivewise.routing.rule import Succession
 from tests.deposits.operator import LABELS_S, reinstall, set_lease
+from tests.deposits.test_pacing import city
 from tests.deposits.town import LEASE_S, ROAD, Town
 from tests.known.issues import known_issue, should, unless_spared
 
@@ -79,15 +79,21 @@ def test_a_sleepers_deposit_counts_after_its_boxes_went_back_to_a_release_with_n
     should(town.says("f0")[1] != "unknown", "its road is vouched for as unknown")
 
 
-@known_issue("670, the garbage collector visits every row of an uncompiled keeper")
-@pytest.mark.source
-def test_no_collection_grows_with_a_keepers_tables():
-    should(not gc.is_tracked(Row()), "rows are tracked")
-
-
 @unless_spared("766, no box vouches until all have one protocol")
 def test_the_first_batch_of_an_upgrade_comes_to_vouch(struck):
     town = Town(4)
     town.network.start(town.devices["f0"], partial(Peer, protocol=PROTOCOL + struck))
     town.run(LABELS_S)
     should(town.says("f0") == ("ann", None), "it labels")
+
+
+@known_issue("670, a new list places all of a keeper's zones in one turn")
+@pytest.mark.source
+def test_no_turn_grows_with_a_keepers_zones_when_a_box_is_added(monkeypatch):
+    story, turns, keepers = city(80, boxes=2), Counter(), Seating.keepers
+    monkeypatch.setattr(
+        Seating, "keepers", lambda *given: turns.update([story.now]) or keepers(*given)
+    )
+    story.add_box("f2")
+    story.run(3)
+    should(max(turns.values()) < 1000, f"{max(turns.values())} placings in one turn")

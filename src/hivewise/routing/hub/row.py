@@ -1,6 +1,6 @@
 """One context at a keeper: every device's offer for it, and the ranking of those.
 
-A keeper has millions of these, and none is in a cycle. Compiled, they are hidden from the garbage
+A keeper has millions of these, and none is in a cycle. They are hidden from the garbage
 collector, which would stall the node to visit them all.
 """
 

@@ -4,6 +4,7 @@ A deposit that may not be served is *cut down* to its confidences, which still c
 """
 
 import ctypes
+import gc
 from heapq import heappop, heappush
 from math import inf
 
@@ -151,6 +152,8 @@ class Table:
         if row.add(offer):
             exact = [o for o in row.offers.values() if o.deposited and o.day != blurred(o.day)]
             self.redated.update({o.node: o.held for o in exact if o is not offer})
+        if offer.deposited and gc.is_tracked(offer):  # only if uncompiled
+            _untrack(offer, row, row.offers)
 
     def _withhold(self, offers: list[Offered], more: int) -> list[Context]:
         for one in offers:
@@ -331,10 +334,15 @@ def cut_down(record: Record) -> Record:
 
 
 def _hide(held: Held) -> None:
-    """A deposit's lists are in no cycle, and the garbage collector would walk every answer."""
     record = held.record
     if record.items:
-        for one in record.items, held.contexts, *[items for _, items in record.coming]:
+        _untrack(record.items, held.contexts, *[items for _, items in record.coming])
+
+
+def _untrack(*objects: object) -> None:
+    """They are in no cycle, and the garbage collector would walk every answer."""
+    for one in objects:
+        if gc.is_tracked(one):
             ctypes.pythonapi.PyObject_GC_UnTrack(ctypes.py_object(one))
 
 
