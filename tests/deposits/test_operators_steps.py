@@ -28,9 +28,9 @@ HARMFUL = (
 
 
 class Steps:
-    def __init__(self, seed):
+    def __init__(self, seed, sizes=(2, 3, 3, 4, 6, 6, 13)):
         self.random = Random(seed)
-        self.town = town = Town(self.random.choice([2, 3, 3, 4, 6, 6, 13]), seed=seed)
+        self.town = town = Town(self.random.choice(sizes), seed=seed)
         self.roads = [Story.context(n) for n in range(7, 256, 41)]
         self.receipts, self.taken, self.reinstalled = {}, [], False
         for name in RIDERS:
@@ -79,8 +79,8 @@ class Steps:
 
     # The steps
 
-    def change(self):
-        town, name = self.town, self.random.choice(RIDERS)
+    def change(self, name=None):
+        town, name = self.town, name or self.random.choice(RIDERS)
         town.resume(name)
         town.publish(name, {road: self.random.choice([0, 0, 0.6, 0.8]) for road in self.roads})
         town.run(12)
@@ -144,6 +144,24 @@ class Steps:
         town.run(self.random.choice([2, 5, 6, 7, 20]))
         if stale and self.random.random() < 0.5:
             town.start(stale[0])
+
+    def lose(self):
+        """Keepers stop after one change or another, and the rest lose their disks. The stopped ones
+        start before or after the operator's word.
+        """
+        town, keepers = self.town, operator.listed_keepers(self.town, self.roads[-1])
+        stale = self.random.sample(keepers, len(keepers) // 2)
+        for box in stale:
+            self.change("ann")
+            town.kill(box)
+        self.change("ann")
+        for box in [box for box in keepers if box not in stale]:
+            town.wipe(box)
+        events = [*[partial(town.start, box) for box in stale], self.declare_lost]
+        for event in self.random.sample(events, len(events)):
+            event()
+            town.run(self.random.choice([1, 8, 25, 25]))
+            self.check()
 
     def replace(self):
         """All of a zone's keepers, by retired boxes or by ones that cannot be sure of being new."""
@@ -247,6 +265,14 @@ def test_no_order_of_steps_revives_an_erase_that_all_its_keepers_forgot(seed):
         steps.take(step)
     for _ in range(4):
         steps.take(steps.random.choice([*HARMLESS, "wipe", "kill", *["revive", "power_cut"] * 3]))
+
+
+@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.long
+def test_no_order_of_returns_after_a_loss_revives_an_erase(seed):
+    steps = Steps(seed, [6, 6, 13])
+    for step in "lose", steps.random.choice(["power_cut", "restart", "grow", "declare_lost"]):
+        steps.take(step)
 
 
 @pytest.mark.parametrize("seed", range(8))
