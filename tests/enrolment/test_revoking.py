@@ -1,18 +1,21 @@
 """Stories of revocation that the state machine does not tell, or tells only now and then."""
 
+import asyncio
 import shutil
 import sqlite3
 import tarfile
 import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from hivewise.enrolment.orders import Orders
 from hivewise.enrolment.register import Register
-from hivewise.pki.authority import Authority
+from hivewise.enrolment.server import Service
+from hivewise.pki.authority import HANDED_OVER, Authority
 from hivewise.pki.identity import DAY_S, dated_mark
-from hivewise.pki.keys import new_key
+from hivewise.pki.keys import make_request, new_key
 from hivewise.pki.revocations import KnownRevocations
 from tests.enrolment.keeper import Keeper
 from tests.enrolment.machine import WRONG_BY_S, Install
@@ -166,15 +169,16 @@ def test_with_no_service_a_revoked_phones_deposits_go(tmp_path, fault):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("command", ["create", "delegate", "retire"])
+@pytest.mark.parametrize("command", ["create", "delegate", "retire", "retire --switched-off"])
 async def test_a_killed_command_can_be_run_again(city, command):
+    command, *options = command.split()
     for at in range(24):
         folder = city.new_folder()
         if command == "retire":
             city.sign(Install(f"b{at}", new_key()), city.ca, "--role", "fog")
         words = {
             "create": [folder], "delegate": [city.ca, folder, "--replace"],
-            "retire": [city.ca, f"b{at}"],
+            "retire": [city.ca, f"b{at}", *options],
         }[command]  # fmt: skip
         city.kill(at, command, *words)
         city.run(command, *words, done_if="exists")
@@ -183,6 +187,38 @@ async def test_a_killed_command_can_be_run_again(city, command):
         await (city.serve(folder) if command == "delegate" else city.tell_service())
         await city.box_visits()
         assert list(city.credentials().hubs.seat_of) == ["box"]
+
+
+@pytest.mark.long
+async def test_a_killed_enrolment_can_be_run_again(city):
+    for at in range(24):
+        (request := city.root / "request").write_bytes(make_request(new_key(), f"p{at}"))
+        words = "enrol", city.ca, request, (out := city.new_folder())
+        city.kill(at, *words)
+        city.run(*words, done_if="device.pem exists")
+        assert all((out / name).stat().st_size for name in HANDED_OVER)
+    assert "exists" in city.run("enrol", city.ca, request, city.ca, done_if="exists")
+
+
+async def test_a_phone_of_0_7_0s_service_is_renewed_at_once_and_then_needs_no_register(city):
+    van = (await from_0_7_0(city))["van"]
+    await city.order("publish")
+    assert await city.renew(van) and city.keeper.deposit(van.identity)
+    await lose_register(city)
+    await city.order("revoke", "van")
+    assert is_out(city, van)
+
+
+async def test_a_write_that_fails_takes_no_reader_of_its_batch_with_it(city):
+    service = Service(city.service, ("a:1",), DAY_S)
+
+    def write():
+        raise sqlite3.OperationalError("database or disk is full")
+
+    with closing(service._register):
+        jobs = service._register.begin, lambda: "before", write, lambda: "after"
+        done = await asyncio.gather(*map(service._durably, jobs), return_exceptions=True)
+    assert done[1::2] == ["before", "after"] and isinstance(done[2], sqlite3.Error)
 
 
 async def test_publishing_names_the_edition_that_each_authoritys_service_needs(city):

@@ -80,10 +80,15 @@ def errors_reported() -> Iterator[None]:
 
 @contextmanager
 def _authority(folder: Path, *, tells_service: bool = True) -> Iterator[ca.Authority]:
-    """The service is told even if nothing has changed, since the last run may have been killed."""
+    """The service is told even after a refusal, since the last run may have been killed."""
     with errors_reported():
         authority = ca.Authority(folder)
-        yield authority
+        try:
+            yield authority
+        except CertificateError:
+            if tells_service:
+                _tell_service(authority, must=False)
+            raise
         if tells_service:
             _tell_service(authority)
         for warning in authority.warnings():
@@ -159,7 +164,7 @@ def enrol(
 ) -> None:
     """Sign a device's request. A fog box joins the list of hubs."""
     with _authority(authority, tells_service=False) as signer:
-        ca.refuse_existing(out, *ca.HANDED_OVER)
+        signer.refuse_occupied(out)
         asked = request.read_bytes()
         certificate = signer.enrol(asked, name=name, days=days, role=role, sector=sector)
         _tell_service(signer, must=False)

@@ -214,7 +214,9 @@ class Issuer:
         return news
 
     def _due_in_s(self, device: Identity) -> float:
-        if self.orders.is_void(device):
+        if self.orders.is_void(device) or (
+            device.lacks_pseudonym and self.orders.devices.name_secret
+        ):
             return 0.0
         return device.expires_at - RENEW_WITH * self._life_s - self._clock()
 

@@ -148,6 +148,9 @@ class Service:
 
     def _work(self) -> None:
         batch, self._waiting = [each for each in self._waiting if not each[1].done()], []
+        self._commit_together(batch)
+
+    def _commit_together(self, batch: list[tuple[Callable[[], Any], asyncio.Future[Any]]]) -> None:
         results = []
         try:
             for work, done in batch:
@@ -161,10 +164,12 @@ class Service:
                     done.set_exception(error)
             self._register.commit()
         except sqlite3.Error as error:
-            for _, done in batch:
-                if not done.done():
-                    done.set_exception(error)
             self._register.roll_back()
+            for work, done in [each for each in batch if not each[1].done()]:
+                if len(batch) == 1:
+                    done.set_exception(error)
+                else:  # phones that cannot be written must not keep the news from a box
+                    self._commit_together([(work, done)])
         else:
             for done, result in results:
                 done.set_result(result)

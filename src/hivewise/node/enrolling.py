@@ -111,6 +111,8 @@ class Enrolling:
 
     @asynccontextmanager
     async def keeping(self, device: Device) -> AsyncIterator[None]:
+        if device.peering.credentials.identity.lacks_pseudonym:
+            self._notes.due_at = 0.0
         task = asyncio.create_task(self._keep(device))
         try:
             yield

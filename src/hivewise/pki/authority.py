@@ -220,13 +220,20 @@ class Authority:
                 Seating(ledger).place({name: sector})
             return certificate
 
+    def refuse_occupied(self, folder: Path) -> None:
+        """Unless it holds no more than a `hand_over` that was cut short has left."""
+        root = folder / AUTHORITY_FILE
+        is_begun = root.is_file() and root.read_bytes() == self.certificate
+        refuse_existing(folder, *(CERTIFICATE_FILE, SIGNING_KEY_FILE) if is_begun else HANDED_OVER)
+
     def hand_over(self, certificate: bytes, folder: Path) -> None:
-        """Write the three public files that a device needs beside its key."""
+        """Write the three public files that a device needs beside its key, its own last."""
+        self.refuse_occupied(folder)
         make_folder(folder)
-        write_new(folder / CERTIFICATE_FILE, certificate)
-        write_new(folder / AUTHORITY_FILE, self.certificate)
         device = read_identities(certificate)[0]
-        write_new(folder / REVOKED_FILE, self.revocations(device.role, device.name))
+        write_over(folder / AUTHORITY_FILE, self.certificate)
+        write_over(folder / REVOKED_FILE, self.revocations(device.role, device.name))
+        write_over(folder / CERTIFICATE_FILE, certificate)
 
     def provision(
         self, name: str, folder: Path, *, role: Role = "phone", sector: str | None = None

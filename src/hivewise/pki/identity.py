@@ -117,6 +117,11 @@ class Identity(NamedTuple):
         return 0 if mark >> 48 else mark
 
     @property
+    def lacks_pseudonym(self) -> bool:
+        """As a phone's from the service of 0.7.0, which only that service's register can revoke."""
+        return self.role == "phone" and bool(self.service) and not self.pseudonym
+
+    @property
     def marks(self) -> tuple[int, ...]:
         """What to look for in `Listed`, to see whether it is shut out."""
         return (*self.own_marks, self.service) if self.service else self.own_marks

@@ -105,8 +105,9 @@ class Seating:
     def retire(self, names: Sequence[str], switched_off: bool) -> None:
         self._ledger.refuse_if_restored("change the list of hubs")
         contents = self._ledger.hubs
-        for name in names:
-            if not any(entry and entry.name == name for entry in self._ledger.hubs.seats):
+        known = {entry.name for entry in contents.seats if entry}
+        for name in names:  # a run that was killed may have struck it already
+            if name not in known and name not in self._ledger.in_force("fog"):
                 raise CertificateError(f"{name!r} is not on the list of hubs")
             contents = contents.retiring(name, self._number, switched_off)
         self._sign(contents)

@@ -339,7 +339,8 @@ class Peering:
         return None
 
     def _switch_to(self, credentials: Credentials) -> None:
-        has_new_signer = credentials.identity.signer != self.credentials.identity.signer
+        old, new = self.credentials.identity, credentials.identity
+        has_new_seal = (old.signer, old.pseudonym) != (new.signer, new.pseudonym)
         self.credentials = credentials
         if self.wire is None:
             self._tickets.belong_to(credentials.identity)
@@ -349,7 +350,7 @@ class Peering:
             with self._driver:
                 self.wire.reload(credentials)
                 self._hubs.reload(credentials)
-            if has_new_signer:
+            if has_new_seal:
                 self._deposit_anew(self.wire)
 
     def _deposit_anew(self, wire: SecureWire) -> None:
