@@ -132,7 +132,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [112](112-other-calendar-or-zone.md) | Nothing noticed a node with another `time_zone`, `weekend` or `holidays` | fixed |
 | [113](113-corrected-time-zone.md) | After `time_zone` is corrected, trips stay in the wrong hour | limit |
 | [114](114-past-holiday.md) | A past holiday moved two answers by one trip | fixed |
-| [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | open |
+| [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | fixed |
 | [116](116-short-row.md) | A row that lacked a cell took the next column's | fixed |
 | [117](117-map-on-disk.md) | `observe` judged rows by a map that the node had not loaded | fixed |
 | [118](118-long-cell.md) | A cell of over 131,072 characters stopped an import | fixed |
@@ -268,7 +268,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [290](290-a-column-of-text-was-taken-for-a-measure.md) | Short rows were refused under a column named `district` or `account` | fixed |
 | [291](291-ids-written-as-fractions-counted-twice.md) | An export that wrote its ids as `1.0` counted every trip twice | fixed |
 | [292](292-one-road-under-two-maps-made-a-trip.md) | After a new map, passes of one road were taken for a trip | fixed |
-| [293](293-controls-outgrow-their-room.md) | On a full disk, controls outgrew the room kept for them | partly fixed |
+| [293](293-controls-outgrow-their-room.md) | On a full disk, controls outgrew the room kept for them | fixed |
 | [294](294-erase-on-a-locked-store.md) | An erase on a locked store failed, and was carried out later | fixed |
 | [295](295-commented-row-stored.md) | A row that was commented out with no space was stored | fixed |
 | [296](296-missed-erase-takes-later-trips.md) | An erase that a store had missed took the trips that it got later | fixed |
@@ -406,7 +406,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [541](541-many-bad-rows-while-a-map-waits.md) | While a new map waited for its reload, over 100 bad rows stopped an import | fixed |
 | [542](542-row-taken-for-a-header.md) | A sound map's row was taken for a header | fixed |
 | [543](543-a-pause-ended-roadworks.md) | A pause of four days in roadworks dropped their trips | fixed |
-| [544](544-other-comment-marks.md) | A row that `//`, `--`, `%` or `;` comments out is stored, if its first cell is text | partly fixed |
+| [544](544-other-comment-marks.md) | A row that `//`, `--`, `%` or `;` comments out is stored, if its first cell is text | fixed |
 | [545](545-smooth-legs-ruled-out-lights.md) | Smooth legs ruled out lights on legs that nobody knew | fixed |
 | [546](546-an-area-round-one-road-took-two.md) | The erase that a refusal advised took both roads, if they meet | fixed |
 | [547](547-a-waiting-erase-set-the-usual-spread.md) | An erase that waited for room set the usual spread on a device's first day | fixed |
@@ -614,10 +614,10 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [914](914-edited-map-hides-sleepers.md) | Editing an unpublished map dropped deposits with no label | fixed |
 | [915](915-deposits-off-and-on.md) | Turning deposits off and on hid sleepers for a day | fixed |
 | [916](916-entry-without-the-edition.md) | Keepers vouched for new zones whose records an entry was dropping | fixed |
-| [917](917-replaced-answers-served.md) | A restored phone that reaches only newer boxes leaves its old answers in service | open |
+| [917](917-replaced-answers-served.md) | A restored phone that reaches only newer boxes leaves its old answers in service | limit |
 | [918](918-cut-off-keeper-looks-dead.md) | A rollback revives an erase while another keeper is only cut off | partly fixed |
 | [919](919-ca-lost-revives-an-erase.md) | After `ca lost`, a keeper that had missed an erase served it | fixed |
-| [920](920-rolled-back-phone-shares-again.md) | A phone whose disk image is rolled back shares erased trips again | open |
+| [920](920-rolled-back-phone-shares-again.md) | A phone whose disk image is rolled back shares erased trips again | partly fixed |
 | [921](921-restored-phone-leaves-far-deposits.md) | On a map of over 2,500 zones, a restored phone's far deposits stay | fixed |
 | [922](922-lost-register-misses-phones.md) | A service that has lost its register misses phones | partly fixed |
 | [927](927-suspended-box-stops-withdrawing.md) | A suspended box stops withdrawing, and `live` is lost with the data folder | fixed |
@@ -640,8 +640,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [959](959-now-times-a-vehicle.md) | A box's `now` times one vehicle for a reader who knows the others | partly fixed |
 | [963](963-authority-and-service-lack-each-others-phones.md) | The authority and the service do not know each other's phones | limit |
 | [965](965-proxy-with-no-header.md) | A proxy that adds no header passes for a local app | limit |
-| [966](966-late-receipts-in-a-fast-storm.md) | A storm at five times its speed has thousands of late receipts | open |
-| [967](967-late-receipts.md) | Receipts are late when faults follow each other | open |
+| [966](966-late-receipts-in-a-fast-storm.md) | A storm at five times its speed has thousands of late receipts | partly fixed |
+| [967](967-late-receipts.md) | Receipts are late when faults follow each other | partly fixed |
 | [968](968-erases-beyond-a-cut.md) | A side serves what phones have erased beyond a cut | limit |
 | [969](969-unexplained-asks.md) | After a surge, a repeat seemed to have started an ask that no hop counts | fixed |
 | [971](971-resting-phones-begin-at-once.md) | Answers are missed when resting phones all begin to ask | open |
@@ -674,14 +674,14 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1014](1014-failed-sync-spoils-the-file.md) | Syncs that began to fail within a write spoiled a box's whole file | fixed |
 | [1015](1015-sort-frees-figures.md) | Erased figures stayed in the blocks that a sort had freed | fixed |
 | [1016](1016-replacing-a-dead-box-loses-sleepers.md) | Replacing one dead box of two left every zone labelled, with no sleepers | fixed |
-| [1017](1017-wiped-box-fast-clock-cuts-deposits.md) | A wiped box's wrong clock can cut deposits down after a power cut | open |
+| [1017](1017-wiped-box-fast-clock-cuts-deposits.md) | A wiped box's wrong clock can cut deposits down after a power cut | fixed |
 | [1020](1020-box-without-edition-blocks-receipts.md) | A box that lacks an edition holds up every receipt in the new zones | fixed |
 | [1021](1021-box-without-edition-drops-erase.md) | An entry that lacks an edition drops an erase in the new zones | fixed |
 | [1022](1022-stand-in-revives-wiped-phone.md) | A stand-in brings back the answers of a phone that lost its data | fixed |
 | [1023](1023-slow-check-in-delays-start.md) | A wiped phone waits 4.5 s to ask its wiped box for a roster again | fixed |
 | [1024](1024-volunteer-seed-names-no-box.md) | A new phone is never ready beside a seed that has become a volunteer | fixed |
 | [1025](1025-late-receipts-after-list-changes.md) | Receipts are late after some changes of the list | open |
-| [1060](1060-auto-pause-lost-red-lights.md) | A recorder that writes no fix while standing lost its red lights | partly fixed |
+| [1060](1060-auto-pause-lost-red-lights.md) | A recorder that writes no fix while standing lost its red lights | fixed |
 | [1061](1061-stop-with-stray-fixes.md) | A stop with stray fixes was stored as travel time | partly fixed |
 | [1062](1062-stale-first-fix.md) | A stale first fix, or a repeated one that jitters, gave roads wrong times | fixed |
 | [1063](1063-ferry-queue-taken-for-a-stop.md) | A ferry's queue was taken for a stop | partly fixed |
@@ -705,9 +705,42 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1113](1113-van-never-asks-for-seeds.md) | A phone that only records never asked where the boxes had gone | fixed |
 | [1114](1114-batches-promise-an-end-to-labels.md) | `ca batches --new-map` promised that labels would end in 140 s | fixed |
 | [1115](1115-erased-zones-stay-in-the-ledger.md) | The numbers of erased zones stayed in a phone's file of deposits | fixed |
-| [1116](1116-long-road-joined-to-a-short-one.md) | A long road of a CSV that is joined to a short one can get no successor | open |
+| [1116](1116-long-road-joined-to-a-short-one.md) | A long road of a CSV that is joined to a short one can get no successor | fixed |
 | [1117](1117-stalling-boxes-start-late.md) | Starts and receipts are late among boxes that keep stalling | open |
 | [1118](1118-replaced-answers-amid-faults.md) | Amid faults, replaced answers are served or pooled for over 10 s | open |
-| [1119](1119-slow-to-recover.md) | A few schedules are slow to recover from their last faults | open |
+| [1119](1119-slow-to-recover.md) | An idle phone hears late that its keepers have lost its deposit | open |
 | [1120](1120-blank-source-erases-rides.md) | An erase by a blank source took every row that has none | fixed |
 | [1121](1121-erase-leaves-a-rides-destination.md) | An erase by area left a ride's destination in the store | fixed |
+| [1200](1200-phones-know-forgets-a-cut-off-box.md) | `--phones-know` gave receipts without a box that had the old list | fixed |
+| [1201](1201-withdrawal-lets-in-a-lost-deposit.md) | After `ca lost`, a box that came late could bring back an erased answer | fixed |
+| [1202](1202-old-deposits-outlast-their-authority.md) | Deposits made on 0.7.0 outlasted their authority | fixed |
+| [1203](1203-fleet-hides-new-keepers-labels.md) | `fleet` and `wait` passed boxes that labelled the zones they had gained | fixed |
+| [1204](1204-slow-clock-hides-a-loss.md) | A running phone missed `ca lost` from a machine whose clock was slow | fixed |
+| [1205](1205-passed-over-keeper-is-not-told.md) | A keeper that was passed over went on pooling a replaced answer | fixed |
+| [1206](1206-new-box-misses-volunteers.md) | A box that no phone had heard of did not look for volunteers | fixed |
+| [1220](1220-change-told-to-a-volunteer.md) | A change that only a volunteer heard never reaches the boxes | fixed |
+| [1221](1221-volunteers-offers-replace-deposits.md) | The offers that a volunteer was given replace a phone's deposits | fixed |
+| [1222](1222-lossy-link-is-given-up.md) | A link that loses a quarter of its packets is sometimes given up | fixed |
+| [1260](1260-bridge-openings-were-dropped.md) | A long wait at a lift bridge or a level crossing was dropped | fixed |
+| [1261](1261-poor-jam-taken-for-a-stop.md) | A slow jam with poor fixes was taken for a stop | fixed |
+| [1262](1262-now-lost-on-a-split-road.md) | A split road had no `now` from sensors that kept their ids | fixed |
+| [1263](1263-hairpins-taken-for-an-errand.md) | Slow traffic round hairpins was taken for an errand | fixed |
+| [1264](1264-old-trips-beat-carried-ones.md) | Three old trips outweighed all later ones of a split road | fixed |
+| [1265](1265-newest-first-log-got-wrong-turns.md) | A log in whole minutes, newest first, got wrong turns | fixed |
+| [1266](1266-phones-hid-a-ferry.md) | A phone that had once queued for a ferry withheld it | fixed |
+| [1267](1267-withheld-exit-gave-its-queue-to-all.md) | The queue for a withheld road slowed every turn | fixed |
+| [1268](1268-split-road-lost-its-turns.md) | A split road lost its turns, with no label | fixed |
+| [1269](1269-slow-days-narrow-a-route.md) | A route whose roads are slow on the same days has too narrow an interval | open |
+| [1270](1270-one-jammed-morning.md) | One jammed morning became a turn's time, or lights | fixed |
+| [1271](1271-line-skipped-its-first-lights.md) | A line that began just before lights got only a part of their wait | fixed |
+| [1272](1272-rare-turns-queue-diluted.md) | A rare turn's occasional queue was spread over all trips | fixed |
+| [1273](1273-long-errand-stored-as-driving.md) | A long errand on foot was stored as driving | fixed |
+| [1274](1274-turned-short-road-lost-its-trips.md) | A road of a few metres lost its trips when a survey turned it | fixed |
+| [1280](1280-import-gave-turns-the-quick-legs.md) | A large import timed each turn by its quick legs | fixed |
+| [1281](1281-erase-spared-a-long-heir.md) | An erase of a retired road spared 260 m of it | fixed |
+| [1282](1282-private-area-still-helped-a-reader.md) | A private area still made a home easier to name | fixed |
+| [1300](1300-killed-command-never-tells-the-service.md) | A killed `ca retire --switched-off` or `ca enrol` could not be run again | fixed |
+| [1301](1301-certificates-of-0-7-0-have-no-pseudonym.md) | After a lost register, a revocation missed phones whose certificates were of 0.7.0 | fixed |
+| [1302](1302-full-register-fails-a-boxs-visit.md) | With a full disk, a box's visit failed along with any write in its batch | fixed |
+| [1303](1303-undone-restore-goes-unnoticed.md) | A restore that was undone left erased answers in service | fixed |
+| [1304](1304-new-register-splits-unset-ids.md) | After a new register, nodes with no `map` differ in what an id means | limit |

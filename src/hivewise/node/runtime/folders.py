@@ -2,6 +2,7 @@
 
 That happens when a volume is not mounted at one boot. The folder that then returns is no copy, and
 yet is as far behind as a backup. So each has a name, and the credentials note the last one's.
+A copy takes a new name, since its original may yet come back.
 """
 
 import os
@@ -9,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-from hivewise.node.originals import remove_notes
+from hivewise.node.originals import is_original, note_original, remove_notes
 from hivewise.pki.births import born_ns
 from hivewise.pki.disk import write_over
 
@@ -19,7 +20,7 @@ _ROUNDING_S: Final = 0.1
 
 def take_up_folder(data: Path, credentials: Path, key: int, kept: list[Path]) -> bool:
     """Returns whether it has lost a past under this `key`. `kept` files then count as copies."""
-    name, note = _read(data / f"{_FILE}.name"), _read(credentials / _FILE)
+    name, note = _read(named := data / f"{_FILE}.name"), _read(credentials / _FILE)
     last, _, last_key = note.partition(b" ")
     if not name and last_key != b"%d" % key:  # a new key in a new folder has no past
         last = b""
@@ -28,10 +29,12 @@ def take_up_folder(data: Path, credentials: Path, key: int, kept: list[Path]) ->
     with suppress(OSError):  # either folder may be full
         for path in kept if is_behind else ():
             remove_notes(path)
-        if not name:
-            write_over(data / f"{_FILE}.name", name := os.urandom(8).hex().encode())
+        if is_new := not is_original(named):
+            write_over(named, name := os.urandom(8).hex().encode())
         if note != (new := b"%s %d" % (name, key)):
             write_over(credentials / _FILE, new)
+        if is_new:
+            note_original(named)
     return is_behind
 
 
