@@ -275,3 +275,25 @@ def test_a_withdrawal_lets_in_no_later_deposit_from_a_box_that_has_yet_to_give_i
     town.run(30)
     town.start(late)
     assert "ann" not in {node for node, _ in town.said_for(30, early)}
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_disk_that_comes_back_after_another_has_run_in_its_place_counts_as_lost(restarts):
+    town = Town(3)
+    town.run(10)
+    original = town.backup("f0")
+    town.restore("f0", original)
+    erase_while_down(town, ["f2"], ["f0", "f1"]) if restarts else erase_while_paused(town)
+    town.devices["f0"].restore(original)
+    town.devices["f0"].restored = False
+    town.start("f0")
+    town.start("f2") if restarts else town.resume("f2")
+    said = town.said_for(20, "f2")
+    assert town.status("f2").gauges["zones_catching_up"], "or a paused box would serve it for ever"
+    assert not restarts or "ann" not in {node for node, _ in said}
+
+
+def erase_while_paused(town):
+    town.run(10)
+    town.pause("f2")
+    erase_while_down(town, [], ["f0", "f1"])

@@ -157,6 +157,7 @@ def test_both_halves_label_while_listed_hubs_speak_another_protocol():
     town.run(140)
     assert town.says("f0")[1] == town.says("f5")[1] == "catching_up"
     assert town.status("f5").gauges["other_protocols"] == 3
+    assert town.devices["f5"].router.role.mesh.of_other_protocol.bit_count() == 3, "for `fleet`"
 
 
 def test_upgraded_boxes_label_until_the_last_box_of_0_6_0_is_switched_off():

@@ -31,7 +31,8 @@ async def fleet(device: Device, _: None) -> Fleet:
     except TimeoutError:
         raise Unavailable("this box left the network while it was asking the others") from None
     # A city's zones take too long for the loop that answers questions.
-    known = mesh.directory.own.name, seating, dict(mesh.directory.members), mesh.present
+    running = mesh.present | mesh.of_other_protocol
+    known = mesh.directory.own.name, seating, dict(mesh.directory.members), running
     return await in_thread(_describe, *known, reports, device.city)
 
 

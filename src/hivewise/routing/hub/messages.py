@@ -20,9 +20,9 @@ Seats: TypeAlias = Annotated[list[Seat], Meta(max_length=MAX_POST_HOPS)]
 ClockReading: TypeAlias = tuple[Reading, Count, bool, Count, bool, Reading | None]
 """The common clock, its era, whether it is more than a guess, the doubt about it in milliseconds,
 whether the sender's wall clock has been reset, and the doubt that it votes for."""
-Met: TypeAlias = tuple[Count, Count, Count, Count]
-"""Of the receiver: the first disk that the sender met in it, and the last, with the run in which
-that had taken most writes, and how many."""
+Met: TypeAlias = tuple[tuple[Count, ...], Count, Count]
+"""Of the receiver: the first disk that the sender met in it and the last few, the run in which the
+last had taken most writes, and how many."""
 Settled: TypeAlias = tuple[Count, dict[Seat, Count]]
 """What `rule.Succession` knows."""
 
@@ -96,7 +96,7 @@ class Pull(Message, tag=101):
     only_clock: bool = False
     saves_by: tuple[Count, Count] | None = None
     """The sender's list and its map's revision, unless what it takes does not reach its disk."""
-    met: Met = (0, 0, 0, 0)
+    met: Met = ((), 0, 0)
     zones: list[Zone] | None = None
     """All of the sender's, if it is behind and they are few. It wants no others' records."""
     origins_version: Count = 0
@@ -131,7 +131,7 @@ class Changes(Message, tag=102):
     fresh_from: Count = 0
     """These six are as in the sender's `Annals`."""
     writes: Count = 0
-    met: Met = (0, 0, 0, 0)
+    met: Met = ((), 0, 0)
     origins: list[tuple[Zone, Count, bool, bool]] = []
     """Each with whether that table is whole. They are of the zones that it names, or of all."""
     origins_version: Count = 0
@@ -266,6 +266,8 @@ class Annals(Message):
     """Those that were revoked already when it first told records' signers apart."""
     authorities: list[bytes] = []
     """Those that it trusted then."""
+    later_disks: dict[str, tuple[Count, ...]] = {}
+    """Those that have replaced `first_disks`, the latest last."""
 
 
 ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, Passed, Carried, Post

@@ -34,6 +34,7 @@ _NO_RECORD: Final = 1 << 40
 """Later than any list."""
 _PROVING_S: Final = 10.0
 """A table is given up as lost only once it has had this long to become whole."""
+_DISKS: Final = 4
 _LOOKED_UP: Final = 1000
 """In one review, a zone's keepers by an earlier list are worked out so many times."""
 
@@ -86,7 +87,8 @@ class Past:
         self._where = Whereabouts(self._started_at, mesh.forgetful)
         self._quorum_in: Spell | None = None
         """The spell in which it had a quorum under `quorum_list`."""
-        self._last_disks: dict[int, tuple[int, int, int]] = {}
+        self._writes: dict[int, tuple[int, int]] = {}
+        """For each disk that it has met: the run in which that had taken most, and how many."""
         self._writes_at_start = disk.writing.count
         self._mapped_at = self._remapped_at = -inf
         """When it last knew `mapped_list` to hold, and when it last heard of a newer map."""
@@ -189,29 +191,34 @@ class Past:
         return table is None or not table.standing.sound or table.zone in self._given_up
 
     def met(self, seat: int) -> Met:
-        first = self.annals.first_disks.get(self._tenure(seat), 0)
-        disk, run, writes = self._last_disks.get(seat, (0, 0, 0))
-        return first, disk, run, writes
+        name, annals = self._tenure(seat), self.annals
+        if name not in annals.first_disks:
+            return (), 0, 0
+        disks = annals.first_disks[name], *annals.later_disks.get(name, ())
+        run, writes = self._writes.get(disks[-1], (0, 0))
+        return disks, run, writes
 
     def meet(self, seat: int, disk: int, run: int, writes: int) -> None:
-        _, last, _, most = self.met(seat)
-        if disk != last or writes > most:
-            self._last_disks[seat] = disk, run, writes
-        name, annals = self._tenure(seat), self.annals
-        if name and name not in annals.first_disks:
+        name, annals, disks = self._tenure(seat), self.annals, self.met(seat)[0]
+        if name and not disks:
             annals.first_disks = annals.first_disks | {name: disk}
+        elif name and disk not in disks:
+            self._writes.pop(disks[-1], None)
+            annals.later_disks = annals.later_disks | {name: (*disks[1:], disk)[-_DISKS:]}
+        if name and writes > self._writes.get(disk, (0, 0))[1]:
+            self._writes[disk] = run, writes
 
     def hear_of_own_disk(self, met: Met, own_run: int) -> bool:
-        """Returns whether its tables count for nothing: its disk image has been rolled back, or an
-        `init` came too late.
+        """Returns whether its tables count for nothing: its disk image has been rolled back,
+        another has run in its place, or an `init` came too late.
         """
-        annals, (first, last, run, writes) = self.annals, met
+        annals, (disks, run, writes) = self.annals, met
         had = self._disk.writing.count if run == own_run else self._writes_at_start
-        if last == annals.disk and writes > had:
+        if annals.disk in disks and (annals.disk != disks[-1] or writes > had):
             annals.disk, annals.is_first = self._host.random.getrandbits(48) + 1, False
             annals.first_list = annals.mapped_list = annals.quorum_list = 0
             return True
-        if first in (0, annals.disk) or not annals.is_first:
+        if not disks or disks[0] == annals.disk or not annals.is_first:
             return False
         annals.is_first, annals.fresh_from = False, 0
         if annals.saw_init or (annals.intact and not annals.intact_from):

@@ -372,6 +372,7 @@ class Hub:
                 self._ways.link_ahead(self._parts.host.city.zones)
             # It spreads to every hub, and they label, as they do while any has another map.
             mesh.other_protocols = bool(self._versions.others())
+            mesh.of_other_protocol = self._versions.seats()
             self._remember()
         if now >= self._sweep_at:
             self._sweep()

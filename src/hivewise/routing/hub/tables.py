@@ -365,7 +365,9 @@ class Tables:
     def report_holdings(self) -> None:
         if (observer := self._host.observer) is not None:
             for zone, table in self.all.items():
-                observer.holds(zone, len(table.rows))
+                own = table.held.get(self._host.settings.name)
+                alone = [c for c in own.contexts if len(table.rows[c].offers) == 1] if own else []
+                observer.holds(zone, len(table.rows) - len(alone))
 
     def leaders(self) -> dict[Context, str]:
         now, first = self._agenda.now, dict[Context, str]()

@@ -68,6 +68,8 @@ class Mesh:
         self.load = self.phones = self.owed = self.behind = self.passed_over = self.first_list = 0
         self.revision = revision_of(host.city)
         self.troubled = self.door_shut = self.other_protocols = self.forgetful = False
+        self.of_other_protocol = 0
+        """The listed hubs that it has links to, but cannot work with."""
         self.changes = 0
         """Rises whenever its links to hubs may have changed."""
         self.on_presence: Callable[[int], None] = lambda lost: None

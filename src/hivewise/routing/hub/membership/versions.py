@@ -36,6 +36,10 @@ class Versions:
         """How many have linked with another protocol, or answer pings in another wire version."""
         return len(self._linked()) + len(self._host.wire.other_versions)
 
+    def seats(self) -> int:
+        seat_of = self._directory.seating.seat_of
+        return sum({1 << seat_of[link.name] for link in self._linked() if link.usable})
+
     def _linked(self) -> list[Neighbour]:
         listed = self._directory.seating.seat_of
         self._others = [link for link in self._others if link.open and not link.same_protocol]
