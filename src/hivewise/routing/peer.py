@@ -37,6 +37,7 @@ from hivewise.routing.greetings import (
 from hivewise.routing.hub.disk import keepers_rows
 from hivewise.routing.hub.membership.directory import is_sane
 from hivewise.routing.hub.messages import ON_LINKS, PROTOCOL
+from hivewise.routing.hub.releasing import releasing
 from hivewise.routing.hub.role import Hub, retired_seat
 from hivewise.routing.interface import (
     AlreadyInitialised,
@@ -263,6 +264,8 @@ class Peer:
         self.role.stop()
         self.parts.calls.end_all()
         self.parts.links.shut()
+        if isinstance(self.role, Hub):
+            self.role.tables.filing.slices.start(releasing(self.role.tables))
 
     def memory(self) -> bytes:
         return self._last_memory or encode(self.role.memory())
