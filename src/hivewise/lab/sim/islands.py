@@ -45,7 +45,10 @@ def _has_too_few_beside_it(run: Run, held: Holdings, count: _Count) -> bool:
 
 def _is_bound_to_hold(run: Run, held: Holdings, count: _Count) -> bool:
     """Whether the list gives it a fair share of the zones, and those alone have too many offers."""
-    rows = run.keepers[0].drop_nulls("zone").sort("at_s")
+    with_roads = pl.col("zone").is_in(
+        list(run.world.city.zones)
+    )  # no edition's own roads have offers
+    rows = run.keepers[0].filter(with_roads).sort("at_s")
     stands = pl.col("at_s") <= count.at_s
     lists = rows.filter(stands | (pl.col("at_s") == pl.col("at_s").min().over("zone")))
     lists = lists.unique("zone", keep="last")

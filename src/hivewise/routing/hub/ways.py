@@ -19,7 +19,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.next_hop import FILLING, FULL, load_of
-from hivewise.routing.params import EPOCH_S, FULL_MESH, PRESENT_S, RETRY_S
+from hivewise.routing.params import EPOCH_S, FULL_MESH, PRESENT_S, RETRY_S, SOONEST_S
 from hivewise.routing.rule import Hearing
 
 _DIALS: Final = 2
@@ -119,7 +119,8 @@ class Ways:
         """It may be lost."""
         own = self._mesh.seat
         if to == own:
-            self._agenda.at(self._agenda.now, partial(self.deliver, own, letter))
+            gap_s = SOONEST_S if isinstance(letter, Store) else 0.0  # or one turn would file many
+            self._agenda.at(self._agenda.now + gap_s, partial(self.deliver, own, letter))
         else:
             way, came_at = self._way_back.get(to, ([], -inf))
             lately = isinstance(letter, Stored) and self._agenda.now < came_at + EPOCH_S
