@@ -190,3 +190,18 @@ def test_a_starved_box_counts_as_paused_only_while_it_is_starved(tmp_path):
 
     assert verdict(19.9) == ([], {f"{STALLED}: late_ready": 1})
     assert [line.partition(":")[0] for line in verdict(20.1).wrong] == ["late_ready"]
+
+
+@pytest.mark.parametrize(
+    ("saved_s", "island", "ways"),
+    [(5, ("f2",), [(31, "block"), (60, "unblock")]), (15, ("f2",), []), (5, ("f2", "f0"), [])],
+)
+def test_a_restored_phone_forgets_only_the_boxes_that_came_after_its_backup(saved_s, island, ways):
+    devices = [Device(f"f{n}", "fog", 5000) for n in range(3)] + [Device("p", "phone", 200, False)]
+    faults = [
+        Fault("save", saved_s, 0, ("p",)),
+        Fault("add", 10, 0, ("f2",)),
+        Fault("partition", 20, 40, ("p", *island)),
+        Fault("old_disk", 30, 1, ("p",)),
+    ]
+    assert [event[:2] for event in Schedule(0, devices, faults).forgotten_ways()] == ways

@@ -246,8 +246,11 @@ class Schedule:
                     if all(self.heard_of_at(hub, phone, at_s) > at_s for hub in hubs):
                         yield phone
 
-    def heard_of_at(self, box: str, phone: str, at_s: float) -> float:
-        """When an earlier hub can first have told a phone the address that a box has at `at_s`."""
+    def heard_of_at(self, box: str, phone: str, at_s: float, since_s: float = -inf) -> float:
+        """When an earlier hub can first have told a phone the address that a box has at `at_s`.
+
+        The phone has forgotten what it was told before `since_s`.
+        """
         moves = [f for f in self.happening if f.kind == "new_address" and f.at_s <= at_s]
         adds = [f for f in self.happening if f.kind == "add"]
         added = {name: fault.end_s for fault in adds + moves for name in fault.names}
@@ -260,7 +263,7 @@ class Schedule:
                 return -inf
             times = [inf]
             for hub in (hub for hub in hubs if added.get(hub, -inf) < added[new]):
-                from_s = max(_first_contact(parting, hub, new, added[new]), heard_at(hub))
+                from_s = max(_first_contact(parting, hub, new, added[new]), heard_at(hub), since_s)
                 times.append(_first_contact(self.happening, phone, hub, from_s))
             return min(times)
 
@@ -280,6 +283,23 @@ class Schedule:
                 until_s = min(self.heard_of_at(box, phone, -inf), cut.end_s)
                 if kinds[box] == "fog" and (from_s := max(added_s, cut.at_s)) < until_s:
                     yield Event(from_s, "block", (phone, ARROW, box))
+                    yield Event(until_s, "unblock", (phone, ARROW, box))
+
+    def forgotten_ways(self) -> Iterator[Event]:
+        """The same for a phone that gets back files from before a box was added."""
+        faults, kinds = self.happening, {device.name: device.kind for device in self.devices}
+        hidden = {device.name for device in self.devices if not device.dialable}
+        new = [
+            (n, f.end_s) for f in faults if f.kind == "add" for n in f.names if kinds[n] == "fog"
+        ]
+        for back in (f for f in faults if f.kind in ("restore", "old_disk")):
+            saves = [f for f in faults if f.kind == "save" and f.at_s < back.at_s]
+            saves *= back.kind == "old_disk"
+            for (box, added_s), phone in product(new, sorted(hidden.intersection(back.names))):
+                saved_s = max((f.at_s for f in saves if phone in f.names), default=0.0)
+                until_s = min(self.heard_of_at(box, phone, -inf, back.end_s), self.seconds + 1)
+                if saved_s < added_s < back.end_s < until_s:
+                    yield Event(back.end_s, "block", (phone, ARROW, box))
                     yield Event(until_s, "unblock", (phone, ARROW, box))
 
     def judge(self, run: Path) -> list[str]:
@@ -321,7 +341,8 @@ class Schedule:
         return [*self.unknown_ways(), *self.mute_phones(beside_a_box=True)]
 
     def _outdated_without_cause(self, run: Path, before: Findings, known: Counter[str]) -> Findings:
-        judge, left = Judge(Run(run, supposed=self._unheard_of())), Findings()
+        ways = [*self._unheard_of(), *self.forgotten_ways()]
+        judge, left = Judge(Run(run, supposed=ways)), Findings()
         news = News(judge.run, judge.offers, judge.scores, judge.receipts)
         faults = news.faults() | {"superseded": news.superseded() & ~untold(judge)}
         for kind in (kind for kind in _OUTDATED if before[kind]["count"]):
