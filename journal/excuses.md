@@ -5,7 +5,7 @@
 The schedules' judge had gained an excuse after each failing sweep, and most were wider than any argument for them. `lab check` only warned
 of late offers, late starts and a central index. So CI passed partly by looking away.
 
-`lab check` now fails a run for each of those, and excuses nothing. A schedule counts a breach under one of the six limits below, by name, and fails for any other.
+`lab check` now fails a run for each of those, and excuses nothing. A schedule counts a breach under one of the eight limits below, by name, and fails for any other.
 
 ## What was taken back
 
@@ -37,6 +37,7 @@ The proofs show only that *some* contact is too short. That figure is a judgemen
 
 A box is added or moves. A phone behind a NAT has not since been in reach, even for an instant, of any hub that could know the address. It cannot send to that box, so nor can the box to it.
 Every node then has the same inputs as if the two were blocked, and acts alike. **Excused:** what is no breach with that block supposed, until that instant.
+A phone that gets back files from before the box was added [has not heard of it either](bugs/917-replaced-answers-served.md). That excuses only old answers.
 
 ### 2. Phones with nobody to dial (84)
 
@@ -69,3 +70,15 @@ pass it on, whether or not they keep the zone, and a hub forgets only with its d
 Deposits are kept by listed hubs, and a query cannot search for a live expert within 8 hops. So the k boxes of a side must between them hold all that is offered there,
 and one holds at least 1/k of it. The bound is a half, or 20/N. They cannot know how much is offered beyond the cut, which may be nothing.
 **Excused:** a box that was on a side with 1/k at or over the bound, within the last 10 s. At the bound itself, only a split to the very context would do.
+
+### 7. Offers that lie in one box's listed zones (1080)
+
+The contract has the signed list say who keeps each zone, and the authority that signs it sees no offers. With more zones than boxes, some box keeps several.
+Riders may know only the roads of those zones, and that box then holds all that is on offer. So under any list some offers break the bound, and a few contexts often do: 24 of them among 263 boxes allow each under two.
+**Excused:** a box whose listed zones alone are over the bound, if they are no more than that share of the map's zones, and all else that it holds is within the bound.
+
+### 8. A node that is paused again and again (1117)
+
+The simulator starves a node by pausing it, and letting it run for 1 ms at a time. In the contract a paused node is not running. A receipt is due only once the device, two thirds of the hubs
+and half of the keepers have all run for 10 s, and `lab check` begins a start's 5 s anew after a pause. A starved seed is never in reach for the second that the third limit needs.
+**Excused:** a late start or receipt that is none with those pauses among the events. Labels, answers and changes are still judged as if the node had run throughout.

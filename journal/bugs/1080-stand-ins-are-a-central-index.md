@@ -1,19 +1,25 @@
-# 1080. A few boxes that are cut off from the rest each hold most of the offers
+# 1080. A box holds more of the offers than the contract allows
 
 **Status:** partly fixed
 
 **Found by:** the random schedules, once they judged `central_index`
 
-**How it showed.** In 20018, three boxes of 40 are blocked from the others, and the phones reach all. One then held 17 of the 24 contexts.
+**How it showed.** In 20018, three boxes of 40 are blocked from the others, and one then held 17 of the 24 contexts. 30 of CI's schedules failed so, most with over 100 boxes.
 
-**Cause.** Boxes stand in until each zone has two keepers in reach, and phones deposit on every side. Three boxes so hold two thirds each.
+**Cause.** There were five. For eight seeds, what each box held was compared with what the list gave it.
 
-**Fix.** Up to five boxes that are cut off from 15 or more want only one keeper for each zone. With one or two boxes on the side,
-[no fix is possible](../excuses.md#6-too-few-boxes-on-a-side-to-share-the-offers-1080). Three to five still share the zones by the ring, which can be uneven.
+| Seeds | Cause | Now |
+| --- | --- | --- |
+| 20018, 20528, 20918 | Boxes stood in until each zone had two keepers in reach. Seven boxes of 90 so held over a quarter each. | A side with no quorum wants one keeper for each zone. |
+| 20728, `24028 --deposit-s 0` | After a heal, a box kept the live offers that it had stood in for, for 20 s. No keeper pulls those. | It drops them after 4 s. |
+| 20279 | `held.csv` counted a box's own offers. The contract counts only others'. | They are left out. |
+| 20069, 20079 | There was no fault. With 24 contexts and 263 boxes the bound is 1.9, and three lay in neighbouring zones. | [No placing by a list avoids that.](../excuses.md#7-offers-that-lie-in-one-boxs-listed-zones-1080) `lab check` still fails such a run. |
+| 20189, 21577 | A stand-in is chosen by the ring, with no regard to what it holds. With so few contexts, one or two zones decide. | Open |
+
+**Fix.** As in the table. Of 29 of those seeds that were played again, four still failed. With one or two boxes on a side, [no fix is possible](../excuses.md#6-too-few-boxes-on-a-side-to-share-the-offers-1080).
 
 **Cost.** If the one stand-in dies, its zones' answers are missing on that side until the phones deposit again. Such a side gives no receipts, and labels all.
 
-**Test.** `tests/known/test_islands.py`
+**What failed.** Choosing stand-ins by what they hold was not built. Every hub of a side would have to agree on each zone's offers before it could place any.
 
-**In large networks.** About one in six of CI's schedules with over 100 boxes passes the bound of 20/N. They are listed in `tests/known/schedules.toml` by that kind of breach, and were not traced.
-Those that were read have only 24 contexts on offer, so the bound is a handful.
+**Test.** `tests/deposits/test_stand_ins.py`. `tests/known/test_islands.py` is expected to fail, as are the seeds under this number in `tests/known/schedules.toml`.

@@ -1,15 +1,20 @@
 # 1117. Starts and receipts are late among boxes that keep stalling
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the random schedules, once [their judge's excuses](../excuses.md) were taken back
 
-**How it showed.** In most of these schedules, boxes are wiped or restarted and then starved of processor time. They, or new phones that need them, take over 5 s to be ready. Some receipts are late too.
+**How it showed.** Thirteen schedules had starts of over 5 s, or late receipts. In each, boxes are *starved*: they run for 1 ms after each pause of up to 0.1, 0.3 or 1 s.
 
-**Cause.** Not traced. The seeds are filed by that fault, which the judge used to excuse.
+**Cause.** Seven were shrunk, and each needs its starving. The run's events did not tell of those pauses, so the judge took the boxes to be running.
 
-**Fix.** None.
+- *The starved box is itself late* (21198, 21366, 21468, 22305, and the receipts of 20208 and 24008). A handshake needs several turns, and a dial gives up after 3 s.
+- *A new phone's only seed is starved* (21352). A hub whose input has waited 80 ms takes no new caller, whatever made it wait.
+- *Healthy seeds are slow, and crowded* (21469). Three at a twentieth of a core were called by some 70 wiped boxes, and three wiped phones were late. That is the crowd of [bug 79](79-failing-schedules.md), as in the trigger `half-join`.
+  There 500 phones join through four seeds that are 15 or 38 times slower than a core. Their cryptography alone takes each seed 2.6 or 6.6 s, and 195 or 396 phones are late.
 
-**What failed.** No fix was tried.
+**Fix.** The judge was wrong, since [the contract asks neither of a paused node](../excuses.md#8-a-node-that-is-paused-again-and-again-1117). Twelve of the thirteen then pass. The crowd of 21469 is open.
 
-**Test.** The seeds under this number in `tests/known/schedules.toml`
+**What failed.** A hub that takes callers however long they have waited, in the simulator only. It mended 21198 and 21366, but 8 phones of 21352 were still late, against 11. It was not kept, since that refusal is what saves a slow box from a crowd.
+
+**Test.** `tests/sim/test_schedules.py::test_a_starved_box_counts_as_paused_only_while_it_is_starved`. `tests/known/test_coming_back.py::test_a_crowd_of_wiped_devices_that_reach_one_seed_is_ready_in_time` is expected to fail.

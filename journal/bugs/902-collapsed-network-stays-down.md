@@ -20,5 +20,9 @@
 Two suspects grow with the network, and may still matter at 10,000. While they searched for each other, each of 256 boxes sent up to 162 packets a second, and each of 1,024 sent 301.
 And each of those closed 156 direct links, which it must dial again.
 
-**Test.** None can fail, since no size that was played on one machine has shown it.
+One simulated box that had lost all the others sent 355 packets a second with a list of 1,024, and 3,300 with one of 10,000.
+At a twentieth of a core, with lists of 4,000 and 10,000, those pings took 52% and 42% of its processor, before it had answered anyone's.
+Pinging fewer would miss labels, since any one pair may be all that joins two groups.
+
+**Test.** `tests/known/test_large_networks.py` is expected to fail for that suspect. No size that was played on one machine has shown the collapse.
 `tests/routing/test_spreading.py::test_half_busy_boxes_recover_under_load_from_having_lost_each_other` guards the recovery of 40.

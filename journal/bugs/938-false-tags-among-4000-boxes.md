@@ -10,4 +10,5 @@
 
 **What failed.** The run has not been played again, so true tags and freedom from loops are not shown at that size.
 
-**Test.** None. It needs 4,000 boxes, and no fault in the nodes is known that a smaller test could show.
+**Test.** `tests/known/test_large_networks.py` is expected to fail. With one device's offers taken out of a sound run, the check calls each of its answers false, and no other.
+That fits the large run, which lost 1.25% of its machines and had false tags on 0.9% of its answers. It does not prove them true.
