@@ -150,7 +150,7 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
         MOST_RESET,
     ),
     "a young spell does not vouch": (
-        Witnesses, Without("max(self.spell.began_at, self._shut_at)", "self._shut_at"), KEEPER,
+        Witnesses, Without("max(began_at, self._shut_at)", "self._shut_at"), KEEPER,
     ),
     "nor does a hub that was too busy": (Witnesses, Without("if shut:", "if False:"), KEEPER),
     "nor does a new keeper": (Witnesses, Without("and seasoned ", ""), KEEPER),

@@ -17,4 +17,5 @@ from another, which started after the command, and served it.
 the lost ones had an erase, and a label excuses an erased answer only for three minutes. Keeping just their confidences would show those as `best_confidence`, and
 label for a lease the very roads that the operator has asked to be vouched for.
 
-**Test.** `tests/deposits/test_forgetting.py::test_a_withdrawal_lets_in_no_later_deposit_from_a_box_that_has_yet_to_give_it_up`
+**Test.** `tests/deposits/test_forgetting.py::test_a_withdrawal_lets_in_no_later_deposit_from_a_box_that_has_yet_to_give_it_up`. The random steps of
+`tests/deposits/test_operators_steps.py` now find it too, on 1 seed of 12.

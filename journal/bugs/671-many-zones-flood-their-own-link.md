@@ -1,6 +1,6 @@
 # 671. A device with many zones floods its own link
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of real sizes
 
@@ -13,7 +13,10 @@ everything again after 9 s in a fixed order.
 **Fix.** See [the pacer](../pacing.md). In one run each on real nodes, the van had every receipt after 22 s, the erase
 took 7 s, and nothing was served 15 s after sharing was turned off.
 
-**What is left.** A backlog of over 5 s still makes its zones' keepers label all their answers, until 130 s after it has
-ended.
+Keepers label while a backlog is overdue, and used to go on for 130 s. Now they stop 7 s after it has come. They go on only if its entry gives it up, or
+any hub goes or starts meanwhile, since that may have been the entry. On a link with round trips of 0.4 s the labels also began half a second
+late, so a backlog's age now allows for its first batch's way.
 
-**Test.** `test_an_erase_overtakes_a_long_import_which_is_sent_once` in `tests/deposits/test_pacing.py`.
+**Cost.** Two fields in a heartbeat, which are left out while they are empty.
+
+**Test.** `test_an_erase_overtakes_a_long_import_which_is_sent_once` in `tests/deposits/test_pacing.py`, and `tests/deposits/test_backlogs.py`.

@@ -13,7 +13,8 @@ from the other two, while the old box vouched for the erased answer.
 
 **Cost.** A network of two then gives no receipts until `ca retire --switched-off`, which the authority's warning spells out.
 
-**What failed.** Nothing was built for the flag itself.
+**What failed.** Nothing was built for the flag itself. Two more designs were weighed. If the new key counts toward two thirds only once the old box has
+heard of its revocation, a dead box ends receipts for good, as with no flag. If it counts after some wait, the cut need only last longer.
 
 **What is left.** `--keep-seat` is the operator's word that the old box is off, and no rule can do without that. Take boxes A and B. If
 B dies and is enrolled again, a receipt is due from A and the new B within 10 s. If A dies instead, B goes on vouching alone. Now cut B

@@ -10,7 +10,7 @@ lease. The promise allows either only after all keepers were down.
 
 **Cause.** A keeper that is cut off looks like one that is down.
 
-**Fix.** It is narrowed in three ways. Each disk counts its writes, and every fellow, of any zone, tells a box the highest count that
+**Fix.** It is narrowed in three ways, and [for a disk that returns after another](1207-original-disk-returns.md) in a fourth. Each disk counts its writes, and every fellow, of any zone, tells a box the highest count that
 it has heard from it. A box that has fewer counts as restored. A clock that is behind its own disk adds to no majority. And once a hub
 that never stopped is heard, deposits are aged by the time that the guess had lost.
 

@@ -19,7 +19,9 @@ or are retired with `--switched-off`.
 every other hub's spell.
 
 **What is left.** Restored boxes may make two thirds of the old list with those that were cut off. They then have the very files and
-packets of a network whose list never changed, and there a receipt is due from them. And boxes that stay cut off for a month look just
+packets of a network whose list never changed, and there a receipt is due from them. They could give it and yet label, but nothing
+that they can see would ever end those labels: any list that they are handed may be stale too. As it is, a zone most of whose keepers
+were restored labels for a lease. And boxes that stay cut off for a month look just
 like retired ones that were thrown away. To count those for ever would end receipts in any network that has replaced a third of its
 boxes.
 

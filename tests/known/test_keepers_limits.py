@@ -10,7 +10,7 @@ from hivewise.routing.hub.messages import PROTOCOL
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import Seating, seating_of
 from hivewise.routing.rule import Succession
-from tests.deposits.operator import LABELS_S, reinstall, set_lease
+from tests.deposits.operator import LABELS_S, reinstall, set_lease, sign
 from tests.deposits.test_pacing import city
 from tests.deposits.town import LEASE_S, ROAD, Town
 from tests.known.issues import known_issue, should, unless_spared
@@ -97,3 +97,15 @@ def test_no_turn_grows_with_a_keepers_zones_when_a_box_is_added(monkeypatch):
     story.add_box("f2")
     story.run(3)
     should(max(turns.values()) < 1000, f"{max(turns.values())} placings in one turn")
+
+
+@unless_spared("1025, no list is settled while the next always comes within a second")
+def test_a_receipt_comes_though_new_lists_keep_coming(struck):
+    town, gap_s = Town(6), 0.5 if struck else 2.0
+    town.run(10)
+    for n in range(int(12 / gap_s)):
+        sign(town, f"f{n % 6}", lambda contents, number: contents.adding([], number))
+        if n * gap_s == 2:
+            town.publish("bob", {ROAD: 0.95})
+        town.run(gap_s)
+    should(town.status("bob").shared_s is None, "no receipt")

@@ -1,8 +1,10 @@
-"""A hub that pauses for two seconds costs its phones only the questions of those seconds."""
+"""A hub that pauses for a few seconds costs only the questions of those seconds."""
 
 import pytest
 
-from tests.sim.town import both_ways, town
+from hivewise.routing.params import GRACE_S
+from tests.deposits.town import ROAD, Town
+from tests.sim.town import any_seed, both_ways, town
 
 
 @pytest.mark.parametrize("seed", [1, 7, 17, 20, 26])
@@ -30,3 +32,38 @@ def test_after_a_short_pause_phones_keep_their_home_and_are_served_at_once(seed,
         asked = trip(name)
         story.run(0.05)
         assert {one.outcome.reason for one in asked if not one.node} <= {"unknown", "catching_up"}
+
+
+@any_seed
+@pytest.mark.parametrize(("stalls_s", "reason"), [([3], None), ([3, 3], "catching_up")], ids=str)
+def test_a_box_vouches_again_soon_after_one_stall_of_three_seconds(seed, stalls_s, reason):
+    story = Town(4, seed=seed)
+    for stall_s in stalls_s:
+        story.run(GRACE_S)
+        story.pause("f0")
+        story.run(stall_s)
+        story.resume("f0")
+    story.run(GRACE_S)
+    assert story.says("f0") == ("ann", reason)
+
+
+@any_seed
+@both_ways
+@pytest.mark.parametrize("before_s", [0, 1, 2, 3, 4.5])
+@pytest.mark.long
+def test_a_cut_that_fills_such_a_stall_hides_no_offer(seed, deposit_s, before_s):
+    """Bob is in the box's reach for just a grace, and alone with it while it is stalled."""
+    story, stall_s = Town(4, lease_s=deposit_s, seed=seed), 4.0
+    heal = story.partition("bob")
+    story.publish("bob", {ROAD: 0.95})
+    story.run(20 + 2 * story.random.random())
+    heal()
+    story.run(before_s)
+    heal = story.partition("bob", "f0")
+    story.pause("f0")
+    story.run(stall_s)
+    heal()
+    story.resume("f0")
+    story.run(GRACE_S - before_s - stall_s)
+    story.partition("bob")
+    assert ("ann", None) not in story.said_for(GRACE_S, "f0")

@@ -46,6 +46,9 @@ SERVE_S: Final = LAST_RESORT_S - PRESENT_S
 """How long a keeper that can hear of no erase goes on answering for sleepers."""
 GAP_S: Final = 6.6
 """An asker that is out of touch for longer labels. An offer needs the rest of the grace."""
+STALL_S: Final = 5.5
+"""A hub whose own stall puts it out of touch for no longer need not label. A cut may have filled
+the stall, but an offer has then had the time for a search on one side of it."""
 LATE_S: Final = 0.6
 """A check-in that is answered so late ends a *silence*. The silences of one grace add up to a gap,
 since an expert beside the asker may have missed the moments between them."""
@@ -156,7 +159,7 @@ class Hearing:
         """Whether it is a quorum alone, so that no receipt is given while it stalls."""
         self.is_behind = False
         """Whether overdue changes are still on their way to it."""
-        self._held_up_at = -inf
+        self._held_up_at = self.stalled_at = self._excused_until = -inf
         self.present, self.lists = 0, Succession()
         self._passed: dict[int, tuple[float, float]] = {}
         """For each keeper that this hub has lately passed over, from when to when."""
@@ -168,6 +171,9 @@ class Hearing:
         """The times are when it last heard over a third, none of whom had a newer list, and two
         thirds, all with its own list. With `shut`, it is too busy to take changes in.
         """
+        is_brief = self._seen_at + EPOCH_S < now < self.spell.heard_at + STALL_S
+        if is_brief and self.stalled_at < now - TRUST_S and self.is_steady(self._seen_at):
+            self.stalled_at, self._excused_until = self._seen_at, self.spell.heard_at + STALL_S
         if now > self._seen_at + PRESENT_S:  # it was paused
             self._meet(0, self._seen_at)
         self._seen_at = now
@@ -209,16 +215,23 @@ class Hearing:
             self._stays[seat] = alike.setdefault(tuple(stays), tuple(stays))
         self.present = present
 
+    def _is_excused(self, back_at: float) -> bool:
+        return self.stalled_at < back_at <= self._excused_until
+
     def is_steady(self, now: float) -> bool:
-        mended_at = now if self.is_behind else max(self.spell.began_at, self._shut_at)
+        began_at = -inf if self._is_excused(self.spell.began_at) else self.spell.began_at
+        mended_at = now if self.is_behind else max(began_at, self._shut_at)
         return self.spell.lasts(now) and not _matters(mended_at, self.born_at, now)
 
     def was_with(self, seat: int, since: float, until: float, now: float) -> bool:
         """Whether that hub was on this side between those times, as far as they still matter."""
+        stayed = False
         for back_at, lost_at in self._stays.get(seat, ()):
             came = back_at <= since or not _matters(back_at, self.born_at, now)
+            came |= stayed and self._is_excused(back_at)
             if came and lost_at >= until + PRESENT_S - EPOCH_S:  # an absence is noticed late
                 return True
+            stayed = came and lost_at >= self.stalled_at
         return False
 
     def has_been_with(self, seat: int, now: float) -> bool:

@@ -29,7 +29,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.messages import Carry, Deposit, Leased, Receipt, Record
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import FOG_WINDOW
-from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S, PRESENT_S
+from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S, PRESENT_S, TRUST_S
 from hivewise.routing.pressure import STRAINED, RoundTrip
 from hivewise.routing.records import HELD_S, size_of
 from hivewise.routing.ring import seats_in
@@ -169,7 +169,8 @@ class Intake:
     def _has_missed_none(self) -> bool:
         """Any hub that has been away may hold records as a stand-in, and hand them over later."""
         now, counted = self._agenda.now, self._mesh.directory.seating.counted
-        return all(self._hearing.has_been_with(seat, now) for seat in seats_in(counted))
+        watched = self._hearing.stalled_at < now - TRUST_S
+        return watched and all(self._hearing.has_been_with(s, now) for s in seats_in(counted))
 
     def _resealed(self, record: Record, sender: Sender) -> Record:
         if sender.link is None:
