@@ -95,6 +95,8 @@ def test_phones_are_listed_until_there_is_a_box(authority):
     Device(authority, "late", role="relay")
     assert authority.hubs().names == {15: "box"}
     assert "--switched-off r0 r1 " in authority.warnings()[0]
+    hubs = authority.hubs()
+    assert [(loss.number, loss.zones) for loss in hubs.contents.losses] == [(hubs.number, ())]
 
 
 def test_a_listed_phone_that_becomes_a_box_keeps_its_seat(authority):

@@ -75,6 +75,8 @@ class Seating:
             return
         for name in relays.difference(boxes):
             contents = contents.retiring(name, self._number)
+        if relays:  # they took no deposits, and hand nothing over, so the boxes begin afresh
+            contents = contents.losing((), self._number)
         self._sign(replace(contents, of_relays=False).adding(boxes, self._number))
 
     def place(self, sectors: Mapping[str, str]) -> None:
