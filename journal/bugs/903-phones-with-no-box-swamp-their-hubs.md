@@ -13,7 +13,8 @@ and did not back off, since a hub that is a phone reported no load. Their syncs 
 
 **Cost.** For up to 55 s a keeper may ask through a home that the phone has left, and must then try another. Where the hubs are phones, no receipt is gathered from several sides.
 
-**What failed.** Fewer check-ins after `init` alone gave 47.6%.
+**What failed.** Fewer check-ins after `init` alone gave 47.6%. While 80 phones choose their hubs, each record is sent 8.7 times, mostly because a home has changed.
+Naming new homes at most every 10 s, while one of the old is left, gave 7.6. It was left out, since keepers would ask through homes that are gone.
 
 **What is left.** The share is still below 0.6.0's, and the phones take 11 cores against 6. Much slower hubs may not settle in 50 s, and if `init` is called before they have, labels can be missing.
 

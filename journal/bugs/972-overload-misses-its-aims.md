@@ -8,6 +8,8 @@
 
 **Cause.** The hubs lack processor time. The triggers were tuned on one seed.
 
-**What failed.** No fix was tried.
+**What failed.** Three changes were tried on the test's story, in which 88% are answered and the four boxes that are left are 60% busy.
+With no second tries 74% were, and with no ration on the sessions for pings 83%. Pinging all six spares at once gave 88 to 94% on five seeds, against 82 to 88%, since the first two are often dead.
+It was left out: it still misses the aim, and triples the pings that [a waking crowd](../second-tries.md#a-crowd-that-wakes) sends at once.
 
 **Test.** `tests/known/test_overload.py::test_questions_are_answered_just_after_most_busy_boxes_die` is expected to fail. The rest are benchmarks' results: `bench.losses`, `bench.targets` and `bench.triggers`.

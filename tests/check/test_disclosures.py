@@ -35,7 +35,7 @@ FIELDS = {
     "Members": "members signed_list served",
     "CheckIn": "level stamp zones live advise roster former",
     "View": "level stamp seat lease_ms clock_ms list_number kept most_ms steady born_ms absent "
-    "needy homes roster gap_ms missing load wait_ms loss voided_ms",
+    "needy homes roster gap_ms missing load wait_ms loss voided_ms held",
     "Elsewhere": "roster",
     "Deposit": "level records backlog news more",
     "Record": "zone node seal number items offers homes digest coming day calendar outdated "

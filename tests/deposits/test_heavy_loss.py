@@ -3,6 +3,7 @@
 import pytest
 
 from hivewise.routing.params import GRACE_S
+from hivewise.routing.phone.pressing import Pressing
 from tests.deposits.test_delivery import HEAVY_LOSS
 from tests.deposits.town import ROAD, Town
 from tests.sim.town import any_seed, both_ways
@@ -41,13 +42,22 @@ def test_a_phone_does_not_press_boxes_that_it_cannot_hear(seed):
     assert 0 < len(sent) < 20 * GRACE_S
 
 
-def test_a_phone_that_can_get_no_receipt_through_its_loss_soon_stops_pressing(seed):
+@pytest.mark.source
+def test_a_phone_that_can_get_no_receipt_through_its_loss_soon_stops_pressing(seed, monkeypatch):
+    presses, press = [], Pressing._press
+    monkeypatch.setattr(Pressing, "_press", lambda *given: note(press(*given)))
+
+    def note(has_sent):
+        presses.append(has_sent)
+        return has_sent
+
     town = Town(3, seed=seed)
     town.run(10)
     town.kill("f1", "f2")
     town.impair("bob", **HEAVY_LOSS)
     town.publish("bob", {ROAD: 0.95})
     town.run(120)
-    sent = packets_of(town, "bob")
+    assert 600 <= sum(presses) <= 600 + 120 + 1
+    presses.clear()
     town.run(120)
-    assert 0 < len(sent) < 10 * 120
+    assert 0 < sum(presses) <= 120 + GRACE_S

@@ -462,20 +462,15 @@ class Depositing:
                 continue
             turn, entry = own.turn, self._ledger.entry(receipt.zone)
             if entry.number < receipt.highest < _HIGHEST:
-                entry.number, entry.numbered_by = receipt.highest, inf
-                self._pacer.changed(turn, turn.rank)
-                self.unsettled.add(receipt.zone)
-                if entry.is_tentative:
-                    self._host.rolled_back()
-                if entry.is_tentative or receipt.zone == self._ledger.probe:
-                    self._ledger.end_probe(True)
-                    self.follow_map()
+                self._outbid(turn, receipt.highest)
             elif receipt.reason not in ("", "outbid"):
                 self.refused = receipt.reason
                 self._pacer.was_refused(turn, _LONGEST_WAIT_S)
                 self.unsettled.discard(receipt.zone)
             elif receipt.safe:
                 self._settle(own, receipt.number)
+                if receipt.zone == self._ledger.probe:
+                    self._probed(own, receipt.whole)
             elif not receipt.reason and not turn.safe:
                 is_latest = receipt.number == entry.number and turn.sent_at >= self._news_at
                 self._pacer.was_spread(turn, is_latest and not with_most)
@@ -485,6 +480,23 @@ class Depositing:
         if self.due_at == -inf:
             self._agenda.at(self._agenda.now, self._tell_role)  # the next batch need not wait
 
+    def on_held(self, zone: int, number: int) -> None:
+        """A keeper's. It shows a phone that has nothing to send that a copy of it has run."""
+        own, entry = self.zones.get(zone), self._ledger.entries.get(zone)
+        if own and entry and entry.is_tentative and entry.number < number < _HIGHEST:
+            self._outbid(own.turn, number)
+
+    def _outbid(self, turn: Turn, highest: int) -> None:
+        entry = self._ledger.entry(turn.zone)
+        entry.number, entry.numbered_by = highest, inf
+        self._pacer.changed(turn, turn.rank)
+        self.unsettled.add(turn.zone)
+        if entry.is_tentative:
+            self._host.rolled_back()
+        if entry.is_tentative or turn.zone == self._ledger.probe:
+            self._ledger.end_probe(True)
+            self.follow_map()
+
     def _settle(self, own: Own, number: int) -> None:
         turn, zone, (sent_at, lease_s) = own.turn, own.turn.zone, own.tries[number]
         own.tries = {later: one for later, one in own.tries.items() if later > number}
@@ -492,9 +504,7 @@ class Depositing:
         if self._host.observer is not None:
             kept_s = lasts_s - min(AGREED_S, lasts_s / 20)
             self._host.observer.receipted(zone, number, sent_at + kept_s - self._agenda.now)
-        if zone == self._ledger.probe:
-            self._ledger.end_probe(False)
-        elif zone in self._ledger.owed and not own.is_blind:
+        if zone in self._ledger.owed and not (own.is_blind or zone == self._ledger.probe):
             own.matters_until = self._agenda.now + LAST_RESORT_S
         renew_at = sent_at + (own.renewal * lease_s or REFRESH_S) if own.contexts else inf
         self._pacer.was_receipted(turn, turn.due_at if own.tries else renew_at)
@@ -505,10 +515,19 @@ class Depositing:
             self.unsettled.discard(zone)
             self._forget_if_empty(zone)
 
+    def _probed(self, own: Own, is_whole: bool) -> None:
+        if self._ledger.probe_had_receipt(is_whole):
+            self.follow_map()
+        elif self._ledger.probe >= 0:
+            self._pacer.want_within(own.turn, RESEND_S)
+        self._forget_if_empty(own.turn.zone)
+
     def _forget_if_empty(self, zone: int) -> None:
         """A withdrawal is kept while it matters, and given to needy sides as any record is."""
         own, now = self.zones.get(zone), self._agenda.now
         if own is None or own.contexts or zone in self._unreviewed or zone in self._ledger.owed:
+            return
+        if zone == self._ledger.probe:
             return
         if now >= own.matters_until:
             self._pacer.hold(own.turn)

@@ -31,6 +31,8 @@ BLIND: Final = -2
 """The digest in the row of a zone that is swept on a guess."""
 _SAME_S: Final = 0.01
 _GATHER_S: Final = 10.0
+_PROBE_S: Final = 60.0
+"""Longer than a new network's tables take to be whole, or all of its phones would sweep."""
 
 
 def has_lost_its_past(restored: bool, newcomer: bool, memory: bytes, has_rows: bool) -> bool:
@@ -114,8 +116,8 @@ class Ledger:
             self.is_sound = f"{head.digest:012x}" in host.city.lineage
         for entry in self.entries.values() if self.is_sound and settings.kind == "phone" else ():
             entry.is_tentative = entry.number > 0
-        self.probe = -1
-        """The zone, until that has a receipt."""
+        self.probe, self._probe_until = -1, inf
+        """The zone, until a whole table has given a receipt there."""
         if settings.new_key and self.is_sound and host.city.zones and not shelved:
             self.probe = host.city.zone_from(crc32(settings.alias_key))
             self._note_head(-1)  # so that it sweeps, should it stop first
@@ -139,6 +141,15 @@ class Ledger:
             return []
         self._swept, self.is_unsure = city.place_of, True
         return [zone for zone in city.zones if zone not in swept]
+
+    def probe_had_receipt(self, is_whole: bool) -> bool:
+        """A table that is not whole may lack its past. Returns whether to sweep on that guess."""
+        now = self._agenda.now
+        self._probe_until = min(self._probe_until, now + _PROBE_S)
+        if is_whole or now >= self._probe_until:
+            self.end_probe(not is_whole)
+            self.is_guessing = True
+        return self.probe < 0 and not is_whole
 
     def end_probe(self, has_past: bool) -> None:
         self.probe = -1
@@ -256,4 +267,5 @@ class Ledger:
         """While anything is owed, or may be: how much longer the old answers may be served."""
         ends = [self._owed_until] * bool(self.owed)
         ends += [self._all_until] * (in_doubt or self.is_unsure)
+        ends += [self.entry(self.probe).until] if self.probe >= 0 else []
         return max(max(ends) - self._agenda.now, 0.0) if ends else None

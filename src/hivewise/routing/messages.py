@@ -101,6 +101,8 @@ class View(Message, tag=65):
     """The number of the latest list that gave up lost deposits in any of the phone's zones."""
     voided_ms: Count = 0
     """By the common clock. Deposits from before then may be gone, whatever their receipts say."""
+    held: tuple[Zone, Count] | None = None
+    """One of the zones that the phone has just named, and the number of its record there."""
 
 
 class Elsewhere(Message, tag=73):

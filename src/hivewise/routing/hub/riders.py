@@ -100,10 +100,11 @@ class Riders:
         # A phone of 0.7.0 reads only `loss`. The hubs' clock must not outbid the authority's there.
         view.loss = (lost + generation) * _VOIDINGS + min(voided_at // 16, _VOIDINGS - 1)
         view.voided_ms = min(1000 * voided_at, max(clock_ms, 0) + 1)
+        view.held = None if check_in.zones is None else self._one_held(link)
         self.add_load(view)
         if check_in.advise or self._advice.is_due():
             view.homes = self._advice.homes(link.name, zones)
-        plain = not (view.roster or view.homes) and self._told.get(link) == view.needy
+        plain = not (view.roster or view.homes or view.held) and self._told.get(link) == view.needy
         if plain and view.load >= STRAINED:
             link.cast(view)  # the next will do if it is lost, and acknowledgements are dear
         else:
@@ -114,6 +115,13 @@ class Riders:
             host.hubs.note_use()
             if not mesh.age.initialised:
                 host.hubs.note_unknown_past()
+
+    def _one_held(self, link: Neighbour) -> tuple[int, int] | None:
+        for zone in self.zones[link]:
+            table = self._tables.all.get(zone)
+            if table is not None and (held := table.held.get(link.public(zone))) is not None:
+                return zone, held.record.number
+        return None
 
     def _note_if_retired(self, name: str, list_number: int) -> None:
         seating = self._mesh.directory.seating

@@ -22,7 +22,7 @@ from hivewise.routing.copies.hub import HubCopies
 from hivewise.routing.greetings import MAX_STANDBYS, Heartbeat, Member, Members, Sync, encode
 from hivewise.routing.hub import messages as h
 from hivewise.routing.hub.consulting import Consulting
-from hivewise.routing.hub.intake import Intake
+from hivewise.routing.hub.intake import FEW_HUBS, Intake
 from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.live import Live
 from hivewise.routing.hub.membership.directory import Directory
@@ -40,7 +40,7 @@ from hivewise.routing.hub.timing import Timing
 from hivewise.routing.hub.ways import Ways
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, PRESENT_S
+from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, PRESENT_S, ROSTER_HUBS
 from hivewise.routing.parts import Parts
 from hivewise.routing.pressure import STRAINED, Door
 from hivewise.routing.ring import FIRST_LISTED, seating_of, seats_in
@@ -270,9 +270,16 @@ class Hub:
     # Messages
 
     def _on_elsewhere(self, link: Neighbour, elsewhere: m.Elsewhere) -> None:
-        """A new box's only seed in reach may be no hub, and yet know where the hubs are."""
-        if link.session.dialled and not self.knows_the_hubs:
-            roster = roster_of(elsewhere.roster)
+        """A new box's only seed in reach may be no hub, and yet know where the hubs are. And boxes
+        that were added on two sides of a cut may have nothing in common but a phone.
+        """
+        roster, directory = roster_of(elsewhere.roster), self.mesh.directory
+        if not link.session.dialled and not self.hearing.has_most(self._agenda.now):
+            unmet = [to for seat, to in roster.hubs if seat not in directory.members]
+            self._strangers[:] = list(dict.fromkeys([*unmet[:FEW_HUBS], *self._strangers]))[
+                :ROSTER_HUBS
+            ]
+        elif link.session.dialled and not self.knows_the_hubs:
             self._strangers[:] = [*[address for _, address in roster.hubs], *roster.standbys]
             self._has_roster = roster.quorate
 

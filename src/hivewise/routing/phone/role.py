@@ -158,6 +158,8 @@ class Phone:
         for caller in self._parts.links.all.values() if roster != self.homes.search.roster else ():
             if not (caller.session.dialled or caller in self.copies.volunteer.askers):
                 caller.send(m.Elsewhere(self.homes.search.roster))
+        if view.held is not None:
+            self._parts.depositing.on_held(*view.held)
         if self._was_away or view.loss > self._loss:
             self._was_away = False
             self._parts.depositing.send_again()
@@ -179,6 +181,8 @@ class Phone:
         if any(home not in self._entries for home in sides):
             has_all = self.homes.carrying.hand_to([home.link for home in sides])
             self._parts.depositing.entry_changed(has_all)
+            for home in sides if len(sides) > 1 else ():  # they may only lack each other's address
+                home.link.send(m.Elsewhere(self.homes.search.roster))
         self._entries = sides
         self._lease_s = min(self._parts.depositing.longest_s, views[0].lease_ms / 1000)
         self.homes.take_deposits = views[0].lease_ms > 0

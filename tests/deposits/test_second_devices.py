@@ -1,0 +1,64 @@
+"""A phone runs again after a copy of it has, and its receipts are no longer true."""
+
+from dataclasses import replace
+
+import pytest
+
+from hivewise.routing.params import GRACE_S
+from tests.deposits.town import Town
+from tests.sim.town import any_seed
+
+pytestmark = any_seed
+
+
+def test_a_phone_with_no_change_finds_that_its_copy_has_withdrawn_its_deposits(seed):
+    town, told = Town(3, seed=seed), []
+    town.run(15)
+    first, model = dict(town.devices["ann"].shelf), town.models["ann"]
+    estimates, model.estimates = model.estimates, {}
+    town.restore("ann", town.backup("ann"))
+    town.run(GRACE_S)
+    town.kill("ann")
+    assert town.says()[0] == "bob"
+    town.devices["ann"].shelf, model.estimates = first, estimates
+    town.start("ann")
+    town.devices["ann"].router._host.rolled_back = lambda: told.append(town.now)
+    town.run(GRACE_S)
+    assert len(told) == 1
+    assert town.says()[0] == "ann"
+
+
+@pytest.mark.parametrize("are_back", [True, False])
+def test_a_phone_that_is_set_up_again_trusts_no_table_that_is_not_whole(seed, are_back):
+    town = Town(seed=seed)
+    eve, make = town.rider("eve", start=False), town.network._router
+
+    def as_new(host):
+        host.settings = replace(host.settings, new_key=True, newcomer=True)
+        return make(host)
+
+    def set_up():
+        town.kill("eve")
+        eve.shelf, eve.memory, town.network._router = {}, b"", as_new
+        town.start("eve")
+        town.network._router = make
+        return eve.router.parts.depositing._ledger.probe
+
+    zone = set_up()
+    town.until_receipt("eve")
+    roads = [town.context(road) for road in range(0, 256, 16)]
+    town.publish("eve", dict.fromkeys(roads, 0.9))
+    town.until_receipt("eve")
+    keepers = [box for box in town.all_boxes if town.devices[box].router.role.tables.kept(zone)]
+    town.kill("eve", *keepers[:2])
+    for box in keepers[2:]:
+        town.wipe(box)
+    town.run(12)
+    town.models["eve"].estimates.clear()
+    set_up()
+    town.run(GRACE_S)
+    assert town.status("eve").shared_s is not None
+    for box in keepers[:2] * are_back:
+        town.start(box)
+    town.until_receipt("eve", 25 if are_back else 80)
+    assert not any(town.ask(keepers[2], road).node for road in roads)
