@@ -1,16 +1,21 @@
 """What keepers cannot tell, or cannot do without a compiler."""
 
+import json
 from collections import Counter
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise.pki.hublist import IN_USE_S, Contents, HubList
-from hivewise.routing.hub.messages import PROTOCOL
+from hivewise.routing.greetings import encode
+from hivewise.routing.hub.messages import PROTOCOL, Annals
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import Seating, seating_of
 from hivewise.routing.rule import Succession
-from tests.deposits.operator import LABELS_S, reinstall, set_lease, sign
+from hivewise.routing.saved import ANNALS, read
+from tests.deposits.operator import LABELS_S, edition, reinstall, set_lease, sign
+from tests.deposits.test_disks_of_0_7_0 import SAMPLE, stopped_town
 from tests.deposits.test_pacing import city
 from tests.deposits.town import LEASE_S, ROAD, Town
 from tests.known.issues import known_issue, should, unless_spared
@@ -109,3 +114,19 @@ def test_a_receipt_comes_though_new_lists_keep_coming(struck):
             town.publish("bob", {ROAD: 0.95})
         town.run(gap_s)
     should(town.status("bob").shared_s is None, "no receipt")
+
+
+@unless_spared("1208, some disks of 0.7.0 cannot tell that an edition's zones are new")
+def test_an_edition_that_comes_with_the_upgrade_is_whole(struck):
+    town = stopped_town()
+    for box, rows in json.loads(SAMPLE.read_text()).items():
+        shelf = town.devices[box].shelf = {
+            bytes.fromhex(k): bytes.fromhex(v) for k, v in rows.items()
+        }
+        shelf[ANNALS] = encode(replace(read(shelf[ANNALS], Annals), intact=False))
+        town.start(box)
+    town.run(1 if struck else 20)
+    for box in "f0", "f2":
+        town.remap(box, edition())
+    town.run(30)
+    should(not town.status("f0").gauges["zones_catching_up"], "the new zone is not whole")
