@@ -17,7 +17,10 @@ time since that row's deposit, from 4,096, by 256 for each factor of e. The late
 
 **Cost.** No message more. A phone also stops sharing after a rollback that undid no erase, or after it ran on a dead disk, since a number does not say what changed.
 
-**What failed.** On paper, a step of 1 lets the two runs use one number for different answers, and a random step misses half of the
+**What failed.** As first built, it trusted every row. Release 0.7.0 saved a number only with its receipt, so an upgrade could stop a sound phone's sharing,
+as the independent test of these fixes showed. A row now counts only once this release has had a receipt in its zone, and no longer after a run of 0.7.0 or a lost past.
+
+On paper, a step of 1 lets the two runs use one number for different answers, and a random step misses half of the
 erases that follow a start. A step that falls evenly over a lease needs so much room that it outbids an erase made within the hour.
 
 **What is left.** No design can tell once the forgotten record has lapsed, which is within a lease: the phone and every box are then as if

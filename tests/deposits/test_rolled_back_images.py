@@ -3,11 +3,13 @@
 from contextlib import suppress
 
 import pytest
+from msgspec import msgpack
 
 from hivewise import HivewiseError
 from hivewise.node import originals
 from hivewise.node.runtime import rowfile
 from hivewise.node.store import controls, database
+from hivewise.routing import saved
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import answered, confirmed, eventually, trips
 from tests.deposits.test_real_nodes import gone, street  # noqa: F401
@@ -58,6 +60,32 @@ def test_no_kill_is_taken_for_a_rollback(seed):
         told.append(start_and_withdraw_if_told(story))
     story.until_receipt("ann")
     assert not any(told)
+    assert story.says() == ("ann", None)
+
+
+@pytest.mark.parametrize("went_back", [False, True])
+@pytest.mark.parametrize("starts_cut_off", [False, True])
+def test_nor_is_a_record_that_release_0_7_0_sent_without_saving(went_back, starts_cut_off):
+    """It leaves no head. If the phone had gone back to it, the rows are still this release's."""
+    story = Town(3)
+    story.run(15)
+    shelf = {key: row for key, row in story.devices["ann"].shelf.items() if key != saved.OWN}
+    if not went_back:
+        shelf = {key: msgpack.encode(msgpack.decode(row)[:5]) for key, row in shelf.items()}
+    story.publish("ann", {ROAD: 0.85})
+    story.until_receipt("ann")
+    story.kill("ann")
+    story.devices["ann"].shelf = shelf
+    if starts_cut_off:
+        heal = story.partition("ann")
+        story.start("ann")
+        story.run(5)
+        story.kill("ann")
+        heal()
+    told = start_and_withdraw_if_told(story)
+    story.publish("ann", {ROAD: 0.9})
+    story.until_receipt("ann")
+    assert not told
     assert story.says() == ("ann", None)
 
 

@@ -10,6 +10,7 @@
   *probes*: its first record in one zone has a number that falls with time, and a past outbids it.
 - A disk image that is rolled back looks sound. So after a start, a phone's records in a zone are
   *tentative* until one has a receipt: numbered just above its row, where a forgotten past outbids.
+  That needs a row with the highest number. Release 0.7.0 saved one only with its receipt.
 """
 
 from collections.abc import Callable, Mapping
@@ -114,8 +115,10 @@ class Ledger:
             self._swept = host.city.place_of if head.digest == self._map() else {}
             # Keepers drop all that they hold when they take a map that forks from the last.
             self.is_sound = f"{head.digest:012x}" in host.city.lineage
-        for entry in self.entries.values() if self.is_sound and settings.kind == "phone" else ():
-            entry.is_tentative = entry.number > 0
+        for entry in self.entries.values():
+            entry.is_tentative = entry.row is not None and entry.row.is_highest
+        if head is None or not self.is_sound:  # so any run of release 0.7.0 leaves it
+            self._doubt_numbers()
         self.probe, self._probe_until = -1, inf
         """The zone, until a whole table has given a receipt there."""
         if settings.new_key and self.is_sound and host.city.zones and not shelved:
@@ -156,9 +159,14 @@ class Ledger:
         if has_past:
             self._lost_until = self._all_until = self._agenda.now + LONGEST_LEASE_S
             self.is_guessing, self._swept = False, {}
-            for entry in self.entries.values():
-                entry.is_tentative = False
+            self._doubt_numbers()
         self._note_head(-1 if has_past else self._map())
+
+    def _doubt_numbers(self) -> None:
+        for zone, entry in self.entries.items():
+            entry.is_tentative = False
+            if entry.row is not None and entry.row.is_highest:
+                self._put(zone, replace(entry.row, is_highest=False))
 
     def assume_out(self, zone: int, share: float) -> None:
         """Its records there last for that `share` of a lease."""
@@ -212,7 +220,11 @@ class Ledger:
         """Other answers are about to be sent, or the same on other terms."""
         entry = self.entry(zone)
         out_for_s = max(entry.until - self._agenda.now, lasts_s)
-        self._put(zone, saved.Sent(entry.number, out_for_s, BLIND if is_blind else -1))
+        is_highest, digest = (
+            entry.row is not None and entry.row.is_highest,
+            BLIND if is_blind else -1,
+        )
+        self._put(zone, saved.Sent(entry.number, out_for_s, digest, is_highest=is_highest))
 
     def note_receipt(
         self, zone: int, digest: int, dating: tuple[int, int], sent_at: float, lasts_s: float,
@@ -222,7 +234,8 @@ class Ledger:
         entry = self.entry(zone)
         out_for_s, entry.is_tentative = entry.until - sent_at, False
         at = deposited_at if out_for_s < lasts_s + _SAME_S else 0.0
-        row = saved.Sent(entry.number, round(out_for_s, 3), digest, at, dating)
+        is_phone = self._host.settings.kind == "phone"
+        row = saved.Sent(entry.number, round(out_for_s, 3), digest, at, dating, is_phone)
         if row != entry.row:
             write_by = self._write_by
             self._put(zone, row)

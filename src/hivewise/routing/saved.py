@@ -95,6 +95,8 @@ class Sent(Part, frozen=True):
     """When those were sent, by the hubs' common clock."""
     dating: tuple[int, int] = (0, 0)
     """The day on which they were sent, and `digest_until` that day."""
+    is_highest: bool = False
+    """Whether a receipt has shown its number to be the highest, and each since was saved first."""
 
 
 def key_of(kind: bytes, zone: int, node: str = "") -> bytes:
