@@ -1,15 +1,13 @@
 # 1118. Amid faults, replaced answers are served or pooled for over 10 s
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the random schedules, once [their judge's excuses](../excuses.md) were taken back
 
 **How it showed.** Up to 30 replies in a schedule. Seed 21440 takes only a restart of both boxes, a lossy phone and a cut. `47126 --sleep`, which CI does not play, has one too.
 
-**Cause.** Not traced. The judge now also counts a change's 10 s while faults go on, and it is not yet shown that it is right in each.
+**Cause.** There were four. In 21440 and 23108 a phone told only a volunteer (bug 1220). In 23033 and 21285 a keeper was passed over, or was known to no phone (1205 and 1206). 47126 is limit 917.
 
-**Fix.** None.
+**Fix.** Each of those has its own.
 
-**What failed.** No fix was tried.
-
-**Test.** The seeds under this number in `tests/known/schedules.toml`
+**Test.** Each of those has a story that does not depend on the draw.

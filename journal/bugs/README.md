@@ -505,7 +505,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [668](668-turn-moves-by-one-trip.md) | A turn's time moved by one trip | fixed |
 | [669](669-skipped-links-showed-ends.md) | Legs that skipped short links had no ends hidden | fixed |
 | [670](670-keepers-freeze.md) | A keeper worked on all its tables in one turn | partly fixed |
-| [671](671-many-zones-flood-their-own-link.md) | A device with many zones floods its own link | partly fixed |
+| [671](671-many-zones-flood-their-own-link.md) | A device with many zones floods its own link | fixed |
 | [672](672-big-box-spins.md) | A box that knows 40,000 roads spins | fixed |
 | [673](673-one-rider-freezes-a-box.md) | One rider's calls freeze a box | fixed |
 | [674](674-reinstalls-swell-boxes.md) | Reinstalls swell and stall every box | fixed |
@@ -608,7 +608,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [903](903-phones-with-no-box-swamp-their-hubs.md) | With no box, a thousand phones swamp their hubs | partly fixed |
 | [904](904-crowd-livelocks-slow-boxes.md) | A crowd of new phones livelocks slow boxes | fixed |
 | [905](905-batches-are-not-bounded-in-bytes.md) | Two large deposits end the link between hubs | fixed |
-| [906](906-large-csv-map-starts-late.md) | A box with a large CSV map starts late | open |
+| [906](906-large-csv-map-starts-late.md) | A box with a large CSV map starts late | limit |
 | [911](911-erase-blanks-in-one-step.md) | An erase in a large store holds up observations | partly fixed |
 | [913](913-memory-of-visits-is-unbounded.md) | A hub's memory of visits has no bound | fixed |
 | [914](914-edited-map-hides-sleepers.md) | Editing an unpublished map dropped deposits with no label | fixed |
@@ -647,7 +647,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [971](971-resting-phones-begin-at-once.md) | Answers are missed when resting phones all begin to ask | open |
 | [972](972-overload-misses-its-aims.md) | Overloaded networks miss their aims | open |
 | [975](975-replacing-all-keepers.md) | Replacing all of a zone's keepers labelled it for three days | fixed |
-| [977](977-needless-labels-linger.md) | Labels begin or linger with no need | open |
+| [977](977-needless-labels-linger.md) | Labels begin or linger with no need | partly fixed |
 | [978](978-live-experts-are-served-worse.md) | Live experts are served worse than in 0.6.0 | partly fixed |
 | [979](979-seen-once.md) | Four faults were each seen once, and not traced | open |
 | [980](980-silent-ipv4.md) | A phone never tried IPv6 where IPv4 is silently dropped | fixed |
@@ -686,7 +686,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1062](1062-stale-first-fix.md) | A stale first fix, or a repeated one that jitters, gave roads wrong times | fixed |
 | [1063](1063-ferry-queue-taken-for-a-stop.md) | A ferry's queue was taken for a stop | partly fixed |
 | [1064](1064-former-riders-disputed-a-commuter.md) | Two riders who had long left a road disputed its daily commuter | fixed |
-| [1080](1080-stand-ins-are-a-central-index.md) | A few boxes that are cut off from the rest each hold most of the offers | partly fixed |
+| [1080](1080-stand-ins-are-a-central-index.md) | A box holds more of the offers than the contract allows | partly fixed |
 | [1081](1081-one-lost-packet-lets-a-liar-lead.md) | One lost packet gave the first asker an outvoted time | fixed |
 | [1083](1083-stories-that-fail-on-some-seeds.md) | Some stories fail on a few of 20 seeds | open |
 | [1100](1100-erase-by-a-retired-id.md) | An erase by a road's old id missed later rides over it | fixed |
@@ -706,8 +706,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1114](1114-batches-promise-an-end-to-labels.md) | `ca batches --new-map` promised that labels would end in 140 s | fixed |
 | [1115](1115-erased-zones-stay-in-the-ledger.md) | The numbers of erased zones stayed in a phone's file of deposits | fixed |
 | [1116](1116-long-road-joined-to-a-short-one.md) | A long road of a CSV that is joined to a short one can get no successor | fixed |
-| [1117](1117-stalling-boxes-start-late.md) | Starts and receipts are late among boxes that keep stalling | open |
-| [1118](1118-replaced-answers-amid-faults.md) | Amid faults, replaced answers are served or pooled for over 10 s | open |
+| [1117](1117-stalling-boxes-start-late.md) | Starts and receipts are late among boxes that keep stalling | partly fixed |
+| [1118](1118-replaced-answers-amid-faults.md) | Amid faults, replaced answers are served or pooled for over 10 s | fixed |
 | [1119](1119-slow-to-recover.md) | An idle phone hears late that its keepers have lost its deposit | open |
 | [1120](1120-blank-source-erases-rides.md) | An erase by a blank source took every row that has none | fixed |
 | [1121](1121-erase-leaves-a-rides-destination.md) | An erase by area left a ride's destination in the store | fixed |
@@ -718,9 +718,16 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1204](1204-slow-clock-hides-a-loss.md) | A running phone missed `ca lost` from a machine whose clock was slow | fixed |
 | [1205](1205-passed-over-keeper-is-not-told.md) | A keeper that was passed over went on pooling a replaced answer | fixed |
 | [1206](1206-new-box-misses-volunteers.md) | A box that no phone had heard of did not look for volunteers | fixed |
+| [1207](1207-original-disk-returns.md) | A box's own disk came back after its backup had run, and revived an erase | fixed |
+| [1208](1208-edition-just-after-upgrade.md) | An edition that comes within seconds of the upgrade can stay labelled for a lease | open |
+| [1209](1209-first-boxes-after-relays.md) | The first boxes of a network of relays never served sleepers | fixed |
 | [1220](1220-change-told-to-a-volunteer.md) | A change that only a volunteer heard never reaches the boxes | fixed |
 | [1221](1221-volunteers-offers-replace-deposits.md) | The offers that a volunteer was given replace a phone's deposits | fixed |
 | [1222](1222-lossy-link-is-given-up.md) | A link that loses a quarter of its packets is sometimes given up | fixed |
+| [1223](1223-new-boxes-never-meet.md) | Two boxes that were added on two sides of a cut never meet | fixed |
+| [1224](1224-first-phone-returns.md) | A phone that runs again after a copy of it trusts its old receipts | partly fixed |
+| [1225](1225-probe-trusts-empty-keepers.md) | A phone that is set up again takes empty keepers for proof that it is new | fixed |
+| [1240](1240-new-district-falls-to-one-group-of-keepers.md) | A large new district falls to one group of keepers | open |
 | [1260](1260-bridge-openings-were-dropped.md) | A long wait at a lift bridge or a level crossing was dropped | fixed |
 | [1261](1261-poor-jam-taken-for-a-stop.md) | A slow jam with poor fixes was taken for a stop | fixed |
 | [1262](1262-now-lost-on-a-split-road.md) | A split road had no `now` from sensors that kept their ids | fixed |
