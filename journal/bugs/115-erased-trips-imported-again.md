@@ -9,7 +9,7 @@
 **Cause.** Nothing that an erase left could tell a log's row from a new one.
 
 **Fix.** Each erased row leaves a keyed hash in `erased-rows`, of its road's junctions and rough length, its moment, weather, seconds, mode and label.
-`observe` leaves out a row that is not stored and has such a hash, and says how many. `--with-erased` stores them.
+`observe` and `ride` leave out a row that is not stored and has such a hash, and say how many. `--with-erased` stores them.
 An erase of whole sources or of everything leaves none, so the documented way to correct a log still works. An app's own call stores a trip anew, as documented.
 
 **What the hashes give away.** Nothing can be read from them, and an id or a source cannot be tested without the exact road, moment and seconds.
@@ -24,10 +24,12 @@ did so already, with one false match in 2^40 guesses for each erased trip. A sea
    were never erased were left out too (bug 230).
 2. Each erased trip also left a 32-bit hash of its offset and id alone, which could confirm a guess at the id by itself.
 
+The third at first kept nothing of a ride's legs, so `ride` brought them back. The independent test of these fixes showed that.
+
 On paper, 40 bits for the new hash would drop nine sound rows of ten million after an erase of one million. A digest of each imported file's
 rows would show less, but knows nothing of a log that is sorted anew, or loses its oldest days.
 
 **What is left.** Rows that an earlier release erased have no hash. Nor is a row known again if its log has gained ids or offsets,
-or if the map has since renumbered its junctions.
+or if the map has since renumbered its junctions, or times a ride's leg otherwise.
 
-**Test.** `tests/store/test_rows_like_erased_ones.py`, and `tests/client/test_import_counts.py::test_erased_rows_are_stored_again_only_on_the_users_word`.
+**Test.** `tests/store/test_rows_like_erased_ones.py`, `tests/rides/test_commands.py`, and `tests/client/test_import_counts.py::test_erased_rows_are_stored_again_only_on_the_users_word`.

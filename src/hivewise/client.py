@@ -42,7 +42,7 @@ from hivewise.api.questions import (
     segment_id,
 )
 from hivewise.api.replies import Trip
-from hivewise.api.rides import Fix, Ride
+from hivewise.api.rides import Fix, ImportedRide, Ride
 from hivewise.api.speeds import Speeds, SpeedsWanted
 from hivewise.api.stream import HELD_HEADER
 from hivewise.api.target import Target
@@ -172,9 +172,19 @@ class Client(AskingClient[CallLine]):
             )
         if len(rows := list(islice(fixes, MAX_FIXES + 1))) > MAX_FIXES:
             raise BadRequest(TOO_MANY)
-        rest = encode_request({"mode": mode, "weather": weather, "id": id})
-        data = b'{"fixes":%b,%b' % (await encode_rows(map(_named_fix, rows)), rest[1:])
+        data = await _ride_body(rows, mode, weather, id)
         return await self._send("POST", "rides", Ride, data, _WHOLE_STORE_S)
+
+    async def _import_ride(
+        self, fixes: list[Fix], mode: Mode | None, weather: Weather, with_erased: bool
+    ) -> ImportedRide:
+        data, asks = (
+            await _ride_body(fixes, mode, weather),
+            {} if with_erased else {ITEMIZE_HEADER: "1"},
+        )
+        return await self._send(
+            "POST", "rides", ImportedRide, data, _WHOLE_STORE_S, more_headers=asks
+        )
 
     async def _observe_itemized(self, rows: list[Observation]) -> Itemized:
         data, asks = await encode_rows(rows), {ITEMIZE_HEADER: "1"}
@@ -337,6 +347,13 @@ class Client(AskingClient[CallLine]):
         if status == 409:
             raise Conflict(failure.error, failure.conflicts)
         raise _ERRORS.get(status, Unavailable)(failure.error)
+
+
+async def _ride_body(
+    fixes: Iterable[Any], mode: Mode | None, weather: Weather, id: str | None = None
+) -> bytes:
+    rest = encode_request({"mode": mode, "weather": weather, "id": id})
+    return b'{"fixes":%b,%b' % (await encode_rows(map(_named_fix, fixes)), rest[1:])
 
 
 def _named_fix(fix: Any) -> object:

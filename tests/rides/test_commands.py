@@ -86,6 +86,22 @@ async def test_a_file_that_is_refused_does_not_stop_the_others(box):
     assert "b.gpx: not valid GPX" in done.stderr and "c.csv: the fixes follow no" in done.stderr
 
 
+@pytest.mark.parametrize(("filter", "erased"), [("--segment", 1), ("--journey", 8)])
+async def test_a_file_does_not_bring_its_erased_legs_back(box, filter, erased):
+    async def ride(*more):
+        [tally] = json.loads((await run("ride", "a.gpx", "--json", *more, *config)).stdout)
+        timed = sum(leg["seconds"] is not None for leg in tally["legs"])
+        return tally["journey"], (tally["stored"], tally["duplicates"], tally["erased"], timed)
+
+    Path("a.gpx").write_text(GPX)
+    config = "--config", "box/node.toml"
+    journey, _ = await ride()
+    await run("erase", filter, journey if erased > 1 else segments(ZIGZAG)[4], *config)
+    assert (await ride())[1] == (0, 8 - erased, erased, 8 - erased)
+    assert f"{erased} left out" in (await run("ride", "a.gpx", *config)).stdout
+    assert (await ride("--with-erased"))[1] == (erased, 8 - erased, 0, 8)
+
+
 async def test_trip_takes_a_line_as_an_argument_a_file_or_input(box):
     line = [place(corner) for corner in ZIGZAG]
     encoded, shape = (

@@ -47,6 +47,12 @@ class Ride(msgspec.Struct, frozen=True):
     legs: list[RideLeg]
 
 
+class ImportedRide(Ride, frozen=True):
+    """For `hivewise ride`, which leaves out the legs that were erased. They have no `seconds`."""
+
+    erased: int = 0
+
+
 def read_trace(path: str | Path) -> list[Fix]:
     """From GPX, or a CSV with `time,lat,lon`. Raises ValueError, naming the cause."""
     return [Fix(*fix) for fix in read_fixes(Path(path))]

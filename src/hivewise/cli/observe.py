@@ -55,6 +55,9 @@ IN_FLIGHT: Final = 2
 """So that one batch is on its way while the node stores the other."""
 _HELD_BATCHES: Final = 20
 _Journey = tuple[str | None, str, str | None]
+WithErasedOption = Annotated[
+    bool, typer.Option("--with-erased", help="Store what was erased, too.")
+]
 ERRORS_SHOWN: Final = 20
 _CONFLICT: Final = (
     "id {!r} already names a different trip; correct the id, erase that trip, or give each log a"
@@ -137,9 +140,7 @@ def observe(
         list[str] | None,
         typer.Option(metavar="NAME", help="One, such as mode, that means something else here."),
     ] = None,
-    with_erased: Annotated[
-        bool, typer.Option("--with-erased", help="Store the rows that were erased, too.")
-    ] = False,
+    with_erased: WithErasedOption = False,
     as_json: JsonOption = False,
     config: ConfigOption = None,
     api: ApiOption = None,

@@ -18,6 +18,7 @@ from hivewise.cli.connect import (
     errors_reported,
     print_json,
 )
+from hivewise.cli.observe import WithErasedOption
 from hivewise.cli.progress import progress_shown
 from hivewise.files.observations import parse_mode, parse_weather
 from hivewise.files.table import FileError
@@ -41,6 +42,7 @@ class Tally(msgspec.Struct):
     journey: str | None = None
     legs: list[RideLeg] = []
     error: str | None = None
+    erased: int = 0
 
 
 def ride(
@@ -49,6 +51,7 @@ def ride(
         str | None, typer.Option(help="car, bus, bike or walk. Default: the device's, or car.")
     ] = None,
     weather: Annotated[str, typer.Option(help="clear, rain, snow or fog.")] = "clear",
+    with_erased: WithErasedOption = False,
     as_json: JsonOption = False,
     config: ConfigOption = None,
     api: ApiOption = None,
@@ -63,11 +66,15 @@ def ride(
         how = parse_mode(mode) if mode else None, parse_weather(weather)
         for number, path in enumerate(traces, 1):
             tell(f"matching ride {number:,} of {len(traces):,}")
-            tallies.append(tally := _sent(client, path, *how))
+            tallies.append(tally := _sent(client, path, *how, with_erased))
             if tally.error:
                 typer.echo(f"error: {tally.error}", err=True)
             elif not as_json:
                 known = f", {tally.duplicates:,} were there already" if tally.duplicates else ""
+                if tally.erased:
+                    known += (
+                        f", {tally.erased:,} left out since they were erased (see --with-erased)"
+                    )
                 typer.echo(
                     f"{tally.file}: {len(tally.legs):,} roads; {tally.stored:,} stored{known}"
                 )
@@ -77,14 +84,18 @@ def ride(
         raise typer.Exit(1)
 
 
-def _sent(client: "BlockingClient", path: Path, mode: Mode | None, weather: Weather) -> Tally:
+def _sent(
+    client: "BlockingClient", path: Path, mode: Mode | None, weather: Weather, with_erased: bool
+) -> Tally:
     try:
-        done = client.ride(read_trace(path), mode, weather)
+        done = client._import_ride(read_trace(path), mode, weather, with_erased)
     except FileError as error:
         return Tally(path_text(path), error=str(error))
     except BadRequest as error:
         return Tally(path_text(path), error=str(FileError(path, None, str(error))))
-    return Tally(path_text(path), done.stored, done.duplicates, done.journey, done.legs)
+    return Tally(
+        path_text(path), done.stored, done.duplicates, done.journey, done.legs, erased=done.erased
+    )
 
 
 def match(

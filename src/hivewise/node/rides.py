@@ -14,7 +14,7 @@ from typing import Final, NamedTuple
 from msgspec.structs import replace
 
 from hivewise.api.errors import BadRequest, Conflict
-from hivewise.api.rides import Ride, RideLeg
+from hivewise.api.rides import ImportedRide, Ride, RideLeg
 from hivewise.matching.course import Steps
 from hivewise.matching.rides import Timed, in_order, match_ride, off_the_map
 from hivewise.matching.roads import Roads
@@ -39,6 +39,7 @@ class Recording(NamedTuple):
     mode: Mode | None
     weather: Weather
     id: str | None
+    skips_erased: bool = False
 
 
 class _Timeline:
@@ -94,13 +95,17 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
             period = new[0].wall_time, new[-1].wall_time
             others = await archive.call(partial(store.legs_of_rides_around, *period))
             await in_thread(_refuse_overlap, new, others, zone)
-        added = 0
+        added, erased = 0, set[dt.datetime]()
+        if ride.skips_erased:
+            new = [replace(leg, if_erased="skip") for leg in new]
         if sent := sorted(new + again, key=known.entered_s):
             if (receipt := await device.add(sent, ids)).conflict:
                 raise _names_another(journey)
-            added = receipt.stored
+            added, erased = receipt.stored, {sent[place].time for place in receipt.erased}
+    legs = [replace(leg, seconds=None) if leg.time in erased else leg for leg in legs]
     listed = await in_thread(_as_stored, legs, known) if stored else legs
-    return Ride(added, sum(leg.seconds is not None for leg in listed) - added, journey, listed)
+    done = added, sum(leg.seconds is not None for leg in listed) - added, journey, listed
+    return ImportedRide(*done, len(erased)) if ride.skips_erased else Ride(*done)
 
 
 def _names_another(journey: str) -> Conflict:

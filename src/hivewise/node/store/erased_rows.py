@@ -15,6 +15,8 @@ from math import log
 from pathlib import Path
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.model.citymap import junctions
 from hivewise.model.context import MODES
 from hivewise.node.store.database import explained
@@ -26,6 +28,7 @@ from hivewise.node.store.trip import Trip, name_of
 from hivewise.pki.disk import sync_folder
 
 _MARK_BYTES: Final = 8
+_OF_A_RIDE: Final = ()
 _TAIL_BITS: Final = 40
 """The bits before these leave out the label, so that one look passes nearly every other row."""
 
@@ -38,9 +41,9 @@ class ErasedRows:
         """Sorted, once an import has needed them."""
 
     def keep(self, trips: Iterable[Trip], roads: Roads) -> None:
-        """Before they are deleted. Raises StoreError. A ride is never imported."""
+        """Before they are deleted. Raises StoreError."""
         marks = []
-        for trip in (trip for trip in trips if trip.content() and not is_of_ride(trip)):
+        for trip in filter(Trip.content, trips):
             place, length = _places(trip, roads.row(trip.road))[0]
             head, what = self._head(trip, place)
             marks += [head | self._tail(what, length, trip.mode, label) for label in _labels(trip)]
@@ -61,14 +64,19 @@ class ErasedRows:
         if not (marks := self._loaded()):
             return False
         o = arrival.observation
+        labels: set[object] = {
+            whole_id(name_of(source, o.id)) if o.id else (source, o.repeat)
+            for source in (o.source, None)
+        }
+        if o.journey and is_of_ride(replace(arrival.trip, id=o.id)):
+            labels = {_OF_A_RIDE}
         for place, length in _places(arrival.trip, row):
             head, what = self._head(arrival.trip, place)
             if _next(marks, head) >> _TAIL_BITS != head >> _TAIL_BITS:
                 continue
             tries = (
                 head | self._tail(what, length + off, mode, label)
-                for source in {o.source, None}
-                for label in [whole_id(name_of(source, o.id)) if o.id else (source, o.repeat)]
+                for label in labels
                 for mode in (None, *([o.mode] if o.mode else MODES))
                 for off in (0, -1, 1)
             )
@@ -117,7 +125,9 @@ def _places(trip: Trip, row: Road | None) -> list[tuple[object, int]]:
 
 
 def _labels(trip: Trip) -> set[object]:
-    """Under which a log may list it."""
+    """Under which a log may list it. A ride numbers its legs anew when it comes again."""
+    if is_of_ride(trip):
+        return {_OF_A_RIDE}
     source = trip.source or None
     counts = [one for one in ((None, trip.repeat), (source, trip.nth)) if one[1]]
     names = map(whole_id, filter(None, (trip.name, trip.alias)))
