@@ -48,15 +48,15 @@ fixes, which is much of the way to a stop line. They are now measured from the l
 
 Kubička's 50 tracks were thinned, and each leg was compared with its time from a fix a second. *Pace* is that of the timed legs over that of all, so under 1 means that slow legs were dropped.
 
-| A fix every | Pace, with steps of up to 100 m | With any usual step | Legs over 50% wrong, before | After |
+| A fix every | Pace, with steps of up to 100 m | Now | Legs over 50% wrong, before | After |
 | --- | ---: | ---: | ---: | ---: |
-| 15 s | 0.97 | 0.99 | 1.7% | 2.2% |
-| 30 s | 0.96 | 0.98 | 3.3% | 4.4% |
+| 15 s | 0.97 | 0.97 | 1.7% | 1.9% |
+| 30 s | 0.96 | 0.96 | 3.3% | 3.3% |
 | 50 m | 0.98 | 1.00 | 1.5% | 1.9% |
-| 100 m | 0.84 | 1.00 | 1.1% | 3.9% |
-| 250 m | 0.77 | 1.00 | 1.9% | 6.9% |
+| 100 m | 0.84 | 1.00 | 1.1% | 3.8% |
+| 250 m | 0.77 | 1.00 | 1.9% | 6.8% |
 | 500 m | 0.65 | 0.98 | 1.0% | 9.4% |
-| 30 s, with 3 in 8 lost | 1.02 | 1.09 | 3.8% | 6.5% |
+| 30 s, with 3 in 8 lost | 1.02 | 1.02 | 3.8% | 3.9% |
 
 A wait on the next road cancels over a route, and a dropped one does not. These maps mark no signals, which would place more of them.
 Treating shorter gaps, from 8 s, as waits too made every row worse. Sharing a wait by the plain odds or by their cube changed little.

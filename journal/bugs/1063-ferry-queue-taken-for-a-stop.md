@@ -8,7 +8,7 @@
 
 **Cause.** Only a stop on the ferry's own leg counted, and the queue is on the road before it.
 
-**Fix.** A stop within 500 m of the quay, and an hour of boarding, counts for the ferry, unless the rider has since turned round or covered 100 m at a clear road's pace (6 m/s in a car). No queue boards that fast.
+**Fix.** A stop within 500 m of the quay, and an hour of boarding, counts for the ferry, unless the rider has since turned round or covered 100 m at a clear road's pace (6 m/s in a car). No queue boards that fast. From over 150 m back, the fixes must also show it creep on.
 
 **Cost.** Parking within some 100 to 150 m of the ramp counts as a queue. So does a stop of under 20 minutes [by a crossing](1260-bridge-openings-were-dropped.md).
 No rule can part those: a car that is parked there and one that waits there give the same fixes on the same map, and only one of them is travel time. Dropping both is the old bug, which took the long waits of every rider.

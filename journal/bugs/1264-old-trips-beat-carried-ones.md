@@ -8,8 +8,10 @@
 
 **Cause.** Carried trips were ignored once a road had three of its own, whatever their dates.
 
-**Fix.** They count again when three are later than the road's own third last.
+**Fix.** They count again once they have gone on alone for as many days as the road's own had, from 3 to 15.
 
 **Cost.** The answer is then weak, as any with carried trips is.
+
+**What failed.** At first any three later than the own third last sufficed. An independent test then had a busy sensor override daily rides, which knew how the two halves differ.
 
 **Test.** `tests/model/test_told.py::test_but_not_if_it_goes_on_after_that_has_ended`

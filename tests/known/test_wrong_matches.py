@@ -11,6 +11,7 @@ from tests.rides.test_matching import (
     is_a_poor_stop_found,
     marked,
     matched,
+    paused_at_lights,
     with_a_ferry,
 )
 from tests.store.conftest import data, start, stop
@@ -63,3 +64,8 @@ def test_nor_is_a_short_stop_by_a_crossing_a_wait(struck):
     fixes = drive(sorted([*EAST, (4.5, 1)]), waits={(4.5, 1): 600 if struck else 1500})
     seconds = matched(fixes, marked(CITY, [segment((4, 1), (5, 1))], crossing=True))[1][4]
     should(seconds is None, f"the road takes {seconds} s")
+
+
+@unless_spared("a pause at unmarked lights has the fixes of a jam in a short tunnel (1060)")
+def test_a_recorder_that_writes_every_15_s_and_pauses_keeps_a_wait(struck):
+    should(paused_at_lights(15, not struck), "the leg with the wait is not timed")

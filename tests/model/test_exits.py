@@ -27,3 +27,7 @@ def test_with_times_in_whole_minutes(order, against):
             legs = legs[::-1] if order == "newest first" else random.sample(legs, len(legs))
         exits = {leg.segment: leg.next_segment for leg in with_exits(legs, CityMap(roads))}
         assert exits == dict(pairwise([*ids, None]))
+        if order == "oldest first" or not against:
+            legs = [leg for leg in legs if leg.segment != ids[4]]
+            exits = {leg.segment: leg.next_segment for leg in with_exits(legs, CityMap(roads))}
+            assert exits == dict([*pairwise([*ids[:4], None]), *pairwise([*ids[5:], None])])

@@ -119,11 +119,18 @@ def test_carried_history_is_weaker_and_gives_way_to_the_roads_own():
     assert model.learn(told([94]), 3).estimates[0].seconds == pytest.approx(92, rel=0.03)
 
 
-@pytest.mark.parametrize(("own", "later"), [(3, 10), (3, 40), (40, 10)])
+@pytest.mark.parametrize(("own", "later"), [(3, 10), (3, 40), (40, 15)])
 def test_but_not_if_it_goes_on_after_that_has_ended(own, later):
     old = told(trips(own, 160, 0.05), last=DAY - later)
     said = published(old + told(trips(later, 40, 0.05), carried=True))[0]
     assert said.seconds == pytest.approx(40, rel=0.2)
+
+
+@pytest.mark.parametrize("idle_days", [0, 6])
+def test_nor_does_it_count_while_the_roads_own_trips_go_on(idle_days):
+    own = told(trips(40, 40, 0.05), last=DAY - idle_days)
+    carried = [trip for n in range(3) for trip in told(trips(40, 120 + n, 0.05), carried=True)]
+    assert published(own + carried)[0].seconds == pytest.approx(40, rel=0.05)
 
 
 @pytest.mark.parametrize("kind", ROADS_WITH_STOPS)

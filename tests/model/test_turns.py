@@ -241,7 +241,9 @@ async def test_a_queue_for_a_withheld_road_is_not_taken_for_another_turns():
     queueing = rider({LEFT: trips(24, 200)})
     assert queueing.turns == (Turn(ROAD),) and (await route_by(AHEAD, queueing)).degraded
     trip = await route_by(AHEAD, queueing, queueing, commuted(trips(6, 40)))
-    assert trip.legs[0].seconds == pytest.approx(40, rel=0.1) and not trip.degraded
+    assert trip.legs[0].seconds == pytest.approx(40, rel=0.1) and trip.degraded
+    assert (await route_by(LEFT, queueing, queueing, commuted(trips(6, 40)))).degraded
+    assert not (await route_by(AHEAD, queueing, rider({AHEAD: trips(6, 40)}))).degraded
 
 
 @pytest.mark.parametrize("has_cleared", [False, True])

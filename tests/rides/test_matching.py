@@ -341,6 +341,28 @@ def test_a_jam_in_a_tunnel_is_no_wait_before_it():
     assert list(filter(None, matched(fixes)[1]))[:2] == pytest.approx([15, 15], abs=5)
 
 
+@pytest.mark.parametrize("every_s", [15, 20, 30])
+@pytest.mark.parametrize("start", range(6))
+def test_nor_where_the_tunnel_is_shorter_than_the_way_between_two_fixes(every_s, start):
+    fixes = drive([(start / 6, 0), (15.5, 0), (40, 0)], 10, every_s, waits={(15.5, 0): 120})
+    came = START + timedelta(seconds=10 * (15 - start / 6))
+    fixes = [fix for fix in fixes if not came < fix.time < came + timedelta(seconds=130)]
+    seconds = matched(fixes, avenue([0, 1000, 2000, 3000, 3200, 4200, 6000, 8200]))[1]
+    assert seconds[2] is None or seconds[2] < 60
+
+
+def paused_at_lights(every_s, is_marked):
+    """The leg with the wait, from a recorder that goes by the clock but writes nothing in it."""
+    fixes = drive(sorted([*EAST, (3.96, 1)]), every_s=every_s, waits={(3.96, 1): 120})
+    del fixes[80 // every_s + 1 : 200 // every_s + 1]
+    return matched(fixes, marked(CITY, [segment((3, 1), (4, 1))], signal=is_marked))[1][3]
+
+
+@pytest.mark.parametrize("every_s", [12, 15, 20])
+def test_but_marked_lights_in_such_a_gap_get_their_wait(every_s):
+    assert 105 < paused_at_lights(every_s, True) < 150  # of 140 s. The next junction gets a part
+
+
 def test_fixes_that_are_minutes_apart_show_no_waits():
     fixes = drive(sorted([*EAST, (3.5, 1)]), 250, 110, waits={(3.5, 1): 60})
     assert not any(matched(fixes)[1])
@@ -415,3 +437,29 @@ def test_a_walk_from_a_parked_vehicle_is_one(walk, mode, pace):
 
 def test_a_round_trip_on_foot_with_no_mode_is_none():
     assert not stops_along((1.3, 0, 600j, 400 + 600j, 400, 0))
+
+
+@pytest.mark.parametrize("side", [-1, 1])
+def test_nor_does_a_red_light_nearby_hide_an_errand(side):
+    light = [(10, 100 * side), (0.01, 100 * side + 0.8)]
+    errand = [(10, 0), (1.3, 250j, 0)]
+    assert stops_along(
+        (10, -900, -300), *(light + errand if side < 0 else errand + light), (10, 900)
+    )
+
+
+@pytest.mark.parametrize("mark", ["ferry", "crossing"])
+@pytest.mark.parametrize("every_s", [15, 30, 60])
+@pytest.mark.parametrize("at", [1.8, 2.3, 2.7])
+def test_few_fixes_make_no_queue_of_a_stop_further_back(every_s, at, mark):
+    city = marked(CITY, [segment((4, 1), (5, 1))], **{mark: True})
+    for wait_s in range(600, 660, 7):
+        corners = [(7, 4), (0, 4), *sorted([*EAST, (at, 1)]), (7, 3), (1, 3)]
+        legs = legs_of(drive(corners, 20, every_s, 3, {(at, 1): wait_s}), city)
+        assert legs[-1].stops and all((leg.seconds or 0) < 300 for leg in legs)
+
+
+def test_steady_fixes_that_are_minutes_apart_are_not_taken_for_ones_by_distance():
+    fixes, random = drive([(0.5, 0), (75, 0), (200, 0)], 7, waits={(75, 0): 150}), Random(1)
+    fixes = [fixes[n + random.randint(-2, 2)] for n in range(2, len(fixes) - 3, 120)]
+    assert not any(matched(fixes, avenue(list(range(0, 41000, 1000))))[1])

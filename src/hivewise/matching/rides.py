@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from itertools import pairwise
-from math import dist
+from math import dist, remainder
 from statistics import median
 from typing import Final, NamedTuple, TypeAlias
 
@@ -11,7 +11,7 @@ from hivewise.matching.course import Point, Run, Steps, follow, spaced
 from hivewise.matching.paths import FASTEST_M_S, REACH_M, SPACING_M
 from hivewise.matching.roads import Road, Roads
 from hivewise.matching.stops import Stop, find_stops, pace_around, without_frozen
-from hivewise.matching.waits import Stay, queues, waited_before
+from hivewise.matching.waits import Stay, has_lights, queues, waited_before
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Mode
 from hivewise.model.observation import MAX_SECONDS
@@ -21,8 +21,8 @@ _GAP_S: Final = (20.0, 65.0)
 """A junction is timed between fixes that are up to `_GAP_INTERVALS` apart, but within these limits.
 If a poor fix lies between the two, the lower limit holds. Time spent standing does not count."""
 _GAP_INTERVALS: Final = 3
-_ONE_STEP: Final = 1.5
-"""Times the usual way between two fixes. A longer gap is a loss of signal."""
+_SHORT_STEP_M: Final = 100.0
+"""Of a recorder that goes by the clock. A longer gap may be a jam in a tunnel."""
 _EVEN: Final = 1.3
 """A recorder writes by distance if its usual way is within this factor of its shortest."""
 _CLOSE_S: Final = 3.0
@@ -88,14 +88,15 @@ class _Trace:
         self.stays = [Stay(times[came], times[left], points[came]) for came, left in stops]
         self._points, self._times, self._kept = points, times, kept
         some = range(1, len(times), len(times) // _AT_ONCE + 1)
-        usual_s = median(times[number] - times[number - 1] for number in some)
+        steps_s = [times[number] - times[number - 1] for number in some]
+        usual_s = median(steps_s)
         self._gap_s = min(max(_GAP_INTERVALS * usual_s, _GAP_S[0]), _GAP_S[1])
-        ways_m = sorted([dist(points[number - 1], points[number]) for number in some])
-        by_distance = median(ways_m) <= _EVEN * ways_m[len(ways_m) // 10] and any(
-            times[number] - times[number - 1] > usual_s + 1 for number in some
-        )
-        has_steps = by_distance or usual_s <= self._gap_s
-        self._step_m = SPACING_M + _ONE_STEP * median(ways_m) if has_steps else 0.0
+        ways_m = [dist(points[number - 1], points[number]) for number in some]
+        is_even = median(ways_m) <= _EVEN * min(ways_m[:-1] or ways_m)
+        off_s = max([abs(remainder(step_s, usual_s)) for step_s in steps_s])
+        self._by_distance = is_even and off_s >= max(usual_s / 10, 1)  # as no clock's ticks are
+        has_steps = self._by_distance or usual_s <= self._gap_s
+        self._step_m = SPACING_M + _EVEN * median(ways_m) if has_steps else 0.0
 
     def time_of(self, anchor: tuple[int, float]) -> float:
         return self._times[anchor[0]]
@@ -124,7 +125,13 @@ class _Trace:
         for (one_m, from_s), (other_m, to_s) in pairwise(past):
             if one_m <= 0 and other_m <= 0:
                 time_s += to_s - from_s
-            elif one_m <= 0 and to_s - from_s > gap_s and self._is_step(other_m - one_m, leap_m):
+            elif (
+                one_m <= 0
+                and to_s - from_s > gap_s
+                and self._is_step(
+                    other_m - one_m, leap_m, has_lights(run.passes, number, -one_m, other_m)
+                )
+            ):
                 # A recorder may write nothing while the rider waits.
                 at = bisect_left(self._kept, following)
                 pace_m_s = pace_around(self._points, self._times, self._kept, at)
@@ -137,8 +144,10 @@ class _Trace:
                 time_s, is_sure = time_s + short_s, is_sure and (is_close or to_s - from_s <= gap_s)
         return time_s, is_sure
 
-    def _is_step(self, way_m: float, straight_m: float) -> bool:
+    def _is_step(self, way_m: float, straight_m: float, has_lights: bool) -> bool:
         """Whether a gap is one of the recorder's own, perhaps round a corner or two."""
+        if not (self._by_distance or has_lights or way_m <= _SHORT_STEP_M):
+            return False
         return min(way_m, max(straight_m, way_m / 2)) <= self._step_m
 
     def stops_before(self, time_s: float) -> int:

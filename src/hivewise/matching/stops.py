@@ -194,7 +194,7 @@ class _Spells:
 
     def _last_in_the_place_of(self, first: int) -> Steps[int]:
         places, last, way_m, reach_m = self._places, first, 0.0, self._reach_m
-        stayed, has_left, errand_m_s = first, False, 0.0
+        stayed, has_left = first, False
         for spell in range(first + 1, len(places)):
             away_m = dist(places[first], places[spell])
             way_m += (step_m := dist(places[spell - 1], places[spell]))
@@ -204,22 +204,33 @@ class _Spells:
             if away_m > (reach_m if way_m <= _WALKING_M_S * since_s else min(reach_m, _NEARBY_M)):
                 break
             if away_m <= _PLACE_M:
-                last, stayed, errand_m_s = spell, stayed if has_left else spell, way_m / since_s
+                last, stayed = spell, stayed if has_left else spell
             has_left = has_left or away_m > _PLACE_M
             if not spell % _AT_ONCE:
                 yield
-        sides = range(first, -1, -1), range(last, len(places))
-        # Slow traffic also comes back, round a hairpin, but at the pace at which it goes on.
-        is_errand = last > stayed and errand_m_s < _ERRAND_PACE * min(map(self._pace, sides)) < inf
-        return last if is_errand else stayed
+        return last if last > stayed and self._is_errand(first, last) else stayed
 
-    def _pace(self, spells: range) -> float:
-        """Over the first of the way that they cover. It is infinite if the ride ends there."""
-        way_m, places, starts = 0.0, self._places, self._starts
-        for one, other in pairwise(spells[:_AT_ONCE]):
-            if (way_m := way_m + dist(places[one], places[other])) >= _NEARBY_M:
-                return way_m / abs(self._times[starts[other]] - self._times[starts[spells[0]]])
-        return inf
+    def _is_errand(self, first: int, last: int) -> bool:
+        """Slow traffic also comes back, round a hairpin, but at the pace at which it goes on."""
+        own = self._paces(range(first, last + 1), inf)
+        before = self._paces(range(first, -1, -1)[:_AT_ONCE], _NEARBY_M)
+        after = self._paces(range(last, len(self._places))[:_AT_ONCE], _NEARBY_M)
+        paces = zip(own, before, after, strict=True)
+        return any(pace < _ERRAND_PACE * min(sides) < inf for pace, *sides in paces)
+
+    def _paces(self, spells: range, enough_m: float) -> tuple[float, float]:
+        """Over so much of their way: by time, and by distance, in which no wait counts.
+
+        Both are infinite if the ride ends before that.
+        """
+        way_m = all_s = weighted = 0.0
+        for one, other in pairwise(spells):
+            step_m = dist(self._places[one], self._places[other])
+            step_s = abs(self._times[self._starts[other]] - self._times[self._starts[one]])
+            way_m, all_s, weighted = way_m + step_m, all_s + step_s, weighted + step_m**2 / step_s
+            if way_m >= enough_m:
+                break
+        return (inf, inf) if way_m < enough_m < inf else (way_m / all_s, weighted / way_m)
 
     def _edges(self, first: int, last: int) -> Stop:
         """The rider may have been there for part of the spell before, and of the one after."""

@@ -10,6 +10,7 @@ from operator import itemgetter
 from typing import Final, NamedTuple
 
 from hivewise.matching.course import Pass, Point, Run, Steps
+from hivewise.matching.roads import Road
 from hivewise.model.context import Mode
 
 _BACK_M: Final = 40.0
@@ -20,6 +21,8 @@ _QUEUE_M: Final = 500.0
 _FERRY_S: Final = 3600.0
 _CROSSING_S: Final = 1200.0
 """A queue is no longer than these. Nor is a crossing's road, or a stop may be anywhere else."""
+_AT_IT_M: Final = 150.0
+"""A stop that is further back is a queue only for a ferry, and if the fixes show it creep on."""
 _CLEAR_M: Final = 100.0
 _QUEUE_M_S: Final = {"car": 6.0, "bus": 6.0, "bike": 2.0, "walk": 0.6}
 """No queue moves off faster. A rider who went so far at a greater pace had none ahead."""
@@ -43,22 +46,34 @@ def waited_before(passes: list[Pass], number: int, before_m: float, after_m: flo
 
     The odds are squared, since a wait is seldom in two places.
     """
-    before = _odds(passes, range(number, -1, -1), before_m) ** 2
-    after = _odds(passes, range(number + 1, len(passes)), after_m) ** 2
+    before = _odds(_reached(passes, range(number, -1, -1), before_m), False) ** 2
+    after = _odds(_reached(passes, range(number + 1, len(passes)), after_m), True) ** 2
     return before / (before + after) if before else 0.0
 
 
-def _odds(passes: list[Pass], numbers: range, metres: float) -> float:
-    """That a wait lay in so many metres of these passes, which run on from a junction or back."""
-    odds = 0.0
+def has_lights(passes: list[Pass], number: int, before_m: float, after_m: float) -> bool:
+    """Whether the map marks any between those two fixes."""
+    behind = _reached(passes, range(number, -1, -1), before_m)
+    ahead = _reached(passes, range(number + 1, len(passes)), after_m)[:-1]
+    return any(road.segment.signal for road, _ in behind + ahead)
+
+
+def _reached(passes: list[Pass], numbers: range, metres: float) -> list[tuple[Road, float]]:
+    """The roads within so many metres, each with how much of it is."""
+    found = []
     for number in numbers:
-        road = passes[number].road
-        part_m = min(metres, length_m := road.length)
-        to_end_m = length_m - part_m if numbers.step > 0 else 0.0
+        found.append((road := passes[number].road, min(metres, road.length)))
+        if (metres := metres - road.length) <= 0:
+            break
+    return found
+
+
+def _odds(parts: list[tuple[Road, float]], is_ahead: bool) -> float:
+    odds = 0.0
+    for road, part_m in parts:
+        to_end_m = road.length - part_m if is_ahead else 0.0
         weight = _AT_LIGHTS if road.segment.signal else 1.0
         odds += weight * (exp(-to_end_m / _BACK_M) - exp(-(to_end_m + part_m) / _BACK_M))
-        if (metres := metres - length_m) <= 0:
-            break
     return odds
 
 
@@ -86,14 +101,27 @@ def queues(
             until_s, most_s = passed_s[number + (not boards)], _FERRY_S if boards else _CROSSING_S
             since_s = max(onward_s, until_s - most_s, _last_clear_s(run, along, time_of, mode))
             for stay in stops_in(since_s, until_s):
-                is_near = dist(stay.place, (road.start_x, road.start_y)) <= _QUEUE_M
-                if is_near and since_s <= stay.came_s and stay.middle_s <= until_s:
+                away_m = dist(stay.place, (road.start_x, road.start_y))
+                is_there = away_m <= _AT_IT_M or stay.middle_s >= passed_s[number]
+                creeps = boards and away_m <= _QUEUE_M and _creeps(run, stay, along, time_of, mode)
+                if (is_there or creeps) and since_s <= stay.came_s and stay.middle_s <= until_s:
                     found.setdefault(stay, number)
             yield
         if one.start > 0 or road is before.back:  # the rider has turned round
             onward_s = passed_s[number + 1]
         along += one.end - one.start
     return found
+
+
+def _creeps(
+    run: Run, stay: Stay, along: float, time_of: Callable[[tuple[int, float]], float], mode: Mode
+) -> bool:
+    """From the first fix after it, since the rider may have stood until just before that."""
+    first = bisect_right(run.anchors, stay.left_s, key=time_of)
+    if (last := bisect_right(run.anchors, along, key=itemgetter(1)) - 1) <= first:
+        return False
+    since, to = run.anchors[first], run.anchors[last]
+    return to[1] - since[1] <= _QUEUE_M_S[mode] * (time_of(to) - time_of(since))
 
 
 def _last_clear_s(

@@ -29,6 +29,7 @@ from hivewise.model.walks import may_hold_walks, without_walks
 
 _CARRIED_SPREAD: Final = 0.15
 """In log time. A split road's delay is seldom shared out as its length is."""
+_DAYS_ALONE: Final = 15
 _FRESH_DAYS: Final = HALF_LIFE_DAYS // 4
 """Three trips of this age still weigh 2.52 together, and a step needs 2.5."""
 
@@ -163,14 +164,18 @@ def _learned(
     history = extended(cell.history + cell.waiting_history, arrivals)
     own = trips_of(history, CARRIED)
     trips, carried = counted(own) if own else [], False
-    if len(own) < size_of(history):
-        days = [day for day, _ in trips_of(history, CARRIED, CARRIED)]
-        if len(trips) < STEP or sum([day > trips[-STEP][0] for day in days]) >= STEP:
-            trips, carried = counted(trips_of(history)), True
+    if len(own) < size_of(history) and (len(trips) < STEP or _have_ended(trips, history)):
+        trips, carried = counted(trips_of(history)), True
     if len(trips) < STEP:
         return EMPTY, trips
     turns = _turns(cell, history, carried)
     return Cell(evidence_of(trips), history, 0, b"", exits, carried, cell.jam, turns), trips
+
+
+def _have_ended(own: list[Trip], history: bytes) -> bool:
+    """Whether the carried trips have gone on alone for as many days as those had, or for weeks."""
+    alone = len({day for day, _ in trips_of(history, CARRIED, CARRIED) if day > own[-1][0]})
+    return alone >= min(max(len({day for day, _ in own}), STEP), _DAYS_ALONE)
 
 
 def _turns(before: Cell, history: bytes, carried: bool) -> tuple[bytes, ...]:

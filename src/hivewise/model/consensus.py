@@ -49,6 +49,14 @@ def weigh(
     """
     opinions, other_turn = heard(estimates, exit)
     consensus, reply, disputed = voted(opinions, road)
+    if (
+        exit is not None
+        and road is not None
+        and not any(turned_into(one, exit) for one in estimates)
+    ):
+        # Those who queued for an exit that they withhold may have taken this very one.
+        left_out = set(chosen(estimates, exit)).difference([one.place for one in opinions])
+        other_turn = other_turn or any(turned_into(estimates[n], road.segment) for n in left_out)
     turns_s = None if exit is None else _by_any_exit(estimates, len(opinions))
     if other_turn or turns_s:
         consensus = replace(consensus, other_turn=other_turn, turns_s=turns_s)

@@ -105,8 +105,9 @@ def _following_by_name(
 ) -> Iterator[tuple[int, int]]:
     pairs = list(pairwise(places))
     is_tied = 1 < len({times[place] for place in places}) < len(places)
-    if is_tied and not all(_meet(city, batch[one], batch[other]) for one, other in pairs):
-        pairs = list(_by_the_map(batch, places, times, city))
+    met = sum([_meet(city, batch[one], batch[other]) for one, other in pairs]) if is_tied else inf
+    if met < len(pairs) and len(mapped := list(_by_the_map(batch, places, times, city))) > met:
+        pairs = mapped
     for place, after in pairs:
         gap_s = times[after] - times[place] - batch[place].seconds
         if gap_s < STOP_S and _meet(city, batch[place], batch[after]):
