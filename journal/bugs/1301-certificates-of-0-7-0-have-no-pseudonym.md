@@ -12,4 +12,7 @@
 
 **Cost.** One more visit and one more deposit for each phone. A phone that stays on 0.7.0 or asleep gets its pseudonym only at its next visit, and until then needs the register (bug 922).
 
-**Test.** `tests/enrolment/test_revoking.py::test_a_phone_of_0_7_0s_service_is_renewed_at_once_and_then_needs_no_register`
+**What failed.** At first the phone only opened new links, and sent nothing again. The test of the fixes found that.
+
+**Test.** `tests/enrolment/test_running.py::test_a_phone_whose_certificate_has_no_pseudonym_renews_it_and_deposits_again` and
+`tests/enrolment/test_revoking.py::test_a_phone_of_0_7_0s_service_is_renewed_at_once_and_then_needs_no_register`

@@ -14,10 +14,15 @@ import msgspec
 import pytest
 
 from hivewise import NotAllowed, Unavailable, embed
-from hivewise.api.enrolment import News
+from hivewise.api.enrolment import Application, News
+from hivewise.enrolment.issuer import Issuer
 from hivewise.enrolment.register import Register
 from hivewise.node import enrolling
 from hivewise.node.config import ConfigError
+from hivewise.pki import identity
+from hivewise.pki.authority import HANDED_OVER
+from hivewise.pki.certs import Credentials
+from hivewise.pki.keys import make_request
 from tests.client.town import answered, confirmed, eventually, http, trips
 from tests.editions.publishing import ask, hivewise
 from tests.enrolment.served import ServedTown
@@ -262,3 +267,50 @@ async def test_a_phones_deposits_go_with_its_service_and_return_with_its_new_tok
     town.give_token("van", "van")
     await town.run("van")
     await answered(box)
+
+
+async def test_a_phone_whose_certificate_has_no_pseudonym_renews_it_and_deposits_again(
+    town, monkeypatch
+):
+    """The first service stands for that of 0.7.0."""
+    service = await town.serve()
+    _, box = await town.run("box")
+    town.give_token("van", "van")
+    with monkeypatch.context() as patch, closing(Register(town.services[0])) as register:
+        patch.setattr(identity, "pseudonym_of", lambda *_: b"")
+        issuer = Issuer(town.services[0], register, tuple(town.boxes.values()), town.life_s)
+        folder = town.folder / "van/credentials"
+        request = make_request((folder / "device.key").read_bytes(), "van")
+        news = issuer.enrol(Application((folder / "token").read_text(), request))
+        register.commit()
+    (folder / "token").unlink()
+    files = news.certificate, news.authority, news.revoked
+    for name, content in zip(HANDED_OVER, files, strict=True):
+        (folder / name).write_bytes(content)
+    shutil.copy(town.services[0] / "edition", folder / "first-edition")
+    (folder / "seeds").write_text(town.boxes["box"])
+    kill(service)
+    process, van = await town.run("van")
+    await van.observe(trips(1))
+    await answered(box)
+    await confirmed(van)
+    assert (folder / "device.pem").read_bytes() == news.certificate
+
+    service = await town.serve()
+
+    async def has_renewed():
+        return (
+            not (await van.status()).warnings
+            and not Credentials.load(folder).identity.lacks_pseudonym
+        )
+
+    await eventually(has_renewed, 120)
+    await confirmed(van)
+    kill(process)
+    kill(service)
+    for file in town.services[0].glob("enrolled.db*"):
+        file.unlink()
+    await town.serve()
+    assert (await answered(box)).deposited
+    await town.order("revoke", "van")
+    await withdrawn(box, 90)

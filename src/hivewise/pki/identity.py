@@ -111,6 +111,11 @@ class Identity(NamedTuple):
         return authority_id(self.issuer) + (self.service * (self.role == "phone")).to_bytes(6)
 
     @property
+    def sealed_by(self) -> bytes:
+        """What keepers note beside its key. When this changes, it must deposit again."""
+        return self.signer + self.pseudonym
+
+    @property
     def service(self) -> int:
         """The mark of the enrolment service that signed it, or 0 if the authority did."""
         mark = self.serial >> SERVICE_SERIAL_BITS

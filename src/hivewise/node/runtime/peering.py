@@ -339,8 +339,7 @@ class Peering:
         return None
 
     def _switch_to(self, credentials: Credentials) -> None:
-        old, new = self.credentials.identity, credentials.identity
-        has_new_seal = (old.signer, old.pseudonym) != (new.signer, new.pseudonym)
+        has_new_seal = credentials.identity.sealed_by != self.credentials.identity.sealed_by
         self.credentials = credentials
         if self.wire is None:
             self._tickets.belong_to(credentials.identity)
@@ -423,7 +422,7 @@ class Peering:
             wall=time.time,
             calendar=lambda: self._desk.calendar,
             today=lambda: self._desk.today.toordinal(),
-            signer=lambda: self.credentials.identity.signer,
+            signer=lambda: self.credentials.identity.sealed_by,
             timed=lambda: [] if host.model is _NO_MODEL else self._archive.store.timed(),
             rolled_back=self.on_rolled_back,
         )
