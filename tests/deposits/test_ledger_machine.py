@@ -41,8 +41,13 @@ class Machine:
                     no_room()
             write(file, changes)
 
+        def tell_unless_deaf(link, receipts):
+            """A phone that never hears that it is outbid cannot bring its keeper up to date."""
+            if heard := [one for one in receipts if one.reason or not self.is_deaf]:
+                tell(link, heard)
+
         monkeypatch.setattr(rowfile.RowFile, "write", write_unless_full)
-        monkeypatch.setattr(riders, "_tell", lambda *said: self.is_deaf or tell(*said))
+        monkeypatch.setattr(riders, "_tell", tell_unless_deaf)
         monkeypatch.setattr(peering, "GOODBYE_S", 0.02)
         monkeypatch.setattr(peering, "_CONFIRM_S", 0.05)
         monkeypatch.setattr(kept, "WRITE_EVERY_S", 0.02)
