@@ -17,3 +17,5 @@
 **What is left.** An entry that keeps none of the phone's zones shows nothing. Phones are advised to use one that does, and otherwise find out at their next change or renewal.
 
 **Test.** `tests/deposits/test_second_devices.py::test_a_phone_with_no_change_finds_that_its_copy_has_withdrawn_its_deposits`
+
+The finder's script expects the answers back unasked, and so still reports a bug. With a check that the van offers nothing, and then `control --share`, it passes. Its `--erase` form passes unchanged.

@@ -15,3 +15,5 @@
 **What failed.** Sweeping at once was not built. Every phone that joins before its network's tables are whole would store a withdrawal in each zone.
 
 **Test.** `tests/deposits/test_second_devices.py::test_a_phone_that_is_set_up_again_trusts_no_table_that_is_not_whole`
+
+The finder's script waits 40 s for `shared_until` to end, and so can no longer set up. With 90 s it passes.

@@ -550,6 +550,9 @@ class Peering:
                 await asyncio.wait_for(self._give_up.wait(), min(0.02 + waited_s / 10, 1.0))
         is_only_keeper = list(self._hubs.current.seat_of) == [self.credentials.name]
         self._has_withdrawn = is_only_keeper or not self._shared_s()
+        if self._shared_s() is None:  # no router will be there to forget those zones later
+            zones = self._shelf.own.keys() - {routing.OWN_ROWS}
+            self._shelf.write(dict.fromkeys(zones), lambda: None)
         await self._part()
 
     def _is_leaf(self) -> bool:
