@@ -8,8 +8,10 @@
 
 **Cause.** A level was kept under the retired road's id, and that was withheld.
 
-**Fix.** Its successors get it, scaled by length. A joined road adds up its parts, if they cover half of it.
+**Fix.** Its successors get it, scaled by length. A joined road adds up its parts, if they cover half of it. A split road's pieces get it only while it is 1.6 times from the box's usual time for them.
 
-**Cost.** Such a level names no exit.
+**Cost.** Such a level names no exit, and shares a jam out by length.
+
+**What failed.** At first the pieces always had it. An independent test found that an ordinary day's share then overrode riders who knew that one half was far quicker.
 
 **Test.** `tests/now/test_levels.py::test_it_follows_roads_that_are_split_or_joined`

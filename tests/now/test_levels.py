@@ -246,12 +246,16 @@ def test_exits_keep_their_times_when_a_new_map_redraws_the_road(box):
 
 @pytest.mark.parametrize("is_timed_first", [False, True])
 @pytest.mark.parametrize("has_own_map", [False, True])
-def test_it_follows_roads_that_are_split_or_joined(box, has_own_map, is_timed_first):
+@pytest.mark.parametrize("usual_s", [40.0, 190.0])
+def test_it_follows_roads_that_are_split_or_joined(box, usual_s, has_own_map, is_timed_first):
     stretches = set(pairwise([0, 4, 8, 12, 16, 19, 24, 30, 33, 39]))
     city = drawn(stretches, False)
     own = drawn(stretches, False, first_id=10**6) if has_own_map else city
     box.set_map(city, AppIds(own, city))
     ids = {road.from_node: road.segment for road in own.segments.values()}
+    for weeks in 1, 2, 3:
+        past = vehicles(ids[0], ago_s=weeks * 7 * 86400 + 200, count=12)
+        box.add([[replace(one, id=None, seconds=usual_s) for one in past]])
     rows = vehicles(ids[0]) + vehicles(ids[8]) + vehicles(ids[16])
     rows += [replace(one, seconds=50.0) for one in vehicles(ids[12], 60)]
     source = drawn(stretches ^ {(0, 4), (0, 1), (1, 4), (8, 12), (12, 16), (8, 16)}, False)
@@ -259,8 +263,11 @@ def test_it_follows_roads_that_are_split_or_joined(box, has_own_map, is_timed_fi
     box.add([rows[: is_timed_first * len(rows)]])
     box.set_map(city, AppIds(own, city))
     box.add([rows])
+    while box.is_busy:
+        box.work()
     found = {city.segments[road].from_node: s for (road, _), s in timed(box).items()}
-    assert found == pytest.approx({0: 50, 1: 150, 8: 250, 16: 200}, rel=0.05)
+    pieces = {0: 50, 1: 150} if usual_s < 100 else {}  # riders may know their usual times better
+    assert found == pytest.approx({**pieces, 8: 250, 16: 200}, rel=0.05)
     box.erase(Erasure(ids=[rows[0].id]))
     assert len(timed(box)) == 2
 

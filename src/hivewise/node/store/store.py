@@ -297,7 +297,7 @@ class Store:
 
     def timed(self) -> list[Timed]:
         """The roads that have a `now`. Any thread may call this."""
-        return self._stored.timing.roads(self._stored.model.private)
+        return self._stored.timing.roads(self._stored.model.private, self._stored.model)
 
     @property
     def rides_key(self) -> bytes:

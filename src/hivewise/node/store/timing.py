@@ -7,7 +7,7 @@ then on it ages by a clock that nobody can set.
 import time
 from collections.abc import Callable, Iterable, Iterator
 from datetime import timedelta
-from math import inf
+from math import inf, log
 from random import SystemRandom
 from typing import Final
 
@@ -16,9 +16,10 @@ from msgspec.structs import replace
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import Successor
 from hivewise.model.confidence import significant
-from hivewise.model.context import MODES, Mode
+from hivewise.model.context import MODES, Mode, context_of, with_mode
 from hivewise.model.now import LASTS_S, STALE_S, Levels, Now, Passing, of_all, with_vehicles
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
+from hivewise.model.publishing import Model
 from hivewise.node.store.freshness import uptime_s
 from hivewise.node.store.placing import Road
 from hivewise.node.store.trip import RoadKey, Trip, microseconds
@@ -30,6 +31,8 @@ _LONGEST: Final = timedelta(hours=4)
 """Most of an import began longer ago than this, and is passed over quickly."""
 _SECRET: Final = SystemRandom()
 
+_NEARLY_ALL: Final = 0.9
+_FAR: Final = log(1.6)
 _ENOUGH: Final = 0.5
 """With less of a joined road timed, its parts say too little about it."""
 
@@ -45,6 +48,8 @@ class Timing:
     ) -> None:
         self._row_of, self._exit_of = row_of, exit_of
         self._heirs: dict[_Key, list[Successor]] = {}
+        self._slots: dict[_Key, int] = {}
+        """Of each road's latest vehicle, in clear weather."""
         self._roads: dict[_Key, RoadKey] = {}
         self._levels: dict[_Key, Levels] = {}
         """By each exit's place in `_ways`."""
@@ -71,6 +76,8 @@ class Timing:
             if (key := self._key(trip, mode)) and not all(private(one.segment) for one in heirs):
                 touched.add(key)
                 self._heirs[key] = heirs
+                slot = calendar.slot_at(trip.observation().wall_time, "clear")
+                self._slots[key] = with_mode(slot, MODES[key[1]])
                 way = self._way_of(key, trip)
                 self._roads[key] = trip.road
                 self._waiting.setdefault(key, []).append((at - ago_s, trip.seconds, way))
@@ -119,6 +126,7 @@ class Timing:
         moved = {(id, key[1]): key for key, id in ids if id is not None}
         self._roads = {now: self._roads[was] for now, was in moved.items()}
         self._heirs = {now: self._heirs_of(road) for now, road in self._roads.items()}
+        self._slots = {now: self._slots[was] for now, was in moved.items()}
         self._rows = {now: self._rows[was] for now, was in moved.items()}
         self._waiting = {now: self._waiting[was] for now, was in moved.items()}
         self._levels = {now: self._levels[was] for now, was in moved.items() if was in self._levels}
@@ -135,11 +143,11 @@ class Timing:
         for key in keys:
             del self._rows[key], self._waiting[key], self._roads[key], self._ways[key]
             self._levels.pop(key, None)
-            self._heirs.pop(key, None)
+            del self._heirs[key], self._slots[key]
             self._exits.pop(key, None)
 
-    def roads(self, private: Callable[[int], bool]) -> list[Timed]:
-        """Any thread may call this."""
+    def roads(self, private: Callable[[int], bool], model: Model | None = None) -> list[Timed]:
+        """Any thread may call this. The `model` tells what is usual on a split road."""
         at, found = uptime_s(), list[Timed]()
         parts = dict[tuple[int, int], list[tuple[Successor, Now]]]()
         for key, levels in self._levels.copy().items():
@@ -147,8 +155,10 @@ class Timing:
                 continue
             road, mode = key
             if not isinstance(road, int):
+                slot = self._slots.get(key, 0)
                 for heir in self._heirs.get(key, ()):
-                    parts.setdefault((heir.segment, mode), []).append((heir, whole))
+                    if heir.share >= _NEARLY_ALL or _is_news(whole, heir, slot, model):
+                        parts.setdefault((heir.segment, mode), []).append((heir, whole))
                 continue
             if private(road):
                 continue
@@ -165,6 +175,17 @@ class Timing:
         }
         found = [one for one in found if one[:2] not in carried]
         return found + [(*place, now) for place, now in carried.items()]
+
+
+def _is_news(now: Now, heir: Successor, slot: int, model: Model | None) -> bool:
+    """Whether a split road is far from its usual time, shared out in the same way.
+
+    Riders may know better how its pieces differ. A share of an ordinary time would undo that.
+    """
+    context = context_of(heir.segment, slot)
+    if model is None or not (cell := model.cells.get(context)) or not cell.carried:
+        return False
+    return abs(log(now.seconds * heir.share / heir.covers) - cell.evidence.mean) > _FAR
 
 
 def _carried(parts: list[tuple[Successor, Now]]) -> Now | None:
