@@ -22,7 +22,7 @@ from hivewise.model.publishing import Model
 from tests.known.issues import known_issue, should
 from tests.model.test_confidence import DAY, TODAY, commuted, trips
 from tests.model.test_inputs import published
-from tests.model.test_turns import AHEAD, rider
+from tests.model.test_turns import AHEAD, LEFT, ROAD, ROADS, rider, samples
 
 
 @known_issue("a few steady trips may be luck, until the device knows its other roads")
@@ -127,3 +127,13 @@ def test_a_queue_that_reaches_back_two_roads_does_not_slow_those_who_pass_it():
     queueing, passing = rider({AHEAD: trips(24, 70)}), rider({AHEAD: trips(24, 40)})
     pooled, _, disputed = weigh([queueing] * 3 + [passing] * 2, AHEAD)
     should(disputed or pooled.seconds < 45, f"it takes {pooled.seconds} s for 40")
+
+
+@known_issue("an answer may not say which exit it withholds (1267)")
+def test_a_route_into_a_withheld_road_has_the_time_of_those_who_queued_for_it():
+    model = Model.from_history(
+        samples({LEFT: trips(24, 200)}), TODAY, roads=ROADS, private=LEFT.__eq__
+    )
+    pooled = weigh([*model.estimates.values()] * 3 + [commuted(trips(3, 40))], LEFT, ROADS[ROAD])[0]
+    assert pooled.other_turn
+    should(pooled.seconds > 150, f"it takes {pooled.seconds} s for 200")

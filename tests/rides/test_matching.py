@@ -309,9 +309,10 @@ def test_a_queue_for_a_ferry_is_travel_time(at, loading_s, wait_s):
     waits, start = {(at, 1): wait_s}, fixes.pop().time
     fixes += drive([(at, 1), *after], loading_s, error_m=3, waits=waits, start=start)
     seconds, moving_s = matched(fixes, with_a_ferry())[1][1:6], 20 * (at - 1) + loading_s * (6 - at)
-    assert None not in seconds and sum(seconds) == pytest.approx(moving_s + wait_s, abs=3)
+    assert None not in seconds and sum(seconds) == pytest.approx(moving_s + wait_s, abs=2)
     assert not legs_of(fixes, with_a_ferry())[-1].stops  # or a phone would hide the ferry
-    assert wait_s < 300 or seconds[3] == pytest.approx(loading_s + wait_s, abs=0.4 * loading_s)
+    edges_s = max(8, 4 + loading_s / 5)  # a stop ends 30 to 40 m on, at the pace of loading
+    assert wait_s < 300 or seconds[3] == pytest.approx(loading_s + wait_s, abs=edges_s)
 
 
 @pytest.mark.parametrize("queue_s", [0, 100, 600])
