@@ -64,17 +64,19 @@ def test_a_phone_is_blocked_from_every_box_but_one_as_it_deposits_there(seed, bo
     assert said and ("ann", None) not in said
 
 
-def test_a_keeper_that_is_back_for_a_moment_does_not_begin_the_wait_anew(seed):
+@pytest.mark.parametrize(("away_s", "within_s"), [(3.5, GRACE_S - 3.5), (4.6, 3)])
+def test_a_keeper_that_is_back_for_a_moment_does_not_begin_the_wait_anew(seed, away_s, within_s):
+    """It is passed over from 3.75 s on, and the receipt then waits 3 s more."""
     town = Town(seed=seed)
     town.said_for(10, "bob")
     box = next(one for one in town.keepers() if one != entry_of(town, "bob"))
     town.sever(["bob"], [box])
     heal = town.partition(box)
     town.publish("bob", {ROAD: 0.95})
-    town.run(4.6)
+    town.run(away_s)
     deafen(town, box)
     heal()
-    town.until_receipt("bob", within_s=3)
+    town.until_receipt("bob", within_s=within_s)
 
 
 def deafen(town, box):

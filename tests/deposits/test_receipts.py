@@ -52,8 +52,9 @@ def test_a_keeper_that_is_heard_but_takes_nothing_in_holds_up_no_receipt_and_lab
     town.network.drops = lambda by, to, *more: drops(by, to, *more) and to.name == deaf
     town.publish("bob", {ROAD: 0.95})
     town.until_receipt("bob")
-    assert town.status(deaf).gauges["zones_catching_up"]
+    assert town.says(deaf) != ("ann", None)
     town.run(10)
+    assert town.status(deaf).gauges["zones_catching_up"]
     assert town.says(deaf) != ("ann", None)
     town.network.drops = None
     town.run_until(lambda: not town.status(deaf).gauges["zones_catching_up"], 10)

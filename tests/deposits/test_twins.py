@@ -1,7 +1,9 @@
 """Pairs of runs that no box can tell apart. journal/excuses.md rests on them."""
 
+from hivewise.lab.sim.medium import Radio
 from hivewise.routing.greetings import encode
 from tests.deposits.town import ROAD, Town
+from tests.sim import test_lost_experts
 
 
 def test_to_the_boxes_a_phone_that_erases_beyond_a_cut_is_one_that_sleeps():
@@ -18,3 +20,19 @@ def test_to_the_boxes_a_phone_that_erases_beyond_a_cut_is_one_that_sleeps():
         return said
 
     assert play(sleeps=True) == play(sleeps=False) != []
+
+
+def test_to_a_keeper_live_experts_that_have_just_died_are_ones_whose_radios_doze():
+    def play(dies):
+        story, said, road = test_lost_experts.outvoted(1), [], test_lost_experts.ROAD
+        assert story.ask("f0", road).node == "ann"
+        story.on_sent = lambda by, to, one: by == "f0" and said.append((story.now, to, encode(one)))
+        if dies:
+            story.kill("ann", "bob")
+        story.run(2)
+        for name in () if dies else ("ann", "bob"):
+            story.devices[name].radio = Radio(0.1, paged_at=story.now - 0.01)
+        return story.ask("f0", road).outcome.reason, said
+
+    reason, said = play(dies=True)
+    assert (reason, said) == play(dies=False) and reason == "timeout" and said

@@ -45,15 +45,16 @@ def test_no_chain_of_relays_stretches_an_answer_s_age(seed):
 
 @any_seed
 def test_one_ask_renews_all_of_an_expert_s_answers_and_ages_count_from_it(seed):
-    story, asked_s = one_keeper(seed=seed, links="city"), []
+    story, asked_s, ids = one_keeper(seed=seed, links="city"), [], set()
     story.publish("ann", dict.fromkeys(ROADS, 0.8))
     story.run(2)
     for context in ROADS:
         story.ask("keeper", context)
 
     def note(_, to, message):
-        if to == "ann" and isinstance(message, Ask):
+        if to == "ann" and isinstance(message, Ask) and message.id not in ids:  # not a resend
             asked_s.append(story.now)
+            ids.add(message.id)
 
     story.run(2)
     story.on_sent = note

@@ -7,12 +7,14 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.lab.sim.wire import SimWire
+from hivewise.routing.hub.membership.mesh import TICK_S
 from hivewise.routing.hub.membership.pinging import PINGS_A_SECOND
 from hivewise.routing.hub.messages import Store, Stored
 from hivewise.routing.messages import Deposit
 from hivewise.routing.params import (
     GRACE_S,
     PING_S,
+    PRESENT_S,
 )
 from hivewise.routing.peer import Peer
 from hivewise.routing.rosters import roster_of
@@ -24,6 +26,7 @@ from tests.sim.town import (
     entry_of,
     listen,
     lose,
+    mesh_of,
     named,
     shares,
 )
@@ -98,10 +101,16 @@ def test_a_silent_keeper_is_sent_a_few_batches_and_nothing_once_it_is_absent(see
     said = listen(story)
     story.publish("best", {ROAD: 0.9})
     story.run(5)
-    assert 0 < len(sent(said, Store, agent, keeper)) <= 4
+
+    def batches():
+        """By any way. They go round by another hub once the link is in doubt."""
+        seat = mesh_of(story, keeper).seat
+        return sent([one for one in said if getattr(one[2], "to", None) == seat], Store, agent)
+
+    assert 0 < len(batches()) <= PRESENT_S / TICK_S  # its link may only be lossy
     said.clear()
     story.run(3)
-    assert not sent(said, Store, agent, keeper)
+    assert not batches()
     story.resume(keeper)
     story.run_until(lambda: knows_best(story, keeper), within_s=3)
 
