@@ -20,7 +20,6 @@ ROAD = [Story.context(7, hour, weather) for hour in range(24) for weather in ("c
 """So many contexts that repeating replies is not enough. One lease covers them all."""
 HOT = ROAD[0]
 UNKNOWN = Story.context(7, weather="snow")
-SOME_SEEDS = pytest.mark.xfail(reason="known issue: 1083", raises=AssertionError, strict=False)
 CAPACITY = 15
 RUSH = 200
 """Questions a second: over three times what the road's four keepers can take."""
@@ -113,7 +112,7 @@ def test_askers_leave_dismissed_volunteers_and_lose_no_question(seed):
 
 
 @both_ways
-@pytest.mark.parametrize("rate", [275, pytest.param(350, marks=SOME_SEEDS)])
+@pytest.mark.parametrize("rate", [275, 350])
 def test_entries_with_room_carry_a_hot_zone_and_keep_off_erased_answers(seed, deposit_s, rate):
     """Its four keepers can take 240 questions a second, and no phone is willing."""
     story = Story(Peer, seed=seed, deposit_s=deposit_s)
@@ -125,11 +124,13 @@ def test_entries_with_room_carry_a_hot_zone_and_keep_off_erased_answers(seed, de
     story.run(15)  # until they have left their seeds, so that each asker has a box to itself
     askers = list({entry_of(story, name): name for name in named(story, "p")}.values())
     asked = story.load(askers, ROAD, rate, 6)[-2 * rate :]
-    assert share(asked) > 0.95
+    assert share(asked) > min(0.95, 280 / rate)
     lenders = keepers(story, HOT)
     assert {one.outcome.vouched_by for one in asked} - {None, *lenders}
     story.publish("expert", dict.fromkeys(ROAD, 0))
     assert not any(one.node for one in story.load(askers, ROAD, rate, 3)[-rate:])
+    if share(asked) <= 0.95:
+        pytest.xfail("known issue: 1083, askers that move can fill one entry")
 
 
 def test_nothing_is_said_of_copies_while_no_hub_is_full(seed):
