@@ -1,20 +1,32 @@
 # 1083. Some stories fail on a few of 20 seeds
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** telling the stories with `HIVEWISE_SEEDS=20`
 
-**How it showed.** About 5,900 of the 18,840 cases were played. Besides [bug 1081](1081-one-lost-packet-lets-a-liar-lead.md) and one set-up, which are mended, these failed.
+**How it showed.** All 11,205 cases that are not marked `long` or `source` were played, compiled, and 29 failed, in 11 stories. Of the long ones, only the last two below were.
 
-| Story | Seen |
-| --- | --- |
-| `test_entries_with_room_carry_a_hot_zone_and_keep_off_erased_answers` | 92 to 94% answered at its restored 350 questions a second, against 95%. Two entries passed questions to full keepers. |
-| `test_one_ask_renews_all_of_an_expert_s_answers_and_ages_count_from_it` | 17 asks against 16, on seed 11 |
-| `test_keepers_lie_in_different_sectors_in_any_order_of_enrolment` | 2.94 sectors against 3, on seed 20 |
-| `test_the_runner_up_answers_in_time_for_an_expert_that_has_just_frozen` | Once, on seed 6 |
+**Cause.** None of those that were traced breaks a promise.
 
-The story of a volunteer's lost copies, which failed on six seeds in 0.7.0, was not told again.
+| Story | Seeds | Cause | Now |
+| --- | ---: | --- | --- |
+| A keeper that is heard but takes nothing in | 5 | It read a gauge that is half a second old. The keeper already labelled. | It asks the keeper. Holds on 20. |
+| A silent keeper is sent a few batches | 5 | It counted only those sent straight there, so it passed where they went round. Since [bug 967](967-late-receipts.md) one goes at each tick. | It counts all, against that rule. |
+| One ask renews all of an expert's answers | 1 | It counted a resend as an ask. | Holds on 20. |
+| The runner-up answers for a frozen expert | 2 | The one reply, sent at the last moment, did not arrive in time ([bug 978](978-live-experts-are-served-worse.md)). | Open |
+| An edition goes out under load | 4 | In one that was traced, a live phone left a home while an ask was on its way, so one question was refused. | Open |
+| An idle network never says busy | 3 | In one that was traced, a phone opened a second session to a stalled box, which ended the questions on the first. | Open |
+| A moment of contact does not end a phone's search | 2 | The keeper has the erase after 8 s, and labels till then. The story allows 7, and the promise 10. | Open |
+| A keeper that missed deliveries is not given up | 1 | Most answers are labelled on seed 1 too, and the story needs just one that is not. | Open |
+| A phone that moves stays for its receipt | 2 | The phone does not take the story's made-up advice to move. | Open |
+| An expert that is told is reachable at once; the loss of a home wakes no phone | 1 each | Not traced | Open |
+| A volunteer whose copies are often lost | 1 | One asker's reply timed out, and it gave its own answer with a label. The set-up, which failed on six seeds in 0.7.0, now holds. | Open |
+| Entries carry a hot zone at 350 questions a second | 4 | Full keepers send their askers to other boxes, each on its own, so three can land on one that has room for two. Asked live, entries also pass some questions to the full keepers. 89 to 95% are answered. | Open |
 
-**Cause.** Not traced. Each change to routing moves the seeds that fail.
+**Fix.** Three stories were wrong, and are mended as above. At 350 a second the hot zone's story had been allowed to fail in any way. It must now answer 80%, where its keepers alone could take 69%, and keep off erased answers.
 
-**Test.** Those stories, with more seeds. The first is expected to fail at that load.
+**Cost.** The silent keeper's bound is 24 batches, where it seemed to be 4.
+
+**What failed.** Waiting does not settle the hot zone. Over 16 s, 9 of 40 runs still had 2 s at 95% or less after the first four.
+
+**Test.** Those stories, with more seeds. Each change to routing moves the seeds that fail. The hot zone's is expected to fail where it answers 95% or less.

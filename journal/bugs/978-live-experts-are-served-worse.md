@@ -21,7 +21,8 @@
 **Cost.** One more ask for some questions, for 30 s after a miss. Such an expert's opinion can miss the first reply if a packet is lost.
 
 **What failed.** The old story of dead winners contradicts `test_an_outvoted_figure_is_never_given_because_time_ran_out`. In both, winners that were heard seconds ago are silent for 400 ms.
-One wants the outvoted figure, and the other forbids it, so the one against a wrong answer was kept. An early reply with the runner-up needs a new message, since phones of 0.7.0 would take it as final.
+`tests/deposits/test_twins.py` plays both, and finds every message of the keeper the same. A refusal within 15 s of a death breaks no promise.
+One story wants the outvoted figure, and the other forbids it, so the one against a wrong answer was kept. An early reply with the runner-up needs a new message, since phones of 0.7.0 would take it as final.
 That was not built, and nothing was tried for the traffic.
 
 **Test.** Those stories. In `tests/known/test_lost_answers.py`, `test_the_first_question_after_two_live_experts_die_is_answered_by_the_third` and `test_a_runner_up_stands_in_for_a_dozing_expert_though_the_last_reply_is_lost` are expected to fail. The traffic has no test.
