@@ -16,7 +16,7 @@ An erase of whole sources or of everything leaves none, so the documented way to
 But whatever knows an erased row when it comes again also confirms a guess at it: the guesser need only import the guess. The 40-bit fingerprint
 did so already, with one false match in 2^40 guesses for each erased trip. A search that large now has no false matches.
 
-**Cost.** 8 bytes for each erased row, and 16 if it has an id. Someone who erases a part of a log and wants it back needs the option.
+**Cost.** 8 bytes for each erased row, 16 if it has an id, and 2 for each second of a ride. Someone who erases a part of a log and wants it back needs the option.
 
 **What failed.** Two earlier fixes were built, and both were undone.
 
@@ -24,12 +24,14 @@ did so already, with one false match in 2^40 guesses for each erased trip. A sea
    were never erased were left out too (bug 230).
 2. Each erased trip also left a 32-bit hash of its offset and id alone, which could confirm a guess at the id by itself.
 
-The third at first kept nothing of a ride's legs, so `ride` brought them back. The independent test of these fixes showed that.
+The third at first kept nothing of a ride's legs, so `ride` brought them back. It then took them for rows, and the parts of a split road came back.
+The independent test of these fixes showed both. A ride's leg now leaves a hash of its journey's name with each 4 s that it took.
+Those show when a hole in a stored ride was, as its other legs do, and nothing of where.
 
 On paper, 40 bits for the new hash would drop nine sound rows of ten million after an erase of one million. A digest of each imported file's
 rows would show less, but knows nothing of a log that is sorted anew, or loses its oldest days.
 
 **What is left.** Rows that an earlier release erased have no hash. Nor is a row known again if its log has gained ids or offsets,
-or if the map has since renumbered its junctions, or times a ride's leg otherwise.
+or if the map has since renumbered its junctions.
 
 **Test.** `tests/store/test_rows_like_erased_ones.py`, `tests/rides/test_commands.py`, and `tests/client/test_import_counts.py::test_erased_rows_are_stored_again_only_on_the_users_word`.

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
+from hivewise.node.store.ride_legs import leg_id
 from hivewise.node.store.store import Receipt
 from tests.store.trips import MORNING, erase, files_of
 
@@ -76,6 +77,20 @@ def test_an_erased_row_is_known_wherever_a_stored_one_would_be(start, city, firs
     roads = [*city.segments.values(), replace(city.segments[9], segment=10, from_node=11, x=1e4)]
     surveyed = CityMap(replace(road, length_m=203.0) for road in roads)
     assert start(city=surveyed, zone=BERLIN).add([[again]])[0] == [Receipt(0, 1, erased=[0])]
+
+
+def test_an_erased_stretch_of_a_ride_is_known_however_a_map_cuts_it(start):
+    def legs(*cuts, journey="ride"):
+        return [
+            replace(row(road, MORNING + timedelta(seconds=at_s), repeat=0), seconds=seconds,
+                    journey=journey, id=leg_id(journey, "0" * 16, road))
+            for road, at_s, seconds in cuts
+        ]  # fmt: skip
+
+    (store := start()).add([legs((1, 0, 61.0))])
+    erase(store, segments=[1])
+    again = legs((2, 0, 9.0), (3, 9, 52.0), (4, 61, 9.0)), legs((1, 0, 61.0), journey="other")
+    assert store.add(again)[0] == [Receipt(1, 2, known=[0, 1], erased=[0, 1]), Receipt(1, 0)]
 
 
 @pytest.mark.parametrize("filters", [{"sources": ["van"]}, {"everything": True}], ids=str)

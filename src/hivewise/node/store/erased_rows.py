@@ -3,6 +3,9 @@
 Each leaves a keyed hash of all that makes it one row: its road, time, weather, seconds, mode and
 label. So nothing can be read back, and only a guess at the whole of a row can be confirmed.
 A road counts by its junctions and rough length, which outlast a survey and new ids.
+
+Another map cuts a ride into other legs. So an erased leg leaves a hash of its journey's name with
+each few seconds that it took, and nothing of its road.
 """
 
 import os
@@ -28,7 +31,7 @@ from hivewise.node.store.trip import Trip, name_of
 from hivewise.pki.disk import sync_folder
 
 _MARK_BYTES: Final = 8
-_OF_A_RIDE: Final = ()
+_MOMENT_US: Final = 4_000_000
 _TAIL_BITS: Final = 40
 """The bits before these leave out the label, so that one look passes nearly every other row."""
 
@@ -42,8 +45,12 @@ class ErasedRows:
 
     def keep(self, trips: Iterable[Trip], roads: Roads) -> None:
         """Before they are deleted. Raises StoreError."""
-        marks = []
+        marks = list[int]()
         for trip in filter(Trip.content, trips):
+            if is_of_ride(trip):
+                moments = range(_moment(trip, 0) + 1, _moment(trip, 1))
+                marks += [self._of_ride(trip, n, trip.mode) for n in {*moments, _moment(trip, 0.5)}]
+                continue
             place, length = _places(trip, roads.row(trip.road))[0]
             head, what = self._head(trip, place)
             marks += [head | self._tail(what, length, trip.mode, label) for label in _labels(trip)]
@@ -64,20 +71,19 @@ class ErasedRows:
         if not (marks := self._loaded()):
             return False
         o = arrival.observation
-        labels: set[object] = {
-            whole_id(name_of(source, o.id)) if o.id else (source, o.repeat)
-            for source in (o.source, None)
-        }
-        if o.journey and is_of_ride(replace(arrival.trip, id=o.id)):
-            labels = {_OF_A_RIDE}
+        modes = None, *([o.mode] if o.mode else MODES)
+        if o.journey and is_of_ride(trip := replace(arrival.trip, id=o.id)):
+            middles = (self._of_ride(trip, _moment(trip, 0.5), mode) for mode in modes)
+            return any(_next(marks, mark) == mark for mark in middles)
         for place, length in _places(arrival.trip, row):
             head, what = self._head(arrival.trip, place)
             if _next(marks, head) >> _TAIL_BITS != head >> _TAIL_BITS:
                 continue
             tries = (
                 head | self._tail(what, length + off, mode, label)
-                for label in labels
-                for mode in (None, *([o.mode] if o.mode else MODES))
+                for source in {o.source, None}
+                for label in [whole_id(name_of(source, o.id)) if o.id else (source, o.repeat)]
+                for mode in modes
                 for off in (0, -1, 1)
             )
             if any(_next(marks, mark) == mark for mark in tries):
@@ -100,6 +106,9 @@ class ErasedRows:
             )
         return self._marks
 
+    def _of_ride(self, trip: Trip, moment: int, mode: object) -> int:
+        return self._hash(repr((trip.journey, moment, trip.weather, mode)))
+
     def _head(self, trip: Trip, place: object) -> tuple[int, str]:
         what = repr((place, trip.form()[1:]))
         return self._hash(what) >> _TAIL_BITS << _TAIL_BITS, what
@@ -116,6 +125,11 @@ def _next(marks: "array[int]", least: int) -> int:
     return marks[min(bisect_left(marks, least), len(marks) - 1)]
 
 
+def _moment(trip: Trip, share: float) -> int:
+    """At which that share of its time had passed."""
+    return (trip.form()[2] + int(share * trip.seconds * 1e6)) // _MOMENT_US
+
+
 def _places(trip: Trip, row: Road | None) -> list[tuple[object, int]]:
     """Each with a length, in steps of 5%. A road that no map had yet is known only by its id."""
     if row is None or row.described is None:
@@ -125,9 +139,7 @@ def _places(trip: Trip, row: Road | None) -> list[tuple[object, int]]:
 
 
 def _labels(trip: Trip) -> set[object]:
-    """Under which a log may list it. A ride numbers its legs anew when it comes again."""
-    if is_of_ride(trip):
-        return {_OF_A_RIDE}
+    """Under which a log may list it."""
     source = trip.source or None
     counts = [one for one in ((None, trip.repeat), (source, trip.nth)) if one[1]]
     names = map(whole_id, filter(None, (trip.name, trip.alias)))
