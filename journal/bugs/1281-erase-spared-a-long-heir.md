@@ -18,7 +18,7 @@
 | --- | --- | --- |
 | `machine`, any with a moved junction | An heir that shares over 10 m is erased | The above |
 | `machine` 830038 | An answer within 10% of its trips' range | Trips that differ twofold are rounded by up to 17% |
-| `winding` 711043, 831061, 831067, 832029 | A late leg changes a joined road's learned trip at once | That waits until it makes a step, or it would show the trip. In a guarded context only, the oracle now allows a difference that is no step. |
+| `winding` 711043, 831061, 831067, 832029 | A late leg changes a joined road's learned trip at once | That waits until it makes a step, or it would show the trip. In a guarded context only, the oracle now allows two differing trips, and two new ones that wait. |
 | `winding` 831015, 831066 | An area spares a retired road 24 m from its edge | A survey may have moved it by 25 m. The test's areas are 5 m narrower. |
 
 **Test.** `tests/store/test_erased_heirs.py`

@@ -25,6 +25,8 @@ erases that follow a start. A step that falls evenly over a lease needs so much 
 
 **What is left.** No design can tell once the forgotten record has lapsed, which is within a lease: the phone and every box are then as if
 it had been switched off. Nor can it while the phone is offline, but it then serves nobody. A box is not checked, since its records last four minutes.
+If the forgotten run sent records only in zones that the image has no row for, nothing is outbid. Those deposits are then served for their lease, even after an
+erase of everything is confirmed, as the independent test of these fixes showed. A blind sweep of the map at each such erase would end that, and has not been tried.
 The step also misses an erase within 4 s of the image, two starts whose times since the image differ by under 0.4%, and half of the cases in which the image's row had no receipt.
 
-**Test.** `tests/deposits/test_rolled_back_images.py`, on simulated and real nodes. What is left is an expected failure in `tests/store/test_known_limits.py`.
+**Test.** `tests/deposits/test_rolled_back_images.py`, on simulated and real nodes. What is left has expected failures there and in `tests/store/test_known_limits.py`.

@@ -16,6 +16,7 @@ from tests.deposits.test_real_nodes import gone, street  # noqa: F401
 from tests.deposits.test_shelf import no_room
 from tests.deposits.town import ROAD, SPARE, Town
 from tests.editions.publishing import ask
+from tests.known.issues import should, unless_spared
 
 
 def start_and_withdraw_if_told(story):
@@ -49,6 +50,25 @@ def test_a_change_to_an_old_image_does_not_outbid_a_forgotten_erase(was_running,
     assert story.said_for(12) == {("bob", None)}
     assert len(told) == 1
     assert story.says(context=SPARE)[0] is None, "only the forgotten past knew of that zone"
+
+
+@unless_spared("only the zones that an image has rows for can show that it went back (920)")
+def test_an_erase_of_everything_reaches_zones_that_only_the_forgotten_past_knew(struck):
+    story = Town(3)
+    story.run(15)
+    image = dict(story.devices["ann"].shelf)
+    story.start("ann")
+    story.publish("ann", {SPARE: 0.7})
+    story.until_receipt("ann")
+    story.kill("ann")
+    if struck:
+        story.devices["ann"].shelf = image
+    story.models["ann"].publish({SPARE: 0})
+    start_and_withdraw_if_told(story)
+    story.publish("ann", {ROAD: 0})
+    story.until_receipt("ann")
+    story.run(10)
+    should(story.says(context=SPARE)[0] is None, "they are still served")
 
 
 @pytest.mark.parametrize("seed", range(4))

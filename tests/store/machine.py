@@ -17,8 +17,10 @@ from contextlib import closing, nullcontext
 from dataclasses import dataclass, field
 from datetime import UTC, date, datetime, timedelta
 from itertools import count, pairwise
+from math import exp, log
 from pathlib import Path
 from random import Random
+from statistics import stdev
 from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
@@ -447,7 +449,8 @@ class Machine:
                 s for c, some in times_s.items() if split(c)[0] == split(context)[0] for s in some
             ]
             assert len(road) >= 3, f"{split(context)} is shown, from {len(road)} observations"
-            rounding = 1.1 if max(road) < 1.25 * min(road) else 1.175  # its grid follows the spread
+            # Rounding moves a time by at most its trips' deviation, and never by over 16%.
+            rounding = max(1.1, exp(min(stdev(map(log, road)), 0.16)))
             is_right = min(road) / rounding < estimate.seconds < max(road) * rounding
             assert is_right, f"{split(context)} has {estimate.seconds} s, from {sorted(road)}"
         rows = (replace(row, segment=row.segment + self.offset) for row in truth.rows)

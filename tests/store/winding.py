@@ -18,13 +18,11 @@ from msgspec.structs import replace
 from hivewise.api.device import Erasure
 from hivewise.maps.building import build_after, match_roads
 from hivewise.model.areas import Area
-from hivewise.model.cells import too_like, with_none_waiting
 from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
-from hivewise.model.history import extended, trips_of
+from hivewise.model.history import CARRIED, extended, trips_of
 from hivewise.model.lines import DEGREE_M, STEPS, Line
 from hivewise.model.observation import Observation
-from hivewise.model.posterior import STEP
 from hivewise.node.ids import AppIds
 from hivewise.node.store.database import stored_ids
 from hivewise.node.store.freshness import Freshness
@@ -221,15 +219,11 @@ class Life:
         try:
             fresh.add([[leg for _, leg in self.rows]])
             own, theirs = learned(self.store), learned(fresh)
-            # A leg that turns out to go on from a learned one moves nothing until that is a step.
             for context in self.store._stored._cache._guarded:
-                cells = (store._stored.model.cells[context] for store in (self.store, fresh))
-                moved = [
-                    one for one in (own - theirs) + (theirs - own) if one[:2] == split(context)
-                ]
-                # Up to two more may be waiting, and count for no step yet.
-                if len(moved) <= 2 * (STEP - 1) or too_like(*map(with_none_waiting, cells)):
-                    for one in moved:
+                if is_short_of_a_step(
+                    *(s._stored.model.cells[context] for s in (self.store, fresh))
+                ):
+                    for one in [one for one in own | theirs if one[:2] == split(context)]:
                         del own[one], theirs[one]
         finally:
             fresh.close()
@@ -253,6 +247,20 @@ def learned(store):
         for c, cell in cells
         for trip in trips_of(extended(cell.history + cell.waiting_history, []))
     )
+
+
+def is_short_of_a_step(kept, fresh):
+    """A leg that turns out to go on from a learned one moves nothing until three trips differ.
+
+    Two more may have come since, and be waiting. Carried ones do not count beside a road's own.
+    """
+    mask = 0 if kept.carried or fresh.carried else CARRIED
+    was, now = (
+        Counter(trips_of(extended(cell.history + cell.waiting_history, []), mask))
+        for cell in (kept, fresh)
+    )
+    gone, came = (was - now).total(), (now - was).total()
+    return gone + came - min(max(came - gone, 0), 2) < 3
 
 
 def play(home, seed, steps):
