@@ -213,8 +213,8 @@ class Ledger:
         elif by_clock <= entry.number:  # at random, or an image that is rolled back would repeat it
             by_clock = entry.number + 1 + self._host.random.getrandbits(10)
         entry.number, entry.numbered_by = by_clock, ahead_s
-        if entry.row is not None:
-            self._put(zone, replace(entry.row, number=by_clock))
+        if entry.row is not None:  # the record that had the receipt is about to be outbid
+            self._put(zone, replace(entry.row, number=by_clock, at=0.0))
 
     def void(self, zone: int, lasts_s: float, is_blind: bool) -> None:
         """Other answers are about to be sent, or the same on other terms."""
