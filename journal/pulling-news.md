@@ -20,6 +20,19 @@ The figures for 0.7.0 are the independent review's.
 Every box had either within 0.75 s at each size. Among 2,048, which had some 550 links each and were opening more, a revocation took 102 and a list 120, and all had them within 1 s.
 With 128 boxes on processors that heartbeats half fill, four revocations left none steady on 0.7.0, and all 128 now.
 
+A later run counted messages and not packets, and added an edition that all boxes take at once. Each column is one network, in which every box stayed steady.
+
+| Boxes | 256 | 512 | 1,024 | 2,048 |
+| --- | ---: | ---: | ---: | ---: |
+| Idle | 91 | 100 | 97 | 93 |
+| A revocation | 91 | 99 | 97 | 93 |
+| A list | 104 | 103 | 110 | 113 |
+| An edition | 186 | 233 | 222 | 232 |
+| Of those, the edition's own news | 137 | 137 | 143 | 143 |
+| Seconds until every link knew of the edition | 2.0 | 3.3 | 4.0 | 4.5 |
+
+The simulator hands each box the edition, so this leaves out notices and fetching.
+
 **Options that lost, on paper.**
 
 - *Ask whenever the checksums differ,* as the review's rough patch did. Two hubs can differ for good, as when only one has forgotten an expired series,

@@ -15,6 +15,7 @@ more were refused only at the deadline. 0.5.0 is late too.
 
 **What failed.** It is still an estimate. On a shared processor whose speed varied, 2 of 20 trips were late, by up to 16 ms.
 On a busy machine, a trip of many departures is sometimes refused, as it was before this fix.
+That is why the outside script `many_departures_come_late` fails now and then. At a load of 30 on 32 cores, 3 of its 15 trips were refused as too large to finish, and 3 had no reply in time.
 
 Ending the questions in time for legs that all have stops lost the answers of slow links (454), and was undone. So a large trip over
 lights that waits for a silent expert may be refused near its deadline.
