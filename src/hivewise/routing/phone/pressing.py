@@ -16,6 +16,8 @@ from hivewise.routing.phone.homes import Homes
 _EVERY_S: Final = 0.05
 _AFTER_S: Final = 0.6
 """A sound path has carried a handshake and a deposit by then."""
+_SLOW_S: Final = 0.5
+"""Where replies take longer, silence is no sign of loss."""
 _HUBS: Final = 3
 _BURST: Final = 600
 _A_SECOND: Final = 1.0
@@ -27,11 +29,14 @@ class Pressing:
         self._parts, self._agenda, self._homes = parts, parts.host.agenda, homes
         self._heard: dict[Address, tuple[float, float]] = {}
         """When each hub was first and last heard out of a silence."""
+        self._silent: set[Address] = set()
+        """Those of them whose links were silent, so that a reply may be held up there."""
         self._spent_until = self._due_at = -inf
 
-    def heard(self, address: Address) -> None:
+    def heard(self, address: Address, on_a_link: bool = False) -> None:
         now = self._agenda.now
         self._heard = {to: at for to, at in self._heard.items() if now < at[1] + GRACE_S / 2}
+        self._silent = {*self._silent, *[address] * on_a_link} & {*self._heard, address}
         if address in self._heard or len(self._heard) < _HUBS:
             self._heard[address] = self._heard.get(address, (now, now))[0], now
 
@@ -55,11 +60,14 @@ class Pressing:
         if self._parts.host.wire.is_crowded(address):
             return False
         if link is not None:
+            is_sound = link.usable and link.drained and address not in self._silent
+            if is_sound or link.resend_s > _SLOW_S:
+                return False
             link.press()
+        elif self._homes.usable() or self._homes.search.is_far:
+            return False
         elif address in links.endpoint.dialling:
             self._parts.host.wire.press(address)
-        elif self._homes.usable():
-            return False
         else:
             links.dial(address)
         return True

@@ -364,7 +364,7 @@ class Phone:
     def doubted(self, link: Neighbour) -> None:
         if link.usable:
             self.homes.carrying.heard_again_at = self._agenda.now
-            self._pressing.heard(link.session.address)
+            self._pressing.heard(link.session.address, True)
         self._soon()
 
     def _nudged(self, address: Address, token: int) -> None:

@@ -57,7 +57,7 @@ class Search:
         """Those that have lately asked it to call, and may be boxes that it has not heard of."""
         self._called = self._dials_left = self._turn = 0
         self._ping_at = self._pinged_at = self._others_at = -inf
-        self._is_far = False
+        self.is_far = False
         """Whether a brief dial would end before a reply came, to judge by the last pings."""
         self._dialled_at = [-inf] * _MANY_DIALS
         self._woke_for: Address | None = None
@@ -166,7 +166,7 @@ class Search:
         now, links = self._agenda.now, self._links.all.values()
         self.answering[address] = self.answering.get(address, (now, now))[0], now
         if self._pinged_at > -inf:  # the first answer of a round
-            self._is_far, self._pinged_at = now > self._pinged_at + 0.75 * BRIEF_DIAL_S, -inf
+            self.is_far, self._pinged_at = now > self._pinged_at + 0.75 * BRIEF_DIAL_S, -inf
         link = next((link for link in links if link.session.address == address), None)
         if link is not None and not link.usable and self.alone_at < inf:
             link.nudge()
@@ -208,5 +208,5 @@ class Search:
         if allowed:
             self._dialled_at = [*self._dialled_at[1:], self._agenda.now]
             # A link that has merely slowed recovers, and a new one would lose the asks under way.
-            links.dial(address, brief and not (self._is_far and not links.all))
+            links.dial(address, brief and not (self.is_far and not links.all))
         return allowed
