@@ -5,6 +5,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
+from hivewise.routing import saved
 from hivewise.routing.messages import CheckIn, Deposit
 from hivewise.routing.peer import Peer
 from tests.deposits.operator import put_in_sector
@@ -218,12 +219,16 @@ def test_a_phone_whose_certificate_has_a_new_signer_owes_all_its_deposits_again(
     assert any(isinstance(one, Deposit) and one.records[0][0].items for _, _, one in said)
 
 
-def test_an_image_that_is_rolled_back_uses_no_number_twice_though_the_clock_is_behind():
+@pytest.mark.parametrize("is_highest", [True, False])
+def test_an_image_that_is_rolled_back_uses_no_number_twice_though_the_clock_is_behind(is_highest):
     town = Town(1)
     town.devices["f0"].router.role.tables.clock.ahead_s -= 9000
     town.start("ann")  # so that she hears of that
     town.run(5)
     image = dict(town.devices["ann"].shelf)
+    for key in [key for key in image if key.startswith(saved.OWN) and key != saved.OWN]:
+        row = msgpack.decode(image[key], type=saved.Sent)
+        image[key] = msgpack.encode(replace(row, is_highest=is_highest))
     town.publish("ann", {ROAD: 0.9})
     town.until_receipt("ann")
     town.kill("ann")
