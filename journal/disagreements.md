@@ -20,4 +20,4 @@ or is now called a bug in the README, or a limit with its proof. The same readin
 | Offers in 2 s, starts in 5 s, no central index | Warnings | They fail `lab check`. Bugs 446, 906, 1080 and 1117 |
 | Clocks may be wrong by hours | A clock set back admits an expired certificate | It is admitted for as long as that clock is behind. No promise rests on expiry, and a revocation depends on no one clock. |
 | A world may use every action | Not in every way of running it | Unchanged. The simulator plays them all, and another way refuses such a world at once. |
-| A broken promise fails a run | Known limits were counted apart | `lab check` excuses nothing, and a schedule only [six proved limits](excuses.md). |
+| A broken promise fails a run | Known limits were counted apart | `lab check` excuses nothing, and a schedule only [eight proved limits](excuses.md). |

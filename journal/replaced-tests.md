@@ -76,3 +76,32 @@ A reader who wrote none of it has since read those changes to `lab/check`, `lab/
 | A stalled simulated node counts as ready if it was at its last turn | A real one's `ready` is seen as late, so the simulator is now the kinder. The node's own start is judged as before. |
 | The winding test compares the trips that a context would keep | Trips beyond that cap go uncompared. No answer uses them. |
 | `spec` assumes less in 6 to 9 | Stricter |
+
+## With the last fixes
+
+Two testers who wrote none of these read each change. The store's oracles and the ferry's tolerance were narrowed again after that reading.
+
+| Test | Before | Now |
+| --- | --- | --- |
+| `deposits/test_due_receipts.py` | 392 draws were one test, which outran the guard against hangs on a slower machine | The same draws, each a test |
+| `client/test_import_counts.py`, a log after an erase | Demanded bug 115 | Demands the opposite |
+| `files/test_sound_logs.py`, an id that starts like a comment | Was alone in its file | Has a like id above it. Alone it has the very bytes of bug 544, so a sound first row is now refused. |
+| `rides/test_matching.py`, a ferry's queue | One case queued 300 m back and boarded at 10 m/s | Those are the fixes of parking (1063). It boards at 5 and 2 m/s, within 12 and 24 s where 10 m/s has 8. |
+| `sim/test_beacons.py`, idle phones | Counted a phone's own renewal as a waking | Spares it only while that has no receipt |
+| `deposits/test_ledger_machine.py` | Its deaf phone also missed refusals, and so could never finish on 7 of 30 fresh seeds | It hears those. The invariant is the same. |
+| `sim/test_repair.py`, a silent keeper | At most 4 batches by the direct link | At most 24 by any way. The old count was blind to detours, but **the direct link's bound is looser.** |
+| `deposits/test_receipts.py`, a deaf keeper | Read its gauge at the receipt | Asks it then, and reads the gauge 10 s later |
+| `routing/test_leases.py`, one ask renews all | Counted resends as asks | Does not |
+| `sim/test_copies.py`, 350 questions a second | Any failure was expected | Must answer 80%, and erase. Only 95% is an expected failure. |
+| `deposits/test_heavy_loss.py`, which is new | Bounded all of a phone's packets | Bounds only those that press, so it says nothing of the rest |
+| `lab`, what a box holds | Counted its own offers | Counts only others', as the contract says |
+| The schedules' judge | Had six limits | Has [eight](excuses.md), and limit 86 begins again when a phone is restored. A second reader checked the proofs. |
+
+These oracles of the store were wrong, and are now wider by what its rules allow. Each does its own arithmetic. [Bug 1281](bugs/1281-erase-spared-a-long-heir.md) has the seeds.
+
+| Oracle | It now allows | Why |
+| --- | --- | --- |
+| `winding`, a guarded context | Two trips that differ, two new ones that wait, and any carried ones that do not count | A smaller move than a step would show the trip |
+| `winding`, an erase by area | Its areas are 15 m in radius, and not 20 | Within a survey's 25 m of a retired road, the store erases it with its heir |
+| `machine`, an answer's range | The trips' own deviation, if that is between 10 and 16% | Rounding may move a time so far |
+| `machine`, an erase of a retired road | An heir stays if they share under 125 m and under 30% of each | That is a neighbour whose junction moved |

@@ -681,14 +681,14 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1023](1023-slow-check-in-delays-start.md) | A wiped phone waits 4.5 s to ask its wiped box for a roster again | fixed |
 | [1024](1024-volunteer-seed-names-no-box.md) | A new phone is never ready beside a seed that has become a volunteer | fixed |
 | [1025](1025-late-receipts-after-list-changes.md) | Receipts are late after some changes of the list | open |
-| [1060](1060-auto-pause-lost-red-lights.md) | A recorder that writes no fix while standing lost its red lights | fixed |
+| [1060](1060-auto-pause-lost-red-lights.md) | A recorder that writes no fix while standing lost its red lights | partly fixed |
 | [1061](1061-stop-with-stray-fixes.md) | A stop with stray fixes was stored as travel time | partly fixed |
 | [1062](1062-stale-first-fix.md) | A stale first fix, or a repeated one that jitters, gave roads wrong times | fixed |
 | [1063](1063-ferry-queue-taken-for-a-stop.md) | A ferry's queue was taken for a stop | partly fixed |
 | [1064](1064-former-riders-disputed-a-commuter.md) | Two riders who had long left a road disputed its daily commuter | fixed |
 | [1080](1080-stand-ins-are-a-central-index.md) | A box holds more of the offers than the contract allows | partly fixed |
 | [1081](1081-one-lost-packet-lets-a-liar-lead.md) | One lost packet gave the first asker an outvoted time | fixed |
-| [1083](1083-stories-that-fail-on-some-seeds.md) | Some stories fail on a few of 20 seeds | open |
+| [1083](1083-stories-that-fail-on-some-seeds.md) | Some stories fail on a few of 20 seeds | partly fixed |
 | [1100](1100-erase-by-a-retired-id.md) | An erase by a road's old id missed later rides over it | fixed |
 | [1101](1101-trace-with-three-decimals.md) | A trace with semicolons was refused if one fix had three decimals | fixed |
 | [1102](1102-python-erase-hides-unplaced.md) | Python's `erase` returned as done when an area may have missed trips | fixed |
@@ -727,6 +727,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1223](1223-new-boxes-never-meet.md) | Two boxes that were added on two sides of a cut never meet | fixed |
 | [1224](1224-first-phone-returns.md) | A phone that runs again after a copy of it trusts its old receipts | partly fixed |
 | [1225](1225-probe-trusts-empty-keepers.md) | A phone that is set up again takes empty keepers for proof that it is new | fixed |
+| [1226](1226-suspended-phone-keeps-its-zones.md) | A suspended phone's disk goes on naming the zones that it has withdrawn from | fixed |
+| [1227](1227-renewal-with-no-receipt.md) | A phone that restarts trusts a receipt that its own renewal has outbid | fixed |
 | [1240](1240-new-district-falls-to-one-group-of-keepers.md) | A large new district falls to one group of keepers | open |
 | [1260](1260-bridge-openings-were-dropped.md) | A long wait at a lift bridge or a level crossing was dropped | fixed |
 | [1261](1261-poor-jam-taken-for-a-stop.md) | A slow jam with poor fixes was taken for a stop | fixed |
@@ -735,7 +737,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1264](1264-old-trips-beat-carried-ones.md) | Three old trips outweighed all later ones of a split road | fixed |
 | [1265](1265-newest-first-log-got-wrong-turns.md) | A log in whole minutes, newest first, got wrong turns | fixed |
 | [1266](1266-phones-hid-a-ferry.md) | A phone that had once queued for a ferry withheld it | fixed |
-| [1267](1267-withheld-exit-gave-its-queue-to-all.md) | The queue for a withheld road slowed every turn | fixed |
+| [1267](1267-withheld-exit-gave-its-queue-to-all.md) | The queue for a withheld road slowed every turn | partly fixed |
 | [1268](1268-split-road-lost-its-turns.md) | A split road lost its turns, with no label | fixed |
 | [1269](1269-slow-days-narrow-a-route.md) | A route whose roads are slow on the same days has too narrow an interval | open |
 | [1270](1270-one-jammed-morning.md) | One jammed morning became a turn's time, or lights | fixed |
