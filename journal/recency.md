@@ -69,3 +69,6 @@ The first round has the fixes of bugs 650 to 656 and 668. The second adds 737, 8
 
 Porto's later runs also have the changes to matching. In the first round, `reader` and `homes` were run before the last small changes to lone trips and turns.
 In the second, `keepers` was run before the change to rounding, and `linking` and `recovery` just after it.
+
+The fixes of bugs 1260 to 1274 moved none of these figures but Porto's: errors of 25.72 and 24.80%, with 89.1 and 96.3% on time.
+The privacy runs, made before the last of those rules were narrowed, were the same before and after: 3.9, 15.5, 44.5, 10.7 and 11%.
