@@ -8,4 +8,6 @@
 
 **Cause.** Not traced. A likely cause was mended before 0.7.0, but nothing confirms that it was this one.
 
+**What failed.** Six simulated runs of `weak-hubs`, with 300 devices and 3,000 questions a second for 45 s, broke no promise. That does not show that the cause is gone.
+
 **Test.** None can show it. It was seen in one run, whose timing no seed repeats, and there is no known way to bring it about.

@@ -53,16 +53,19 @@ In 20385 the phone took 9 s to have a link on which to send its change.
 A hub that answers a ping now and then, and does not say that it is busy, is neither dead nor slow. While a change has no receipt the phone *presses* up to three such hubs, with a packet every 50 ms.
 A hub puts what the phone still lacks into its acknowledgement, so it sends no packet unasked. These had no receipt after 10 s, of 200 seeds each, among five boxes.
 
-| The phone loses 60%, and | Before | After | Its packets, before and after |
-| --- | ---: | ---: | --- |
-| Has been at rest | 3 | 0 | 34, 34 |
-| Has just been cut off | 25 | 0 | 66, 89 |
-| The same, asked live | 60 | 0 | 79, 170 |
-| Reaches only one box, which it has never met | 160 | 7 | 117, 130 |
-| Three boxes lose as much | 85 | 31 | 95, 207 |
-| All five do | 197 | 197 | 119, 328 |
+| The phone loses 60%, and | Before | As first built | Now | Its packets, before and now |
+| --- | ---: | ---: | ---: | --- |
+| Has been at rest | 3 | 0 | 0 | 34, 33 |
+| Has just been cut off | 25 | 0 | 3 | 66, 73 |
+| The same, asked live | 60 | 0 | 2 | 79, 108 |
+| Reaches only one box, which it has never met | 160 | 7 | 22 | 117, 128 |
+| Three boxes lose as much | 85 | 31 | 40 | 95, 122 |
+| All five do | 197 | 197 | Not played | |
 
-Fuller packets, and pressing sooner after a busy spell, then took the fifth row to 5 of 100. It costs a phone up to 600 packets at once, and one a second in the long run.
-Dialling further boxes while one link works, and pressing for 10 s after the last sign, made no clear difference and were left out.
+It costs a phone up to 600 packets at once, and one a second in the long run.
 
-**What is left.** Boxes that all lose most packets do not hear two thirds of each other, as in 21518. No number of tries makes any row impossible.
+**What failed.** As first built it also pressed links that were sound or slow. That broke the ceiling on upkeep, and a crowd at slow boxes sent each record 3.5 times, where three are allowed.
+It now spares a link whose last reply took over 0.4 s. But heavy loss delays packets too, so that gave back part of the gain: an expert with 12 changes queued again misses its label on some of 800 seeds, where it had on none.
+Going by the link's usual round trip, and not its last, broke both limits again. Dialling further boxes while one link works, and pressing for 10 s after the last sign, made no clear difference.
+
+**What is left.** Boxes that all lose most packets do not hear two thirds of each other, as in 21518. 20064 and 20385, in which most boxes do, still have late receipts on some draws. No number of tries makes any row impossible.
