@@ -54,4 +54,10 @@ def test_made_up_and_altered_messages_are_harmless(seed, liar):
     town.kill(liar)
     town.run(20)
     assert all(len(waits_s) == 1 and waits_s[0] < 0.401 for waits_s in waits[:-10])
+    # Keepers try a dead expert again for half a minute, with asks that serve no question.
+    for device in map(town.devices.get, honest):
+        for call in device.router.parts.calls.pending.values():
+            ask = getattr(call.request, "ask", call.request)
+            assert ask.query is None and device.agenda.now < call.began_at + 1
+    town.run(20)
     assert not any(town.status(name).gauges["pending_queries"] for name in honest)

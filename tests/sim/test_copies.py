@@ -278,6 +278,8 @@ def test_a_phone_that_was_idle_cannot_tell_where_it_has_been_and_so_labels(seed,
     story.run(GRACE_S + 1)
     story.sever(["rival"], [name for name in story.devices if name != "rival"])
     heal()
+    # One that asked while their side's hub still served would have it for a witness, and so label.
+    story.run_until(lambda: {story.status(s).role for s in named(story, "s")} == {"leaf"}, GRACE_S)
     rush(story, 8)
     on_duty = {*volunteers(story)}
     asked = [one for one in rush(story, 2) if one.node and set(one.path[1:]) & on_duty]
