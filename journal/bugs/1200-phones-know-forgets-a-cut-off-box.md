@@ -13,6 +13,7 @@ the erased answer.
 the next, or for the usual month.
 
 **Cost.** One field in the signed list. The command no longer ends the wait for dead boxes that never heard of a new list: `ca retire --switched-off` does.
+See also [bug 1210](1210-retired-boxes-count-again.md).
 
 **What failed.** Nothing.
 

@@ -1,5 +1,6 @@
 """What keepers cannot tell, or cannot do without a compiler."""
 
+import dataclasses
 import json
 from collections import Counter
 from functools import partial
@@ -14,7 +15,7 @@ from hivewise.routing.peer import Peer
 from hivewise.routing.ring import Seating, seating_of
 from hivewise.routing.rule import Succession
 from hivewise.routing.saved import ANNALS, read
-from tests.deposits.operator import LABELS_S, edition, reinstall, set_lease, sign
+from tests.deposits.operator import LABELS_S, declare_lost, edition, reinstall, set_lease, sign
 from tests.deposits.test_disks_of_0_7_0 import SAMPLE, stopped_town
 from tests.deposits.test_pacing import city
 from tests.deposits.town import LEASE_S, ROAD, Town
@@ -130,3 +131,61 @@ def test_an_edition_that_comes_with_the_upgrade_is_whole(struck):
         town.remap(box, edition())
     town.run(30)
     should(not town.status("f0").gauges["zones_catching_up"], "the new zone is not whole")
+
+
+@unless_spared("1210, only disks remember that retired boxes had heard of their retirement")
+def test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_retired(struck):
+    town = Town(2)
+    new = [town.add_box(f"f{n}").name for n in range(2, 6)]
+    town.run(15)
+    for box in town.all_boxes:
+        town.retire(box, via=box)
+    town.run(20)
+    town.kill(*town.all_boxes)
+    for box in () if struck else town.all_boxes:
+        town.retire(box, via="f2", switched_off=True)
+    sign(town, "f2", lambda old, number: old.closing(old.number).adding([], number))
+    town.run(5)
+    for box in new:
+        town.devices[box].settings = dataclasses.replace(
+            town.devices[box].settings, seeds=[town.devices[one].address for one in new]
+        )
+        town.wipe(box)
+    town.hand_list("f2")
+    town.run(15)
+    declare_lost(town, "f2")
+    town.run(20)
+    town.publish("f3", {ROAD: 0.95})
+    town.run(15)
+    should(town.status("f3").shared_s is None, "no receipt")
+
+
+@unless_spared("1211, a loss counts only on disks that have had a quorum before it")
+def test_a_loss_that_is_declared_as_soon_as_the_boxes_run_ends_their_labels(struck):
+    town = Town(4)
+    town.run(10)
+    for box in town.all_boxes:
+        town.wipe(box)
+    town.run(1 if struck else 15)
+    declare_lost(town, "f0")
+    town.run(30)
+    should(not town.status("f0").gauges["zones_catching_up"], "its zones are not whole")
+
+
+@unless_spared("1212, a table that gives way cuts down even what a phone has just told it")
+def test_a_renewal_at_a_box_with_another_origin_does_not_end_the_deposit(struck):
+    town = Town(3)
+    town.run(10)
+    town.kill(*town.all_boxes)
+    for box in "f0", "f1":
+        reinstall(town, box)
+    town.run(25)
+    town.publish("ann", {ROAD: 0.9})
+    town.until_receipt("ann", 20)
+    heal = town.partition("f2", *["ann"] * struck)
+    town.start("f2")
+    town.said_for(30, "ann")
+    town.pause("ann")
+    heal()
+    town.run(20)
+    should(town.says("f0")[0] == "ann", "only a label is left")
