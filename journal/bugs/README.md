@@ -721,6 +721,9 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1207](1207-original-disk-returns.md) | A box's own disk came back after its backup had run, and revived an erase | fixed |
 | [1208](1208-edition-just-after-upgrade.md) | An edition that comes within seconds of the upgrade can stay labelled for a lease | open |
 | [1209](1209-first-boxes-after-relays.md) | The first boxes of a network of relays never served sleepers | fixed |
+| [1210](1210-retired-boxes-count-again.md) | After every disk is lost, boxes that were retired count again in spite of `--phones-know` | open |
+| [1211](1211-loss-declared-too-soon.md) | `ca lost` has no effect on wiped boxes that have only just started | open |
+| [1212](1212-renewal-is-cut-down-with-its-table.md) | A renewal at a box with another origin can end a deposit | open |
 | [1220](1220-change-told-to-a-volunteer.md) | A change that only a volunteer heard never reaches the boxes | fixed |
 | [1221](1221-volunteers-offers-replace-deposits.md) | The offers that a volunteer was given replace a phone's deposits | fixed |
 | [1222](1222-lossy-link-is-given-up.md) | A link that loses a quarter of its packets is sometimes given up | fixed |
