@@ -6,6 +6,7 @@ Hubs that cannot reach each other may together give the receipt that none can gi
 reads no note, so the rule for receipts can change without it. hub/gathering.py has the hubs' part.
 """
 
+from collections.abc import Sequence
 from itertools import chain, combinations
 from math import inf
 from typing import Final
@@ -76,6 +77,8 @@ class Carrying:
         """Notes for its next entry, each with when it came and who has it."""
         self._passed: dict[Address, list[Deposited]] = {}
         """Keepers that a receipt has left out, each with what it is yet to be given."""
+        self._backlog: set[int] = set()
+        """The zones that are still to come."""
         self._pinged_at: dict[Address, float] = {}
         self._noted_at = self._dialled_at = self._called_since = -inf
 
@@ -96,6 +99,9 @@ class Carrying:
                 able = [link for link in old.to if link.usable and not self._lacks_zones(link)]
                 room = max(HOMES - len(new.to), 0)  # each polls all the others through the phone
                 new.to += [link for link in able if link not in new.to][:room]
+        self._backlog = {*(self._backlog if batch.more else ()), *batch.backlog}.difference(
+            new.records
+        )
         for link in new.to:
             new.give(link, batch)
         self._deposited = [*kept[-_KEPT_BATCHES:], new]
@@ -105,7 +111,7 @@ class Carrying:
         """Returns whether they have now been given all that is under way."""
         batches = self._under_way()
         for link in entries:
-            self._give_records(link)
+            self._give_records(link, backlog=sorted(self._backlog))
         if batches:
             self._join(entries)
         given = all(link in one.to for one in batches for link in entries)
@@ -226,10 +232,12 @@ class Carrying:
             self._dialled_at = now
             self._links.dial(address, brief=True)
 
-    def _give_records(self, link: Neighbour, batches: list[Deposited] | None = None) -> None:
+    def _give_records(
+        self, link: Neighbour, batches: list[Deposited] | None = None, backlog: Sequence[int] = ()
+    ) -> None:
         for one in reversed(self._deposited if batches is None else batches):
             age_ms = in_ms(self._agenda.now - one.sent_at)
             if link not in one.to and age_ms < in_ms(HELD_S) and link.backlog_bytes < BATCH_BYTES:
                 one.to.append(link)
                 left = [(record, max(ms - age_ms, 0)) for record, ms in one.records.values()]
-                one.give(link, Deposit(LEVEL, left, news=one.news))
+                one.give(link, Deposit(LEVEL, left, list(backlog), one.news))
