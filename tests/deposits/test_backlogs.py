@@ -22,7 +22,7 @@ def importing(seed, boxes):
     story.run(GRACE_S)
     story.impair("van", delay_s=0.2)
     story.publish("van", {context_of(n, slot): 0.9 for n in range(200) for slot in range(50)})
-    story.run(GRACE_S)
+    story.run(GRACE_S - 1)
     assert story.status("van").shared_s is not None and not story.ask("f0", ROAD).vouched
     return story
 

@@ -52,7 +52,12 @@ def test_a_crowd_of_wiped_devices_that_reach_one_seed_is_ready_in_time(struck):
 @pytest.mark.long
 @unless_spared("an expert with no ticket waits its turn behind a crowd of new phones")
 def test_an_expert_that_is_ready_is_heard_though_a_crowd_calls_its_slow_boxes(struck):
-    story = town(1, boxes=2, deposit_s=0)
+    for seed in 1, 2, 3:
+        hear_an_expert_in_a_crowd(seed, struck)
+
+
+def hear_an_expert_in_a_crowd(seed, struck):
+    story = town(seed, boxes=2, deposit_s=0)
     story.publish("ann", {ROAD: 0.9})
     story.run(5)
     story.set_speed("f0", "f1", speed=0.01)
