@@ -27,11 +27,12 @@ did so already, with one false match in 2^40 guesses for each erased trip. A sea
 The third at first kept nothing of a ride's legs, so `ride` brought them back. It then took them for rows, and the parts of a split road came back.
 The independent test of these fixes showed both. A ride's leg now leaves a hash of its journey's name with each 4 s that it took.
 Those show when a hole in a stored ride was, as its other legs do, and nothing of where.
+With those alone, a trace that had grown, or that 0.7.0 had stored, came back under its new name. So a leg leaves both kinds.
 
 On paper, 40 bits for the new hash would drop nine sound rows of ten million after an erase of one million. A digest of each imported file's
 rows would show less, but knows nothing of a log that is sorted anew, or loses its oldest days.
 
 **What is left.** Rows that an earlier release erased have no hash. Nor is a row known again if its log has gained ids or offsets,
-or if the map has since renumbered its junctions.
+or if the map has since renumbered its junctions. Nor is a ride whose name and roads have both changed.
 
 **Test.** `tests/store/test_rows_like_erased_ones.py`, `tests/rides/test_commands.py`, and `tests/client/test_import_counts.py::test_erased_rows_are_stored_again_only_on_the_users_word`.

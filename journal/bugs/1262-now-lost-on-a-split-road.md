@@ -1,6 +1,6 @@
 # 1262. A split road had no `now` from sensors that kept their ids
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the fourth independent test of the clients
 
@@ -14,4 +14,6 @@
 
 **What failed.** At first the pieces always had it. An independent test found that an ordinary day's share then overrode riders who knew that one half was far quicker.
 
-**Test.** `tests/now/test_levels.py::test_it_follows_roads_that_are_split_or_joined`
+**What is left.** A milder jam gives the pieces no `now`, and nor does any in an hour of which the box knows nothing. The next independent test got 42 s for 62, with no label.
+
+**Test.** `tests/now/test_levels.py::test_it_follows_roads_that_are_split_or_joined`, in which the mild jam is expected to fail.

@@ -735,7 +735,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1240](1240-new-district-falls-to-one-group-of-keepers.md) | A large new district falls to one group of keepers | open |
 | [1260](1260-bridge-openings-were-dropped.md) | A long wait at a lift bridge or a level crossing was dropped | fixed |
 | [1261](1261-poor-jam-taken-for-a-stop.md) | A slow jam with poor fixes was taken for a stop | fixed |
-| [1262](1262-now-lost-on-a-split-road.md) | A split road had no `now` from sensors that kept their ids | fixed |
+| [1262](1262-now-lost-on-a-split-road.md) | A split road had no `now` from sensors that kept their ids | partly fixed |
 | [1263](1263-hairpins-taken-for-an-errand.md) | Slow traffic round hairpins was taken for an errand | fixed |
 | [1264](1264-old-trips-beat-carried-ones.md) | Three old trips outweighed all later ones of a split road | fixed |
 | [1265](1265-newest-first-log-got-wrong-turns.md) | A log in whole minutes, newest first, got wrong turns | fixed |

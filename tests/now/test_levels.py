@@ -244,9 +244,12 @@ def test_exits_keep_their_times_when_a_new_map_redraws_the_road(box):
     assert said == pytest.approx({8: 50, 23: 200}, rel=0.05)
 
 
+MILD_JAM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: bug 1262")
+
+
 @pytest.mark.parametrize("is_timed_first", [False, True])
 @pytest.mark.parametrize("has_own_map", [False, True])
-@pytest.mark.parametrize("usual_s", [40.0, 190.0])
+@pytest.mark.parametrize("usual_s", [40.0, 190.0, pytest.param(140.0, marks=MILD_JAM)])
 def test_it_follows_roads_that_are_split_or_joined(box, usual_s, has_own_map, is_timed_first):
     stretches = set(pairwise([0, 4, 8, 12, 16, 19, 24, 30, 33, 39]))
     city = drawn(stretches, False)
@@ -266,7 +269,7 @@ def test_it_follows_roads_that_are_split_or_joined(box, usual_s, has_own_map, is
     while box.is_busy:
         box.work()
     found = {city.segments[road].from_node: s for (road, _), s in timed(box).items()}
-    pieces = {0: 50, 1: 150} if usual_s < 100 else {}  # riders may know their usual times better
+    pieces = {0: 50, 1: 150} if usual_s < 150 else {}  # riders may know their usual times better
     assert found == pytest.approx({**pieces, 8: 250, 16: 200}, rel=0.05)
     box.erase(Erasure(ids=[rows[0].id]))
     assert len(timed(box)) == 2

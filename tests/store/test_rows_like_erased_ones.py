@@ -89,8 +89,15 @@ def test_an_erased_stretch_of_a_ride_is_known_however_a_map_cuts_it(start):
 
     (store := start()).add([legs((1, 0, 61.0))])
     erase(store, segments=[1])
-    again = legs((2, 0, 9.0), (3, 9, 52.0), (4, 61, 9.0)), legs((1, 0, 61.0), journey="other")
+    again = legs((2, 0, 9.0), (3, 9, 52.0), (4, 61, 9.0)), legs((2, 0, 9.0), journey="other")
     assert store.add(again)[0] == [Receipt(1, 2, known=[0, 1], erased=[0, 1]), Receipt(1, 0)]
+    renamed = legs((1, 0, 61.0), journey="longer")
+    assert store.add([renamed])[0] == [Receipt(0, 1, erased=[0])]
+
+    store.add([legs((1, 600, 61.0), (2, 661, 61.0), journey="later")])
+    erase(store, journeys=["later"])
+    between = legs((3, 660, 2.0), journey="later")
+    assert store.add([between])[0][0].erased == [0]
 
 
 @pytest.mark.parametrize("filters", [{"sources": ["van"]}, {"everything": True}], ids=str)

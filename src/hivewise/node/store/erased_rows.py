@@ -4,8 +4,8 @@ Each leaves a keyed hash of all that makes it one row: its road, time, weather, 
 label. So nothing can be read back, and only a guess at the whole of a row can be confirmed.
 A road counts by its junctions and rough length, which outlast a survey and new ids.
 
-Another map cuts a ride into other legs. So an erased leg leaves a hash of its journey's name with
-each few seconds that it took, and nothing of its road.
+Another map cuts a ride into other legs. So an erased leg also leaves a hash of its journey's name
+with each few seconds that it took. That name changes if the trace has grown, so it needs both.
 """
 
 import os
@@ -31,6 +31,7 @@ from hivewise.node.store.trip import Trip, name_of
 from hivewise.pki.disk import sync_folder
 
 _MARK_BYTES: Final = 8
+_OF_A_RIDE: Final = ()
 _MOMENT_US: Final = 4_000_000
 _TAIL_BITS: Final = 40
 """The bits before these leave out the label, so that one look passes nearly every other row."""
@@ -45,15 +46,17 @@ class ErasedRows:
 
     def keep(self, trips: Iterable[Trip], roads: Roads) -> None:
         """Before they are deleted. Raises StoreError."""
-        marks = list[int]()
+        marks, starts, ends = list[int](), set[int](), set[int]()
         for trip in filter(Trip.content, trips):
             if is_of_ride(trip):
                 moments = range(_moment(trip, 0) + 1, _moment(trip, 1))
                 marks += [self._of_ride(trip, n, trip.mode) for n in {*moments, _moment(trip, 0.5)}]
-                continue
+                starts.add(self._of_ride(trip, _moment(trip, 0), trip.mode))
+                ends.add(self._of_ride(trip, _moment(trip, 1), trip.mode))
             place, length = _places(trip, roads.row(trip.road))[0]
             head, what = self._head(trip, place)
             marks += [head | self._tail(what, length, trip.mode, label) for label in _labels(trip)]
+        marks += starts & ends
         if not marks:
             return
         self._marks = None
@@ -72,17 +75,22 @@ class ErasedRows:
             return False
         o = arrival.observation
         modes = None, *([o.mode] if o.mode else MODES)
+        labels: set[object] = {
+            whole_id(name_of(source, o.id)) if o.id else (source, o.repeat)
+            for source in (o.source, None)
+        }
         if o.journey and is_of_ride(trip := replace(arrival.trip, id=o.id)):
             middles = (self._of_ride(trip, _moment(trip, 0.5), mode) for mode in modes)
-            return any(_next(marks, mark) == mark for mark in middles)
+            if any(_next(marks, mark) == mark for mark in middles):
+                return True
+            labels = {_OF_A_RIDE}
         for place, length in _places(arrival.trip, row):
             head, what = self._head(arrival.trip, place)
             if _next(marks, head) >> _TAIL_BITS != head >> _TAIL_BITS:
                 continue
             tries = (
                 head | self._tail(what, length + off, mode, label)
-                for source in {o.source, None}
-                for label in [whole_id(name_of(source, o.id)) if o.id else (source, o.repeat)]
+                for label in labels
                 for mode in modes
                 for off in (0, -1, 1)
             )
@@ -139,7 +147,9 @@ def _places(trip: Trip, row: Road | None) -> list[tuple[object, int]]:
 
 
 def _labels(trip: Trip) -> set[object]:
-    """Under which a log may list it."""
+    """Under which a log may list it. A ride numbers its legs anew when it comes again."""
+    if is_of_ride(trip):
+        return {_OF_A_RIDE}
     source = trip.source or None
     counts = [one for one in ((None, trip.repeat), (source, trip.nth)) if one[1]]
     names = map(whole_id, filter(None, (trip.name, trip.alias)))
