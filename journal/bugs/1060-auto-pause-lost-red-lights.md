@@ -16,4 +16,6 @@
 The second stopped at steps of 100 m, which left such a recorder's routes 16% too quick. It also gave every wait to the step's first junction, so with a fix every 50 m a short road's light slowed the road before it.
 The third took any recorder's usual step. An independent test then put half of a tunnel's jam on the road before, with a fix every 30 s, and passed a steady tracker for one that writes by distance. So a recorder that goes by the clock, and pauses at unmarked lights, still loses waits in steps of over 100 m.
 
+Judging evenness by the shortest step let one extra fix spoil a whole trace. It goes by the tenth percentile again.
+
 **Test.** `tests/rides/test_matching.py`. The rest is expected to fail in `tests/known/test_wrong_matches.py`.

@@ -17,4 +17,6 @@ A wait that is further back, and is followed by a quick drive to the ramp, is dr
 **What failed.** The first rule took any stop near the quay that ended within the hour. An independent test made a ferry take four hours with a morning at work.
 The second only asked that the rider had not turned round. Then 45 minutes parked on the way made a ferry of 375 s take 3,070 s.
 
+With a fix a minute, the narrower rule took a queue 200 m back for parking, and timed the ferry without it. Such a ferry is now left untimed, so days with long queues are missed.
+
 **Test.** `tests/rides/test_matching.py`. Parking at the quay is expected to fail in `tests/known/test_wrong_matches.py`.

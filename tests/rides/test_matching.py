@@ -86,6 +86,13 @@ def test_a_recorder_that_writes_only_on_the_move_keeps_the_waits(mode, block_s, 
     assert sum(seconds) == pytest.approx(5 * block_s + 250, abs=5)
 
 
+def test_one_extra_fix_does_not_hide_that_it_does():
+    fixes = drive([(0.2, 0), (7.95, 0), (15.8, 0)], waits={(7.95, 0): 70})
+    city = avenue(list(range(0, 3600, 400)))
+    seconds = matched([fixes[0], *each(150, fixes[1:])], city)[1][1:-1]
+    assert None not in seconds and max(seconds) > 70
+
+
 @pytest.mark.parametrize("filter_m", [50, 100, 250])
 @pytest.mark.parametrize("short_m", [30, 60, 100])
 def test_its_waits_go_to_the_road_with_the_lights(short_m, filter_m):
@@ -313,6 +320,16 @@ def test_a_queue_for_a_ferry_is_travel_time(at, loading_s, wait_s):
     assert not legs_of(fixes, with_a_ferry())[-1].stops  # or a phone would hide the ferry
     edges_s = max(8, 4 + loading_s / 5)  # a stop ends 30 to 40 m on, at the pace of loading
     assert wait_s < 300 or seconds[3] == pytest.approx(loading_s + wait_s, abs=edges_s)
+
+
+@pytest.mark.parametrize("wait_s", range(900, 960, 10))
+def test_a_ferry_is_not_timed_without_a_queue_that_few_fixes_leave_in_doubt(wait_s):
+    fixes = drive([(7, 4), (0, 4), *EAST[:4]], 20)
+    start = fixes.pop().time
+    fixes += drive(EAST[3:], 60, waits={(3, 1): wait_s}, start=start)
+    fixes = [fix for fix in fixes if (fix.time - START).total_seconds() % 60 == 0]
+    (ferry,) = [leg for leg in legs_of(fixes, with_a_ferry()) if leg.road.ferry]
+    assert ferry.seconds is None or ferry.seconds > wait_s
 
 
 @pytest.mark.parametrize("queue_s", [0, 100, 600])

@@ -92,7 +92,8 @@ class _Trace:
         usual_s = median(steps_s)
         self._gap_s = min(max(_GAP_INTERVALS * usual_s, _GAP_S[0]), _GAP_S[1])
         ways_m = [dist(points[number - 1], points[number]) for number in some]
-        is_even = median(ways_m) <= _EVEN * min(ways_m[:-1] or ways_m)
+        whole_m = sorted(ways_m[:-1] or ways_m)
+        is_even = median(ways_m) <= _EVEN * whole_m[len(whole_m) // 10]
         off_s = max([abs(remainder(step_s, usual_s)) for step_s in steps_s])
         self._by_distance = is_even and off_s >= max(usual_s / 10, 1)  # as no clock's ticks are
         has_steps = self._by_distance or usual_s <= self._gap_s
@@ -182,7 +183,7 @@ def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
         yield
     junctions.append((max(trace.time_of(run.anchors[-1]), junctions[-1][0]), False))
     passed_s = [at_s for at_s, _ in junctions]
-    queued = yield from queues(run, passed_s, trace.time_of, trace.stops_in, mode)
+    queued, in_doubt = yield from queues(run, passed_s, trace.time_of, trace.stops_in, mode)
     trace.stays = [stay for stay in trace.stays if stay not in queued]
     waited_s = [0.0] * len(junctions)  # by each junction, for what lies ahead
     for stay, place in queued.items():
@@ -194,7 +195,7 @@ def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
         seconds = round(to_s - waited_s[place + 1] - enters_s, 2)
         is_whole = one.start == 0 and one.end == one.road.length
         is_timed = (
-            is_whole and saw_entry and saw_exit
+            is_whole and saw_entry and saw_exit and place not in in_doubt
             and _SHORTEST_S <= seconds <= MAX_SECONDS and is_possible(road, seconds, mode)
             and not trace.stops_in(from_s, to_s)
         )  # fmt: skip

@@ -83,12 +83,14 @@ def queues(
     time_of: Callable[[tuple[int, float]], float],
     stops_in: Callable[[float, float], list[Stay]],
     mode: Mode,
-) -> Steps[dict[Stay, int]]:
+) -> Steps[tuple[dict[Stay, int], set[int]]]:
     """The stops that were for a ferry, a train or an open bridge, each with the number of its pass.
+    Then the ferries before which too few fixes show whether a stop was their queue.
 
     `passed_s` is when the rider entered each pass, and left the last.
     """
     found, along, onward_s = dict[Stay, int](), 0.0, passed_s[0]
+    in_doubt = set[int]()
     for number, one in enumerate(run.passes):
         road, before = one.road, run.passes[max(number - 1, 0)].road
         boards = road.segment.ferry and not before.segment.ferry
@@ -104,22 +106,25 @@ def queues(
                 away_m = dist(stay.place, (road.start_x, road.start_y))
                 is_there = away_m <= _AT_IT_M or stay.middle_s >= passed_s[number]
                 creeps = boards and away_m <= _QUEUE_M and _creeps(run, stay, along, time_of, mode)
-                if (is_there or creeps) and since_s <= stay.came_s and stay.middle_s <= until_s:
-                    found.setdefault(stay, number)
+                if since_s <= stay.came_s and stay.middle_s <= until_s:
+                    if is_there or creeps:
+                        found.setdefault(stay, number)
+                    elif creeps is None:
+                        in_doubt.add(number)
             yield
         if one.start > 0 or road is before.back:  # the rider has turned round
             onward_s = passed_s[number + 1]
         along += one.end - one.start
-    return found
+    return found, in_doubt
 
 
 def _creeps(
     run: Run, stay: Stay, along: float, time_of: Callable[[tuple[int, float]], float], mode: Mode
-) -> bool:
+) -> bool | None:
     """From the first fix after it, since the rider may have stood until just before that."""
     first = bisect_right(run.anchors, stay.left_s, key=time_of)
     if (last := bisect_right(run.anchors, along, key=itemgetter(1)) - 1) <= first:
-        return False
+        return None
     since, to = run.anchors[first], run.anchors[last]
     return to[1] - since[1] <= _QUEUE_M_S[mode] * (time_of(to) - time_of(since))
 
