@@ -757,3 +757,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1303](1303-undone-restore-goes-unnoticed.md) | A restore that was undone left erased answers in service | fixed |
 | [1304](1304-new-register-splits-unset-ids.md) | After a new register, nodes with no `map` differ in what an id means | limit |
 | [1305](1305-new-entry-hears-late-of-a-backlog.md) | A new entry heard late of a backlog, so its label came after the grace | fixed |
+| [1306](1306-kill-overtakes-the-labs-erase.md) | `lab replay` stopped if a kill overtook an erase | fixed |

@@ -162,6 +162,15 @@ def test_an_erase_a_restore_and_a_revocation_are_played(tmp_path):
     assert max(float(row["replied_s"]) for row in theirs if row["node"] == "phone-0") < 6
 
 
+@pytest.mark.long
+def test_a_kill_waits_for_an_erase_that_came_first(tmp_path):
+    events = [(1, "erase", "phone-1"), (1.001, "kill", "phone-1")]
+    small_world(tmp_path / "world", seconds=3, events=events)
+    replay(tmp_path / "world", tmp_path / "run", Options())
+    done = [row["action"] for row in rows(tmp_path / "run/events.csv")]
+    assert [action for action in done if action != "ready"] == ["erase", "kill"]
+
+
 def test_wrong_clocks_are_left_to_the_simulator(tmp_path):
     small_world(tmp_path / "world", events=[(1, "set_clock", "phone-1")])
     with pytest.raises(ClusterError, match="`lab simulate` and --processes play"):

@@ -50,7 +50,7 @@ class Cluster:
         self._aliases = Names()
         self._stack = AsyncExitStack()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._launching: dict[str, asyncio.Task[None]] = {}
+        self._under_way: dict[str, asyncio.Task[None]] = {}
         self._started = time.time()
 
     async def __aenter__(self) -> Self:
@@ -124,11 +124,18 @@ class Cluster:
             self.change_cuts(action, names)
             self.record(action, names)
             return
-        while launching := {self._launching[name] for name in names if name in self._launching}:
+        while launching := {self._under_way[name] for name in names if name in self._under_way}:
             await asyncio.wait(launching)
         fleet, here = self.fleet, [name for name in names if name in self.nodes]
         if action in ("erase", "revoke", "save"):
-            await self._operate(action, here)
+            task = asyncio.create_task(self._operate(action, here))
+            erasing = dict.fromkeys(here if action == "erase" else (), task)
+            self._under_way |= erasing  # or a kill that comes next could overtake it
+            try:
+                await task
+            finally:
+                for name in erasing:
+                    del self._under_way[name]
             return
         if action in STARTS:
             await self._restart(
@@ -162,9 +169,16 @@ class Cluster:
                 self.site.save(node)
                 if runs:
                     self.fleet.resume(node.name)
-            elif runs:
-                async with Client(node.api, node.token) as client:
-                    await (client.erase(everything=True) if action == "erase" else client.reload())
+            else:
+                await self._tell(node, action)
+
+    async def _tell(self, node: Node, action: Action) -> None:
+        """One that is starting is waited for. One that stops reads the revocations at its start."""
+        while node.name in self.running and await self.fleet.lacking([node], "up"):
+            await asyncio.sleep(0.05)
+        if node.name in self.running:
+            async with Client(node.api, node.token) as client:
+                await (client.erase(everything=True) if action == "erase" else client.reload())
 
     def change_cuts(self, action: Action, names: Sequence[str]) -> None:
         self._cuts.apply(action, names)
@@ -299,8 +313,8 @@ class Cluster:
         for name in self.fleet.live.intersection(names):
             self.fleet.kill(name)
         for name in names:
-            self._launching[name] = self._spawn(self._launch(self.nodes[name], action))
-        await asyncio.gather(*(self._launching[name] for name in names))
+            self._under_way[name] = self._spawn(self._launch(self.nodes[name], action))
+        await asyncio.gather(*(self._under_way[name] for name in names))
         self._write_nodes()
         if action == "wipe":  # so that the keepers drop what the old keys deposited
             for hub in self.site.hand_revocations([self.nodes[name] for name in names]):
@@ -323,7 +337,7 @@ class Cluster:
                 self._note_alias_key(node)
             await self.fleet.start(node)
         finally:
-            del self._launching[node.name]
+            del self._under_way[node.name]
         self._spawn(self._record_ready(node))
 
     async def _record_ready(self, node: Node) -> None:
