@@ -6,6 +6,7 @@ Every run is here, in order. The good share and the fleet share are the same, si
 ```sh
 python -m bench.targets rush-hour --seconds 20 --seed 8301
 python -m bench.targets no-fog --seconds 15 --seed 8301
+python -m bench.targets storm --rate 4000 --seconds 60 --seed 8301
 ```
 
 ## At `8f8cb802`
@@ -29,3 +30,20 @@ The machine's processors waited for their host for 284, 16 and 388 s in 0.7.0's 
 | Missing labels | 0, 8, 7 | None |
 
 So ordinary running takes 4 to 10% more processor time, nearly all of it on phones, and is labelled no more.
+
+## At `0691dccc`
+
+The processors waited for 74, 5 and 10 s in 0.7.0's runs, and for 12, 22 and 9 s in the others.
+
+| **`storm`**, 4,000 a second | 0.7.0 | `0691dccc` |
+| --- | --- | --- |
+| Good, % | 98.8, 99.5, 99.4 | 99.7, 99.7, 99.7 |
+| Labelled answers, of 224,500 | 88,976, 21,632, 1,224 | 24, 22, 25 |
+| p99 wait, ms | 182, 162, 147 | 147, 148, 147 |
+| Cores | 17.6, 19.0, 18.1 | 17.5, 17.5, 17.6 |
+| Late receipts | 15,089, 6,487, 7,279 | 1,789, 1,175, 1,553 |
+| Late starts | 15, 0, 0 | 7, 8, 8 |
+| Late offers | 0, 40, 0 | None |
+| Replies that pooled a replaced answer | 28, 0, 0 | None |
+
+So `storm` still breaks promise 5 ([bug 966](bugs/966-late-receipts-in-a-fast-storm.md)). Its late starts are more regular than in 0.7.0, which is not traced.
