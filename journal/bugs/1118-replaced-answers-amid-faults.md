@@ -1,6 +1,6 @@
 # 1118. Amid faults, replaced answers are served or pooled for over 10 s
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the random schedules, once [their judge's excuses](../excuses.md) were taken back
 
@@ -10,4 +10,7 @@
 
 **Fix.** Each of those has its own.
 
-**Test.** Each of those has a story that does not depend on the draw.
+**What is left.** `23108 --most-boxes 40 --sleep --routes` passed with the fix of bug 1220, and fails again since a later reshuffle, with 28 superseded answers. Every box is paused for 15 s,
+eight phones are restored meanwhile, and one is then cut off. That is not traced.
+
+**Test.** Each of those has a story that does not depend on the draw. 23108 is in `tests/known/schedules.toml`.

@@ -707,7 +707,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1115](1115-erased-zones-stay-in-the-ledger.md) | The numbers of erased zones stayed in a phone's file of deposits | fixed |
 | [1116](1116-long-road-joined-to-a-short-one.md) | A long road of a CSV that is joined to a short one can get no successor | fixed |
 | [1117](1117-stalling-boxes-start-late.md) | Starts and receipts are late among boxes that keep stalling | partly fixed |
-| [1118](1118-replaced-answers-amid-faults.md) | Amid faults, replaced answers are served or pooled for over 10 s | fixed |
+| [1118](1118-replaced-answers-amid-faults.md) | Amid faults, replaced answers are served or pooled for over 10 s | partly fixed |
 | [1119](1119-slow-to-recover.md) | An idle phone hears late that its keepers have lost its deposit | open |
 | [1120](1120-blank-source-erases-rides.md) | An erase by a blank source took every row that has none | fixed |
 | [1121](1121-erase-leaves-a-rides-destination.md) | An erase by area left a ride's destination in the store | fixed |
@@ -758,3 +758,5 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1304](1304-new-register-splits-unset-ids.md) | After a new register, nodes with no `map` differ in what an id means | limit |
 | [1305](1305-new-entry-hears-late-of-a-backlog.md) | A new entry heard late of a backlog, so its label came after the grace | fixed |
 | [1306](1306-kill-overtakes-the-labs-erase.md) | `lab replay` stopped if a kill overtook an erase | fixed |
+| [1307](1307-poor-answers-under-a-one-way-block.md) | Under a long one-way block, too few live experts are reached | open |
+| [1308](1308-missing-label-between-two-cuts.md) | A label was missing as one cut gave way to another, during a change of list | open |
