@@ -155,11 +155,17 @@ def test_an_erase_a_restore_and_a_revocation_are_played(tmp_path):
     replay(tmp_path / "world", run, Options())
     assert broken_promises(check_run(run)) == {}
     offers = [row for row in rows(run / "offers.csv") if row["device"] == "phone-1"]
-    changes = {(float(row["at_s"]) > 2.5, float(row["confidence"]) > 0) for row in offers}
+    when = {row["action"]: float(row["at_s"]) for row in rows(run / "events.csv")}
+    changes = {
+        (float(row["at_s"]) > when["restore"], float(row["confidence"]) > 0) for row in offers
+    }
     assert changes == {(False, True), (False, False)}, "a restored node shares nothing until told"
     assert "files were restored" in next(run.glob("devices/*-phone-1/log")).read_text()
     theirs = (row for row in rows(run / "replies.csv") if not row["path"].startswith("phone-0"))
-    assert max(float(row["replied_s"]) for row in theirs if row["node"] == "phone-0") < 6
+    assert (
+        max(float(row["replied_s"]) for row in theirs if row["node"] == "phone-0")
+        < when["revoke"] + 3
+    )
 
 
 @pytest.mark.long
