@@ -99,7 +99,7 @@ Two testers who wrote none of these read each change. The store's oracles and th
 | `sim/test_copies.py`, idle phones | No longer caught its mutation | Waits for the side's own hub to step down, and catches it |
 | The finders' scripts for bugs 1224 and 1225 | Expected the phone to go on sharing, and a receipt in 40 s | No longer pass unchanged. Their copies turn sharing on again, **which is looser**, and wait 90 s. |
 | `known/test_coming_back.py`, an expert behind a crowd | Was expected to fail on one seed, and passed by the draw | Must hold on three. It fails on five of six. |
-| `cluster/test_replay.py`, an erase, a restore and a revocation | Went by the world's times, so an erase that took 2 s on a busy disk failed it | Goes by the times at which they happened, and lets the restored node withdraw what it had learned meanwhile. It must still offer nothing. No second reader has checked this. |
+| `cluster/test_replay.py`, an erase, a restore and a revocation | Went by the world's times, so an erase that took 2 s on a busy disk failed it | Goes by the times at which they happened, and lets the restored node withdraw what it had learned meanwhile. It must still offer nothing. A second reader found that it still catches sharing. |
 | The schedules' judge | Had six limits | Has [eight](excuses.md), and limit 86 begins again when a phone is restored. A second reader checked the proofs. |
 
 These oracles of the store were wrong, and are now wider by what its rules allow. Each does its own arithmetic. [Bug 1281](bugs/1281-erase-spared-a-long-heir.md) has the seeds.

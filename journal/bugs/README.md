@@ -760,3 +760,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1306](1306-kill-overtakes-the-labs-erase.md) | `lab replay` stopped if a kill overtook an erase | fixed |
 | [1307](1307-poor-answers-under-a-one-way-block.md) | Under a long one-way block, too few live experts are reached | open |
 | [1308](1308-missing-label-between-two-cuts.md) | A label was missing as one cut gave way to another, during a change of list | open |
+| [1309](1309-probed-zone-seems-shared-for-three-days.md) | A new phone said that one zone's answers might be served for three days, whatever the lease | fixed |

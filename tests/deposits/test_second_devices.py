@@ -62,3 +62,27 @@ def test_a_phone_that_is_set_up_again_trusts_no_table_that_is_not_whole(seed, ar
         town.start(box)
     town.until_receipt("eve", 25 if are_back else 80)
     assert not any(town.ask(keepers[2], road).node for road in roads)
+
+
+def test_a_new_phone_takes_the_zone_that_it_probed_for_no_longer_shared_than_others(seed):
+    town = Town(seed=seed, lease_s=3600)
+    town.rider("eve", start=False)
+    make = town.network._router
+
+    def as_new(host):
+        host.settings = replace(host.settings, new_key=True, newcomer=True)
+        return make(host)
+
+    town.network._router = as_new
+    town.start("eve")
+    zone_of, zone = (
+        town.network.city.zone_of,
+        town.devices["eve"].router.parts.depositing._ledger.probe,
+    )
+    road = town.context(next(road for road in zone_of if zone_of[road] == zone))
+    town.publish("eve", {road: 0.9})
+    town.until_receipt("eve")
+    town.partition("eve")
+    town.publish("eve", {road: 0})
+    town.run(1)
+    assert 1800 < town.status("eve").shared_s <= 3600

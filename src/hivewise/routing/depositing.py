@@ -468,6 +468,9 @@ class Depositing:
                 self._pacer.was_refused(turn, _LONGEST_WAIT_S)
                 self.unsettled.discard(receipt.zone)
             elif receipt.safe:
+                if receipt.zone == self._ledger.probe and receipt.whole:  # it has no past there
+                    lease_s = max([lease_s or LIVE_S for _, lease_s in own.tries.values()])
+                    entry.until = min(entry.until, turn.sent_at + own.share * lease_s)
                 self._settle(own, receipt.number)
                 if receipt.zone == self._ledger.probe:
                     self._probed(own, receipt.whole)
