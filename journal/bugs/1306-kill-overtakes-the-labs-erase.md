@@ -12,4 +12,6 @@
 
 **Cost.** Such a kill comes later than the world says, and `events.csv` has its true time.
 
+**What failed.** An erase waits up to 2 s for its receipts. So the delayed kill then met a revocation's reload, and ended the run in the same way. A node that is stopped during a call is now let go.
+
 **Test.** `tests/cluster/test_replay.py::test_a_kill_waits_for_an_erase_that_came_first`

@@ -176,9 +176,15 @@ class Cluster:
         """One that is starting is waited for. One that stops reads the revocations at its start."""
         while node.name in self.running and await self.fleet.lacking([node], "up"):
             await asyncio.sleep(0.05)
-        if node.name in self.running:
+        if node.name not in self.running:
+            return
+        child = self.fleet.children[node.name]
+        try:
             async with Client(node.api, node.token) as client:
                 await (client.erase(everything=True) if action == "erase" else client.reload())
+        except Unavailable:
+            if node.name in self.running and self.fleet.children[node.name] is child:
+                raise
 
     def change_cuts(self, action: Action, names: Sequence[str]) -> None:
         self._cuts.apply(action, names)
