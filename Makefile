@@ -2,7 +2,9 @@
 PYTHON ?= python3
 BIN := .venv/bin
 CORES := $(shell getconf _NPROCESSORS_ONLN)
-PYTEST := $(BIN)/pytest -q -n auto --dist worksteal
+# Simulations fill every core, so tests on the real clock run after them, and leave room for the nodes that they start.
+SIMULATED := $(BIN)/pytest -q -n auto --dist worksteal
+REAL := $(SIMULATED) --maxprocesses 12
 
 # Tests start hundreds of processes, and without cached bytecode each would compile the source anew.
 unexport PYTHONDONTWRITEBYTECODE
@@ -15,23 +17,27 @@ demo: .venv/run.stamp
 
 # All but the long tests, so that it takes under 10 minutes on 2 cores. `.ci/run` runs every test.
 test: lint compiled
-	$(PYTEST) -m 'source and not long'
-	HIVEWISE_BUILD=compiled $(PYTEST) -m 'not source and not long'
+	$(REAL) -m 'source and not long'
+	HIVEWISE_BUILD=compiled $(SIMULATED) -m 'simulated and not source and not long'
+	HIVEWISE_BUILD=compiled $(REAL) -m 'not simulated and not source and not long'
 
-# The gate for merges, in under 10 minutes on 32 cores: every test once, and 100 of CI's schedules.
+# The gate for merges: every test once, and 100 of CI's schedules.
 check: lint compiled
-	$(PYTEST) -m source
-	HIVEWISE_BUILD=compiled $(PYTEST) -m 'not source'
+	$(REAL) -m source
+	HIVEWISE_BUILD=compiled $(SIMULATED) -m 'simulated and not source'
+	HIVEWISE_BUILD=compiled $(REAL) -m 'not simulated and not source'
 	$(BIN)/python -m bench.schedules 20000 100 --processes $(CORES)
 
 # The rest: large simulations, long stories on real processes, and the other cases of wide sweeps.
 test-long: compiled
-	$(PYTEST) -m 'source and long'
-	HIVEWISE_BUILD=compiled $(PYTEST) -m 'not source and long'
+	$(REAL) -m 'source and long'
+	HIVEWISE_BUILD=compiled $(SIMULATED) -m 'simulated and not source and long'
+	HIVEWISE_BUILD=compiled $(REAL) -m 'not simulated and not source and long'
 
 # What those two run compiled, as it runs on a machine with no compiler.
 test-source: .venv/dev.stamp
-	$(PYTEST) -m 'not source'
+	$(SIMULATED) -m 'simulated and not source'
+	$(REAL) -m 'not simulated and not source'
 
 # Installs it in each documented way, on the oldest and the newest Python.
 test-installs: .venv/dev.stamp

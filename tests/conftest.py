@@ -14,6 +14,18 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 from hivewise import _build
 
+_SIMULATED = {"check", "deposits", "known", "maps", "model", "routing", "sim", "spec", "world"}
+_BUT_REAL = {
+    "deposits/test_hung_stores",
+    "deposits/test_ledger_machine",
+    "deposits/test_real_midnights",
+    "deposits/test_real_nodes",
+    "deposits/test_rolled_back_images",
+    "deposits/test_suspended_ledgers",
+    "known/test_sockets",
+    "known/test_stalls",
+}
+
 
 def pytest_report_header():
     native = "native" if _build.native else "portable"
@@ -27,6 +39,9 @@ def pytest_collection_modifyitems(config, items):
         # Compiled code calls and reads its own names directly, so a patch would go unnoticed.
         if "monkeypatch" in inspect.signature(item.function).parameters:
             item.add_marker("source")
+        folder = item.path.parent.name
+        if folder in _SIMULATED and f"{folder}/{item.path.stem}" not in _BUT_REAL:
+            item.add_marker("simulated")
         if sweep := item.get_closest_marker("sweep"):
             if cases[item.function] % sweep.kwargs["quick_every"]:
                 item.add_marker("long")
