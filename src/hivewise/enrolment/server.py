@@ -266,6 +266,8 @@ async def _whole(request: web.Request, handler: Handler) -> web.StreamResponse:
     if (connection := connection_of(request)) is not None:
         connection.serve(request)
     try:
+        if request.transport is None:  # aiohttp would take a read for a bug, and log it
+            raise ConnectionResetError
         await request.read()
     except (ConnectionError, web.RequestPayloadError):
         request.protocol.force_close()  # or aiohttp would read on, and log the same error
