@@ -66,6 +66,29 @@ def test_a_second_try_keeps_off_hubs_from_another_side_while_the_first_may_be_vo
     assert asked.vouched and not set(away) & set(asked.visits)
 
 
+@pytest.mark.parametrize("whose", ["first", "second"])
+def test_no_try_is_vouched_for_if_a_hub_from_another_side_carries_the_others_ask(seed, whose):
+    """The expert is a little better than Ann, and is linked to that hub alone."""
+    town, entry, keeper = asking_town(seed)
+    away, box = [one for one in town.others(town.road) if one != entry][:2]
+    expert = box if whose == "second" else town.rider("van", live=True).name
+    town.publish(expert, {town.road: 0.85})
+    town.sever([expert], [one for one in town.all_boxes if one not in (away, expert)])
+    town.sever([keeper], [away] * (whose == "second"))
+    town.run(10)
+    heal = town.partition(away, expert)
+    town.run(20)
+    heal()
+    town.run(10)
+    town.impair(keeper, expert, delay_s=0.06)
+    spent = town.status(entry).counters["second_tries"]
+    asked = town.ask(entry, town.road)
+    town.run(0.4)
+    assert town.status(entry).counters["second_tries"] > spent and asked.node == "ann"
+    assert not (asked.vouched and away in asked.visits)
+    assert (away in asked.visits) == (whose == "first")
+
+
 def test_a_box_that_asks_tries_another_keeper(seed):
     town, entry, keeper = asking_town(seed)
     town.kill(keeper)

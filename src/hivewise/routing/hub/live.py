@@ -85,17 +85,19 @@ class Live:
             return False
         ask, patience_s = Ask(self._random.getrandbits(63), 0, segment, slot), _PATIENCE_S
         if query is not None:
-            if not (query.may_ask_phones or self._is_hub(offer, via)):
-                query.shortfall = TAKEN
+            carriers = via[:-1] if self._is_hub(offer, via) else via
+            strays = [seat for seat in carriers if self._ways.spoils(query.claim, seat)]
+            if strays or not (query.may_ask_phones or self._is_hub(offer, via)):
+                # The first try may be going that way, and its relays count for this reply too.
+                query.shortfall, query.relays = TAKEN, [*query.relays, *strays]
                 return False
-            if query.hops_left <= len(via) - self._is_hub(offer, via):
+            if query.hops_left <= len(carriers):
                 query.shortfall = "hop_limit"
                 return False
-            query.hops_left -= len(via) + 1 - self._is_hub(offer, via)
-            direct = len(via) == self._is_hub(offer, via)
-            query.relays = [*query.relays, *via[: len(via) - self._is_hub(offer, via)]]
-            self.asks_direct += direct
-            self.asks_via_home += not direct
+            query.hops_left -= len(carriers) + 1
+            query.relays = [*query.relays, *carriers]
+            self.asks_direct += not carriers
+            self.asks_via_home += bool(carriers)
             ask.query, ask.claim = query.app_id, query.claim
             patience_s = min(max(patience_s, query.deadline - fetching.began_at), _GIVE_UP_S)
         elif offer.answer is None and 1 < len(held.contexts) <= _FEW:

@@ -226,22 +226,11 @@ class Serving:
         links: list[Neighbour] = []
         for seat in keepers if query.hops_left > 0 else []:
             link = self._ways.step(seat, query.seats)
-            if link is not None and not (
-                link.foreign or link in links or self._spoils(query, link)
-            ):
+            if link is None or link.foreign or link in links:
+                continue
+            if link.member is None or not self._ways.spoils(query.claim, link.member.seat):
                 links.append(link)
                 yield link, seat
-
-    def _spoils(self, query: Query, link: Neighbour) -> bool:
-        """Whether a later try would gain a witness there, of which a keeper that may yet vouch for
-        the first try knows nothing.
-        """
-        claim, was_with = query.claim, self._ways.was_just_with
-        if claim is None or not claim.attempt.number or link.member is None:
-            return False
-        entry = self._mesh.directory.seating.seat_of.get(claim.attempt.first_entry, -1)
-        may_vouch = was_with(entry) and any(map(was_with, self._ways.keepers_for(query.zone, [])))
-        return may_vouch and not was_with(link.member.seat)
 
     def _is_reserved(self, query: Query, claim: Claim, link: Neighbour) -> bool:
         """Whether this is a first try at its entry, and that is the link to its reserved keeper."""

@@ -16,6 +16,7 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.hub.messages import MAX_POST_HOPS, Fetched, Letter, Post, Store, Stored
 from hivewise.routing.interface import Host
+from hivewise.routing.messages import Claim
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.next_hop import FILLING, FULL, load_of
@@ -210,6 +211,16 @@ class Ways:
         """As `may_vouch`, but it may have gone too lately for a new offer on its side to count."""
         now = self._agenda.now
         return self._hearing.was_with(seat, -inf, now - PRESENT_S, now)
+
+    def spoils(self, claim: Claim | None, seat: int) -> bool:
+        """Whether a later try would gain a witness in that hub, of which a keeper that may yet
+        vouch for the first try knows nothing.
+        """
+        was_with = self.was_just_with
+        if claim is None or not claim.attempt.number or was_with(seat):
+            return False
+        entry = self._mesh.directory.seating.seat_of.get(claim.attempt.first_entry, -1)
+        return was_with(entry) and any(map(was_with, self.keepers_for(claim.zone, [])))
 
     def was_unsure(self, seat: int) -> None:
         self._unsure_until[seat] = self._agenda.now + _UNSURE_S
