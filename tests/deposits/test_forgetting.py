@@ -4,6 +4,7 @@ import pytest
 
 from hivewise.model.aliases import alias
 from hivewise.pki.identity import key_mark
+from hivewise.routing.hub import merging
 from hivewise.routing.hub.seals import AT_ONCE
 from tests.deposits.operator import (
     FAR,
@@ -58,6 +59,69 @@ def test_a_table_that_gives_way_fetches_again_all_that_the_whole_one_has():
         town.start(box)
     town.run(10)
     assert town.says("f2")[0] == town.says("f2", SPARE)[0] == "bob"
+
+
+def test_a_table_with_nothing_to_cut_down_fetches_what_it_passed_over_before_it_gave_way():
+    town = Town(3)
+    town.publish("bob", {ROAD: 0})
+    town.publish("ann", {ROAD: 0})
+    town.run(10)
+    town.kill(*town.all_boxes)
+    forget(town, ["f0", "f1"], "reinstall")
+    town.publish("bob", {SPARE: 0.7})
+    town.until_receipt("bob", 30)
+    town.kill("bob")
+    for box in town.all_boxes:
+        town.start(box)
+    town.run(15)
+    assert town.says("f2", SPARE)[0] == "bob"
+
+
+@pytest.mark.parametrize("confidence", [0.9, 0.6], ids=["renewed", "changed"])
+@pytest.mark.parametrize("how", ["heal", "restarts", "many pages"])
+@pytest.mark.source
+def test_a_deposit_outlasts_its_renewal_at_a_box_with_another_origin(confidence, how, monkeypatch):
+    town = Town(3)
+    town.run(10)
+    town.kill(*town.all_boxes, "bob")
+    forget(town, ["f0", "f1"], "reinstall")
+    town.publish("f0", {ROAD: 0.1})
+    town.run(10)
+    town.publish("ann", {ROAD: 0.9})
+    town.until_receipt("ann", 20)
+    heal = town.partition("f2", "ann")
+    town.start("f2")
+    if confidence != 0.9:
+        town.publish("ann", {ROAD: confidence})
+    town.said_for(30, "ann")
+    town.pause("ann")
+    if how == "many pages":
+        monkeypatch.setattr(merging, "_PAGE", 1)
+    heal()
+    for box in ["f0", "f1"] * (how == "restarts"):
+        town.start(box)
+    town.run(20)
+    answers = [town.ask(box, ROAD) for box in town.all_boxes]
+    assert {one.node for one in answers} == {"ann"}
+    assert {one.outcome.answer.estimate.confidence for one in answers} == {confidence}
+
+
+def test_a_table_that_gives_way_spares_no_deposit_that_is_older_than_the_whole_ones():
+    """The erase between the two is forgotten, and the later one never reaches it."""
+    town = Town(3)
+    erase_while_down(town, ["f2"], ["f0", "f1", "bob"])
+    forget(town, ["f0", "f1"], "reinstall")
+    town.start("ann")
+    town.publish("ann", {town.context(6): 0.7})
+    town.until_receipt("ann", 30)
+    town.kill("ann")
+    town.start("f2")
+    tables = town.devices["f2"].router.role.tables
+    whole = town.devices["f0"].router.role.tables.all[zone_of(town)]
+    town.run_until(lambda: tables.is_loaded, 10, step_s=0.001)
+    table = tables.all[zone_of(town)]
+    town.run_until(lambda: table.origin == whole.origin, 10, step_s=0.001)
+    assert not table.rows[ROAD].offers
 
 
 def test_a_keeper_of_other_zones_tells_a_box_that_its_image_has_been_rolled_back():

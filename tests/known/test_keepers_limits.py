@@ -170,22 +170,3 @@ def test_a_loss_that_is_declared_as_soon_as_the_boxes_run_ends_their_labels(stru
     declare_lost(town, "f0")
     town.run(30)
     should(not town.status("f0").gauges["zones_catching_up"], "its zones are not whole")
-
-
-@unless_spared("1212, a table that gives way cuts down even what a phone has just told it")
-def test_a_renewal_at_a_box_with_another_origin_does_not_end_the_deposit(struck):
-    town = Town(3)
-    town.run(10)
-    town.kill(*town.all_boxes)
-    for box in "f0", "f1":
-        reinstall(town, box)
-    town.run(25)
-    town.publish("ann", {ROAD: 0.9})
-    town.until_receipt("ann", 20)
-    heal = town.partition("f2", *["ann"] * struck)
-    town.start("f2")
-    town.said_for(30, "ann")
-    town.pause("ann")
-    heal()
-    town.run(20)
-    should(town.says("f0")[0] == "ann", "only a label is left")

@@ -70,6 +70,8 @@ class Fellow:
         """Its last pull's, and until when the replies to such pulls use up their allowance."""
         self.is_apart = False
         """Whether only one of the two has come through some loss."""
+        self.foreign: set[int] = set()
+        """The zones whose figures it has passed over, since they had another origin."""
 
 
 class Merging:
@@ -91,6 +93,7 @@ class Merging:
         for fellow in self._fellows.values():
             fellow.run, fellow.cursor, fellow.fetching, fellow.is_apart = 0, 0, None, False
             fellow.pulled_at, fellow.has_more = fellow.pulled_at if fellow.tries else -inf, True
+            fellow.foreign = set()
 
     def _fellow(self, seat: int) -> Fellow:
         if seat not in self._fellows:
@@ -274,6 +277,8 @@ class Merging:
             return
         fellow.is_apart, wanted, gains = is_apart, [], self._gains
         foreign = set[int]() if is_apart else self._meet_origins(changes)
+        if any(one[0] in fellow.foreign and one[0] not in foreign for one in changes.origins):
+            self._start_over()
         if gains != self._gains:
             return
         for zone, node, number, has_no_figures in changes.heads:
@@ -283,6 +288,8 @@ class Merging:
             is_doubted = (zone in foreign or (is_apart and not is_proved)) and not has_no_figures
             if table and not is_doubted and tables.filing.wants(held, number, has_no_figures):
                 wanted.append((zone, node))
+            elif is_doubted and zone in foreign:
+                fellow.foreign.add(zone)
         if not wanted:
             self._merged(seat, changes)
         elif self._agenda.now >= self._fetch_at:  # or each fellow would send the same records
@@ -292,10 +299,15 @@ class Merging:
 
     def _meet_origins(self, changes: Changes) -> set[int]:
         """Returns the zones in which the two have no past in common, and strikes how they stand."""
-        tables, foreign = self._tables, set[int]()
+        tables, foreign, figures = self._tables, set[int](), dict[int, dict[str, int]]()
+        for zone, node, number, has_no_figures in changes.heads:
+            if not has_no_figures:
+                figures.setdefault(zone, {})[node] = number
         for zone, at, is_fixed, is_whole in changes.origins:
-            table = tables.all.get(zone)
-            if table is not None and not tables.origins.meet(table, Origin(at, is_fixed), is_whole):
+            table, theirs = tables.all.get(zone), Origin(at, is_fixed)
+            if table is not None and not tables.origins.meet(
+                table, theirs, is_whole, figures.get(zone, {}), changes.more
+            ):
                 foreign.add(zone)
         if foreign:
             changes.sound = [one for one in changes.sound if one[0] not in foreign]

@@ -11,7 +11,6 @@ from hivewise.routing.hub.table import Table
 from hivewise.routing.interface import LONGEST_LEASE_S
 from hivewise.routing.origin import Origin, are_apart, joined
 from hivewise.routing.params import GRACE_S
-from hivewise.routing.records import has_figures
 from hivewise.routing.rule import Hearing
 
 
@@ -27,8 +26,8 @@ class Origins:
         self._cutting: set[Table] = set()
 
     def _give(self, table: Table, origin: Origin) -> None:
-        self.version += origin != table.origin
-        table.origin = origin
+        if origin != table.origin:
+            self.version, table.origin, table.proved = self.version + 1, origin, {}
 
     def begin(self, table: Table, ago_s: float = 0.0) -> None:
         self._give(table, Origin(max(int(self._past.reading() - ago_s), 1)))
@@ -52,25 +51,35 @@ class Origins:
             self._give(table, Origin(at, table.standing.is_whole(now)))
         return table.origin
 
-    def meet(self, table: Table, theirs: Origin, is_whole: bool) -> bool:
-        """Returns whether it may merge a fellow's table, which has that origin."""
+    def meet(
+        self, table: Table, theirs: Origin, is_whole: bool, figures: dict[str, int], more: bool
+    ) -> bool:
+        """Returns whether it may merge a fellow's table, which has that origin. Its page names the
+        numbers of these devices' `figures`, and may have `more` to come.
+        """
         both_whole = is_whole and table.standing.is_whole(self._agenda.now)
         if table in self._cutting:
             return False
         if both_whole or not are_apart(self.of(table), theirs):
             self._give(table, joined(table.origin, theirs))
             return True
+        proved = table.proved.setdefault(theirs.at, {})
+        if not table.standing.is_whole(self._agenda.now):
+            proved.update(figures)
         if is_whole and any(held.record.items for held in table.held.values()):
-            self._cutting.add(table)
-            self._filing.slices.start(self._give_way(table, theirs))
+            if not more:
+                self._cutting.add(table)
+                self._filing.slices.start(self._give_way(table, theirs, proved))
             return False
         if is_whole:
             self._give(table, theirs)
         return is_whole or not self._past.has_deposits
 
-    def _give_way(self, table: Table, origin: Origin) -> Iterator[int]:
-        """It then fetches again the figures of those that the whole table has."""
-        yield from self._filing.cutting_down(table, has_figures)
+    def _give_way(self, table: Table, origin: Origin, proved: dict[str, int]) -> Iterator[int]:
+        """It then fetches again the figures of any later records that the whole table has."""
+        yield from self._filing.cutting_down(
+            table, lambda record: record.node not in proved or record.number < proved[record.node]
+        )
         self._cutting.discard(table)
         self._give(table, origin)
         self._pull_anew()

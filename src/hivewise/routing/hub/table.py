@@ -37,6 +37,8 @@ class Table:
         self.whole_list = 0
         """The earliest list under which this table, or one that it has merged, was last whole."""
         self.origin = Origin()
+        self.proved: dict[int, dict[str, int]] = {}
+        """For each other origin: the number of each device's figures in a table that has it."""
         self.left_at = inf
         """Since when this hub no longer keeps the zone."""
         self.last_watermark = -inf
