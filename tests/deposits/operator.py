@@ -51,6 +51,12 @@ def declare_lost(town, via, *zones):
     sign(town, via, lambda contents, number: contents.losing(zones, number))
 
 
+def declare_lost_by_clock(town, via, ahead_s=0):
+    """With the time for its number, as a real authority whose clock is so far ahead."""
+    number = int(town.devices[via].wire.wall() + ahead_s)
+    sign(town, via, lambda contents, _: contents.losing((), number))
+
+
 def put_in_sector(town, via, boxes, sector):
     town.network.authority.sectors |= dict.fromkeys(boxes, sector)
     sign(town, via, lambda contents, number: contents.adding([], number))

@@ -10,7 +10,7 @@ from hivewise.pki.identity import key_mark
 from hivewise.routing.hub import seals
 from hivewise.routing.messages import Deposit
 from hivewise.routing.peer import Peer
-from tests.deposits.operator import LABELS_S, declare_lost, roll_out_lease
+from tests.deposits.operator import LABELS_S, declare_lost, declare_lost_by_clock, roll_out_lease
 from tests.deposits.town import LEASE_S, ROAD, Town
 from tests.sim.town import listen
 
@@ -175,6 +175,33 @@ def test_a_box_that_learns_that_it_is_revoked_keeps_no_deposit():
     town.run(5)
     assert msgpack.encode(0.8) not in b"".join(town.devices["f0"].shelf.values())
     assert msgpack.encode(0.8) in town.disks()
+
+
+@pytest.mark.parametrize("after_s", [0, 1, 3, 4])
+def test_wiped_boxes_heed_a_loss_however_soon_it_comes(after_s):
+    town = Town(4)
+    town.run(10)
+    for box in town.all_boxes:
+        town.wipe(box)
+    town.run(after_s)
+    declare_lost_by_clock(town, "f0")
+    town.run(30)
+    assert not any(town.status(box).gauges["zones_catching_up"] for box in town.all_boxes)
+    town.said_for(5, "ann")
+    assert town.says("f0")[0] == "ann"
+
+
+@pytest.mark.parametrize("ahead_s", [0, 3600, -3600])
+def test_boxes_that_are_wiped_after_a_loss_do_not_take_it_for_word_of_that(ahead_s):
+    town = Town(4)
+    declare_lost_by_clock(town, "f0", ahead_s)
+    town.run(20)
+    town.kill("ann")
+    for box in town.all_boxes:
+        town.wipe(box)
+    town.hand_list("f0")
+    town.run(30)
+    assert all(town.status(box).gauges["zones_catching_up"] for box in town.all_boxes)
 
 
 def test_a_phone_heeds_a_loss_whose_number_is_behind_the_hubs_clock():

@@ -3,8 +3,8 @@
 A table that becomes whole with no sound fellow presumes that nothing older is still out. Boxes that
 have forgotten their past may be wrong about that, and cannot know. What they forgot may be an
 erase, so **no figures pass from a table that is not whole to one with another origin,** and the two
-do not add up. A table takes a whole fellow's origin only by cutting its own deposits down. It spares
-one if that origin has figures of the device that are no later: a forgotten erase came before those.
+do not add up. A table takes a whole fellow's origin only by cutting its own deposits down. It keeps
+one if that origin has the device's figures from no later, since a forgotten erase is older still.
 
 If the presumption was true, the whole table has all that had a receipt, so none of that is lost.
 journal/origins.md has the reasons.

@@ -30,7 +30,7 @@ from hivewise.routing.params import GRACE_S, PRESENT_S
 from hivewise.routing.records import LIVE_S
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import EVERYTHING, NOTHING
-from hivewise.routing.rule import Hearing, Spell, Standing
+from hivewise.routing.rule import Hearing, Spell, Standing, has_two_thirds
 
 _STUCK_S: Final = 30.0
 """A table that is not whole so long after its fellows had more to give needs missing disks."""
@@ -358,7 +358,16 @@ class Tables:
                 "keepers' disks are missing. Start those boxes. If the disks are lost, wait a "
                 f"lease or run `hivewise ca lost CA {' '.join([str(z) for z in sorted(stuck)])}`"
             )
-        if self._mesh.seat in self._mesh.directory.seating.retired:
+        seating, present = self._mesh.directory.seating, self._mesh.present
+        gone = [seating.holders[seat] for seat in seating.retired if not present >> seat & 1]
+        is_held_up = gone and not self._hearing.lists.has_most(present, seating)
+        if is_held_up and has_two_thirds(present, [seating.listed]):
+            found.append(
+                "no change gets a receipt, since retired boxes may be cut off with an earlier "
+                "list. Start them, or if they are off for good run `hivewise ca retire CA "
+                f"--switched-off {' '.join(gone)}`"
+            )
+        if self._mesh.seat in seating.retired:
             found.append("this box is retired, but is still handing over deposits. Keep it running")
         return found
 
