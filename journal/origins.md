@@ -20,6 +20,7 @@ All but the last were rejected on paper.
 | Each table has an *origin*, and only a whole one makes another give way | Chosen. |
 
 `routing/origin.py` has the rule. A false alarm loses nothing that had a receipt: a whole table has all of that, and it is fetched again.
+It is not cut down if the table that gives way has a later record of it ([1212](bugs/1212-renewal-is-cut-down-with-its-table.md)).
 Two tables that are merely sound do not add up, which is what would have happened had they met in time.
 
 ## What it costs

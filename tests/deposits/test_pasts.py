@@ -192,13 +192,15 @@ def test_wiped_boxes_heed_a_loss_however_soon_it_comes(after_s):
 
 
 @pytest.mark.parametrize("ahead_s", [0, 3600, -3600])
-def test_boxes_that_are_wiped_after_a_loss_do_not_take_it_for_word_of_that(ahead_s):
+def test_boxes_that_go_back_to_before_a_loss_do_not_take_it_for_word_of_that(ahead_s):
     town = Town(4)
+    backups = {box: town.backup(box) for box in town.all_boxes}
     declare_lost_by_clock(town, "f0", ahead_s)
     town.run(20)
     town.kill("ann")
     for box in town.all_boxes:
-        town.wipe(box)
+        town.restore(box, backups[box])
+    town.run(1)
     town.hand_list("f0")
     town.run(30)
     assert all(town.status(box).gauges["zones_catching_up"] for box in town.all_boxes)

@@ -334,11 +334,12 @@ class Past:
         return self._lost_at
 
     def _new_losses(self) -> list[int]:
-        """Those that were signed after this disk began, so that no earlier one has heeded them.
+        """Those that came and were signed after this disk began, so that no earlier one had them.
         A number is the time of signing. The window is short, so that a wrong clock finds none.
         """
         wall, ago_s = self._host.wall(), min(self._agenda.now - self._damaged_at, TRUST_S)
-        return [at for at in self._losses().values() if -AGREED_S < wall - at < ago_s + AGREED_S]
+        news = [at for at in self._losses().values() if at > (self.annals.loss or 0)]
+        return [at for at in news if -AGREED_S < wall - at < ago_s + AGREED_S]
 
     def _loss_in(self, zone: int) -> int:
         losses = self._losses()
