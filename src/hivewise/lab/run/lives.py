@@ -21,11 +21,9 @@ from hivewise.lab.run.packed import journal
 
 PULSE_FILE: Final = "pulse.json"
 PULSE_S: Final = 0.1
-FLUSH_S: Final = 0.25
-"""How often the apps of a launcher write out their replies."""
 _MOST: Final = (
     *("formed_s", "joining_s", "settled_in_s"),
-    *("busiest", "worst_app_lag_ms", "most_idle_packets_per_s"),
+    *("busiest", "worst_app_lag_ms", "longest_stall_ms", "most_idle_packets_per_s"),
 )
 
 
@@ -35,6 +33,8 @@ class Pulse(msgspec.Struct, frozen=True):
     from_s: float | None
     """From when this life's apps played. None for one that was there from the start."""
     alive_s: float
+    behind_s: float = 0.0
+    """How much of that time its apps had yet to write out."""
 
 
 class Row(NamedTuple):
@@ -122,7 +122,7 @@ def _of_folder(pulse_file: Path) -> Life:
     return Life(
         pulse.machine,
         pulse,
-        pulse.alive_s - FLUSH_S - PULSE_S,
+        pulse.alive_s - pulse.behind_s,
         read_tapes(folder),
         read_keys(folder),
         sorted((folder / PARTS).glob("*-*.*")),
@@ -188,6 +188,7 @@ def _closing(closing: journal.Closing) -> dict[str, Any]:
         "cpu_cores": {"all": cores, "fogs": sum(closing.fog_cores.values()), "busiest": cores},
         "packets_per_s": closing.packets_per_s,
         "worst_app_lag_ms": closing.worst_lag_ms,
+        "longest_stall_ms": closing.longest_stall_ms,
         "memory_bytes": {stage: memory[stage] - memory["empty"] for stage in closing.messages},
         "messages": closing.messages,
     }

@@ -6,7 +6,7 @@ from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Final
 
-_COLUMNS: Final = 6
+_COLUMNS: Final = 7
 
 
 class Board:
@@ -31,6 +31,8 @@ class Board:
         """The device's load generator is waiting for play to start."""
         self.app_lag_s = next(columns)
         """The longest that the device's load generator has slept past a question."""
+        self.app_whole = next(columns)
+        """The wall clock up to which its replies are written out, or 0 if it has none."""
 
     def __reduce__(self) -> tuple[type, tuple[Path, int]]:
         return Board, (self._path, self._devices)

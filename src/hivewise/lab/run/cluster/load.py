@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass
 from functools import partial
-from math import ceil
+from math import ceil, inf
 from pathlib import Path
 from typing import Final
 
@@ -26,7 +26,6 @@ from hivewise.lab.records import ReplyLog, StallLog
 from hivewise.lab.run.cluster.board import Board
 from hivewise.lab.run.cluster.processes import schedule_apart
 from hivewise.lab.run.cluster.site import Node
-from hivewise.lab.run.lives import FLUSH_S
 from hivewise.lab.world import Ints, Observations, Questions, World
 from hivewise.model.context import WEATHERS
 from hivewise.model.observation import Observation
@@ -39,6 +38,7 @@ _CHUNK_ROWS: Final = 256
 _TICK_S: Final = 0.001
 _NICENESS: Final = -10
 _WATCH_S: Final = 0.005
+_FLUSH_S: Final = 0.25
 _CLOCK: Final = [f"{minute // 60:02}:{minute % 60:02}" for minute in range(24 * 60)]
 
 
@@ -64,6 +64,7 @@ class Apps:
                 await asyncio.gather(
                     *(c.connect() for c in clients.values()), return_exceptions=True
                 )
+                self.board.app_whole[self.nodes[0].number] = time.time()
                 for node in self.nodes:
                     self.board.app_ready[node.number] = True
                 await self._ask(self.work, clients, await self._zero())
@@ -86,7 +87,7 @@ class Apps:
         def replied(row: int, reply: Reply) -> None:
             record(row, clock() - zero, reply)
 
-        flushing = asyncio.create_task(_keep_flushed(log))
+        flushing = asyncio.create_task(self._keep_flushed(log))
         watching = asyncio.create_task(self._note_stalls(zero))
         now = clock()
         for row, at_s, device, segment, minute, weather in _unpack(self.rows, questions):
@@ -103,6 +104,15 @@ class Apps:
         flushing.cancel()
         watching.cancel()
         log.close()
+        self.board.app_whole[self.nodes[0].number] = inf
+
+    async def _keep_flushed(self, log: ReplyLog) -> None:
+        """Just after a stall, the questions that fell due in it have yet to be refused."""
+        while True:
+            before = time.time()
+            await asyncio.sleep(_FLUSH_S)
+            log.flush()
+            self.board.app_whole[self.nodes[0].number] = before
 
     async def _note_stalls(self, zero: float) -> None:
         first = self.nodes[0].number
@@ -195,9 +205,3 @@ def _unpack(rows: Ints, q: Questions) -> Iterator[tuple[int, float, int, int, in
 async def _send(client: Client, batch: list[Observation]) -> None:
     with suppress(HivewiseError):
         await client.observe(batch)
-
-
-async def _keep_flushed(log: ReplyLog) -> None:
-    while True:
-        await asyncio.sleep(FLUSH_S)
-        log.flush()

@@ -125,7 +125,9 @@ class Part(Cluster):
 
     async def _pulse(self) -> None:
         while True:
-            pulse = Pulse(self._machine, self._zero, self._from_s, time.time() - self._zero)
+            now = time.time()
+            behind_s = now - min([now, *filter(None, self.board.app_whole)])
+            pulse = Pulse(self._machine, self._zero, self._from_s, now - self._zero, behind_s)
             draft = self.out / f"{PULSE_FILE}.new"
             draft.write_bytes(msgspec.json.encode(pulse))
             draft.replace(self.out / PULSE_FILE)

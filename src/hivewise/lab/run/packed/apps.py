@@ -68,6 +68,15 @@ class Apps:
         self._switch.urgent = self._tend
         self._feed(0)
 
+    def flush(self) -> float:
+        """Returns the time up to which all replies are written out, even just after a stall."""
+        now = clock()
+        self._tend(now)
+        self._tend(now)  # ends those that the first look found overdue
+        self._switch.end_turn()
+        self.replies.flush()
+        return now
+
     def _tend(self, now: float) -> None:
         zero, waiting = self._devices.zero, self._waiting
         if waiting or self._next is not None:

@@ -79,6 +79,8 @@ class Closing(msgspec.Struct, tag=True):
     """The time that each fog box spent on its packets and timers."""
     messages: dict[str, dict[str, int]]
     """How many of each type were sent in each stage. Only a world in parts counts them."""
+    longest_stall_ms: int = 0
+    """Since the phones had all started, to within a quarter of a second."""
 
 
 Entry: TypeAlias = Opening | Enrolled | Happened | Pulse | Formed | Closing

@@ -97,6 +97,7 @@ class Worker:
         """What each hub lacked when it was last looked at."""
         self._heard_at: float | None = None
         self._reported = clock(), time.process_time()
+        self._longest_stall_s = 0.0
         self._initialised = False
         self._memory = {"empty": _own_bytes()}
         self._messages: dict[str, dict[str, int]] = {}
@@ -232,10 +233,11 @@ class Worker:
         first, cpu_s, received = clock(), time.process_time(), switch.received
         for device in devices.by_row.values():
             device.busy_s = 0.0
-        while clock() < end:
-            switch.run_until(min(clock() + PULSE_S, end))
-            apps.replies.flush()
-            self._journal.add(Pulse(zero_unix_s, clock() - zero, time.process_time()))
+        now = first
+        while now < end:
+            switch.run_until(min(now + PULSE_S, end))
+            now = apps.flush()
+            self._journal.add(Pulse(zero_unix_s, now - zero, time.process_time()))
             self._journal.flush()
             self._keep_in_touch()
         took_s = clock() - first
@@ -251,6 +253,7 @@ class Worker:
             self._memory,
             {d.listed.name: d.busy_s / took_s for d in devices.by_row.values() if d.kind == "fog"},
             self._messages,
+            round(self._longest_stall_s * 1000),
         )
         for device in devices.by_row.values():
             devices.snapshot(device)
@@ -277,6 +280,8 @@ class Worker:
         now, (then, cpu_s) = clock(), self._reported
         if now < then + REPORT_S:
             return
+        if self._stage >= Stage.SETTLING:
+            self._longest_stall_s = max(self._longest_stall_s, now - then - REPORT_S)
         if os.getppid() != self._parent:
             os._exit(1)
         if self._stage < Stage.PLAYING and now > (self._heard_at or now) + SILENT_S:
