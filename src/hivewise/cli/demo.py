@@ -97,7 +97,7 @@ async def _show(folder: Path, devices: int, seconds: float | None, map: Path | N
         if map:
             question = first_road(cluster.world), "08:10", "clear"
         async with Client(rider.api, rider.token) as client:
-            reply = await client.ask(*question)
+            reply = await client.ask(*question, deadline_ms=_PATIENCE_MS)
         typer.echo(
             "\n{} asks: segment {}, {}, {}? How long does it take to drive?".format(
                 rider.name, *question
