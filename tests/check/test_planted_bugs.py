@@ -7,9 +7,10 @@ import msgspec
 import numpy as np
 import pytest
 
+from hivewise import Client
 from hivewise.lab.check import broken, check_run
 from hivewise.lab.recorder import Recorder
-from hivewise.lab.run.cluster.replay import replay
+from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.options import Options
 from hivewise.lab.sim import app
 from hivewise.lab.sim.simulate import simulate
@@ -226,10 +227,15 @@ def test_quality_settling_for_the_worst_expert_is_caught_even_if_labelled(play, 
 
 
 @pytest.mark.long
-def test_durability_a_store_that_acknowledges_before_it_writes_is_caught(tmp_path, monkeypatch):
+async def test_durability_acknowledging_before_writing_is_caught(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
-    world = town(Event(4.5, "kill", ("learner",)))
-    write_world(replace(world, questions=world.questions[:10]), tmp_path / "world")
-    replay(tmp_path / "world", tmp_path / "run", Options(router=peer_that_saves_lazily))
+    write_world(world := town(), tmp_path / "world")
+    options = Options(router=peer_that_saves_lazily)
+    async with Cluster(tmp_path / "world", tmp_path / "run", options) as cluster:
+        async with Client(cluster.nodes["learner"].api, cluster.nodes["learner"].token) as app:
+            for trip in world.observations[-2:].records(["saved", "unsaved"]):
+                await app.observe([trip])
+        await cluster.until(0)
+        await cluster.apply("kill", ["learner"])
     report = check_run(tmp_path / "run")
     assert "durability" in broken(report) and "lost" in faults(report)

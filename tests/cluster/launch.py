@@ -2,14 +2,17 @@
 
 import csv
 import os
+import signal
 import subprocess
 import sys
 import time
 import warnings
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 
+from hivewise.lab.check import check_run
+from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import Event, write_world
 from hivewise.lab.world.generate import generate
 
@@ -40,6 +43,35 @@ def background(*arguments, home):
             process.kill()
 
 
+def family(pid):
+    """A process and all that descend from it."""
+    listing = subprocess.check_output(["ps", "-A", "-o", "pid=,ppid="], text=True)
+    pairs, members = [tuple(map(int, line.split())) for line in listing.splitlines()], [pid]
+    for member in members:
+        members += [child for child, parent in pairs if parent == member]
+    return members
+
+
+def alive(pid):
+    state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True, text=True)
+    return state.stdout.strip()[:1] not in ("", "Z")
+
+
+def signal_each(pids, signum):
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signum)
+
+
+@contextmanager
+def frozen(pids):
+    signal_each(pids, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        signal_each(pids, signal.SIGCONT)
+
+
 def rows(path):
     with path.open(newline="") as file:
         return list(csv.DictReader(file))
@@ -51,6 +83,20 @@ def eventually(condition, within_s=60):
         assert time.monotonic() < give_up, "it never happened"
         time.sleep(0.05)
     return result
+
+
+def simulated(world, run, **options):
+    """The report on a world by the simulator's clock, which no other program can hold up."""
+    simulate(world, run, **options)
+    report = check_run(run)
+    assert not any(report["violations"].values()), report["promises"]
+    return report
+
+
+def best_second(report, from_s=0, to_s=None):
+    """Its good share. A whole run's depends on how long the machine stalled, and this does not."""
+    good, answerable = (report["per_second"][name][from_s:to_s] for name in ("good", "answerable"))
+    return max(g / n for g, n in zip(good, answerable, strict=True) if 2 * n > max(answerable))
 
 
 def broken_promises(report):

@@ -7,7 +7,8 @@ import pytest
 from hivewise.lab.run.options import Options
 from hivewise.lab.run.plan import write_plan
 from hivewise.lab.run.ports import reserve_ports
-from tests.cluster.launch import hivewise, rows, small_world
+from hivewise.lab.run.runner import play_part
+from tests.cluster.launch import rows, small_world
 
 
 @pytest.mark.long
@@ -16,10 +17,8 @@ def test_a_device_that_is_down_loses_its_disk_with_the_others(tmp_path):
     small_world(world, seconds=6, events=[(0, "absent", "phone-3")])
     with reserve_ports(12) as ports:
         planned = write_plan(world, plan, ["127.0.0.1"], ports, Options())
-        folders = "--plan", plan, "--out", out, "--disks", tmp_path / "disks"
-        times = "--start", time.time() - 4, "--settle", 5
-        done = hivewise("lab", "part", world, "--machine", 0, *folders, *times)
-    assert done.returncode == 0, done.stderr
+        disks, late = tmp_path / "disks", Options(settle_s=5)
+        play_part(world, plan, 0, out, late, start_unix_s=time.time() - 2.5, disks=disks)
     events = rows(out / "life-0/events.csv")
     for name in planned.machine_of:
         its = [event["action"] for event in events if name in event["devices"].split()]

@@ -1,29 +1,32 @@
 """One world over several machines, here as addresses on loopback."""
 
 import json
-import os
 import signal
 import sys
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from dataclasses import replace
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 from hivewise.lab.check import check_run
-from hivewise.lab.run.gather import gather
+from hivewise.lab.run.gather import SAME_EVENT_S, gather
+from hivewise.lab.run.lives import PULSE_FILE, read_life
 from hivewise.lab.run.options import ClusterError, Options
 from hivewise.lab.run.plan import read_plan, write_plan
 from hivewise.lab.run.ports import reserve_ports
 from hivewise.lab.world import Observations
 from tests.cluster.launch import (
+    alive,
     background,
     broken_promises,
     eventually,
+    family,
+    frozen,
     hivewise,
     rows,
+    signal_each,
     small_world,
 )
 
@@ -38,51 +41,56 @@ def with_observations_everywhere(world):
     return replace(world, observations=Observations.join([world.observations, extra]))
 
 
-def family(pid):
-    lists = Path(f"/proc/{pid}/task").glob("*/children")
-    children = [int(child) for path in lists for child in path.read_text().split()]
-    return [pid, *(member for child in children for member in family(child))]
-
-
-def signal_each(pids, signum):
-    for pid in pids:
-        with suppress(ProcessLookupError):
-            os.kill(pid, signum)
-
-
 @pytest.mark.long
 @pytest.mark.skipif(sys.platform != "linux", reason="elsewhere loopback has one address")
 def test_a_run_survives_machines_that_restart_freeze_and_are_lost(tmp_path):
     world, plan, run = tmp_path / "world", tmp_path / "plan", tmp_path / "run"
-    small_world(world, seconds=13, events=CUT, alter=with_observations_everywhere)
+    small_world(world, seconds=22, events=CUT, alter=with_observations_everywhere)
     with ExitStack() as stack:
         planned = write_plan(world, plan, HOSTS, stack.enter_context(reserve_ports(12)), Options())
         start = time.time() + 5
-        zero = start + 9
+        zero = start + 15
 
         def part(machine):
             arguments = (
                 *("lab", "part", world, "--plan", plan, "--machine", machine),
-                *("--start", start, "--settle", 9),
+                *("--start", start, "--settle", 15),
                 *("--out", tmp_path / f"parts/{machine}", "--disks", tmp_path / f"disks/{machine}"),
             )
             return stack.enter_context(background(*arguments, home=tmp_path))
 
-        restarted, frozen, lost = map(part, range(3))
-        eventually(lambda: time.time() > zero + 2.5)
-        restarted.kill()
-        restarted.wait()
+        def life(machine, number=0):
+            path = tmp_path / f"parts/{machine}/life-{number}" / PULSE_FILE
+            eventually(path.exists)
+            return read_life(path, 0)
+
+        def count(life, action):
+            return [event.action for event in life.events].count(action)
+
+        def kill(pids):
+            signal_each(pids, signal.SIGKILL)
+            eventually(lambda: not any(map(alive, pids)))
+
+        restarted, sleeper, lost = map(part, range(3))
+        eventually(lambda: time.time() > zero + 1.5)
+        eventually(lambda: all(count(life(machine), "heal") for machine in range(3)))
+        eventually(lambda: any(b'"row-' in tapes.notes for tapes in life(0).tapes.values()))
+        # Its pulse outlasts its apps and nodes, as if they had stalled.
+        with frozen((pids := family(restarted.pid))[1:]):
+            silent_s = time.time() - zero
+            eventually(lambda: life(0).pulse.alive_s > silent_s + 1)
+            kill(pids)
         restarted = part(0)
-        eventually(lambda: time.time() > zero + 8.5)
-        pids, paused = family(frozen.pid), time.time()
-        signal_each(pids, signal.SIGSTOP)
-        eventually(lambda: time.time() > paused + 1)
-        signal_each(pids, signal.SIGCONT)
+        eventually(lambda: count(life(0, 1), "ready") == len(planned.devices_of(0)))
+        eventually(lambda: life(0, 1).whole_s > life(0, 1).pulse.from_s)
+        with frozen(family(sleeper.pid)):
+            paused = time.time()
+            time.sleep(1)
         faults = f"unix_s,action,devices\n{paused},pause,@1\n{time.time()},resume,@1\n"
-        eventually(lambda: time.time() > zero + 10)
-        lost.kill()
+        time.sleep(0.5)
+        kill(family(lost.pid))
         (tmp_path / "faults.csv").write_text(f"{faults}{time.time()},kill,@2\n")
-        assert (restarted.wait(), frozen.wait()) == (0, 0)
+        assert (restarted.wait(), sleeper.wait()) == (0, 0)
 
     options = "--plan", plan, "--out", run, "--faults", tmp_path / "faults.csv"
     merged = hivewise("lab", "merge", world, tmp_path / "parts", *options)
@@ -102,9 +110,12 @@ def test_a_run_survives_machines_that_restart_freeze_and_are_lost(tmp_path):
     assert (came_back["devices"], gone["devices"]) == (first, last)
     assert came_back["to_s"] < gone["to_s"] == report["run"]["end_s"]
     events = [(e["action"], e["devices"].split()) for e in rows(run / "events.csv")]
-    assert [action for action, _ in events if action != "ready"] == [
-        *("partition", "heal", "kill", "start", "pause", "resume", "kill")
+    assert [action for action, _ in events if action not in ("ready", "partition", "heal")] == [
+        *("kill", "start", "pause", "resume", "kill")
     ]
+    for cut in "partition", "heal":  # each counts once, unless a machine was late with it
+        times_s = [float(e["at_s"]) for e in rows(run / "events.csv") if e["action"] == cut]
+        assert times_s and all(np.diff(times_s) >= SAME_EVENT_S)
     assert sorted(names[0] for action, names in events if action == "ready") == sorted(first)
     askers = [question["device"] for question in rows(world / "questions.csv")]
     woke = [r for r in rows(run / "replies.csv") if askers[int(r["question"])] in asleep["devices"]]

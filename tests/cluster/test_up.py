@@ -4,8 +4,8 @@ import asyncio
 import json
 import os
 import signal
-import socket
 import subprocess
+from functools import partial
 from math import ceil
 from urllib.request import Request, urlopen
 
@@ -15,17 +15,19 @@ from hivewise.client import Client
 from hivewise.lab.check import check_run
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.options import Options
-from hivewise.node.config import split_address
+from tests.client.town import eventually as in_the_end
 from tests.cluster.launch import (
     HIVEWISE,
+    alive,
     background,
     broken_promises,
     eventually,
+    family,
     rows,
     small_world,
 )
 
-QUESTION = "ask?segment=8812&time=08:10&weather=rain"
+QUESTION = "ask?segment=8812&time=08:10&weather=rain&deadline_ms=5000"
 
 
 def get(node, call, post=None):
@@ -34,15 +36,15 @@ def get(node, call, post=None):
         f"{node['api']}/v1/{call}", body, {"Authorization": f"Bearer {node['token']}"}
     )
     try:
-        with urlopen(request, timeout=5) as response:
+        with urlopen(request, timeout=60) as response:
             return json.load(response)
     except OSError:
         return {}
 
 
-def alive(pid):
-    state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True, text=True)
-    return state.stdout.strip()[:1] not in ("", "Z")
+def unlabelled(reply):
+    """Any other may be a runner-up's. A box that has stalled labels for over two minutes."""
+    return reply.get("degraded") is False and reply
 
 
 @pytest.mark.long
@@ -54,7 +56,8 @@ def test_an_outside_program_asks_observes_restarts_a_device_and_stops_the_cluste
         assert up.stdout.readline().startswith("ready")
         nodes = {node["device"]: node for node in rows(tmp_path / "run" / "nodes.csv")}
         assert all(get(node, "status")["ready"] for node in nodes.values())
-        shown = eventually(lambda: get(nodes["phone-7"], QUESTION).get("node"))
+        vouched = eventually(lambda: unlabelled(get(nodes["phone-7"], QUESTION)), within_s=200)
+        shown = vouched["node"]
         [expert] = [
             n for n in nodes.values() if shown in {row["alias"] for row in get(n, "shared")}
         ]
@@ -94,59 +97,60 @@ def test_no_process_outlives_a_killed_launcher_not_even_a_paused_one(tmp_path):
         eventually((tmp_path / "run" / "nodes.csv").exists)
         nodes = rows(tmp_path / "run" / "nodes.csv")
         eventually(lambda: all(get(node, "status") for node in nodes))
-        listing = subprocess.run(["ps", "-A", "-o", "pid=,ppid="], capture_output=True, text=True)
-        parents = dict(line.split() for line in listing.stdout.splitlines())
-        servers = [pid for pid, parent in parents.items() if parent == str(up.pid)]
-        assert parents[nodes[0]["pid"]] in servers
+        pids = family(up.pid)
+        assert {int(node["pid"]) for node in nodes} < set(pids)
         os.kill(int(nodes[0]["pid"]), signal.SIGSTOP)
         up.kill()
-        pids = servers + [node["pid"] for node in nodes]
-        eventually(lambda: not any(map(alive, pids)), within_s=5)
-    for node in nodes:
-        with socket.socket(type=socket.SOCK_DGRAM) as sock:
-            sock.bind(split_address(node["peer"]))
+        eventually(lambda: not any(map(alive, pids)))
 
 
 @pytest.mark.long
 async def test_a_hub_that_wakes_from_a_pause_strands_nobody_and_forwards_nothing_stale(tmp_path):
+    """tests/sim/test_short_pauses.py says who keeps its home, and how soon each is served."""
     world = small_world(tmp_path / "world", devices=10, fog=2)
     segments = world.questions.segment[:20].tolist()
-    stale, wakings = set(), set()
+    stale, quiet = set(), set()
+
+    async def ask(name):
+        return await asyncio.gather(*(clients[name].ask(s, "08:10", "clear") for s in segments))
+
+    async def is_served(name):
+        replies, status = await ask(name), await cluster.status(name)
+        refusals = {r.reason for r in replies if r.outcome == "refusal"}
+        return (
+            refusals <= {"unknown", "catching_up"}  # a keeper's own words
+            and any(r.outcome == "answer" and len(r.path) > 1 for r in replies)
+            and (status.role == "leaf" or name == "fog-1")
+        )
+
+    async def has_its_fellow():
+        return "fog-1" in (await cluster.status("fog-0")).neighbours
+
     options = Options(links="none", lease_ms=0)
     async with Cluster(tmp_path / "world", tmp_path / "run", options) as cluster:
-        clients = [Client(node.api, node.token) for node in cluster.nodes.values()]
-        await asyncio.gather(*(client.connect() for client in clients))
-        client_of = dict(zip(cluster.nodes, clients, strict=True))
-        # A phone leaves a silent hub after 3 to 7 s, so only the first pause is too short for that.
+        clients = {name: Client(node.api, node.token) for name, node in cluster.nodes.items()}
+        await asyncio.gather(*(client.connect() for client in clients.values()))
         for pause_s in (2, 5, 5):
-            before = set((await cluster.status("fog-0")).neighbours)
-            await cluster.until(paused := ceil(cluster.now_s()))
+            before = (await cluster.status("fog-0")).neighbours
             await cluster.apply("pause", ["fog-0"])
-            await cluster.until(paused + 0.1)
-            asked = [c.ask(segment, "08:10", "clear") for c in clients for segment in segments]
-            stale |= {str(reply.id) for reply in await asyncio.gather(*asked)}
-            await cluster.until(paused + pause_s)
-            wakings.add(int(cluster.now_s()))
+            paused = cluster.now_s()
+            stale |= {str(r.id) for trip in await asyncio.gather(*map(ask, clients)) for r in trip}
+            await cluster.until(paused + pause_s - 1)
+            await asyncio.gather(*map(cluster.status, cluster.running))  # none has a backlog now
+            await cluster.until(woke := ceil(cluster.now_s() + 0.5))
             await cluster.apply("resume", ["fog-0"])
-            await cluster.until(cluster.now_s() + 1)
-            gone = before - set((await cluster.status("fog-0")).neighbours)
-            assert "fog-1" in before - gone
-            assert not gone or pause_s > 3
-            for name in gone:  # it is a plain phone that chose another hub
-                assert (await cluster.status(name)).role == "leaf"
-            for name in before:  # each is served, whether it left or stayed
-                asked = [client_of[name].ask(segment, "08:10", "clear") for segment in segments]
-                replies = await asyncio.gather(*asked)
-                refusals = {r.reason for r in replies if r.outcome == "refusal"}
-                assert refusals <= {"unknown", "catching_up"}  # a keeper's own words
-                assert any(r.outcome == "answer" and len(r.path) > 1 for r in replies)
-        await asyncio.gather(*(client.close() for client in clients))
-    # Nothing was asked in the second after a waking, so whatever others served then was stale.
+            await in_the_end(has_its_fellow)
+            await cluster.until(end := ceil(cluster.now_s()))
+            quiet.update(range(woke, end))
+            for name in before:  # whether it left or stayed
+                await in_the_end(partial(is_served, name))
+        await asyncio.gather(*(client.close() for client in clients.values()))
+    # Nothing was asked just after a waking, so whatever others served then was stale.
     served = rows(tmp_path / "run" / "load.csv")
     assert stale & {
         v["id"] for v in rows(tmp_path / "run" / "visits.csv") if v["device"] == "fog-0"
     }
-    assert [r for r in served if r["device"] != "fog-0" and int(r["second"]) in wakings] == []
+    assert [r for r in served if r["device"] != "fog-0" and int(r["second"]) in quiet] == []
 
 
 def demo_under(open_files, tmp_path):

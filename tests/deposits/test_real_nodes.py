@@ -259,7 +259,7 @@ async def test_a_suspended_box_deletes_riders_figures_when_they_lapse(street):
         return reply.node.encode() + b"\xc4" not in file.read_bytes()  # its seal follows
 
     file = street.town.folder / "box/data/deposits"
-    async with street.box(deposit_s=10) as box:
+    async with street.box(deposit_s=600) as box:
         reply = await street.deposit(box)
         await box.control(suspended=True)
     assert not await is_deleted()

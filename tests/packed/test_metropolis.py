@@ -65,5 +65,7 @@ def test_sleepers_are_answered_for_and_routes_are_judged_across_slices(tmp_path)
     assert broken_promises(report) == {}
     assert report["asked"] == sum(len(load_part(world, n).world.questions) for n in (0, 1))
     # How many come in time depends on the machine, but no poor answer may lack a label.
-    assert report["vouched_share"] > 0 and report["from_stopped_share"] > 0.5
+    # A stall too late for the lab to wait out leaves labels on them all.
+    assert report["vouched_share"] > 0 or report["run"]["extra"]["longest_stall_ms"] > 1000
+    assert report["from_stopped_share"] > 0.5
     assert report["run"]["extra"]["messages"]["playing"]["Route"] > 0

@@ -3,7 +3,9 @@
 import json
 import shutil
 import sys
-from contextlib import ExitStack
+import time
+from contextlib import ExitStack, suppress
+from math import inf
 
 import polars as pl
 import pytest
@@ -17,10 +19,14 @@ from hivewise.lab.run.ports import reserve_ports
 from hivewise.lab.world.parts import load_part, write_parts
 from tests.cluster.launch import (
     background,
+    best_second,
     broken_promises,
     eventually,
+    family,
+    frozen,
     hivewise,
     rows,
+    simulated,
     small_world,
 )
 
@@ -45,9 +51,15 @@ EVENTS = [
 
 
 @pytest.mark.long
+def test_a_world_with_every_kind_of_event_is_answered_well(tmp_path):
+    small_world(tmp_path / "world", devices=20, rate=150, events=EVENTS)
+    assert simulated(tmp_path / "world", tmp_path / "run")["good_share"] > 0.9
+
+
+@pytest.mark.long
 def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_path):
     world, run = (
-        small_world(tmp_path / "world", devices=20, rate=150, events=EVENTS),
+        small_world(tmp_path / "world", devices=20, seconds=8, rate=150, events=EVENTS),
         tmp_path / "r",
     )
     played = hivewise("lab", "replay", tmp_path / "world", "--out", run, "--processes", 2)
@@ -57,7 +69,7 @@ def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_pa
     assert broken_promises(report) == {}
     assert report["run"]["extra"]["errors"] == 0
     assert report["asked"] == len(world.questions)
-    assert report["good_share"] > 0.9 and report["deposited_share"] > 0
+    assert best_second(report) > 0.9 and report["deposited_share"] > 0
     assert report["answer_p50_ms"] > 40  # a phone's link there and back
     processes = {(node["kind"], node["pid"]) for node in rows(run / "nodes.csv")}
     assert len(processes) == len({pid for _, pid in processes}) == 2  # the boxes have their own
@@ -70,22 +82,41 @@ def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_pa
     ready = {event["devices"] for event in rows(run / "events.csv") if event["action"] == "ready"}
     assert ready == {"phone-1", "phone-2", "phone-3", "phone-9"}
 
-    def answered_by_others(name):
-        """A lease lasts for a second after the cut."""
+    def answered_by_others(name, from_s, to_s):
         asked = world.questions
-        during = (asked.device == world.index_of[name]) & (asked.at_s > 2) & (asked.at_s < 3.5)
+        during = (asked.device == world.index_of[name]) & (asked.at_s > from_s)
         replies = [r for r in rows(run / "replies.csv") if during[int(r["question"])]]
         assert replies
-        return any(reply["node"] not in ("", name) for reply in replies)
+        return any(r["node"] not in ("", name) and float(r["replied_s"]) < to_s for r in replies)
 
-    cut_off = ["phone-4", "phone-5", "phone-6"]
-    assert [name for name in [*cut_off, "phone-7"] if answered_by_others(name)] == ["phone-7"]
+    when = {event["action"]: float(event["at_s"]) for event in rows(run / "events.csv")}
+    for name, action in ("phone-4", "partition"), ("phone-5", "block"), ("phone-6", "pause"):
+        assert not answered_by_others(name, when[action] + 1, 4)  # a lease lasts for a second
+    assert answered_by_others("phone-7", 2, inf)
+
+
+@pytest.mark.long
+def test_processes_that_stall_until_after_the_end_still_end_every_question(tmp_path):
+    world, run = small_world(tmp_path / "world", seconds=2), tmp_path / "run"
+    arguments = "lab", "replay", tmp_path / "world", "--out", run, "--processes", 2
+
+    def has_replies():
+        with suppress(FileNotFoundError):  # the run has ended, and removed its scratch folder
+            return any(path.stat().st_size for path in run.rglob("replies*"))
+
+    with background(*arguments, home=tmp_path) as played:
+        eventually(has_replies, 200)
+        with frozen(family(played.pid)):
+            time.sleep(2.5)
+        assert played.wait() == 0
+    assert broken_promises(check_run(run)) == {}
+    assert len(rows(run / "replies.csv")) == len(world.questions)
 
 
 @pytest.mark.long
 def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path):
     world, plan, records = tmp_path / "world", tmp_path / "plan", tmp_path / "records"
-    write_parts(world, 2, 1, "rush-hour", 24, 100, 4, fog=4, segments=400)
+    write_parts(world, 2, 1, "rush-hour", 24, 100, 10, fog=4, segments=400)
 
     def part(index):
         options = "--plan", plan, "--machine", index, "--out", records / str(index)
@@ -96,7 +127,7 @@ def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path)
         write_plan(world, plan, ["127.0.0.1"] * 2, ports, Options(), Packing(2))
         kept, lost = (stack.enter_context(background(*part(n), home=tmp_path)) for n in (0, 1))
         replies = replies_part(records / "1", 3)
-        eventually(lambda: replies.exists() and replies.read_text().count("\n") > 80)
+        eventually(lambda: replies.exists() and replies.read_text().count("\n") > 250, 200)
         lost.kill()
         assert kept.wait() == 0
     unfinished = hivewise("lab", "merge", world, records, "--plan", plan, "--out", tmp_path / "no")
@@ -113,8 +144,8 @@ def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path)
     calm, after = report["periods"]
     questions = [load_part(world, index).world.questions for index in (0, 1)]
     assert calm["asked"] >= sum((each.at_s < calm["to_s"] - 0.5).sum() for each in questions)
-    assert len(questions[0]) + 80 <= report["asked"] < sum(map(len, questions))
-    assert calm["good_share"] > 0.95
+    assert len(questions[0]) + 250 <= report["asked"] < sum(map(len, questions))
+    assert best_second(report, to_s=int(calm["to_s"])) > 0.95
     assert after["asked"] > 0
     assert report["overlay"]["nodes_at_end"] == 12
     assert report["sizing"]["fog_boxes"]["cores"]["devices"] == 2

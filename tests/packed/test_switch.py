@@ -13,9 +13,8 @@ def first_arrival_s(switch, sender, receiver):
     heard, began = [], clock()
     receiver.receive = lambda packet, source: heard.append(clock() - began)
     sender.agenda.now = began
-    for _ in range(10):  # one in a hundred is lost
+    while not heard:  # one in a hundred is lost, and all that wait through a stall
         switch.send(sender, b"packet", address_of(receiver.number))
-    while not heard:
         switch.run_until(clock() + 0.01)
     return heard[0]
 

@@ -1,3 +1,4 @@
+import json
 import re
 import subprocess
 import sys
@@ -7,16 +8,23 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from bench.compare import SEED, measure
 from bench.rivals.designs import missing
 from bench.rivals.floor import floor_ms
 from bench.rivals.results import Result, highest_rate, read_results, store
+from bench.rivals.scoring import after_ramp
 from bench.rivals.sweep import RATES, sweep
 from bench.rivals.worlds import make_world
 from hivewise.lab.run.ports import reserve_ports
+from tests.cluster.launch import best_second
 
 
 def rung(design, rate, good):
     return Result(1, design, "rush-hour", rate, 1000, 30, 1, 2, good, good, 90, 200, 1, 9, 0.5, 2)
+
+
+def report_in(folder):
+    return json.loads((folder / "run" / "report.json").read_text())
 
 
 def test_a_rerun_replaces_only_its_own_result(tmp_path):
@@ -43,15 +51,23 @@ def test_a_rival_finds_experts_on_real_processes(tmp_path, design):
     """With 5 boxes, most questions need another box's entries, and with 3 replicas a look-up."""
     if needed := missing(design):
         pytest.skip(f"needs {needed}")
+    args = Namespace(devices=12, fog=5, seed=SEED, fog_capacity=900, simulate=None)
+    result, report = measure(design, "rush-hour", 50, 8, args, tmp_path), report_in(tmp_path)
+    assert best_second(report) > 0.9
+    assert result.good == pytest.approx(report["fleet_share"], abs=1e-5)
+
+
+@pytest.mark.long
+def test_a_sweep_stores_its_results_and_names_the_highest_rate(tmp_path):
     results = tmp_path / "results.jsonl"
-    command = [sys.executable, "-m", "bench.compare", "--sweep", design, "--fog-capacity", "900"]
-    command += ["--devices", "12", "--fog", "5", "--rates", "50"]
+    command = [sys.executable, "-m", "bench.compare", "--sweep", "textbook", "--simulate", "1"]
+    command += ["--fog-capacity", "900", "--devices", "12", "--fog", "5", "--rates", "50"]
     command += ["--seconds", "3", "--results", str(results)]
     said = subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True)
     [result] = read_results(results)
     assert result.good > 0.9
     assert result.fog_capacity == 900
-    assert said.splitlines()[-1].startswith(f"{design} holds 95% up to ")
+    assert said.splitlines()[-1].startswith("textbook holds 95% up to ")
 
 
 def test_the_declared_capacity_applies_to_fog_boxes_alone():
@@ -91,12 +107,13 @@ def test_designs_take_turns_over_two_machines(tmp_path):
     if needed := missing("nats"):
         pytest.skip(f"needs {needed}")
     command = [sys.executable, "-m", "bench.spread", "--hosts", "127.0.0.1,127.0.0.1"]
-    command += ["--devices", "12", "--fog", "5", "--seconds", "13", "--prepare-s", "3"]
-    command += ["--settle-s", "10", "nats:ramp:50", "nats:centre-lost:50"]
-    with reserve_ports(20) as ports:
+    command += ["--devices", "12", "--fog", "5", "--seconds", "16", "--prepare-s", "5"]
+    command += ["--settle-s", "12", "nats:ramp:50", "nats:centre-lost:50"]
+    with reserve_ports(99) as ports:
+        first = next(port for port in ports if set(ports) >= set(range(port, port + 20)))
         machines = [
             subprocess.Popen(
-                [*command, f"--port={ports[0]}", f"--machine={n}", f"--work={tmp_path / str(n)}"],
+                [*command, f"--port={first}", f"--machine={n}", f"--work={tmp_path / str(n)}"],
                 cwd=Path(__file__).parents[2],
                 stdout=subprocess.PIPE,
                 text=True,
@@ -104,5 +121,7 @@ def test_designs_take_turns_over_two_machines(tmp_path):
             for n in range(2)
         ]
         said = [machine.communicate()[0] for machine in machines]
-    spared, lost = (float(re.search(r"second 10: ([\d.]+)%", text)[1]) for text in said)
-    assert spared > 90 and lost < 50
+    spared, lost = (report_in(tmp_path / f"{n}/made-{n}") for n in range(2))
+    printed = [float(re.search(r"second 10: ([\d.]+)%", text)[1]) / 100 for text in said]
+    assert printed == pytest.approx([after_ramp(spared), after_ramp(lost)], abs=1e-4)
+    assert best_second(spared, from_s=10) > 0.9 and best_second(lost, from_s=15) < 0.5

@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.routing.params import GRACE_S
 from tests.deposits.town import ROAD, Town
-from tests.sim.town import any_seed, both_ways, town
+from tests.sim.town import any_seed, both_ways, road, town
 
 
 @pytest.mark.parametrize("seed", [1, 7, 17, 20, 26])
@@ -32,6 +32,34 @@ def test_after_a_short_pause_phones_keep_their_home_and_are_served_at_once(seed,
         asked = trip(name)
         story.run(0.05)
         assert {one.outcome.reason for one in asked if not one.node} <= {"unknown", "catching_up"}
+
+
+@pytest.mark.parametrize("seed", range(1, 6))
+def test_a_second_after_each_of_three_pauses_all_are_served_whether_they_left_or_stayed(seed):
+    story = town(fog=2, phones=8, seed=seed, links="none", lease_s=0)
+
+    def trip(name):
+        return [story.send(name, road(f"p{leg % 10}")) for leg in range(20)]
+
+    for pause_s in 2, 5, 5:
+        linked = story.status("f0").neighbours
+        story.pause("f0")
+        story.run(0.1)
+        for name in [name for name in story.devices if name != "f0"]:
+            trip(name)
+        story.run(pause_s - 0.1)
+        served = story.served.copy()
+        story.resume("f0")
+        story.run(1)
+        assert set(story.served - served) <= {"f0"}, "it forwarded a stale question"
+        assert "f1" in story.status("f0").neighbours
+        for name in linked:
+            assert name == "f1" or story.status(name).role == "leaf"
+            asked = trip(name)
+            story.run(0.4)
+            refusals = {one.outcome.reason for one in asked if not one.node}
+            assert refusals <= {"unknown", "catching_up"}
+            assert any(one.node not in (None, name) for one in asked)
 
 
 @any_seed
