@@ -180,3 +180,22 @@ def test_a_loss_that_is_declared_as_soon_as_the_boxes_run_ends_their_labels(stru
     declare_lost_by_clock(town, "f0", ahead_s=-3600 * struck)
     town.run(30)
     should(not town.status("f0").gauges["zones_catching_up"], "its zones are not whole")
+
+
+@unless_spared("1401, an old loss that comes late looks like a new one")
+@pytest.mark.long
+def test_boxes_that_go_back_to_before_a_loss_do_not_take_it_for_word_of_that(struck):
+    town = Town(2)
+    town.run(10)
+    backups = {box: town.backup(box) for box in town.all_boxes}
+    declare_lost(town, "f0")
+    town.run(5)
+    town.publish("bob", {ROAD: 0.95})
+    town.until_receipt("bob")
+    town.pause("bob")
+    for box in town.all_boxes:
+        town.restore(box, backups[box])
+    town.run(15 * struck)
+    town.hand_list("f0")
+    town.run(LABELS_S)
+    should(town.says("f0") != ("ann", None), "the poorer answer has no label")
