@@ -67,7 +67,7 @@ async def test_and_the_same_in_whatever_order_its_roads_were_imported(days, legs
     assert len(found) == 1
 
 
-@unless_spared("each road has the same answer whether its slow days are the others' too (1269)")
+@pytest.mark.parametrize("struck", [False, True])
 async def test_a_route_whose_roads_are_slow_on_the_same_days_is_on_time(struck):
     random, slot = Random(1), slot_of("weekday", 8, "clear")
 

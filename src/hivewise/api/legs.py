@@ -63,6 +63,8 @@ class Times:
         """Whether any of it is filled in, of another turn, barred to its mode, or labelled."""
         self.pace_spread = 0.0
         """The part of its deviation that is the rider's own pace, and so the same on each leg."""
+        self.same_days = 0.0
+        """The share of it that has no stops, and is slow on the days when other roads are."""
         self.lost = False
         """Whether it is filled in, though somebody may have an answer."""
         self.allowance = NO_ALLOWANCE
@@ -75,6 +77,7 @@ class Times:
             and self.waits == other.waits
             and self.vouched == other.vouched
             and self.degraded == other.degraded
+            and self.same_days == other.same_days
             and self.allowance.figures() == other.allowance.figures()
         )
 
@@ -83,7 +86,7 @@ class Times:
         whole, moving = (factor * a, factor * b, factor * c), (factor * x, factor * y, factor * z)
         times = Times(self.source, whole, moving, tuple(waits), factor * self.delay_s)
         times.vouched, times.degraded, times.allowance = self.vouched, self.degraded, allowance
-        times.pace_spread = self.pace_spread
+        times.pace_spread, times.same_days = self.pace_spread, self.same_days
         return times
 
     @property
@@ -111,6 +114,7 @@ def times_of(road: Segment, slot: int, reply: Reply, known: KnownLegs, marks_sto
             times.vouched, times.degraded = 1.0, False
         if pooled:
             times.pace_spread = max(0.0, pooled.pace_spread)
+            times.same_days = float(pooled.jam and not times.waits)
             times.allowance = allowance_for(road, pooled, times.moving[0], free_s, marks_stops)
         return times
     times = _filled_in(road, slot, reply, known, marks_stops)
@@ -186,6 +190,7 @@ def between(own: Times, other: Times, weight: float) -> Times:
     times = Times(own.source, whole, whole)
     times.degraded = own.degraded or other.degraded
     times.pace_spread = towards(own.pace_spread, other.pace_spread, weight)
+    times.same_days = towards(own.same_days, other.same_days, weight)
     times.allowance = blended(own.allowance, other.allowance, weight)
     if own.source == "answer":
         times.vouched = towards(own.vouched, other.vouched, weight)

@@ -27,8 +27,9 @@ class Stops(msgspec.Struct, frozen=True, gc=False):
 class Consensus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The pooled time and 80% interval of up to 16 experts. This is what to show a rider.
 
-    At least `trips` observations lie behind it. With `jam`, its stops fall on days when other
-    roads are slow too. With `other_turn`, every expert left the road by another way than the route.
+    At least `trips` observations lie behind it. With `jam`, its stops, or with none its slower
+    trips, fall on days when other roads are slow too.
+    With `other_turn`, every expert left the road by another way than the route.
     `pace_spread` is the deviation of log time between riders, where they plainly differ.
     With `divided`, several experts have quite another time, or most have none of its stops.
     With `by_turn`, the road's time depends much on the way by which it is left.

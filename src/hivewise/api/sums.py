@@ -9,11 +9,13 @@ from random import Random
 from typing import Final
 from zlib import crc32
 
-from hivewise.api.allowances import likely_unseen_s
+from hivewise.api.allowances import likely_unseen_s, towards
 from hivewise.api.legs import Three, Times, deviation_of
 
 CORRELATION: Final = 0.2
 """Between the log times of any two legs of one trip: the same driver meets the same day."""
+SAME_DAYS: Final = 0.9
+"""The same, if their experts have seen them slow on the same days."""
 SHARED_GUESS: Final = {"nearby": 0.12, "free_flow": 0.25}
 """Added to the correlation of two legs that are filled in the same way."""
 TAIL: Final = 0.22
@@ -28,6 +30,7 @@ DRAWS: Final = 255
 _SHUFFLES: Final = 13  # applied in an order with no pattern, a few are as good as one for each leg
 _SPREAD_GRID: Final = 0.05
 _FIRST_FEW: Final = 4
+_TO_FOLLOW: Final = 1 / 3  # of a route, the least that speaks for all of it
 _ALIKE: Final = 0.15  # of a share of stops. It is under one step of their grid
 
 
@@ -112,7 +115,7 @@ def _moving(legs: list[Times]) -> Three:
     both = list(zip(legs, deviations, strict=True))
     spreads_s = [leg.moving[0] * deviation for leg, deviation in both]
     paces_s = [leg.moving[0] * min(deviation, leg.pace_spread) for leg, deviation in both]
-    cancelled = (1 - CORRELATION) * (_products(spreads_s) - _products(paces_s))
+    cancelled = (1 - _correlation(legs)) * (_products(spreads_s) - _products(paces_s))
     for source, shared in SHARED_GUESS.items():
         filled_s = [s for leg, s in zip(legs, spreads_s, strict=True) if leg.source == source]
         cancelled -= shared * _products(filled_s)
@@ -126,10 +129,22 @@ def _moving(legs: list[Times]) -> Three:
     return seconds, seconds * (low_s / plain_s) ** left, seconds * (high_s / plain_s) ** left
 
 
+def _correlation(legs: list[Times]) -> float:
+    """Legs with stops cannot say how their moving times go, so they follow the others."""
+    if not (shared_s := math.fsum([leg.same_days * leg.moving[0] for leg in legs])):
+        return CORRELATION
+    plain_s = math.fsum([_without_stops(leg) * leg.moving[0] for leg in legs])
+    share = shared_s / max(plain_s, _TO_FOLLOW * math.fsum([leg.moving[0] for leg in legs]))
+    return towards(CORRELATION, SAME_DAYS, share * share)
+
+
+def _without_stops(leg: Times) -> float:
+    return 1 - math.fsum([part for part, _, _ in leg.waits]) if leg.waits else 1.0
+
+
 def _to_mean(leg: Times, deviation: float) -> float:
     """From its median, in log time. Where a leg has stops, its rare delays are among them."""
-    plain = 1 - math.fsum([part for part, _, _ in leg.waits]) if leg.waits else 1.0
-    lift = deviation * (TAIL * plain + deviation / 2)
+    lift = deviation * (TAIL * _without_stops(leg) + deviation / 2)
     # A few trips that are far apart may be of green and red lights, which they cannot show.
     most = max(MOST_TAIL, leg.allowance.blind * deviation * deviation)
     return min(lift, most) if leg.source == "answer" else lift

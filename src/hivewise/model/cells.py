@@ -168,8 +168,9 @@ def _learned(
         trips, carried = counted(trips_of(history)), True
     if len(trips) < STEP:
         return EMPTY, trips
-    turns = _turns(cell, history, carried)
-    return Cell(evidence_of(trips), history, 0, b"", exits, carried, cell.jam, turns), trips
+    evidence, turns = evidence_of(trips), _turns(cell, history, carried)
+    jam = cell.jam and (evidence.waits is None) == (cell.evidence.waits is None)
+    return Cell(evidence, history, 0, b"", exits, carried, jam, turns), trips
 
 
 def _have_ended(own: list[Trip], history: bytes) -> bool:

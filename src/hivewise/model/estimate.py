@@ -48,7 +48,7 @@ class Estimate(Figures, frozen=True, array_like=True, gc=False):
 
     turns: tuple[Turn, ...] = ()
     jam: bool = False
-    """Whether its stops fall on the days when the device's other roads have theirs."""
+    """Whether its stops, or with none its slower trips, fall on the same days as other roads'."""
 
 
 class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):

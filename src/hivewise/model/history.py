@@ -69,6 +69,12 @@ def trips_of(history: bytes, mask: int = 0, marks: int = 0) -> list[Trip]:
     return sorted([_trip(key) for key in _keys(history) if key & mask == marks])
 
 
+def one_a_day(history: bytes, latest: int, days: int) -> list[Trip]:
+    """Among so many of the latest trips, a random one from each of so many of the last days."""
+    keys = {key >> _DAY_SHIFT: key for key in _keys(history[-8 * latest :])}
+    return [_trip(key) for key in list(keys.values())[-days:]]
+
+
 def packed(trips: list[Trip]) -> bytes:
     """All of these, with no marks, for `trips_of`."""
     keys = [day << _DAY_SHIFT | _fixed(value) for day, value in trips]

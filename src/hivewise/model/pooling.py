@@ -114,7 +114,8 @@ def consensus_of(
     # One that three others come near, in trips or in certainty, has won partly by luck.
     first = opinions[0]
     near = [o for o in opinions[1:] if 2 * o.count >= first.count or o.doubt <= 2 * first.doubt]
-    jammed = sum([o.count if o.jam else -o.count for o in opinions if o.stops is not None])
+    alike = [o for o in opinions if (o.stops is None) == (stops is None)]
+    jammed = sum([o.count if o.jam else -o.count for o in alike])
     return Consensus(
         significant(exp(time)),
         significant(exp(low)),
@@ -123,7 +124,7 @@ def consensus_of(
         stops,
         len(near) >= 3,
         sum([o.count for o in opinions]),
-        stops is not None and jammed > 0,
+        jammed > 0,
         pace_spread=round(pace, 3),
         divided=pace > _TWO_KINDS or (stops is not None and _are_of_a_few(stops, opinions)),
     )

@@ -35,10 +35,10 @@ from hivewise.model.cells import Cell as Cell
 from hivewise.model.cells import too_like as too_like
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NO_PRIOR, Prior, estimate, mode_number, prior_of
-from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context, split
+from hivewise.model.context import SLOT_BITS, Context, split
 from hivewise.model.estimate import Estimate, Figures, Turn
 from hivewise.model.history import CARRIED, TOLD, last_day, trips_of
-from hivewise.model.jams import Days, jammed
+from hivewise.model.jams import Days, group_of, is_judged, jammed
 from hivewise.model.observation import Observation
 from hivewise.model.posterior import STEP, Evidence
 from hivewise.model.rounding import PERIOD_DAYS
@@ -47,6 +47,9 @@ from hivewise.model.turns import queues_for_a_withheld_exit, turns_of
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
 _GAP_DAYS: Final = (7, 30)
 """Between two trips. A shorter gap never shows that the clock jumped, and a longer always does."""
+_MOST_JUDGED: Final = 20_000
+"""A model with more cells tests only those with stops for jams. To read all would hold up new
+observations for seconds at each midnight."""
 _T = TypeVar("_T")
 
 Timed: TypeAlias = tuple[Any, ...]
@@ -176,15 +179,16 @@ class Model(Snapshot):
     def with_jams(
         self, cells: Mapping[Context, Cell | None]
     ) -> tuple[dict[Context, Cell], dict[int, Days]]:
-        """Of cells that are to replace its own, those with stops, judged among all of its roads.
+        """Of cells that are to replace its own, those that may be jams, judged among all of its roads.
 
         Also returns a publication's `slots`.
         """
-        new = _with_stops(cells, self.private)
-        old = _with_stops({context: self.cells.get(context) for context in cells}, self.private)
-        slots = self._days_of({context & SLOT_MASK for context in (*new, *old)})
+        size = max(len(self.cells), len(cells))
+        new = _judged(cells, self.private, size)
+        old = _judged({context: self.cells.get(context) for context in cells}, self.private, size)
+        slots = self._days_of({group_of(*one) for one in (*new.items(), *old.items())})
         for context, cell in old.items():
-            slots[context & SLOT_MASK].add(cell, -1)
+            slots[group_of(context, cell)].add(cell, -1)
         jams = jammed(new, slots)
         return {c: msgspec.structs.replace(cell, jam=c in jams) for c, cell in new.items()}, slots
 
@@ -226,7 +230,7 @@ class Model(Snapshot):
         private, changed, day = private or self.private, dict(replace or {}), today.toordinal()
         cells, renews = {**self.cells, **changed}, renew_prior or today != self.today
         if renews:  # a step does not judge again the roads that came before it
-            jams = jammed(_with_stops(cells, private), {})
+            jams = jammed(_judged(cells, private, len(cells)), {})
             for context, cell in cells.items():
                 if cell and cell.jam != (context in jams):
                     changed[context] = msgspec.structs.replace(cell, jam=not cell.jam)
@@ -256,9 +260,9 @@ class Model(Snapshot):
         if publication.private is not self.private:
             self._slots = {}
         for context, cell in publication.cells.items() if self._slots else ():
-            was, now = self.cells.get(context, EMPTY).evidence, (cell or EMPTY).evidence
-            if (was.waits or now.waits) and was != now:
-                self._slots.pop(context & SLOT_MASK, None)
+            was, now = self.cells.get(context, EMPTY), cell or EMPTY
+            for one in filter(is_judged, (was, now) if was.evidence != now.evidence else ()):
+                self._slots.pop(group_of(context, one), None)
         self._slots |= publication.slots
         _update(self.cells, publication.cells)
         for context in publication.estimates.keys() | publication.cells.keys():
@@ -312,12 +316,12 @@ class Model(Snapshot):
         return {context: self._cell_with(context, trips) for context, trips in arrived.items()}
 
     def _days_of(self, slots: set[int]) -> dict[int, Days]:
-        """Copies. Each slot's are worked out when first needed, and then follow its steps."""
+        """Copies. Each group's are worked out when first needed, and then follow its steps."""
         if missing := slots - self._slots.keys():
             self._slots |= {slot: Days() for slot in missing}
-            for context, cell in _with_stops(self.cells, self.private).items():
-                if context & SLOT_MASK in missing:
-                    self._slots[context & SLOT_MASK].add(cell)
+            near = {c: cell for c, cell in self.cells.items() if group_of(c, cell) in missing}
+            for context, cell in _judged(near, self.private, 0).items():
+                self._slots[group_of(context, cell)].add(cell)
         return {slot: self._slots[slot].copy() for slot in slots}
 
     def _cell_with(self, context: Context, trips: list[Newcomer]) -> Cell:
@@ -363,18 +367,19 @@ class Model(Snapshot):
         road = None if turns or mode_number(context) > 1 else self.roads.get(context >> SLOT_BITS)
         if road is not None and queues_for_a_withheld_exit(cell, whole, road, private):
             turns = [Turn(road.segment)]  # which no route takes
-        return msgspec.structs.replace(
-            whole, turns=tuple(turns), jam=cell.jam and whole.stops is not None
-        )
+        is_as_judged = is_judged(cell) and (whole.stops is None) == (cell.evidence.waits is None)
+        return msgspec.structs.replace(whole, turns=tuple(turns), jam=cell.jam and is_as_judged)
 
 
-def _with_stops(
-    cells: Mapping[Context, Cell | None], private: Callable[[int], bool]
+def _judged(
+    cells: Mapping[Context, Cell | None], private: Callable[[int], bool], size: int
 ) -> dict[Context, Cell]:
+    """`size` is how many cells the model has."""
     return {
         context: cell
         for context, cell in cells.items()
-        if cell and cell.evidence.waits and not private(context >> SLOT_BITS)
+        if cell and (cell.evidence.waits or (size <= _MOST_JUDGED and is_judged(cell)))
+        if not private(context >> SLOT_BITS)
     }
 
 

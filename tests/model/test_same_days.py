@@ -1,0 +1,97 @@
+"""Routes whose roads are slow on the same days, by every degree, against a known truth."""
+
+from collections import defaultdict
+from datetime import timedelta
+from random import Random
+
+import pytest
+
+from bench.model.trip import Oracle
+from hivewise.api.trips import ask_trip
+from hivewise.model.context import context_of, slot_of
+from hivewise.model.publishing import Model
+from tests.known.issues import should, unless_spared
+from tests.model.test_confidence import DAY, TODAY
+from tests.model.test_routes import ROUTE, at
+
+SLOT = slot_of("weekday", 8, "clear")
+
+
+def journey(random, correlation, legs=len(ROUTE), lights=()):
+    day = random.gauss(0, 0.25 * correlation**0.5)
+    times = [40 * random.lognormvariate(day, 0.25 * (1 - correlation) ** 0.5) for _ in range(legs)]
+    for leg in lights:
+        times[leg] += random.uniform(60, 90) * (random.random() < 0.3)
+    return times
+
+
+def commute(random, days, *how):
+    return [
+        (context_of(leg.segment, SLOT), DAY - ago, seconds)
+        for ago in range(days)
+        for leg, seconds in zip(ROUTE, journey(random, *how), strict=False)
+    ]
+
+
+async def on_time_and_covered(days, riders, correlation, legs, lights=()):
+    random, on_time, covered = Random(1), 0, 0
+    for _ in range(20):
+        offered = defaultdict(list)
+        for _ in range(riders):
+            model = Model.from_history(commute(random, days, correlation, legs, lights), TODAY)
+            for context, said in model.estimates.items():
+                offered[context].append(said)
+        trip = await ask_trip(ROUTE[:legs], at(8, 10), "clear", Oracle(offered).ask_all)
+        times = [sum(journey(random, correlation, legs, lights)) for _ in range(100)]
+        on_time += sum(seconds <= trip.high_s for seconds in times)
+        covered += sum(trip.low_s <= seconds <= trip.high_s for seconds in times)
+    return on_time / 2000, covered / 2000
+
+
+@pytest.mark.parametrize("correlation", [0.2, 0.5, 0.7, 1])
+@pytest.mark.parametrize(
+    ("days", "riders", "legs", "lights"),
+    [(60, 1, 20, ()), (15, 2, 20, ()), (20, 1, 4, ()), (30, 1, 20, range(0, 20, 3))],
+)
+async def test_it_is_on_time_and_covers_about_four_in_five(days, riders, legs, lights, correlation):
+    on_time, covered = await on_time_and_covered(days, riders, correlation, legs, lights)
+    assert on_time > 0.87 and 0.73 < covered < 0.9
+
+
+@unless_spared("a road with stops says only whether those fall on the same days (1269)")
+async def test_and_so_does_one_with_lights_on_every_road(struck):
+    _, covered = await on_time_and_covered(30, 1, 1, 20, range(20 * struck))
+    should(covered > 0.73, f"it covers {covered:.0%}")
+
+
+def jams_in(model):
+    return sum(said.jam for said in model.estimates.values())
+
+
+@pytest.mark.parametrize("days", [6, 12, 24, 60])
+def test_roads_that_vary_by_themselves_do_not_say_so(days):
+    random = Random(days)
+    assert not any(jams_in(Model.from_history(commute(random, days, 0), TODAY)) for _ in range(20))
+
+
+def test_nor_do_roads_that_all_changed_at_once():
+    random = Random(1)
+    driven = [(c, day, s * (4 if day < DAY - 13 else 1)) for c, day, s in commute(random, 40, 0)]
+    assert not jams_in(Model.from_history(driven, TODAY))
+
+
+def test_nor_one_whose_fellows_are_withheld():
+    driven, shared = commute(Random(1), 30, 1), ROUTE[0].segment
+    assert not jams_in(Model.from_history(driven, TODAY, private=shared.__ne__))
+
+
+def test_each_step_is_judged_as_it_would_be_at_midnight():
+    random, model, seen = Random(1), Model(TODAY), set()
+    driven = commute(random, 30, 0.5, len(ROUTE), range(0, 20, 3))
+    random.shuffle(driven)
+    for start in range(0, len(driven), 20):
+        model.apply(step := model.learn(driven[start : start + 20], 1))
+        stepped = {context for context, cell in step.cells.items() if not cell.waiting}
+        assert not stepped & model.review(TODAY + timedelta(1), 2).cells.keys()
+        seen |= {model.cells[context].jam for context in stepped}
+    assert seen == {False, True}
