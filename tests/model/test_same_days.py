@@ -17,7 +17,7 @@ from tests.model.test_routes import ROUTE, at
 SLOT = slot_of("weekday", 8, "clear")
 
 
-def journey(random, correlation, legs=len(ROUTE), lights=()):
+def journey(random, correlation, legs=20, lights=()):
     day = random.gauss(0, 0.25 * correlation**0.5)
     times = [40 * random.lognormvariate(day, 0.25 * (1 - correlation) ** 0.5) for _ in range(legs)]
     for leg in lights:
