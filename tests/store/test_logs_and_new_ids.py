@@ -4,6 +4,7 @@ Where an id has named two roads, the store refuses rows that may be of either, a
 Once the user has said whose ids they are, every story ends exactly right.
 """
 
+import time
 from datetime import UTC, timedelta
 from random import Random
 
@@ -249,3 +250,38 @@ def test_an_old_log_that_was_never_imported_goes_to_no_other_road(start, city, o
     assert observe(store, on(-4), source) == REFUSED
     assert observe(store, up(on(-4)), source, told=True) == (30, 0)
     assert observe(store, on(-2), source) == (30, 0)
+
+
+@pytest.mark.parametrize("has_trips", [False, True])
+@pytest.mark.parametrize("is_running", [False, True])
+def test_nor_one_of_the_day_of_the_change(start, city, observe, monkeypatch, is_running, has_trips):
+    def later(minutes):
+        return [(road, minute + minutes, seconds) for road, minute, seconds in SIXTH]
+
+    changed_at = (MORNING + timedelta(minutes=100)).replace(tzinfo=UTC).timestamp()
+    monkeypatch.setattr(time, "time", lambda: changed_at)
+    store, new = start(), raised(city, 1)
+    if has_trips:
+        observe(store, SIXTH)
+    store.set_map(new) if is_running else start(city=new)
+    changed_at += 3600
+    store = start(city=CityMap(list(new.segments.values())[:-1]))
+    assert observe(store, later(60)) == REFUSED
+    assert observe(store, up(later(60)), told=True) == (30, 0)
+    assert observe(store, up(later(60)) + later(100)) == (30, 30)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda road: replace(road, segment=road.segment + 100),
+        lambda road: replace(road, from_node=road.from_node + 7, to_node=road.to_node + 7),
+        lambda road: replace(road, x=road.x + 5000),
+        lambda road: replace(road, x=road.x - 50, to_node=road.to_node + 100, length_m=100.0),
+    ],
+    ids=["unused ids", "junctions", "origin", "shortened"],
+)
+def test_an_old_log_needs_no_map_if_no_id_went_to_another_road(start, city, observe, change):
+    start()
+    store = start(city=CityMap(map(change, city.segments.values())))
+    assert observe(store, [(6, n - 9000, 40) for n in range(30)]) == (30, 0)

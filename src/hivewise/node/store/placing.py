@@ -8,7 +8,8 @@ import zlib
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from hashlib import blake2s
-from typing import Final, Protocol, Self
+from math import hypot
+from typing import Final, Protocol
 
 import msgspec
 from msgspec import msgpack
@@ -27,6 +28,7 @@ RULES: Final = 1
 _ALL: Final = 0.999
 _MOST_IDS: Final = 8
 _LANDMARKS: Final = 32
+_RENUMBERED: Final = 0.25
 
 
 class AppIds(Protocol):
@@ -90,8 +92,8 @@ class Road(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The roads that its observations turn into. One that was erased leaves a blank."""
     covers: tuple[float, ...] = ()
     """How much of each heir it is. Release 0.7.0 did not keep that."""
-    renamed_on: int = 0
-    """The ordinal of the day on which the id that it was sent under ceased to name it, if any."""
+    renamed_on: float = 0
+    """As `day_of` gives it: when the id that it was sent under ceased to name it, if it has."""
 
     @property
     def successors(self) -> list[Successor]:
@@ -120,16 +122,30 @@ class LastMap(msgspec.Struct, frozen=True):
     landmarks: Sighting | None = None
     """Roads from all over it. A store may have too few of its own to show how the next differs."""
     rules: int = 0
+    apps_roads: bytes = b""
+    """A sample of the apps' map, packed."""
+    renumbered_on: float = 0
+    """When many of the apps' ids last went to other roads, whether or not those had trips here."""
 
-    @classmethod
-    def of(cls, city: CityMap, ids: AppIds | None) -> Self:
-        marks = city.sample(_LANDMARKS)
+    def then(self, city: CityMap, ids: AppIds | None, now: float) -> "LastMap":
+        own, marks = ids.map if ids else city, city.sample(_LANDMARKS)
+        before = _unpacked(self.apps_roads) if self.apps_roads else []
+        reused = sum(_is_another(road, own.segments.get(road.segment, road)) for road in before)
+        renumbered_on = now if reused > _RENUMBERED * len(before) else self.renumbered_on
         seen = (
             Sighting(name_of_frame(city), city.geographic, marks[0], packed(marks))
             if marks
             else None
         )
-        return cls(city.lineage, (ids.map if ids else city).digest, len(city.segments), seen, RULES)
+        sample = packed(own.sample(_LANDMARKS))
+        size = len(city.segments)
+        return LastMap(city.lineage, own.digest, size, seen, RULES, sample, renumbered_on)
+
+
+def _is_another(was: Segment, now: Segment) -> bool:
+    """A new export may number its junctions anew, or move its origin, and keep its roads' ids."""
+    has_moved = hypot(was.x - now.x, was.y - now.y) > ROUNDING_M
+    return has_moved and was.from_node != now.from_node and was.to_node != now.to_node
 
 
 def is_part(heir: Successor) -> bool:

@@ -48,8 +48,8 @@ class Meaning(NamedTuple):
     """The rows of that road, whatever ids it has had."""
     former: _Kinds
     """The rows of other roads that the id has named."""
-    since: int = 0
-    """The ordinal of the day on which it last ceased to name one of those."""
+    since: float = 0
+    """As `day_of` gives it: until when the id may have named another road."""
 
 
 class Followed(NamedTuple):
@@ -193,7 +193,7 @@ class Roads:
         if row.segment is not None:
             same |= {k for k in self.filed(row.segment) if self.now(k) == row.segment}
         former = rows.keys() - same
-        since = max([rows[k].renamed_on for k in former], default=0)
+        since = max([self.last.renumbered_on, *[rows[k].renamed_on for k in former]])
         return Meaning(key, row, self._kinds(same), self._kinds(former), since)
 
     def _row_for(
@@ -235,20 +235,20 @@ class Roads:
             RULES,
         )
 
-    def follow(self, city: CityMap, ids: AppIds | None, today: int = 0) -> Followed:
+    def follow(self, city: CityMap, ids: AppIds | None, now: float = 0) -> Followed:
         self._meant_by, self._meanings = None, {}  # they would keep the last map open
         if self.is_on(city, ids):
             self._city = city
             return Followed(set(), set(), set())
         before, after = dict(self._rows), placed(self._rows, self.last, city, ids)
         self._segments_before = 0 if len(city.lineage) > 1 else self.last.segments
-        self._city, self.last, self.is_damaged = city, LastMap.of(city, ids), False
+        self._city, self.last, self.is_damaged = city, self.last.then(city, ids, now), False
         changed = {key for key, row in after.items() if row != before[key]}
         for key in changed:
             self._put(key, after[key])
         for key, row in after.items():
             is_called = (self.own_id(key, ids) if ids else row.segment) == key[0]
-            if (day := 0 if is_called else before[key].renamed_on or today) != row.renamed_on:
+            if (day := 0 if is_called else before[key].renamed_on or now) != row.renamed_on:
                 self._put(key, replace(row, renamed_on=day))
         self._count_set_aside()
         moved = {key for key in changed if before[key].heirs != after[key].heirs}

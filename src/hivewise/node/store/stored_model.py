@@ -23,6 +23,7 @@ from hivewise.model.confidence import NO_PRIOR
 from hivewise.model.context import Context, Mode, describe_slot, split
 from hivewise.model.ends import MOST_SHIFT_S
 from hivewise.model.exits import with_exits
+from hivewise.model.history import day_of
 from hivewise.model.holdback import HoldBack
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Cell, Model, Publication, nowhere
@@ -292,8 +293,10 @@ class StoredModel:
             self._work_and_review(redrawn)
 
     def _follow(self, city: CityMap, ids: AppIds | None) -> set[int]:
+        clock, today = self.calendar.local(time.time()), self.state.today
+        now = day_of(clock) if clock.date() == today else today.toordinal()  # as in a replay
         with self.roads.on_trial():
-            followed = self.roads.follow(city, ids, self.state.today.toordinal())
+            followed = self.roads.follow(city, ids, now)
             ends = self._find_ends(self.state)
         self.city, self.ids, self.model.roads = city, ids, city.segments
         self.timing.follow()

@@ -16,6 +16,7 @@ from msgspec.structs import astuple, replace
 
 from hivewise.model.citymap import CityMap
 from hivewise.model.exits import with_exits
+from hivewise.model.history import day_of
 from hivewise.model.observation import Observation
 from hivewise.model.posterior import STEP
 from hivewise.node.store.database import Database, Row
@@ -145,10 +146,10 @@ class TripTable:
         for road, has_offset in meaning.same:
             if road != own[0] or has_offset != own[1]:
                 forms = *forms, *self._forms(o, trip, road, has_offset)
-        if o.map_told or not meaning.former:
+        if o.map_told or not (meaning.former or meaning.since):
             return Arrival(o, trip, forms)
         former = [form for kind in meaning.former for form in self._forms(o, trip, *kind)]
-        is_early = o.time.toordinal() < meaning.since or any(
+        is_early = day_of(o.time) < meaning.since or any(
             trip.time <= last and (not source or not o.source or source == o.source)
             for road, _ in meaning.former
             for source, last in self._last_on(road).items()
