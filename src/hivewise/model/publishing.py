@@ -179,7 +179,7 @@ class Model(Snapshot):
     def with_jams(
         self, cells: Mapping[Context, Cell | None]
     ) -> tuple[dict[Context, Cell], dict[int, Days]]:
-        """Of cells that are to replace its own, those that may be jams, judged among all of its roads.
+        """Of cells that are to replace its own, those that may be jams, judged among all its roads.
 
         Also returns a publication's `slots`.
         """
