@@ -1,7 +1,10 @@
 """A change that a phone told a volunteer reaches the boxes, though that phone never does."""
 
+from collections import Counter
+
 import pytest
 
+from hivewise.routing.greetings import Hello
 from hivewise.routing.messages import Deposit, Hearsay, Record
 from hivewise.routing.params import GRACE_S, TRUST_S
 from tests.deposits.town import ROAD, SPARE, Town
@@ -117,3 +120,42 @@ def test_an_answer_that_is_struck_for_a_better_one_still_counts_for_labels(seed)
     back()
     town.run(GRACE_S)
     assert town.said_for(3) == {("bob", "expert_lost")}
+
+
+def with_standbys(seed, links="city"):
+    """No box runs, and only the weakest standby has stepped up. The strongest are about to start."""
+    town, late = Town(3, seed=seed, links=links), [f"standby{n}" for n in range(8)]
+    town.phone("relay", capacity=100)
+    for name in late:
+        town.phone(name)
+    town.publish(late[0], {BESIDE: 0.7})
+    town.run(70)
+    town.kill(*town.all_boxes, *late)
+    town.said_for(20, "ann")
+    assert town.status("relay").role == "volunteer"
+    town.models[late[0]].publish({BESIDE: 0})
+    return town, late
+
+
+def test_a_phone_with_no_home_tells_a_volunteer_that_calls_it(seed):
+    town, (dan, *_) = with_standbys(seed, "none")  # a lost packet can cost more than the second
+    town.start(dan)
+    said = listen(town)
+    town.run_until(lambda: any(by == "relay" and to == dan for by, to, _ in said), GRACE_S, 0.01)
+    town.run(1)
+    town.kill(dan)
+    for box in town.all_boxes:
+        town.start(box)
+    town.run(GRACE_S)
+    assert [town.ask(box, BESIDE).node for box in town.all_boxes] == [None] * 3
+
+
+def test_a_phone_with_a_change_does_not_keep_dialling_standbys_that_are_no_hubs(seed):
+    town, (dan, *others) = with_standbys(seed)
+    town.kill("relay", "ann", "bob", "cat")
+    said = listen(town)
+    for name in dan, *others:
+        town.start(name)
+    town.run(4)
+    calls = Counter(to for by, to, one in said if by == dan and isinstance(one, Hello))
+    assert 0 < max(calls.values()) <= 3

@@ -34,22 +34,26 @@ class Pressing:
         self._spent_until = self._due_at = -inf
 
     def heard(self, address: Address, on_a_link: bool = False) -> None:
-        now = self._agenda.now
-        self._heard = {to: at for to, at in self._heard.items() if now < at[1] + GRACE_S / 2}
+        now, self._heard = self._agenda.now, self._still_heard()
         self._silent = {*self._silent, *[address] * on_a_link} & {*self._heard, address}
         if address in self._heard or len(self._heard) < _HUBS:
             self._heard[address] = self._heard.get(address, (now, now))[0], now
 
+    def _still_heard(self) -> dict[Address, tuple[float, float]]:
+        """Standbys answer pings too, and some have since said that they are no hubs."""
+        since, links = self._agenda.now - GRACE_S / 2, self._parts.links.all.values()
+        phones = {one.session.address for one in links if one.hello and one.member is None}
+        return {to: at for to, at in self._heard.items() if at[1] > since and to not in phones}
+
     def run(self) -> float:
         """Returns when to go on."""
         now, parts = self._agenda.now, self._parts
-        hubs = [(to, at[0]) for to, at in self._heard.items() if now < at[1] + GRACE_S / 2]
         is_calm = now > parts.depositing.strained_at + RESEND_S
-        if not (hubs and parts.depositing.unsettled and is_calm):
+        if not (parts.depositing.unsettled and is_calm and (hubs := self._still_heard())):
             return inf
         if now < self._due_at:
             return self._due_at
-        for address in [to for to, since in hubs if now > since + _AFTER_S]:
+        for address in [to for to, at in hubs.items() if now > at[0] + _AFTER_S]:
             if self._press(address):
                 self._spent_until = max(self._spent_until, now) + 1 / _A_SECOND
         self._due_at = max(now + _EVERY_S, self._spent_until - _BURST / _A_SECOND)

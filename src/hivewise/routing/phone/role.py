@@ -344,6 +344,8 @@ class Phone:
         elif not link.session.dialled:
             link.send(m.Elsewhere(self.homes.search.roster))  # the caller may be a new box
             self._parts.links.close(link)
+            if self.homes.search.alone_at < inf and self._parts.depositing.has_news():
+                self.homes.search.dial(link.member.address)  # a volunteer may be on no roster
         else:
             self.homes.found_hub(link, link.member.seat)
             if (home := self.homes.all.get(link)) and home.view:  # its map may have gained zones
