@@ -56,6 +56,9 @@ class Rival:
     def set_city(self, city: CityMap) -> None:
         self.host.city = city
 
+    def sweep(self) -> None:
+        pass
+
     def cork(self) -> None:
         pass
 

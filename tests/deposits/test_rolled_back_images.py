@@ -1,6 +1,6 @@
 """Keepers show a phone that its disk has forgotten an erase, though no file is a copy."""
 
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import pytest
 from msgspec import msgpack
@@ -52,23 +52,59 @@ def test_a_change_to_an_old_image_does_not_outbid_a_forgotten_erase(was_running,
     assert story.says(context=SPARE)[0] is None, "only the forgotten past knew of that zone"
 
 
-@unless_spared("only the zones that an image has rows for can show that it went back (920)")
-def test_an_erase_of_everything_reaches_zones_that_only_the_forgotten_past_knew(struck):
-    story = Town(3)
+def with_forgotten_deposit(is_rolled_back=True):
+    story = Town(3, lease_s=3600)
     story.run(15)
     image = dict(story.devices["ann"].shelf)
     story.start("ann")
     story.publish("ann", {SPARE: 0.7})
     story.until_receipt("ann")
     story.kill("ann")
-    if struck:
+    if is_rolled_back:
         story.devices["ann"].shelf = image
-    story.models["ann"].publish({SPARE: 0})
-    start_and_withdraw_if_told(story)
+        story.models["ann"].publish({SPARE: 0})
+    story.start("ann")
+    story.run(5)
+    return story
+
+
+def sweep(story):
+    story.network.call(story.devices["ann"], lambda router: router.sweep())
+
+
+@pytest.mark.parametrize("fault", [None, "cut off", "killed"])
+def test_an_erase_of_everything_reaches_zones_that_only_the_forgotten_past_knew(fault):
+    story = with_forgotten_deposit()
+    heal = story.partition("ann") if fault else lambda: None
     story.publish("ann", {ROAD: 0})
+    sweep(story)
+    if fault:
+        story.run(1)
+        if fault == "killed":
+            story.start("ann")
+        story.run(20)
+        assert 3000 < story.status("ann").shared_s <= 3600
+    heal()
     story.until_receipt("ann")
-    story.run(10)
-    should(story.says(context=SPARE)[0] is None, "they are still served")
+    assert [story.ask(box, SPARE).node for box in story.all_boxes] == [None] * 3
+
+
+@unless_spared("only an erase of everything goes to zones that an image has no row for (920)")
+def test_so_does_any_other_withdrawal(struck):
+    story = with_forgotten_deposit(struck)
+    story.publish("ann", {ROAD: 0, SPARE: 0})
+    story.until_receipt("ann")
+    should(story.says(context=SPARE)[0] is None, "it is still served")
+
+
+def test_that_sweep_stores_nothing_elsewhere_and_spares_what_is_published_with_it():
+    story = Town(3)
+    story.run(140)
+    sweep(story)
+    story.publish("ann", {SPARE: 0.7})
+    story.until_receipt("ann")
+    assert [story.says(context=one) for one in (ROAD, SPARE)] == [("ann", None)] * 2
+    assert {story.status(box).gauges["records_kept"] for box in story.all_boxes} == {3}
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -109,6 +145,19 @@ def test_nor_is_a_record_that_release_0_7_0_sent_without_saving(went_back, start
     assert story.says() == ("ann", None)
 
 
+@contextmanager
+def rolled_back(street, monkeypatch):  # noqa: F811
+    """Undoes what the block does to Ann's disk. An image keeps each file's inode and birth time."""
+    monkeypatch.setattr(originals, "_is_the_one_written", lambda path, note: True)
+    home = street.town.folder / "ann"
+    image = {path: path.read_bytes() for path in home.rglob("*") if path.is_file()}
+    yield
+    for path in {path for path in home.rglob("*") if path.is_file()} - image.keys():
+        path.unlink()
+    for path, content in image.items():
+        path.write_bytes(content)
+
+
 async def stays_erased(street, box):  # noqa: F811
     async def has_stopped():
         assert (await ask(box, 1)).outcome == "refusal"
@@ -129,20 +178,31 @@ async def stays_erased(street, box):  # noqa: F811
 
 @pytest.mark.long
 async def test_a_phone_whose_image_is_rolled_back_stops_sharing(street, monkeypatch):  # noqa: F811
-    # Unlike a copy, an image keeps each file's inode and birth time.
-    monkeypatch.setattr(originals, "_is_the_one_written", lambda path, note: True)
-    home = street.town.folder / "ann"
     async with street.box() as box:
         await street.deposit(box)
-        image = {path: path.read_bytes() for path in home.rglob("*") if path.is_file()}
-        async with street.ann() as ann:
-            await ann.erase(segments=[1])
-            await gone(box)
-        for path in {path for path in home.rglob("*") if path.is_file()} - image.keys():
-            path.unlink()
-        for path, content in image.items():
-            path.write_bytes(content)
+        with rolled_back(street, monkeypatch):
+            async with street.ann() as ann:
+                await ann.erase(segments=[1])
+                await gone(box)
         await stays_erased(street, box)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("suspended", [False, True])
+async def test_it_then_erases_even_what_it_has_forgotten(street, monkeypatch, suspended):  # noqa: F811
+    async with street.box() as box:
+        async with street.ann() as ann:
+            await ann.wait_until_ready()
+            await confirmed(ann)
+        with rolled_back(street, monkeypatch):
+            await street.deposit(box)
+        async with street.ann() as ann:
+            await ann.control(suspended=suspended)
+            await confirmed(ann)
+            await answered(box)
+            await ann.erase(everything=True)
+            await confirmed(ann)
+            assert (await ask(box, 1)).outcome == "refusal"
 
 
 @pytest.mark.long

@@ -281,6 +281,10 @@ class Device:
         async with self._muting.if_held_up(), self._trips_turn, self.desk.workload.ride_turn:
             await self.archive.catch_up()
             reply = await self._change(erase)
+        if erasure.everything:  # its disk image may have been rolled back past other trips
+            self.peering.sweep()
+            if self.controls.suspended:
+                await self._join()
         await self.archive.finish_erasing()
         erased = await self._change(reply)
         return replace(erased, shared_until=await self.peering.await_receipts())

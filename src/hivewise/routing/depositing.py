@@ -187,6 +187,20 @@ class Depositing:
         self._for_each(self.zones, self._refile)
         self._file_all(self._host.model.estimates)
 
+    def sweep(self, started_at: float) -> None:
+        """A run before then, which its disk may have forgotten, can have deposited anywhere."""
+        ledger, lease_s = self._ledger, self._host.settings.deposit_s
+
+        def withdraw(zone: int) -> None:
+            if not ((own := self._own(zone)).contexts or zone in ledger.owed):
+                own.is_blind, own.digest = zone not in ledger.entries, -1
+                ledger.note_out(zone, started_at + own.share * lease_s)
+                self._suspect(zone)
+
+        if self._agenda.now < started_at + lease_s:
+            self._for_each(self._host.city.zones, withdraw)
+            self._file_all(())
+
     def _file_all(self, contexts: Iterable[Context]) -> None:
         self._for_each(contexts, self._file)
         self._is_filing, self._filed_at = True, self._agenda.now
@@ -361,7 +375,7 @@ class Depositing:
         self._unsent.discard(zone)
         replaces = zone in ledger.owed and now < entry.until
         if own.contexts:
-            ledger.note_sent(zone, lasts_s)
+            ledger.note_out(zone, now + lasts_s)
         if host.observer is not None:
             host.observer.deposited(zone, number)
         node = self._expert.name_in(zone)

@@ -259,6 +259,9 @@ class Router(Protocol):
     def published(self, contexts: Iterable[Context]) -> None:
         """The model has a new version, in which these contexts changed or were withdrawn."""
 
+    def sweep(self) -> None:
+        """Withdraw from every zone in which it offers nothing, whatever its disk recalls."""
+
     def cork(self) -> None:
         """Hold outgoing queries and replies until `uncork`, so that they share packets."""
 

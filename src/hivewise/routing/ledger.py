@@ -268,10 +268,10 @@ class Ledger:
         self._owed_until = max(self._owed_until if self.owed else -inf, self.entry(zone).until)
         self.owed.add(zone)
 
-    def note_sent(self, zone: int, lasts_s: float) -> None:
+    def note_out(self, zone: int, until: float) -> None:
         """Of answers. A withdrawal adds nothing to what is out."""
         entry = self.entry(zone)
-        entry.until = max(entry.until, self._agenda.now + lasts_s)
+        entry.until = max(entry.until, until)
         self._all_until = max(self._all_until, entry.until)
         if zone in self.owed:
             self.owe(zone)

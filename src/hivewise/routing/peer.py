@@ -234,6 +234,9 @@ class Peer:
     def published(self, contexts: Iterable[Context]) -> None:
         self.parts.depositing.published(contexts)
 
+    def sweep(self) -> None:
+        self.parts.depositing.sweep(self._started_at)
+
     def cork(self) -> None:
         self.parts.links.endpoint.cork()
 

@@ -130,7 +130,9 @@ class Peering:
         """Ends the withdrawal."""
         self._others_lapse_at = inf
         """When all that it held as a keeper has lapsed, if it stays out of the network."""
-        self._is_muted = False
+        self._is_muted = self._owes_sweep = False
+        self._is_swept = True
+        """Whether no run that its disk has forgotten can have left deposits."""
         self._has_withdrawn = False
         """Whether that left nothing to be served, though receipts may be lacking."""
 
@@ -164,6 +166,7 @@ class Peering:
             self._fresh_from = int(self.credentials.identity.valid_from + BACKDATE_S) - _SIGNING_S
         if self._config.kind == "phone" and not self._memory:
             self._new_key = self._newcomer or is_new_key((folder / KEY_FILE).read_bytes())
+        self._is_swept = self._new_key or self._config.kind == "fog" or not self._config.deposit_s
         await self._open_shelf()
         self._stops_keeping(self._shelf.age_s)
         # So that an older file in the credentials, later on, undoes nothing.
@@ -181,9 +184,22 @@ class Peering:
     @property
     def must_withdraw(self) -> bool:
         """Whether a suspended node has to join all the same."""
-        return self._driver.router is None and self._shared_s() is not None
+        return self._owes_sweep or (self._driver.router is None and self._shared_s() is not None)
+
+    def sweep(self) -> None:
+        """Once in a run is enough. Unless the node is in the network, the caller then joins."""
+        self._owes_sweep, self._is_swept = self._owes_sweep or not self._is_swept, True
+        self._sweep_with(self._desk.router)
+
+    def _sweep_with(self, router: routing.Router | None) -> None:
+        if self._owes_sweep and router is not None:
+            self._owes_sweep = False
+            with self._driver:
+                router.sweep()
 
     def _shared_s(self) -> float | None:
+        if self._owes_sweep:
+            return routing.LONGEST_LEASE_S
         if (router := self._driver.router) is None:
             shelf = self._shelf
             has_rows = bool(shelf.own) or shelf.has_others
@@ -441,6 +457,7 @@ class Peering:
         self._driver.attach(router, agenda, wire.receive)
         self._note_standing()
         self._hooks.started(router)
+        self._sweep_with(router)
         if controls.suspended:
             self._withdrawal = asyncio.create_task(self._leave_once_withdrawn())
         else:
