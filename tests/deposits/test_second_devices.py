@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from hivewise.routing.params import GRACE_S
-from tests.deposits.town import Town
+from tests.deposits.town import ROAD, Town
 from tests.sim.town import any_seed
 
 pytestmark = any_seed
@@ -26,6 +26,31 @@ def test_a_phone_with_no_change_finds_that_its_copy_has_withdrawn_its_deposits(s
     town.run(GRACE_S)
     assert len(told) == 1
     assert town.says()[0] == "ann"
+
+
+@pytest.mark.parametrize("copy_has_run", [True, False])
+def test_so_does_one_whose_entry_keeps_none_of_its_zones(seed, copy_has_run):
+    town, told = Town(8, seed=seed), []
+    town.run(15)
+    first, model = dict(town.devices["ann"].shelf), town.models["ann"]
+    if copy_has_run:
+        estimates, model.estimates = model.estimates, {}
+        town.restore("ann", town.backup("ann"))
+        town.run(GRACE_S)
+        model.estimates = estimates
+    town.kill("ann")
+    town.sever(["ann"], town.keepers())
+    town.devices["ann"].shelf, disks = first, town.disks()
+    alias = town.ask(town.keepers()[0], ROAD).outcome.answer.node
+    town.start("ann")
+    town.devices["ann"].router._host.rolled_back = lambda: told.append(town.now)
+    town.run(GRACE_S)
+    assert (len(told), town.says()[0]) == (copy_has_run, "ann")
+    if not copy_has_run:
+        shelves = [town.devices[box].shelf.items() for box in town.keepers()]
+        rows = [key + row for shelf in shelves for key, row in shelf if alias.encode() in key]
+        assert rows
+        assert all(row in disks for row in rows), "no keeper's disk shows the start"
 
 
 @pytest.mark.parametrize("are_back", [True, False])

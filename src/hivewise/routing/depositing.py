@@ -45,6 +45,7 @@ _LONGEST_WAIT_S: Final = 3600.0
 """After a refusal, which only an upgrade is likely to end."""
 _HIGHEST: Final = 1 << 61
 """No clock gives a higher number, and to outbid one could leave the wire's range."""
+_LOWEST: Final = 1
 _TRIES_KEPT: Final = 6
 _SHORT_BACKLOG: Final = 256
 """Up to so many waiting zones are all named in each batch, as a hub of 0.7.0 needs."""
@@ -114,7 +115,7 @@ class Depositing:
         self._news: dict[int, tuple[float, Leased]] = {}
         """The records that have lately replaced answers, the earliest first, and when."""
         self._news_again: list[int] = []
-        self._has_receipt = self._has_fewer = self._is_filing = False
+        self._has_receipt = self._has_fewer = self._is_filing = self._has_compared = False
         known = [zone for zone in self._ledger.entries if zone in host.city.place_of]
         self._for_each(known, self._take_up)
         self._for_each([self._ledger.probe] * (self._ledger.probe >= 0), self._sweep)
@@ -365,6 +366,10 @@ class Depositing:
                 if zone not in self._unreviewed:
                     self.unsettled.discard(zone)
 
+    def _empty(self, zone: int, number: int) -> Record:
+        seal = seal_of(key_mark(self._host.settings.alias_key), zone)
+        return Record(zone, self._expert.name_in(zone), seal, number)
+
     def _record(self, own: Own, lease_s: float, homes: list[int]) -> Leased:
         host, now, ledger, zone = self._host, self._agenda.now, self._ledger, own.turn.zone
         entry, lasts_s = ledger.entry(zone), own.share * (lease_s or LIVE_S)
@@ -378,10 +383,8 @@ class Depositing:
             ledger.note_out(zone, now + lasts_s)
         if host.observer is not None:
             host.observer.deposited(zone, number)
-        node = self._expert.name_in(zone)
-        seal = seal_of(key_mark(host.settings.alias_key), zone)
         after_ms = in_ms(max(entry.until - now - lasts_s, 0.0))
-        record = Record(zone, node, seal, number, after_ms=after_ms, blind=own.is_blind)
+        record = replace(self._empty(zone, number), after_ms=after_ms, blind=own.is_blind)
         if own.contexts and lease_s:
             day, calendar = own.dating = host.today(), digest_until(host.calendar(), host.today())
             coming = [
@@ -472,6 +475,8 @@ class Depositing:
         """`with_most` is whether their giver hears two thirds of the hubs."""
         for receipt in receipts:
             own = self.zones.get(receipt.zone)
+            if receipt.number == _LOWEST and receipt.highest:
+                self.on_held(receipt.zone, receipt.highest)
             if own is None or receipt.number not in own.tries:
                 continue
             turn, entry = own.turn, self._ledger.entry(receipt.zone)
@@ -499,9 +504,19 @@ class Depositing:
 
     def on_held(self, zone: int, number: int) -> None:
         """A keeper's. It shows a phone that has nothing to send that a copy of it has run."""
-        own, entry = self.zones.get(zone), self._ledger.entries.get(zone)
+        own, entry, self._has_compared = self.zones.get(zone), self._ledger.entries.get(zone), True
         if own and entry and entry.is_tentative and entry.number < number < _HIGHEST:
             self._outbid(own.turn, number)
+
+    def ask_held(self) -> Deposit | None:
+        """For an entry that has shown none: a record that any outbids, so keepers say theirs."""
+        if self._has_compared or self._jobs or self.unsettled:
+            return None
+        self._has_compared = True
+        for zone in self.best_known():
+            if self._ledger.entry(zone).is_tentative:
+                return Deposit(LEVEL, [(replace(self._empty(zone, _LOWEST), blind=True), 0)])
+        return None
 
     def _outbid(self, turn: Turn, highest: int) -> None:
         entry = self._ledger.entry(turn.zone)

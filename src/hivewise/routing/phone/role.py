@@ -195,6 +195,8 @@ class Phone:
         if records:
             batch = self._parts.depositing.batch(records)
             self.homes.carrying.deposit(batch, [home.link for home in sides], strained)
+        elif self._lease_s and (asked := self._parts.depositing.ask_held()) is not None:
+            sides[0].link.send(asked)
         if views[0].voided_ms <= views[0].clock_ms:
             self._parts.depositing.voided(views[0].voided_ms / 1000)
         if views[0].loss > self._loss:
