@@ -15,7 +15,12 @@ it withdraws from every zone, and shares nothing until `control --share`.
 The forgotten run began in the same way, and its erase may have been its first record. So the step above the disk's number falls with the
 time since that row's deposit, from 4,096, by 256 for each factor of e. The later start takes the lower number.
 
-**Cost.** No message more. A phone also stops sharing after a rollback that undid no erase, or after it ran on a dead disk, since a number does not say what changed.
+If the forgotten run sent records only in zones that the image has no row for, nothing is outbid. Those deposits were served for their lease, even after an erase of everything was confirmed,
+as the independent test of these fixes showed. So that erase now sends a [blind withdrawal](../ledger.md) to every zone of the map, once in a run. A suspended phone joins for it.
+It is left out in a phone's first run, and once the phone has run for a lease. The zones' rows carry it over a restart.
+
+**Cost.** An erase of everything sends about 50 bytes for each zone, and needs a receipt from each. Offline it has a `shared_until`, even on a phone that recalls no deposit.
+Where some box is away, keepers store those withdrawals for a lease. A phone also stops sharing after a rollback that undid no erase, or after it ran on a dead disk, since a number does not say what changed.
 
 **What failed.** As first built, it trusted every row. Release 0.7.0 saved a number only with its receipt, so an upgrade could stop a sound phone's sharing,
 as the independent test of these fixes showed. A row now counts only once this release has had a receipt in its zone, and no longer after a run of 0.7.0 or a lost past.
@@ -25,8 +30,8 @@ erases that follow a start. A step that falls evenly over a lease needs so much 
 
 **What is left.** No design can tell once the forgotten record has lapsed, which is within a lease: the phone and every box are then as if
 it had been switched off. Nor can it while the phone is offline, but it then serves nobody. A box is not checked, since its records last four minutes.
-If the forgotten run sent records only in zones that the image has no row for, nothing is outbid. Those deposits are then served for their lease, even after an
-erase of everything is confirmed, as the independent test of these fixes showed. A blind sweep of the map at each such erase would end that, and has not been tried.
+A narrower erase, a private area, `share=False` and a suspension still miss the zones that only the forgotten run knew, and so does any erase for a zone that is not yet on the phone's map.
+Riders give those controls daily, and a sweep at each would leave up to 160,000 withdrawals on a map of 20,000 zones.
 The step also misses an erase within 4 s of the image, two starts whose times since the image differ by under 0.4%, and half of the cases in which the image's row had no receipt.
 
 **Test.** `tests/deposits/test_rolled_back_images.py`, on simulated and real nodes. What is left has expected failures there and in `tests/store/test_known_limits.py`.
