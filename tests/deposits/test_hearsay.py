@@ -123,7 +123,7 @@ def test_an_answer_that_is_struck_for_a_better_one_still_counts_for_labels(seed)
 
 
 def with_standbys(seed, links="city"):
-    """No box runs, and only the weakest standby has stepped up. The strongest are about to start."""
+    """No box runs, and the weakest standby has stepped up. The strongest are about to start."""
     town, late = Town(3, seed=seed, links=links), [f"standby{n}" for n in range(8)]
     town.phone("relay", capacity=100)
     for name in late:
