@@ -1,5 +1,7 @@
 """Only a table that has been whole is sound. Ann has erased, with a receipt, unless she sleeps."""
 
+import pickle
+
 import pytest
 from msgspec import msgpack
 
@@ -7,6 +9,7 @@ from hivewise.lab.sim.story import Story, grid_city
 from hivewise.pki.hublist import IN_USE_S, Contents, HubList
 from hivewise.pki.identity import key_mark
 from hivewise.routing.peer import Peer
+from hivewise.routing.ring import FIRST_LISTED, Seating
 from tests.deposits import operator
 from tests.deposits.operator import FAR, LABELS_S, declare_lost, erase_while_down, listed_keepers
 from tests.deposits.test_pasts import revoke
@@ -35,10 +38,19 @@ def test_a_new_list_does_not_rewrite_who_kept_a_zone(step):
 def test_a_list_tells_its_history_through_strikes_sectors_and_reused_seats_for_a_month():
     contents = Contents().adding("abc", 1).placing({"a": "north"}, 2).retiring("a", 3, True)
     contents = contents.adding("d", 4).retiring("b", 5).forgetting(5)
-    told = [(at, members, moved.get(0)) for at, members, moved in HubList(contents).history(1)]
-    assert told == [(1, 7, ""), (2, 7, "north"), (3, 6, None), (4, 7, None), (5, 5, None)]
+    assert HubList(contents).history(1) == [(1, 7), (2, 7), (3, 6), (4, 7), (5, 5)]
+    seating = Seating(HubList(contents))
+    assert [seating.sector_at(FIRST_LISTED, at) for at in range(1, 6)] == ["", "north", "", "", ""]
     later = HubList(contents.retiring("c", 6 + IN_USE_S))
     assert not later.history(4) and len(later.history(5)) == 2 and not later.contents.formers
+
+
+def test_the_history_of_boxes_that_got_their_sectors_one_by_one_grows_only_with_their_number():
+    names = [f"box-{n}" for n in range(300)]
+    contents = Contents().adding(names, 1)
+    for number, name in enumerate(names, 2):
+        contents = contents.adding([], number).placing({name: "north"}, number)
+    assert len(pickle.dumps(Seating(HubList(contents)).history(1))) < 100 * len(names)
 
 
 @pytest.mark.parametrize("reinstalled", [["f0"], ["f0", "f1"]])

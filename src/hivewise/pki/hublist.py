@@ -196,19 +196,18 @@ class HubList:
         first = max(sum(at <= number for at, _ in self.versions) - 1, 0)
         return [hubs for hubs in dict.fromkeys(hubs for _, hubs in self.versions[first:]) if hubs]
 
-    def history(self, number: int) -> list[tuple[int, int, dict[int, str]]]:
-        """That list and each later change as they were signed, in use or not: the number, the
-        members, and the sectors that have changed since. Empty if it no longer tells.
+    def history(self, number: int) -> list[tuple[int, int]]:
+        """That list and each later change as they were signed, in use or not: the number and the
+        members. Empty if it no longer tells.
         """
         formers = self.contents.formers
         if number < self.contents.told_from:
             return []
         versions = _versions([*self._flips, *[(one.seat, one.flips) for one in formers]], number)
-        later = [one for one in reversed(formers) if one.until > number]
         found, members = [], 0
-        for at in sorted({*versions, *[one.until for one in later]}):
+        for at in sorted({*versions, *[one.until for one in formers if one.until > number]}):
             if members := versions.get(at, members):
-                found.append((at, members, {f.seat: f.sector for f in later if f.until > at}))
+                found.append((at, members))
         return found
 
     def aged(self, unix_s: float, served: Served = ()) -> "HubList":

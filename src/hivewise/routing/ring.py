@@ -14,7 +14,7 @@ from typing import Final
 from zlib import crc32
 
 from hivewise.model.citymap import LINE, ZONES, CityMap
-from hivewise.pki.hublist import HubList
+from hivewise.pki.hublist import Former, HubList
 from hivewise.routing.greetings import Range
 from hivewise.routing.params import BESIDE, ENOUGH_HUBS, FULL_MESH, GRID, LIVE_KEEPERS, ROSTER_HUBS
 
@@ -110,8 +110,17 @@ class Seating:
         )
         """For drawing rosters."""
         self.places = [place_of(seat) for seat in self.order]
-        former = [one.seat + FIRST_LISTED for one in hubs.contents.formers]
-        self._circle = sorted({*self.holders, *former}, key=place_of)
+        self._formers: dict[int, list[Former]] = {}
+        for one in hubs.contents.formers:
+            self._formers.setdefault(one.seat + FIRST_LISTED, []).append(one)
+        self._circle = sorted({*self.holders, *self._formers}, key=place_of)
+
+    def sector_at(self, seat: int, number: int) -> str:
+        """By the list with that number."""
+        for one in self._formers.get(seat, ()):
+            if one.until > number:
+                return one.sector
+        return self.sector_of[seat]
 
     def nearest(self, place: int, members: int) -> Iterator[int]:
         """The members of this list or an earlier one, going outward from a place on the ring."""
@@ -127,13 +136,13 @@ class Seating:
             if members >> seat & 1:
                 yield seat
 
-    def keepers(self, place: int, members: int, moved: dict[int, str] | None = None) -> list[int]:
+    def keepers(self, place: int, members: int, number: int | None = None) -> list[int]:
         """Of the zone at that place, by the list with these members: the nearest hub of each
-        sector, and then the next of each. `moved` has the sectors in which that list differs.
+        sector, and then the next of each. An earlier list has its `number`.
         """
         hubs, ranked, sectors = members.bit_count(), [], list[str]()
         for rank, seat in enumerate(islice(self.nearest(place, members), candidates_among(hubs))):
-            sector = moved[seat] if moved and seat in moved else self.sector_of[seat]
+            sector = self.sector_of[seat] if number is None else self.sector_at(seat, number)
             ranked.append((sectors.count(sector) if sector else 0, rank, seat))
             sectors.append(sector)
         return [seat for _, _, seat in sorted(ranked)[: keepers_among(hubs)]]
@@ -142,12 +151,9 @@ class Seating:
         """The members of that list and of each later one. The newest is first."""
         return [members << FIRST_LISTED for members in reversed(self._hubs.since(number))]
 
-    def history(self, number: int) -> list[tuple[int, int, dict[int, str]]]:
+    def history(self, number: int) -> list[tuple[int, int]]:
         """See `HubList.history`."""
-        return [
-            (at, members << FIRST_LISTED, {s + FIRST_LISTED: one for s, one in moved.items()})
-            for at, members, moved in self._hubs.history(number)
-        ]
+        return [(at, members << FIRST_LISTED) for at, members in self._hubs.history(number)]
 
     def neighbours(self, seat: int) -> int:
         """Each hub is a neighbour of its own neighbours, so no link is wanted at one end only."""

@@ -19,7 +19,7 @@ class Keepers:
         self._host, self._mesh = host, mesh
         self._listed: dict[int, list[int]] = {}
         self._seating = self._told_by = mesh.ring.seating
-        self._histories: dict[int, list[tuple[int, int, dict[int, str]]]] = {}
+        self._histories: dict[int, list[tuple[int, int]]] = {}
         self._last = self._seating, -1, -1, list[tuple[int, list[int]]]()
 
     def listed(self, zone: int) -> list[int]:
@@ -75,7 +75,7 @@ class Keepers:
 
     # By earlier lists. It may not have seen them all, but its own list tells of each.
 
-    def history(self, number: int) -> list[tuple[int, int, dict[int, str]]]:
+    def history(self, number: int) -> list[tuple[int, int]]:
         seating = self._mesh.ring.seating
         if seating is not self._told_by:
             self._histories, self._told_by = {}, seating
@@ -91,8 +91,8 @@ class Keepers:
         if self._last[:3] == (ring.seating, zone, number) and self._last[3]:
             return self._last[3]
         self._last = ring.seating, zone, number, found
-        for at, members, moved in self.history(number) if zone in ring.place_of else ():
-            seats = sorted(ring.seating.keepers(ring.place_of[zone], members, moved))
+        for at, members in self.history(number) if zone in ring.place_of else ():
+            seats = sorted(ring.seating.keepers(ring.place_of[zone], members, at))
             if not found or seats != found[-1][1]:
                 found.append((at, seats))
         return found

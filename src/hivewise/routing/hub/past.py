@@ -286,7 +286,7 @@ class Past:
         """Boxes that have left a list are needed for no quorum, but may be all who remember it."""
         listed, contents = self._mesh.directory.seating.listed, self._host.hubs.current.contents
         struck = [one for one in contents.formers if one.flips]
-        for at, members, _ in self._keepers.history(contents.told_from):
+        for at, members in self._keepers.history(contents.told_from):
             if at >= self.annals.first_list:
                 break
             reused = sum({1 << one.seat + FIRST_LISTED for one in struck if one.until > at})
