@@ -54,6 +54,7 @@ def test_a_node_advertises_what_it_was_told_or_names_the_setting(tmp_path, setti
         (MINIMAL + "sedes = []", "sedes"),
         (MINIMAL.replace("seeds = []", ""), "seeds"),
         (MINIMAL.replace("[]", '["box.test"]'), "seeds: 'box.test' is not HOST:PORT"),
+        (MINIMAL.replace("[]", '["192.0.2.1 :7400"]'), "is not HOST:PORT"),
         (MINIMAL.replace("UTC", "Mars/Olympus"), "time_zone"),
         (MINIMAL.replace('"d"', "4"), "data"),
         (MINIMAL + 'api = "0.0.0.0:7401"', "loopback"),

@@ -314,3 +314,24 @@ async def test_a_phone_whose_certificate_has_no_pseudonym_renews_it_and_deposits
     assert (await answered(box)).deposited
     await town.order("revoke", "van")
     await withdrawn(box, 90)
+
+
+async def test_new_seeds_are_taken_without_a_reload_of_the_config(town):
+    service = await town.serve()
+    _, box = await town.run("box")
+    with (town.folder / "box/node.toml").open("a") as config:
+        config.write("half an edit")
+    kill(service)
+    await town.serve(0, "--seed=[::1]:9")
+    await warns(box, "cannot use [::1]:9 over IPv4")
+    assert "node.toml" not in " ".join((await box.status()).warnings)
+
+
+async def test_a_node_starts_though_it_was_once_given_a_seed_that_is_no_address(town):
+    service = await town.serve()
+    process, _ = await town.run("box")
+    kill(service)
+    kill(process)
+    (town.folder / "box/credentials/seeds").write_text(f"192.0.2.1 :7400\n{town.boxes['box']}")
+    _, box = await town.run("box")
+    await warns(box, "'192.0.2.1 :7400' is not HOST:PORT")

@@ -354,6 +354,9 @@ def lost(
     which = f"zone{'s' * (len(zones) > 1)} {' '.join(map(str, zones))}" if zones else "every zone"
     typer.echo(f"Gave up the lost deposits of {which}.")
     _say_how_to_spread(authority)
+    typer.echo(
+        "If `hivewise status` names such zones a minute after the boxes have it, run this again."
+    )
 
 
 @app.command()

@@ -165,13 +165,12 @@ def reread(config: Config) -> tuple[Config, list[str]]:
     return msgspec.structs.replace(config, **applied), [n for n in changed if n not in applied]
 
 
-def with_seeds(config: Config) -> Config:
-    """With the enrolment service's seeds before its own, once it has been given some."""
+def given_seeds(config: Config) -> tuple[str, ...]:
+    """Those that the enrolment service last gave."""
     if config.enrolment:
         with suppress(FileNotFoundError):
-            seeds = tuple((config.credentials / SEEDS_FILE).read_text("utf-8").split())
-            return msgspec.structs.replace(config, seeds=(*dict.fromkeys(seeds + config.seeds),))
-    return config
+            return tuple((config.credentials / SEEDS_FILE).read_text("utf-8").splitlines())
+    return ()
 
 
 def service_url(url: str, setting: str) -> str:
@@ -187,7 +186,8 @@ def service_url(url: str, setting: str) -> str:
 def split_address(text: str, setting: str = "address") -> tuple[str, int]:
     try:
         parts = urlsplit(f"//{text}")
-        if parts.hostname and parts.port is not None and parts.netloc == text and "@" not in text:
+        is_plain = parts.netloc == text and "@" not in text and text.split() == [text]
+        if parts.hostname and parts.port is not None and is_plain:
             parts.hostname.encode("idna")
             return parts.hostname, parts.port
     except ValueError:
@@ -248,7 +248,7 @@ def load_config(path: str | Path) -> Config:
             if "map" not in settings:  # that edition has a calendar too
                 first = f"{settings.get('credentials')}/{FIRST_EDITION_FILE}"
                 settings = {"map": first, "time_zone": ""} | settings
-        config = with_seeds(msgspec.convert(settings, Config, dec_hook=beside))
+        config = msgspec.convert(settings, Config, dec_hook=beside)
         return FileConfig(**msgspec.structs.asdict(config), file=Path(path).absolute())
     except OSError as error:
         raise ConfigError(f"{path}: {error.strerror}") from None

@@ -528,7 +528,7 @@ class Device:
             if status.ready and not was_ready:
                 _log.info("ready; role: %s, neighbours: %d", status.role, len(status.neighbours))
             elif not status.ready and not status.controls.suspended and wait_s > 2:
-                _log.warning("not joined; trying the seeds: %s", ", ".join(self.config.seeds))
+                _log.warning("not joined; trying the seeds: %s", ", ".join(self.peering.seeds))
             wait_s, was_ready = min(2 * wait_s, UPKEEP_S), status.ready
 
     async def _tend(self) -> None:

@@ -23,7 +23,7 @@ from hivewise.api.enrolment import PROOF, Application, News, Visit, checksum
 from hivewise.api.errors import HivewiseError, NotAllowed, Unavailable
 from hivewise.files.table import FileError
 from hivewise.maps.body import install
-from hivewise.node.config import FIRST_EDITION_FILE, SEEDS_FILE, Config, ConfigError, with_seeds
+from hivewise.node.config import FIRST_EDITION_FILE, SEEDS_FILE, Config, ConfigError, given_seeds
 from hivewise.node.device import Device
 from hivewise.node.fetching import Copies
 from hivewise.node.runtime.kept import KeptFile
@@ -89,10 +89,10 @@ class Enrolling:
         self._orphans: list[bytes] = []
         self._for_good: int | None = None
         self._writing: asyncio.Future[None] | None = None
-        self._has_checked_lists = self._has_new_seeds = False
+        self._has_checked_lists = False
         self._replies, self._is_unanswered, self._lost_since = (0, 0), False, inf
 
-    async def prepare(self) -> Config:
+    async def prepare(self) -> None:
         """Fetches what the node cannot start without. If it has all that, it calls nobody."""
         config, folder = self._config, self._folder
         if not (folder / CERTIFICATE_FILE).exists():
@@ -102,12 +102,10 @@ class Enrolling:
                     f" for that key in {folder / TOKEN_FILE}"
                 )
             await self._visit(self._token())
-        elif not with_seeds(config).seeds:
+        elif not (config.seeds or given_seeds(config)):
             await self._visit(self._token())
-        self._has_new_seeds = False
         if config.map == folder / FIRST_EDITION_FILE and not config.map.exists():
             await self._fetch_edition(config.map)
-        return with_seeds(config)
 
     @asynccontextmanager
     async def keeping(self, device: Device) -> AsyncIterator[None]:
@@ -191,9 +189,6 @@ class Enrolling:
     async def _apply(self, news: News, device: Device) -> None:
         if news.certificate or news.revoked:
             await device.peering.reload_credentials()
-        if self._has_new_seeds:
-            await device.reload()
-            self._has_new_seeds = False
         # A phone gets its editions from the hubs, which send only what has changed.
         if device.peering.may_relay and news.edition > device.editions.held.number:
             await self._fetch_edition(self._folder / EDITION_FILE)
@@ -246,6 +241,8 @@ class Enrolling:
             raise Unavailable(f"{self._copies.urls[0]} is not an enrolment service") from None
         files, checked = await in_thread(self._files_in, key, news)
         notes.add_retired(news)
+        if device:
+            await device.peering.take_seeds(tuple(news.seeds))
         try:
             await self._on_disk(partial(self._write, files, news), _HUNG_S if device else None)
         except OSError:
@@ -296,7 +293,6 @@ class Enrolling:
             if content:
                 write_over(folder / name, content)
         self._for_good = news.for_good
-        self._has_new_seeds |= bool(files[SEEDS_FILE])
         notes.visited_at, notes.life_s = time.time(), news.life_s
         notes.due_at = notes.visited_at + news.again_s * random.uniform(1, 1.1)
         notes.revoked = checksum(news.revoked) if news.revoked else notes.revoked

@@ -6,7 +6,7 @@ import socket
 from typing import Final
 
 from hivewise.links.wire import PAIR, Address, halves
-from hivewise.node.config import Config, is_wildcard, split_address
+from hivewise.node.config import Config, ConfigError, is_wildcard, split_address
 from hivewise.node.threads import in_thread
 
 PATIENCE_S: Final = 0.5
@@ -38,7 +38,11 @@ class Names:
             self._seeds, self._failures = seeds, {}
             self._list_seeds()
         for text in filter(None, (*self._seeds, self._advertised)):
-            host, port = split_address(text)
+            try:
+                host, port = split_address(text, "a seed")
+            except ConfigError as error:  # the enrolment service's are not checked on the way
+                self._failures[text] = str(error)
+                continue
             if (numeric := self._numeric(host)) is not None:
                 self._note(text, [(numeric, port)])
             elif ":" in host and self._family == socket.AF_INET:

@@ -64,7 +64,7 @@ async def serve(
             with _setting("data", config.data):
                 config.data.mkdir(mode=0o700, parents=True, exist_ok=True)
             with _setting("credentials", config.credentials):
-                config = await enrolling.prepare()
+                await enrolling.prepare()
         credentials = Credentials.load(config.credentials)
         with _setting("data", config.data):
             closing.enter_context(folder.lock())

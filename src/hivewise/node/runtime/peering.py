@@ -23,7 +23,7 @@ from hivewise.links.tickets import Tickets, lock, unlock
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
 from hivewise.model.publishing import Snapshot
-from hivewise.node.config import Config, ConfigError
+from hivewise.node.config import Config, ConfigError, given_seeds
 from hivewise.node.editions import choice
 from hivewise.node.editions.following import Following
 from hivewise.node.fleet.census import Census
@@ -95,7 +95,7 @@ class Peering:
         self._config, self._editions, self._archive = config, editions, archive
         self._desk, self._driver = desk, desk.driver
         self._make_router, self._hooks = make_router, hooks
-        self._names = Names(config, sock)
+        self._names, self._given_seeds = Names(config, sock), given_seeds(config)
         self._credentials_stamp = credentials.stamp
         self._reloading = asyncio.Lock()
         self._reload_failure = self.service_failure = ""
@@ -273,7 +273,17 @@ class Peering:
     async def reconfigure(self, config: Config) -> None:
         self._config = config
         self._note_standing()
-        await self._names.look_up(config.seeds)
+        await self._names.look_up(self.seeds)
+
+    @property
+    def seeds(self) -> tuple[str, ...]:
+        return (*dict.fromkeys(self._given_seeds + self._config.seeds),)
+
+    async def take_seeds(self, given: tuple[str, ...]) -> None:
+        """The enrolment service's, which are tried before the config's."""
+        if given and given != self._given_seeds:
+            self._given_seeds = given
+            await self._names.look_up(self.seeds)
 
     # Roles
 
@@ -386,7 +396,7 @@ class Peering:
         A suspended node joins only to withdraw, and not as a hub.
         """
         await self._end_withdrawal()
-        await self._names.look_up()
+        await self._names.look_up(self.seeds)
         await self._open_shelf()
         self._hubs.age()
         config, relay = self._config, controls.relay and not controls.suspended
@@ -400,7 +410,7 @@ class Peering:
             config.lease_ms / 1000,
             self.credentials.identity.alias_key,
             newcomer=self._newcomer,
-            founder=not config.seeds,
+            founder=not self.seeds,
             restored=self._is_restored(),
             deposit_s=config.deposit_s,
             live=controls.live,
@@ -495,7 +505,7 @@ class Peering:
             if clock() > self._check_paths_at and not router.status().ready:
                 self._check_paths_at = clock() + _CHECK_PATHS_EVERY_S
                 self.wire.check_paths()
-        await self._names.look_up()
+        await self._names.look_up(self.seeds)
         if self._desk.router is not None and self.address != self._joined.address:
             _log.info("the advertised name has a new address; joining again")
             await self.leave()
