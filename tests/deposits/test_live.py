@@ -5,6 +5,7 @@ import pytest
 from hivewise.lab.sim.story import Story
 from hivewise.routing.peer import Peer
 from tests.deposits.town import ROAD, Town
+from tests.sim.town import any_seed
 
 
 @pytest.mark.parametrize("settings", [{"live": True}, {"lease_s": 0}, {"boxes": 0}])
@@ -100,6 +101,24 @@ def test_an_entry_that_is_a_live_phone_s_only_home_asks_it_for_the_keeper(freeze
         town.pause("ann")
     asked = town.ask(home, ROAD)
     assert (asked.node, asked.degraded) == ("bob" if freezes else "ann", True)
+
+
+@any_seed
+@pytest.mark.parametrize("expert", ["a box", "a phone"])
+@pytest.mark.parametrize("hop_limit", [8, 3])
+def test_the_only_box_that_joins_keepers_to_an_expert_asks_it_for_them(seed, expert, hop_limit):
+    town = Town(12, lease_s=0, seed=seed, links="none")
+    keepers, (bridge, entry, box, *rest) = town.keepers(), town.others()
+    town.publish(keepers[0], {ROAD: 0.3})
+    town.publish(box, {ROAD: 0.95 if expert == "a box" else 0})
+    town.sever(keepers, [entry, box, *rest, "ann", "bob", "cat"])
+    town.sever([bridge, entry], ["ann", "bob"])
+    town.run(60)
+    asked = town.ask(entry, ROAD, hop_limit=hop_limit)
+    assert asked.path[:2] == [entry, bridge]
+    assert (asked.node == "ann") == (expert == "a phone" and hop_limit > 3)
+    assert (asked.node == box) == (expert == "a box")
+    assert asked.degraded or asked.node is None
 
 
 def test_a_box_that_missed_an_ask_is_waited_for_as_soon_as_it_is_heard_again():

@@ -335,7 +335,9 @@ class Reply(Response, tag=69):
     """For an ask with a digest."""
     now: Now | None = None
     expert: str = ""
-    """A better live phone that only a hub earlier on the path can ask. A hop is left for that."""
+    """A better live expert that only a hub earlier on the path can ask. Hops are left for that."""
+    home: Seat | None = None
+    """The hub to ask it at, unless that is on the path."""
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
         if self.answer is not None:

@@ -81,7 +81,7 @@ class Live:
         via = self._way(held, fetching.seats)
         if via is None:
             if query is not None and fetching.link is None:
-                _refer(query, offer)
+                self._refer(query, offer)
             return False
         ask, patience_s = Ask(self._random.getrandbits(63), 0, segment, slot), _PATIENCE_S
         if query is not None:
@@ -107,6 +107,24 @@ class Live:
         done = partial(self._answered, offer, fetching)
         self._carry(offer.node, ask, via, fetching.began_at + patience_s, done)
         return True
+
+    def _refer(self, query: Query, offer: Offer) -> None:
+        """To go back through a hub that the question has visited would be a loop."""
+        if query.expert or not query.may_ask_phones or query.target != query.context:
+            return
+        via, hops = list[int](), 1
+        if not any(home in query.relays for home in offer.held.record.homes):
+            way = self._way(offer.held, []) or []
+            if len(way) < 2 or way[0] not in query.relays or way[1] in query.seats:
+                return
+            via, hops = way[1:], 2 - self._is_hub(offer, way)
+            if hops > 1 and self._ways.spoils(query.claim, via[0]):
+                return
+        if query.hops_left >= hops:
+            query.expert, query.home = offer.node, via[0] if via else None
+            query.hops_left -= hops
+            query.seats += via
+            query.asked.append(offer)
 
     def carry(
         self, held: Held, ask: Ask, deadline: float, done: Callable[[Reply | None], None]
@@ -231,14 +249,17 @@ class Live:
     # On the way
 
     def follow_up(self, query: Query, reply: Reply) -> None:
-        """Asks the phone that a keeper's reply names, if this hub is its home."""
-        link, question = self.phones.get(reply.expert), query.question
-        until = min(query.deadline, self._agenda.now + _GIVE_UP_S)
+        """Asks the expert that a keeper's reply names, if this hub has a link to it or its home."""
+        question, via = query.question, [] if reply.home is None else [reply.home]
+        link = self._link(reply.expert, via)
         if link is None or not link.usable:
+            if not query.relays:  # a phone's home would help an asker to join its aliases
+                reply.expert, reply.home = "", None
             query.pass_back(reply)
             return
         ask = Ask(self._random.getrandbits(63), 0, question.segment, question.slot, query.app_id)
-        self._calls.make(link, ask, until, partial(_improve, query, reply), query.claim)
+        ask.claim, until = query.claim, min(query.deadline, self._agenda.now + _GIVE_UP_S)
+        self._carry(reply.expert, ask, via, until, partial(_improve, query, reply))
 
     def on_carried(self, link: Neighbour, carried: Carried) -> None:
         ask = carried.ask
@@ -269,19 +290,10 @@ class Live:
             self._calls.make(link, request, deadline, done, ask.claim)
 
 
-def _refer(query: Query, offer: Offer) -> None:
-    """To go back through a home that the question has visited would be a loop."""
-    behind = any(home in query.relays for home in offer.held.record.homes)
-    free = query.hops_left > 0 and query.may_ask_phones and not query.expert
-    if behind and free and query.target == query.context:
-        query.expert = offer.node
-        query.hops_left -= 1
-        query.asked.append(offer)
-
-
 def _improve(query: Query, reply: Reply, told: Reply | None) -> None:
     """The label stays, since no keeper has weighed this answer."""
-    node, reply.expert, answer = reply.expert, "", None if told is None else told.answer
+    node, answer = reply.expert, None if told is None else told.answer
+    reply.expert, reply.home = "", None
     if answer is not None and answer.node == node and is_sound(answer):
         reply.reached = [*reply.reached, node]
         if confidence_of(answer) > confidence_of(reply.answer):

@@ -63,7 +63,8 @@ class Query:
         self.shortfall = "expert_lost"
         """What to say if the answer is not near the best."""
         self.expert = ""
-        """For the reply."""
+        self.home: int | None = None
+        """Both for the reply."""
         self.refused: Reply | None = None
         """What came of its own context, once it has turned to a nearby one."""
         self.steps: list[Step] | None = [] if question.explain else None
@@ -88,7 +89,8 @@ class Query:
     def finish(self, reply: Reply) -> None:
         if self.is_open:
             self._judged.count(reply)
-        reply.expert = self.expert if reply.reason == "expert_lost" else ""
+        if reply.reason in ("expert_lost", "hop_limit"):
+            reply.expert, reply.home = self.expert, self.home
         self.pass_back(reply)
 
     def pass_back(self, reply: Reply) -> None:
