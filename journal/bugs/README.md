@@ -707,7 +707,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1115](1115-erased-zones-stay-in-the-ledger.md) | The numbers of erased zones stayed in a phone's file of deposits | fixed |
 | [1116](1116-long-road-joined-to-a-short-one.md) | A long road of a CSV that is joined to a short one can get no successor | fixed |
 | [1117](1117-stalling-boxes-start-late.md) | Starts and receipts are late among boxes that keep stalling | partly fixed |
-| [1118](1118-replaced-answers-amid-faults.md) | Amid faults, replaced answers are served or pooled for over 10 s | partly fixed |
+| [1118](1118-replaced-answers-amid-faults.md) | Amid faults, replaced answers are served or pooled for over 10 s | fixed |
 | [1119](1119-slow-to-recover.md) | An idle phone hears late that its keepers have lost its deposit | open |
 | [1120](1120-blank-source-erases-rides.md) | An erase by a blank source took every row that has none | fixed |
 | [1121](1121-erase-leaves-a-rides-destination.md) | An erase by area left a ride's destination in the store | fixed |
@@ -722,13 +722,13 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1208](1208-edition-just-after-upgrade.md) | An edition that comes within seconds of the upgrade can stay labelled for a lease | open |
 | [1209](1209-first-boxes-after-relays.md) | The first boxes of a network of relays never served sleepers | fixed |
 | [1210](1210-retired-boxes-count-again.md) | After every disk is lost, boxes that were retired count again in spite of `--phones-know` | open |
-| [1211](1211-loss-declared-too-soon.md) | `ca lost` has no effect on wiped boxes that have only just started | open |
-| [1212](1212-renewal-is-cut-down-with-its-table.md) | A renewal at a box with another origin can end a deposit | open |
+| [1211](1211-loss-declared-too-soon.md) | `ca lost` has no effect on wiped boxes that have only just started | partly fixed |
+| [1212](1212-renewal-is-cut-down-with-its-table.md) | A renewal at a box with another origin can end a deposit | fixed |
 | [1220](1220-change-told-to-a-volunteer.md) | A change that only a volunteer heard never reaches the boxes | fixed |
 | [1221](1221-volunteers-offers-replace-deposits.md) | The offers that a volunteer was given replace a phone's deposits | fixed |
 | [1222](1222-lossy-link-is-given-up.md) | A link that loses a quarter of its packets is sometimes given up | fixed |
 | [1223](1223-new-boxes-never-meet.md) | Two boxes that were added on two sides of a cut never meet | fixed |
-| [1224](1224-first-phone-returns.md) | A phone that runs again after a copy of it trusts its old receipts | partly fixed |
+| [1224](1224-first-phone-returns.md) | A phone that runs again after a copy of it trusts its old receipts | fixed |
 | [1225](1225-probe-trusts-empty-keepers.md) | A phone that is set up again takes empty keepers for proof that it is new | fixed |
 | [1226](1226-suspended-phone-keeps-its-zones.md) | A suspended phone's disk goes on naming the zones that it has withdrawn from | fixed |
 | [1227](1227-renewal-with-no-receipt.md) | A phone that restarts trusts a receipt that its own renewal has outbid | fixed |
@@ -758,6 +758,14 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1304](1304-new-register-splits-unset-ids.md) | After a new register, nodes with no `map` differ in what an id means | limit |
 | [1305](1305-new-entry-hears-late-of-a-backlog.md) | A new entry heard late of a backlog, so its label came after the grace | fixed |
 | [1306](1306-kill-overtakes-the-labs-erase.md) | `lab replay` stopped if a kill overtook an erase | fixed |
-| [1307](1307-poor-answers-under-a-one-way-block.md) | Under a long one-way block, too few live experts are reached | open |
-| [1308](1308-missing-label-between-two-cuts.md) | A label was missing as one cut gave way to another, during a change of list | open |
+| [1307](1307-poor-answers-under-a-one-way-block.md) | Under a long one-way block, too few live experts are reached | fixed |
+| [1308](1308-missing-label-between-two-cuts.md) | A label was missing as one cut gave way to another, during a change of list | fixed |
 | [1309](1309-probed-zone-seems-shared-for-three-days.md) | A new phone said that one zone's answers might be served for three days, whatever the lease | fixed |
+| [1400](1400-table-is-whole-without-what-it-skipped.md) | A table became whole without the deposits that it had passed over | fixed |
+| [1401](1401-old-loss-that-comes-late.md) | An old `ca lost` that reaches restored boxes late is taken for a new one | open |
+| [1440](1440-test-of-a-short-pause-forbids-a-move.md) | The test of a hub's pause took a phone's ordinary move for a fault | fixed |
+| [1441](1441-stalled-apps-read-as-missing-replies.md) | The lab reported missing replies after its own apps had stalled | fixed |
+| [1480](1480-service-logs-a-closed-caller.md) | The enrolment service logs a traceback for a caller that it has just closed | fixed |
+| [1500](1500-new-seeds-reload-everything.md) | New seeds from the service reloaded a node's whole config | fixed |
+| [1501](1501-sectors-one-by-one-freeze-a-box.md) | A list with thousands of changes of sector froze a box | fixed |
+| [1502](1502-seed-with-a-space.md) | One seed with a space in it stopped every node for good | fixed |
