@@ -362,6 +362,14 @@ def test_a_last_time_that_seems_to_have_lost_a_digit_is_named(tmp_path, end, is_
     assert ["half written" in error.cause for error in errors] == [True] * (not is_read)
 
 
+@pytest.mark.parametrize(("road", "above", "rows"), [(1, 17, 2), (1, 170, 1), (2, 17, 1)])
+def test_but_not_if_that_road_was_as_quick_before(tmp_path, road, above, rows):
+    lines = HEAD, f"{road},2027-01-03T08:10,clear,{above}", "1,2027-01-04T08:10,clear,18"
+    (path := tmp_path / "log.csv").write_text("\n".join(lines))
+    city = CityMap([Segment(1, 1, 2, 0, 0, 500, 36)])
+    assert len(list(read_rows(path, city, UTC, lambda _: None))) == rows
+
+
 @known_issue("a time that is cut, but still likely, has the bytes of a finished file (108)")
 def test_a_jams_time_that_has_lost_a_digit_is_not_stored(tmp_path):
     (path := tmp_path / "log.csv").write_text(f"{HEAD}\n1,2027-01-04T08:10,clear,486"[:-1])

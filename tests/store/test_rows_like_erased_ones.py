@@ -2,6 +2,7 @@
 
 from datetime import timedelta
 from itertools import product
+from pathlib import Path
 from random import Random
 from zoneinfo import ZoneInfo
 
@@ -79,6 +80,80 @@ def test_an_erased_row_is_known_wherever_a_stored_one_would_be(start, city, firs
     assert start(city=surveyed, zone=BERLIN).add([[again]])[0] == [Receipt(0, 1, erased=[0])]
 
 
+WAYS = list(product([None, "north", "south"], ["a file", "a", "b", "an app"], [False, True]))
+
+
+def two_rows(source, how, has_offset):
+    """Equal rows, as a log in whole minutes has them."""
+    time = MORNING.replace(tzinfo=BERLIN).astimezone(UTC) if has_offset else MORNING
+    for n in 1, 2:
+        one = row(3, time, source, n if how == "a file" else 0)
+        yield replace(one, id=f"{how}{n}") if how in ("a", "b") else one
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("first", WAYS, ids=str)
+def test_however_a_log_is_exported_it_adds_what_it_would_have_without_the_erase(
+    start, tmp_path, first
+):
+    for n, again in enumerate(way for way in WAYS if way[1] != "an app"):
+        added = []
+        for erases in False, True:
+            store = start(tmp_path / f"{n} {erases}", zone=BERLIN)
+            store.add([[replace(next(two_rows(*first)), if_erased=None)]])
+            if erases:
+                erase(store, segments=[3])
+            added.append(store.add([list(two_rows(*again))])[0][0].stored)
+        assert added[0] == added[1], again
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda road: replace(road, from_node=road.from_node + 50, x=road.x - 30),
+        lambda road: replace(road, length_m=1.2 * road.length_m),
+    ],
+    ids=["junctions", "length"],
+)
+def test_an_erased_row_is_known_on_a_road_that_is_redrawn(start, city, change):
+    start().add([[row()]])
+    erase(start(), segments=[3])
+    store = start(city=CityMap(map(change, city.segments.values())))
+    assert store.add([[row(3), row(4)]])[0] == [Receipt(1, 1, known=[0], erased=[0])]
+
+
+@pytest.mark.parametrize(
+    ("filters", "is_whole"),
+    [
+        ({"journeys": ["ride"]}, True),
+        ({"since": MORNING}, True),
+        ({"since": MORNING + timedelta(seconds=30)}, False),
+        ({"segments": [1, 2]}, False),
+    ],
+)
+@pytest.mark.parametrize("digest", ["0" * 16, None])
+def test_a_ride_that_is_erased_whole_is_known_by_its_trace(start, filters, is_whole, digest):
+    ids = [leg_id("ride", digest or "", n).replace("--", "-") for n in range(2)]
+    times = MORNING - timedelta(minutes=2) * (not is_whole), MORNING + timedelta(minutes=1)
+    legs = [replace(row(n + 1, times[n], repeat=0), journey="ride", id=ids[n]) for n in range(2)]
+    start().add([[replace(leg, mode="car") for leg in legs]])
+    assert erase(start(), **filters).erased
+    store, name = start(), digest or "ride"
+    assert store.was_erased(["other", name], "rain", None) == is_whole
+    assert not store.was_erased([name], "rain", "bike")
+    assert not store.was_erased(["other"], "rain", "car")
+
+
+def test_an_erase_does_not_have_the_next_import_read_all_earlier_ones_again(start, monkeypatch):
+    (store := start()).add([[row(3), row(4)]])
+    erase(store, segments=[3])
+    assert store.add([[row(3)]])[0][0].erased == [0]
+    erase(store, segments=[4])
+    monkeypatch.delattr(Path, "read_bytes")
+    assert store.add([[row(3), row(4)]])[0][0].erased == [0, 1]
+    monkeypatch.undo()
+
+
 def test_an_erased_stretch_of_a_ride_is_known_however_a_map_cuts_it(start):
     def legs(*cuts, journey="ride"):
         return [
@@ -117,8 +192,8 @@ def test_what_is_left_of_a_row_has_no_label_and_differs_from_device_to_device(st
         left.append((folder / "erased-rows").read_bytes())
         erase(start(folder))
         assert not (folder / "erased-rows").exists()
-    assert len(left[0]) == 16
-    assert {left[0][:8], left[0][8:]}.isdisjoint([left[1][:8], left[1][8:]])
+    one, other = ({marks[n : n + 8] for n in range(0, len(marks), 8)} for marks in left)
+    assert len(one) == 8 and one.isdisjoint(other)
 
 
 @pytest.mark.parametrize("seed", range(4))

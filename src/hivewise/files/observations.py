@@ -2,11 +2,13 @@
 
 import json
 import re
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime, tzinfo
 from decimal import Decimal
 from heapq import heappop, heappush, heappushpop
+from math import inf
 from pathlib import Path
 from typing import Any, Final, Literal, TypeAlias
 
@@ -37,7 +39,7 @@ _FALSE: Final = ("false", "f", "no", "n", "0", "0.0")
 _WEATHERS: Final[dict[str, Weather]] = {weather: weather for weather in WEATHERS}
 _MODES: Final[dict[str, Mode]] = {mode: mode for mode in MODES}
 _RARELY_FASTER: Final = 0.7
-"""Times a road's free-flow time."""
+"""Times a road's free-flow time, or its last time in the log if that is less."""
 _JSON_SUFFIXES: Final = (".jsonl", ".ndjson", ".json")
 _OBJECT: Final = msgspec.json.Decoder(dict[str, Any], float_hook=Decimal)  # keeps a long id exact
 
@@ -87,6 +89,8 @@ def read_rows(
     unread = {*ignored, "source"} if source else ignored
     optional = [_NO_COLUMN if name in unread else name for name in OPTIONAL]
 
+    last_s = defaultdict[int, float](lambda: inf)
+
     def refuse(error: FileError) -> None:
         on_error(_with_remedy(error))
 
@@ -94,7 +98,7 @@ def read_rows(
         """A whole number that has lost a digit is at most a tenth of itself."""
         with suppress(ValueError):
             if column == "seconds" and city and (road := city.segments.get(integer(cells[0], ""))):
-                return int(cells[3]) < _RARELY_FASTER * road.free_flow_s
+                return int(cells[3]) < _RARELY_FASTER * min(road.free_flow_s, last_s[road.segment])
         return False
 
     if path.name.lower().removesuffix(".gz").endswith(_JSON_SUFFIXES):
@@ -124,6 +128,7 @@ def read_rows(
             except ValueError as error:
                 refuse(FileError(path, line, str(error)))
             else:
+                last_s[segment] = seconds
                 yield line, observation
     except FileError as error:
         raise _with_remedy(error) from None

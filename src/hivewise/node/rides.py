@@ -98,6 +98,9 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
         added, erased = 0, set[dt.datetime]()
         if ride.skips_erased:
             new = [replace(leg, if_erased="skip") for leg in new]
+            trace = [*digests.keyed, digests.journeys[-1]], ride.weather, ride.mode
+            if not stored and await archive.call(partial(store.was_erased, *trace)):
+                new, erased = [], {leg.time for leg in new}
         if sent := sorted(new + again, key=known.entered_s):
             if (receipt := await device.add(sent, ids)).conflict:
                 raise _names_another(journey)

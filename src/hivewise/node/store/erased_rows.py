@@ -2,123 +2,156 @@
 
 Each leaves a keyed hash of all that makes it one row: its road, time, weather, seconds, mode and
 label. So nothing can be read back, and only a guess at the whole of a row can be confirmed.
-A road counts by its junctions and rough length, which outlast a survey and new ids.
+A road counts by its junctions and rough length, which outlast new ids, and again by its id and
+rough place, which outlast new junctions.
 
 Another map cuts a ride into other legs. So an erased leg also leaves a hash of its journey's name
 with each few seconds that it took. That name changes if the trace has grown, so it needs both.
+Another map may also time more of it, so a ride that is erased whole leaves a hash of its digest.
 """
 
 import os
-from array import array
-from bisect import bisect_left
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from hashlib import blake2b
+from itertools import product
 from math import log
 from pathlib import Path
-from typing import Final
+from typing import Final, TypeAlias
 
 from msgspec.structs import replace
 
 from hivewise.model.citymap import junctions
-from hivewise.model.context import MODES
+from hivewise.model.context import MODES, Mode, Weather
+from hivewise.model.observation import Observation
 from hivewise.node.store.database import explained
 from hivewise.node.store.identity import Arrival, whole_id
 from hivewise.node.store.placing import Road
-from hivewise.node.store.ride_legs import is_of_ride
+from hivewise.node.store.ride_legs import is_of_ride, stored_leg
 from hivewise.node.store.roads import Roads
-from hivewise.node.store.trip import Trip, name_of
+from hivewise.node.store.trip import Form, Trip, name_of
 from hivewise.pki.disk import sync_folder
 
 _MARK_BYTES: Final = 8
 _OF_A_RIDE: Final = ()
+_NO_SOURCE: Final = 0
+_ANY_ID: Final = 1
+"""The two label a row that a log with no source, or one with ids, has yet to list."""
+_CELL: Final = 200
+"""In a map's units, which are about metres."""
 _MOMENT_US: Final = 4_000_000
-_TAIL_BITS: Final = 40
-"""The bits before these leave out the label, so that one look passes nearly every other row."""
+_HEAD_BYTES: Final = 4
+"""These leave out the label, so that one look passes nearly every other row."""
+_TAIL_BITS: Final = 8 * (_MARK_BYTES - _HEAD_BYTES)
+
+_Marks: TypeAlias = dict[bytes, bytearray]
+"""By their first two bytes. To sort millions would hold up every thread, and so the replies."""
 
 
 class ErasedRows:
     def __init__(self, folder: Path, secret: bytes) -> None:
         self._path = folder / "erased-rows"
         self._keyed = blake2b(key=secret, digest_size=_MARK_BYTES, person=b"erased rows")
-        self._marks: array[int] | None = None
-        """Sorted, once an import has needed them."""
+        self._marks: _Marks | None = None
+        """Once an import has needed them."""
 
-    def keep(self, trips: Iterable[Trip], roads: Roads) -> None:
-        """Before they are deleted. Raises StoreError."""
-        marks, starts, ends = list[int](), set[int](), set[int]()
+    def keep(self, trips: Iterable[Trip], roads: Roads, is_gone: Callable[[str], bool]) -> None:
+        """Before their deletion is committed. `is_gone` tells of a ride. Raises StoreError."""
+        marks, starts, ends, rides = list[int](), set[int](), set[int](), dict[str, Trip]()
         for trip in filter(Trip.content, trips):
             if is_of_ride(trip):
                 moments = range(_moment(trip, 0) + 1, _moment(trip, 1))
                 marks += [self._of_ride(trip, n, trip.mode) for n in {*moments, _moment(trip, 0.5)}]
                 starts.add(self._of_ride(trip, _moment(trip, 0), trip.mode))
                 ends.add(self._of_ride(trip, _moment(trip, 1), trip.mode))
-            place, length = _places(trip, roads.row(trip.road))[0]
-            head, what = self._head(trip, place)
-            marks += [head | self._tail(what, length, trip.mode, label) for label in _labels(trip)]
+                rides[trip.journey or ""] = trip
+            labels, form = _labels(trip), trip.form()
+            for place, rough in _places(trip, roads.row(trip.road)):
+                head, what = self._head(form, place)
+                marks += [head | self._tail(what, rough, trip.mode, label) for label in labels]
         marks += starts & ends
+        for journey, trip in rides.items():
+            if is_gone(journey) and (leg := stored_leg(trip)):
+                weather = leg.observation.weather
+                marks.append(self._of_trace(leg.digest or journey, weather, trip.mode))
         if not marks:
             return
-        self._marks = None
+        content = b"".join(mark.to_bytes(_MARK_BYTES) for mark in sorted(marks))
+        known, self._marks = self._marks, None
         with explained(self._path):
             with open(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
                 size = file.seek(0, os.SEEK_END)
                 file.seek(size - size % _MARK_BYTES)  # a crash may have cut the last one short
-                file.write(b"".join(mark.to_bytes(_MARK_BYTES) for mark in sorted(marks)))
+                file.write(content)
                 file.flush()
                 os.fsync(file.fileno())
             sync_folder(self._path.parent)
+        if known is not None:
+            _add(known, content)
+            self._marks = known
 
-    def has(self, arrival: Arrival, row: Road) -> bool:
-        """Raises StoreError. As with stored rows, a log may have gained its source or its mode."""
+    def has(self, arrival: Arrival, row: Road, forms: Iterable[Form], taken: Counter[int]) -> bool:
+        """Whether it is an erased row in one of these forms, by the rules of `identity.py`.
+
+        As a stored row does, an erased one takes only one arrival with a label that it lacked.
+        `taken` counts those. Raises StoreError.
+        """
         if not (marks := self._loaded()):
             return False
         o = arrival.observation
-        modes = None, *([o.mode] if o.mode else MODES)
-        labels: set[object] = {
-            whole_id(name_of(source, o.id)) if o.id else (source, o.repeat)
-            for source in (o.source, None)
-        }
+        modes, (labels, room) = _modes(o.mode), _sought(o)
         if o.journey and is_of_ride(trip := replace(arrival.trip, id=o.id)):
             middles = (self._of_ride(trip, _moment(trip, 0.5), mode) for mode in modes)
-            if any(_next(marks, mark) == mark for mark in middles):
+            if any(_count(marks, mark) for mark in middles):
                 return True
-            labels = {_OF_A_RIDE}
-        for place, length in _places(arrival.trip, row):
-            head, what = self._head(arrival.trip, place)
-            if _next(marks, head) >> _TAIL_BITS != head >> _TAIL_BITS:
-                continue
-            tries = (
-                head | self._tail(what, length + off, mode, label)
-                for label in labels
-                for mode in modes
-                for off in (0, -1, 1)
-            )
-            if any(_next(marks, mark) == mark for mark in tries):
-                return True
+            labels, room = [_OF_A_RIDE], []
+        places = dict.fromkeys([*_places(arrival.trip, row), (o.segment, (0,))])
+        near = [
+            (head, what, size)
+            for form in forms
+            for place, rough in places
+            for head, what in [self._head(form, place)]
+            if _count(marks, head, _HEAD_BYTES)
+            for size in product(*[(n, n - 1, n + 1) for n in rough])
+        ]
+        for label in *labels, *room:
+            tries = (h | self._tail(w, size, m, label) for h, w, size in near for m in modes)
+            if found := [mark for mark in tries if _count(marks, mark)]:
+                if label in labels:
+                    return True
+                if taken[found[0]] < _count(marks, found[0]):
+                    taken[found[0]] += 1
+                    return True
         return False
+
+    def has_ride(self, names: Iterable[str], weather: Weather, mode: Mode | None) -> bool:
+        """Whether a trace with one of these digests was erased whole. Raises StoreError."""
+        marks = (self._of_trace(name, weather, one) for name in names for one in _modes(mode))
+        return any(_count(self._loaded(), mark) for mark in marks)
 
     def forget(self) -> None:
         self._marks = None
         with explained(self._path):
             self._path.unlink(missing_ok=True)
 
-    def _loaded(self) -> "array[int]":
+    def _loaded(self) -> _Marks:
         if self._marks is None:
             content = b""
             with explained(self._path), suppress(FileNotFoundError):
                 content = self._path.read_bytes()
-            ends = range(_MARK_BYTES, len(content) + 1, _MARK_BYTES)
-            self._marks = array(
-                "Q", sorted(int.from_bytes(content[n - _MARK_BYTES : n]) for n in ends)
-            )
+            _add(marks := _Marks(), content)
+            self._marks = marks
         return self._marks
 
     def _of_ride(self, trip: Trip, moment: int, mode: object) -> int:
         return self._hash(repr((trip.journey, moment, trip.weather, mode)))
 
-    def _head(self, trip: Trip, place: object) -> tuple[int, str]:
-        what = repr((place, trip.form()[1:]))
+    def _of_trace(self, name: str, weather: Weather, mode: object) -> int:
+        return self._hash(repr((name, weather, mode)))
+
+    def _head(self, form: Form, place: object) -> tuple[int, str]:
+        what = repr((place, form[1:]))
         return self._hash(what) >> _TAIL_BITS << _TAIL_BITS, what
 
     def _tail(self, *parts: object) -> int:
@@ -129,8 +162,16 @@ class ErasedRows:
         return int.from_bytes(keyed.digest())
 
 
-def _next(marks: "array[int]", least: int) -> int:
-    return marks[min(bisect_left(marks, least), len(marks) - 1)]
+def _add(marks: _Marks, content: bytes) -> None:
+    for end in range(_MARK_BYTES, len(content) + 1, _MARK_BYTES):
+        mark = content[end - _MARK_BYTES : end]
+        marks.setdefault(mark[:2], bytearray()).extend(mark)
+
+
+def _count(marks: _Marks, mark: int, size: int = _MARK_BYTES) -> int:
+    """Of those that begin with so many of its bytes."""
+    sought = mark.to_bytes(_MARK_BYTES)[:size]
+    return marks.get(sought[:2], b"").count(sought)
 
 
 def _moment(trip: Trip, share: float) -> int:
@@ -138,12 +179,23 @@ def _moment(trip: Trip, share: float) -> int:
     return (trip.form()[2] + int(share * trip.seconds * 1e6)) // _MOMENT_US
 
 
-def _places(trip: Trip, row: Road | None) -> list[tuple[object, int]]:
-    """Each with a length, in steps of 5%. A road that no map had yet is known only by its id."""
+def _modes(mode: Mode | None) -> list[Mode | None]:
+    return [None, *([mode] if mode else MODES)]
+
+
+def _places(trip: Trip, row: Road | None) -> list[tuple[object, tuple[int, ...]]]:
+    """Its junctions with its length in steps of 5%, and its id with roughly where it lies.
+
+    A road that no map had yet is known only by its id.
+    """
     if row is None or row.described is None:
-        return [(trip.sent_as, 0)]
+        return [(trip.sent_as, (0,))]
     road = row.described.seen.road
-    return [(junctions(road), round(20 * log(max(road.length_m, 1)))), (trip.sent_as, 0)]
+    length = round(20 * log(max(road.length_m, 1)))
+    return [
+        (junctions(road), (length,)),
+        (road.segment, (int(road.x // _CELL), int(road.y // _CELL))),
+    ]
 
 
 def _labels(trip: Trip) -> set[object]:
@@ -153,4 +205,23 @@ def _labels(trip: Trip) -> set[object]:
     source = trip.source or None
     counts = [one for one in ((None, trip.repeat), (source, trip.nth)) if one[1]]
     names = map(whole_id, filter(None, (trip.name, trip.alias)))
-    return {*names, *(counts or [(source, trip.copy + 1)])}
+    labels: set[object] = {*names, *counts}
+    if not counts and (source or not trip.id):
+        labels.add((source, trip.copy + 1))
+    if (source or trip.id) and not trip.repeat:
+        labels.add(_NO_SOURCE)
+    if source and trip.id:
+        labels.add((_NO_SOURCE, whole_id(trip.id)))
+    if not trip.id and (counts or not trip.sent):
+        labels.add((_ANY_ID, source))
+    return labels
+
+
+def _sought(o: Observation) -> tuple[list[object], list[object]]:
+    """The labels that name it, and those of rows that had room for it."""
+    sources = dict.fromkeys((o.source, None))
+    if not o.id:
+        return [(source, o.repeat) for source in sources], [] if o.source else [_NO_SOURCE]
+    names: list[object] = [whole_id(name_of(source, o.id)) for source in sources]
+    names += [] if o.source else [(_NO_SOURCE, whole_id(o.id))]
+    return names, [(_ANY_ID, source) for source in sources]

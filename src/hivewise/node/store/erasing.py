@@ -334,6 +334,11 @@ class Eraser:
             names = [b"missed"] * len(names) if erasure.missed_at else names
             self._controls.keep_fingerprints(first, names)
 
+        def is_gone(ride: str) -> bool:
+            """With any part that could not be timed. An erase by place says nothing of that."""
+            is_by_place = erasure.segments is not None or erasure.area is not None
+            return not (is_by_place or self._stored.table.of_ride(ride))
+
         def record(trips: list[Trip]) -> int:
             if trips:
                 # They must spare an equal row that stays, or that the filter would have spared.
@@ -353,7 +358,7 @@ class Eraser:
                 ]
                 keep(erased, names)
                 if not _is_of_whole_logs(erasure):
-                    self._stored.erased_rows.keep(trips, roads)
+                    self._stored.erased_rows.keep(trips, roads, is_gone)
             elif turning:
                 keep(erased + len(found), list(map(_turn_of, turning)))
             return erased + len(found) + len(turning)

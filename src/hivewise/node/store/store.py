@@ -24,6 +24,7 @@ from hivewise.model.context import (
     SLOTS,
     Context,
     Mode,
+    Weather,
     context_of,
     slot_distance,
     slots_like,
@@ -311,6 +312,10 @@ class Store:
             trips = () if any(legs) else stored.table.of_ride(journey)
             legs += (stored_leg(trip, stored.roads.own_id(trip.road, ids)) for trip in trips)
         return list(filter(None, legs))
+
+    def was_erased(self, traces: Sequence[str], weather: Weather, mode: Mode | None) -> bool:
+        """Whether a ride with one of these digests was, as a whole."""
+        return self._stored.erased_rows.has_ride(traces, weather, mode)
 
     def legs_of_rides_around(self, first: datetime, last: datetime) -> list[StoredLeg]:
         """From a day before to a day after, since a row may have another offset."""

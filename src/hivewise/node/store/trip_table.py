@@ -89,10 +89,14 @@ class TripTable:
         forms += [form for one in every for form in one.former_forms]
         names = [name_of(o.source, o.id) for batch in batches for o in batch if o.id]
         stored = {trip.number: trip for trip in self._find(forms, names) if trip.content()}
-        last = self.last_number()
-        admission = Admission(
-            stored.values(), last, lambda a: erased.has(a, meant[a.trip.sent_as].row)
-        )
+        last, taken = self.last_number(), Counter[int]()
+
+        def is_erased(one: Arrival) -> bool:
+            o, trip = one.observation, one.trip
+            both = (form for has in (False, True) for form in self._forms(o, trip, trip.road, has))
+            return erased.has(one, meant[trip.sent_as].row, both, taken)
+
+        admission = Admission(stored.values(), last, is_erased)
         receipts = [admission.add(some) for some in arrivals]
         new, before = [one.trip for one in admission.new], admission.relabelled.values()
         changed = [stored[trip.number] for trip in before]
@@ -217,6 +221,8 @@ class TripTable:
         return due
 
     def delete(self, trips: Sequence[Trip]) -> None:
+        if any(is_of_ride(trip) for trip in trips if trip.content()):
+            self._all_rides()  # with these, in case their deletion is undone
         self._database.delete("trips", "number = ?", [(trip.number,) for trip in trips])
         self._drop_keys(trips)
         self._last_times.clear()
@@ -263,13 +269,17 @@ class TripTable:
         return bool(self._database.select(f"{sql} AND NOT ({MAY_BE_OF_RIDE}) LIMIT 1"))
 
     def of_ride(self, journey: str) -> list[Trip]:
+        sql = "SELECT * FROM trips WHERE journey = ? AND number BETWEEN ? AND ?"
+        numbers = self._all_rides().get(journey, (0, 0))
+        return self._read(self._database.select(sql, journey, *numbers))
+
+    def _all_rides(self) -> dict[str, tuple[int, int]]:
         """Only the first call reads the whole table, since a box may be sent a fleet's rides."""
         if self._rides is None:
             sql = f"SELECT journey, min(number), max(number) FROM trips WHERE {MAY_BE_OF_RIDE}"
             rows = self._database.select(f"{sql} GROUP BY journey")
             self._rides = {name: (first, last) for name, first, last in rows}
-        sql = "SELECT * FROM trips WHERE journey = ? AND number BETWEEN ? AND ?"
-        return self._read(self._database.select(sql, journey, *self._rides.get(journey, (0, 0))))
+        return self._rides
 
     def contents_like(self, trips: Iterable[Trip]) -> set[bytes]:
         """Includes the content of each of those that has an equal in the table."""
