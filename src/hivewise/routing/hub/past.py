@@ -40,13 +40,24 @@ _LOOKED_UP: Final = 1000
 """In one review, a zone's keepers by an earlier list are worked out so many times."""
 
 
-def _recall(host: Host, shelved: dict[bytes, bytes], had_other_map: bool) -> Annals:
+def _upgrade(annals: Annals, last_list: int) -> None:
+    """0.7.0 deleted the zones that a list took away, whether or not anyone had them. So its disk is
+    intact only from its last list on, or from the next if an earlier disk may have had that.
+    """
+    last_list = max(last_list, annals.quorum_list)
+    if annals.intact:
+        annals.mapped_list = annals.quorum_list
+        annals.intact_from = 0 if annals.first_list == _NO_RECORD else last_list
+    elif annals.quorum_list:
+        annals.intact, annals.intact_from = True, last_list + 1
+
+
+def _recall(host: Host, shelved: dict[bytes, bytes], disk: Disk) -> Annals:
     settings = host.settings
     annals = None if settings.restored else saved.read(shelved.get(saved.ANNALS, b""), Annals)
-    if annals is not None and not had_other_map:
-        if annals.intact and not annals.disk:
-            # 0.7.0 deleted the tables that it handed over, whether or not anyone had them.
-            annals.intact, annals.mapped_list = annals.first_list == _NO_RECORD, annals.quorum_list
+    if annals is not None and not disk.had_other_map:
+        if not annals.disk:
+            _upgrade(annals, disk.header.list_number)
         return annals
     # What an earlier release wrote cannot be read. It took no deposits, so none is lost.
     upgraded = bool(host.memory) and saved.read(host.memory, saved.Memory) is None
@@ -74,7 +85,7 @@ class Past:
         self._host, self._agenda, self._mesh, self._keepers = host, host.agenda, mesh, keepers
         self._hearing, self._disk, self._started_at = hearing, disk, host.agenda.now
         self.deposit_s = host.settings.deposit_s if host.settings.kind == "fog" else 0.0
-        annals = self.annals = _recall(host, shelved, disk.had_other_map)
+        annals = self.annals = _recall(host, shelved, disk)
         self._on_disk = Annals([], False, 0)
         self._list_number, self._seating = -1, mesh.directory.seating
         self._lost_at: dict[int | None, int] = {}
@@ -222,7 +233,7 @@ class Past:
         if not disks or disks[0] == annals.disk or not annals.is_first:
             return False
         annals.is_first, annals.fresh_from = False, 0
-        if annals.saw_init or (annals.intact and not annals.intact_from):
+        if annals.saw_init or (annals.intact and (annals.registers or not annals.intact_from)):
             annals.intact, annals.first_list, annals.mapped_list = False, 0, 0
         return annals.saw_init
 
