@@ -10,7 +10,9 @@ from hivewise.lab.sim.story import GivenModel
 from hivewise.model.context import context_of
 from hivewise.pki.identity import key_mark
 from hivewise.routing.hub.table import Table
+from hivewise.routing.ring import Seating, seating_of
 from tests.deposits.operator import roll_out_lease
+from tests.deposits.test_pacing import city
 from tests.deposits.test_pasts import revoke
 from tests.deposits.town import Town
 
@@ -117,3 +119,21 @@ def test_the_garbage_collector_visits_nothing_for_each_deposited_answer():
     rows = [row for table in tables for row in table.rows.values()]
     parts = [part for row in rows for part in (row, row.offers, *row.offers.values())]
     assert len(rows) >= 2000 and not any(map(gc.is_tracked, parts))
+
+
+def test_many_lists_at_once_take_no_placing_for_each_list_and_zone(monkeypatch):
+    story, placings, keepers = city(100, boxes=4), [], Seating.keepers
+    authority, tables = story.network.authority, story.devices["f0"].router.role.tables
+    for n in range(40):
+        authority.sectors[f"box{n}"] = f"s{n % 8}"
+        authority.add(f"box{n}")
+    monkeypatch.setattr(Seating, "keepers", lambda *given: placings.append(1) or keepers(*given))
+    story.hand_list("f0")
+    assert len(placings) < 5 * len(tables.all)
+    seating = seating_of(authority.current)
+    for zone, table in list(tables.all.items())[::7]:
+        place, own = story.network.city.place_of[zone], seating.seat_of["f0"]
+        lost_at = [
+            at for at, hubs in seating.history(1) if own not in keepers(seating, place, hubs, at)
+        ]
+        assert table.standing.sound_until == min(lost_at, default=0)

@@ -6,12 +6,15 @@ So a death moves nothing. Only while too few of those are present do the next hu
 from bisect import bisect_left
 from collections.abc import Callable
 from itertools import islice
+from typing import Final
 
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.volunteers import volunteers_for
 from hivewise.routing.interface import Host
 from hivewise.routing.params import FULL_MESH
 from hivewise.routing.ring import VOLUNTEERS, candidates_among, live_keepers, place_of
+
+_FEW_LISTS: Final = 3
 
 
 class Keepers:
@@ -20,7 +23,7 @@ class Keepers:
         self._listed: dict[int, list[int]] = {}
         self._seating = self._told_by = mesh.ring.seating
         self._histories: dict[int, list[tuple[int, int]]] = {}
-        self._last = self._seating, -1, -1, list[tuple[int, list[int]]]()
+        self._last = self._seating, -1, list[int](), list[tuple[int, list[int]]]()
 
     def listed(self, zone: int) -> list[int]:
         """By the list alone, so every hub that has it names the same, in the same order."""
@@ -85,14 +88,19 @@ class Keepers:
 
     def since(self, zone: int, number: int) -> list[tuple[int, list[int]]]:
         """Its keepers by that list, and at each later change, with the list's number. Empty if
-        that is not known.
+        that is not known. Zones that see all the seats in the same order have the same, and with
+        many lists it is quicker to find that out.
         """
         ring, found = self._mesh.ring, list[tuple[int, list[int]]]()
-        if self._last[:3] == (ring.seating, zone, number) and self._last[3]:
+        if zone not in ring.place_of:
+            return found
+        place, history = ring.place_of[zone], self.history(number)
+        order = list(ring.seating.nearest(place, -1)) if len(history) > _FEW_LISTS else [zone]
+        if self._last[:3] == (ring.seating, number, order):
             return self._last[3]
-        self._last = ring.seating, zone, number, found
-        for at, members in self.history(number) if zone in ring.place_of else ():
-            seats = sorted(ring.seating.keepers(ring.place_of[zone], members, at))
+        self._last = ring.seating, number, order, found
+        for at, members in history:
+            seats = sorted(ring.seating.keepers(place, members, at))
             if not found or seats != found[-1][1]:
                 found.append((at, seats))
         return found
