@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** the fifth independent test of the operator's tools
+**Found by:** the independent test of the operator's tools
 
 **How it showed.** Two of eight boxes were retired while all were stopped for the upgrade from 0.7.0. No disk was lost, but 11 of a sleeper's 30 roads had no answer, and `status` advised `ca lost`, which then dropped them.
 

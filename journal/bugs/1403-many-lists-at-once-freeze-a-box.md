@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** the fifth independent test of the operator's tools
+**Found by:** the independent test of the operator's tools
 
 **How it showed.** Forty boxes were enrolled one by one, and the list was then copied to four that kept 5,000 zones. Those answered nothing for 4 to 9 s.
 
