@@ -26,5 +26,6 @@ stored, even where the fix above caught it. It has the bytes of a finished file,
 **By the map.** A whole number that loses a digit is at most a tenth of itself. So an unended last `seconds` under 0.7 times its road's
 free-flow time is named. That catches every such cut of a time up to seven times free flow. Refusing every unended line was not chosen,
 since it would refuse a row of each file that is saved without one.
+That refused a sound last row at 45 km/h on a street of 30 (1463), so a road's last time in the log now counts in place of its free-flow time, if it is less.
 
-**Test.** `tests/files/test_sound_logs.py::test_a_last_time_that_seems_to_have_lost_a_digit_is_named`. The test after it is expected to fail.
+**Test.** `tests/files/test_sound_logs.py::test_a_last_time_that_seems_to_have_lost_a_digit_is_named`. `test_a_jams_time_that_has_lost_a_digit_is_not_stored` is expected to fail.

@@ -32,7 +32,8 @@ With those alone, a trace that had grown, or that 0.7.0 had stored, came back un
 On paper, 40 bits for the new hash would drop nine sound rows of ten million after an erase of one million. A digest of each imported file's
 rows would show less, but knows nothing of a log that is sorted anew, or loses its oldest days.
 
-**What is left.** Rows that an earlier release erased have no hash. Nor is a row known again if its log has gained ids or offsets,
-or if the map has since renumbered its junctions. Nor is a ride whose name and roads have both changed.
+Bugs 1460 to 1462 were found in this fix, and changed what a row leaves.
+
+**What is left.** Rows that an earlier release erased have no hash. Nor is a row known again if both its road's id and its junctions have changed, or a ride whose fixes and roads both have.
 
 **Test.** `tests/store/test_rows_like_erased_ones.py`, `tests/rides/test_commands.py`, and `tests/client/test_import_counts.py::test_erased_rows_are_stored_again_only_on_the_users_word`.

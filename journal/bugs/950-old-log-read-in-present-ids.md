@@ -8,10 +8,14 @@
 
 **Cause.** A log does not say whose ids it has. Only rows no later than the former road's last were refused.
 
-**Fix.** A road's row notes the day on which its id ceased to name it. A log with rows from before that day is refused until `--map` says whose ids they are.
+**Fix.** A road's row notes the moment at which its id ceased to name it. The store also keeps a sample of 32 of the apps' roads, and notes when over a quarter of their ids went to other roads.
+A log with new rows from before either is refused until `--map` says whose ids they are.
 
-**Cost.** A log in the new ids needs `--map` too, if it is from before the device had them.
+**Cost.** A log in the new ids needs `--map` too, if it is from before the device had them. After such a renumbering, so does one whose own ids stayed.
 
-**What failed.** Rows of that very day still pass, as a log that goes on in the new ids has just the same. So does a log none of whose ids has named a road with trips here, since the device keeps nothing of such a road.
+**What failed.** The first fix noted only the day, so rows of that very day passed. And it knew only of roads with trips.
 
-**Test.** `tests/store/test_logs_and_new_ids.py::test_an_old_log_that_was_never_imported_goes_to_no_other_road`. The rest is expected to fail in `tests/known/test_wrong_matches.py`.
+**What is left.** A map that gives a few ids to other roads goes unseen if none of those has trips here. To see it, the store would have to keep the whole of each former map.
+Rows with ids of their own pass as an app's do, unless the same call repeats stored ones.
+
+**Test.** `tests/store/test_logs_and_new_ids.py`: `test_an_old_log_that_was_never_imported_goes_to_no_other_road` and the two after it. The rest is expected to fail in `tests/known/test_wrong_matches.py`.
