@@ -169,7 +169,9 @@ def given_seeds(config: Config) -> tuple[str, ...]:
     """Those that the enrolment service last gave."""
     if config.enrolment:
         with suppress(FileNotFoundError):
-            return tuple((config.credentials / SEEDS_FILE).read_text("utf-8").splitlines())
+            return tuple(
+                (config.credentials / SEEDS_FILE).read_text("utf-8", "replace").splitlines()
+            )
     return ()
 
 
