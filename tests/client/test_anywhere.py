@@ -16,7 +16,7 @@ from hivewise import BadRequest, BlockingClient, Client, Unavailable, embed
 from hivewise.api.asker import CONNECT_S, MAX_UNHEARD
 from hivewise.api.line import CALLS_OF_A_KIND
 from tests.client.test_desk import GOOD, frame, open_stream, replies
-from tests.client.town import answered, eventually, trips
+from tests.client.town import OWN_HOST, answered, eventually, trips
 
 PRELUDE = "import asyncio, os, signal, sys, threading, time, hivewise\nconfig = sys.argv[1]\n"
 
@@ -287,7 +287,7 @@ async def test_a_long_call_is_cut_short_by_no_timer_but_its_own(box, monkeypatch
 
 
 async def test_a_client_follows_its_node_to_a_new_port_and_token(town):
-    config = town.configure("box")
+    config = town.configure("box", api=f"{OWN_HOST}:0")
     process, client = await town.spawn(config)
     await client.observe(trips(1))
     await answered(client)
@@ -297,15 +297,15 @@ async def test_a_client_follows_its_node_to_a_new_port_and_token(town):
     with pytest.raises(Unavailable, match="start the node"):
         Client.from_config(config)
     assert not (config.parent / "data/token").exists()
-    with socket.create_server(("127.0.0.1", int(client.url.rpartition(":")[2]))):
+    with socket.create_server((OWN_HOST, int(client.url.rpartition(":")[2]))):
         await town.spawn(config)
         assert (await client.status()).observations == 6
         await answered(client)
 
 
 async def test_an_app_that_has_forked_can_embed_its_node_again_on_the_same_ports(town):
-    with socket.create_server(("127.0.0.1", 0)) as spare:
-        address = f"127.0.0.1:{spare.getsockname()[1]}"
+    with socket.create_server((OWN_HOST, 0)) as spare:
+        address = f"{OWN_HOST}:{spare.getsockname()[1]}"
     source = """
         import multiprocessing
         with hivewise.BlockingClient(hivewise.embed(config)) as node:

@@ -132,11 +132,15 @@ async def test_idle_connections_are_closed_one_after_another_on_a_loop_like_uvlo
 @pytest.mark.parametrize("way", ["ask", "trip"])
 async def test_a_far_node_is_told_to_reply_a_round_trip_sooner(town, box, monkeypatch, way):
     node, _ = box
-    loop, given_s = asyncio.get_running_loop(), []
+    loop, given_s, passed_at = asyncio.get_running_loop(), [], []
+
+    def pass_on(writer, data):
+        writer.write(data)
+        passed_at.append(time.monotonic())
 
     async def pump(reader, writer):
         while data := await reader.read(1 << 16):
-            loop.call_later(0.1, writer.write, data)
+            loop.call_later(0.1, pass_on, writer, data)
 
     async def relay(reader, writer):
         far_reader, far_writer = await asyncio.open_connection("127.0.0.1", urlsplit(node.api).port)
@@ -146,6 +150,7 @@ async def test_a_far_node_is_told_to_reply_a_round_trip_sooner(town, box, monkey
 
     class Quick(Router):
         def ask(self, query_id, context, left_s, hop_limit, done, *_):
+            began = passed_at[-1] - 0.1  # had the way here taken no longer than it should
             given_s.append(time.monotonic() + left_s - began)
             done(Outcome(["box"], reason="unknown"))
 
@@ -155,7 +160,6 @@ async def test_a_far_node_is_told_to_reply_a_round_trip_sooner(town, box, monkey
     with monkeypatch.context() as patch:
         patch.setattr(node.device.desk, "router", Quick())
         for _ in range(3):
-            began = time.monotonic()
             road = 1 if way == "ask" else [1]
             said = await getattr(client, way)(road, "08:30", "rain", deadline_ms=5000)
     assert (said if isinstance(said, Reply) else said.legs[0].reply).reason == "unknown"

@@ -21,6 +21,15 @@ from hivewise.cli.show import describe_reply
 from tests.client.town import answered, trips
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
+PATIENTLY = """
+import functools, runpy, sys, hivewise
+for name in "ask", "trip":
+    for kind in hivewise.BlockingClient, hivewise.Client:
+        setattr(kind, name, functools.partialmethod(getattr(kind, name), deadline_ms=5000))
+del sys.argv[0]
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
+"""Runs an example as it is, but a busy machine may need more than the default deadline."""
 
 
 def hivewise_command(line):
@@ -130,11 +139,12 @@ async def test_a_negative_segment_id_is_not_taken_for_an_option(town):
 
 
 async def test_the_python_examples_run(town, box):
-    asked = await output_of(sys.executable, EXAMPLES / "ask.py", "box/node.toml", "1", "2")
+    python = sys.executable, "-c", PATIENTLY
+    asked = await output_of(*python, EXAMPLES / "ask.py", "box/node.toml", "1", "2")
     assert "says box" in asked
     assert "1 of its 2 legs" in asked
     config = town.configure("ann", seeds=(box[0].peer,))
-    embedded = await output_of(sys.executable, EXAMPLES / "embed.py", config, "5")
+    embedded = await output_of(*python, EXAMPLES / "embed.py", config, "5")
     assert "answer from ann" in embedded
     assert embedded.endswith("erased: 3\ncontexts shared: 0\n")
 

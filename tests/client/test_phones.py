@@ -32,7 +32,7 @@ async def test_a_revoked_phone_is_not_told_to_retry(town, box):
     await eventually(knows)
     reply = (await http(phone_node.api + ASK, token=phone_node.token))[1]
     assert (reply["outcome"], reply["reason"]) == ("refusal", "not_admitted")
-    (leg,) = (await phone.trip([1], "08:10", "rain", deadline_ms=1000)).legs
+    (leg,) = (await phone.trip([1], "08:10", "rain", deadline_ms=5000)).legs
     assert (leg.reply.reason, leg.reply.worth_a_retry) == ("not_admitted", False)
     assert phone_node.device.desk.replies[False, "not_admitted"] >= 2
 

@@ -16,7 +16,7 @@ from statistics import mean
 import pytest
 
 from hivewise import Client, Observation, Unavailable
-from tests.client.town import MONDAY, answered, eventually, trips
+from tests.client.town import MONDAY, OWN_HOST, answered, eventually, trips
 
 pytestmark = [pytest.mark.long, pytest.mark.skipif(sys.platform != "linux", reason="reads /proc")]
 
@@ -58,7 +58,7 @@ def kill(process):
 
 async def founded(town):
     """A box's process, its client, and the seeds by which phones join it."""
-    process, box = await town.spawn(town.configure("box"))
+    process, box = await town.spawn(town.configure("box", bind=f"{OWN_HOST}:0"))
     await box.init()
     return process, box, ((await box.status()).advertised,)
 

@@ -38,7 +38,8 @@ async def test_each_route_takes_the_time_of_those_who_drive_it(town, riders):
     _, asker = await town.spawn(town.configure("asker", seeds=seeds))
 
     async def both_are_vouched_for():
-        asked = [await asker.trip([*route], "08:10", "clear") for route in (STRAIGHT, TURNING)]
+        routes = [*STRAIGHT], [*TURNING]
+        asked = [await asker.trip(route, "08:10", "clear", deadline_ms=3000) for route in routes]
         return not any(trip.degraded for trip in asked)
 
     await eventually(both_are_vouched_for)

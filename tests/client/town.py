@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime as dt
+import os
 import subprocess
 import sys
 import time
@@ -17,6 +18,10 @@ from hivewise.pki.authority import Authority
 MONDAY = dt.date(2027, 1, 4)
 FREE_FLOW_S = 30
 ASK = "/v1/ask?segment=1&time=08:10&weather=rain"
+OWN_HOST = "127.{}.{}.{}".format(*(os.getpid() + (8 << 16)).to_bytes(3))
+"""For a port that is chosen ahead, or used again: on 127.0.0.1 another test may take it."""
+if sys.platform != "linux":
+    OWN_HOST = "127.0.0.1"
 
 
 def trips(segment, seconds=60.0, hour=8, weather="rain", count=6):

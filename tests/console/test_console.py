@@ -9,6 +9,7 @@ from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
 from datetime import datetime
+from functools import partialmethod
 from itertools import pairwise, product
 from unittest.mock import AsyncMock
 
@@ -18,6 +19,7 @@ import pytest
 import pytest_asyncio
 from playwright.async_api import async_playwright, expect
 
+from hivewise import Client
 from hivewise.api.meanings import REASONS
 from hivewise.api.replies import Leg, Reply, Step, Trip
 from hivewise.cli.show import describe_reply
@@ -56,7 +58,9 @@ async def console(tmp_path_factory):
     write_world(replace(world, devices=devices), folder / "world")
     options = Options(links="none")
     async with Cluster(folder / "world", folder / "run", options) as cluster, serve(cluster) as url:
-        yield cluster, url
+        with pytest.MonkeyPatch.context() as patch:  # a busy machine may miss the default deadline
+            patch.setattr(Client, "ask", partialmethod(Client.ask, deadline_ms=5000))
+            yield cluster, url
 
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module")

@@ -14,26 +14,25 @@ from hivewise.node.keys import device_key_id, key_id
 from hivewise.pki.authority import Authority
 from hivewise.pki.identity import DAY_S, load_key, public_bytes
 from hivewise.pki.keys import make_request, new_key
-from tests.client.town import MONDAY, Town, eventually
+from tests.client.town import MONDAY, OWN_HOST, Town, eventually
 from tests.editions.publishing import hivewise
 
 
 class ServedTown(Town):
-    def __init__(self, folder, life_s=3600, copies=1, host="127.0.0.6"):
-        """Ports are chosen ahead. Other tests keep off this `host`, so they seldom take one."""
+    def __init__(self, folder, life_s=3600, copies=1):
         super().__init__(folder)
-        self.life_s, self.host, self.boxes, self._taken = life_s, host, {}, set()
+        self.life_s, self.boxes, self._taken = life_s, {}, set()
         self.urls = [f"http://{self._address(socket.SOCK_STREAM)}" for _ in range(copies)]
         self.services = [folder / f"service-{n}" for n in range(copies)]
 
     def _address(self, kind):
         with socket.socket(type=kind) as probe:
-            probe.bind((self.host, 0))
+            probe.bind((OWN_HOST, 0))
             port = probe.getsockname()[1]
         if port in self._taken:
             return self._address(kind)
         self._taken.add(port)
-        return f"{self.host}:{port}"
+        return f"{OWN_HOST}:{port}"
 
     async def set_up(self, *boxes):
         """Even a box's first certificate, which the authority signs, has only `life_s` to run."""
@@ -101,7 +100,7 @@ class ServedTown(Town):
         """No map, time zone or seed."""
         text = f'credentials = "credentials"\ndata = "data"\nenrolment = {urls or self.urls}\n'
         text += f"today = {MONDAY}\nmade_up_trips = true\nlease_ms = 0\n"
-        text += f'bind = "{self.boxes.get(home, f"{self.host}:0")}"\n'
+        text += f'bind = "{self.boxes.get(home, f"{OWN_HOST}:0")}"\n'
         text += 'kind = "fog"\n' * (home in self.boxes)
         (path := self.folder / home / "node.toml").write_text(text)
         return path

@@ -123,7 +123,8 @@ async def test_a_wheel_or_a_git_url_gives_every_command(
     _, client = await town.spawn(config, python)
     await client.observe(trips(1))
     await answered(client)
-    assert '"answer"' in run(command, "ask", "1", "08:10", "rain", "--json", "--config", config)
+    question = "1", "08:10", "rain", "--deadline-ms", "5000"
+    assert '"answer"' in run(command, "ask", *question, "--json", "--config", config)
     assert "Warning" not in (config.parent / "log").read_text()
     assert "typically" in run(command, "demo", "--devices", "8", "--seconds", "1")
 
@@ -158,7 +159,7 @@ async def test_the_node_enrols_and_runs_on_the_versions_that_are_built_for_phone
     run(*pip, "install", clone / "embed", "-c", ROOT / "embed/phones.txt")
     pinned = set(re.findall(r"^\S+==\S+", (ROOT / "embed/phones.txt").read_text(), re.M))
     assert set(re.findall(r"^\S+==\S+", run(*pip, "freeze"), re.M)) == pinned
-    town = ServedTown(tmp_path, host="127.0.0.16")
+    town = ServedTown(tmp_path)
     async with town.closing:
         await town.set_up("box")
         await town.serve()

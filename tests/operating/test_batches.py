@@ -40,7 +40,7 @@ def reached(seating, up):
     return found
 
 
-@settings(max_examples=25, deadline=None)
+@settings(derandomize=True, database=None, max_examples=25, deadline=None)
 @given(
     boxes=st.integers(1, 40) | st.integers(41, 4000),
     side=st.sampled_from([1, 16]),

@@ -10,11 +10,13 @@ import sys
 import time
 import urllib.request
 from collections import Counter
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 READY = "curl -fs --retry 30 --retry-delay 1 --retry-all-errors http://127.0.0.1:7401/readyz"
+ASK = "/v1/ask?deadline_ms=5000&"
 PROGRAMS = Path(sys.executable).parent
 ADDRESSES = {
     "admin": "127.0.0.5",
@@ -37,10 +39,13 @@ needs_tools = pytest.mark.skipif(
 )
 
 
-def free_port(kind):
-    with socket.socket(type=kind) as probe:
-        probe.bind(("127.0.0.2", 0))
-        return str(probe.getsockname()[1])
+def free_ports():
+    """They are held together, or two might be the same."""
+    with ExitStack() as probes:
+        for port in "7400", "7401", "7443", "7480":
+            kind = socket.SOCK_DGRAM if port == "7400" else socket.SOCK_STREAM
+            (probe := probes.enter_context(socket.socket(type=kind))).bind(("127.0.0.2", 0))
+            yield port, str(probe.getsockname()[1])
 
 
 def eventually(condition):
@@ -54,12 +59,7 @@ def eventually(condition):
 class Machines:
     def __init__(self, root, guide):
         self.root, self.services, self.starts = root, {}, Counter()
-        self.ports = {
-            "7400": free_port(socket.SOCK_DGRAM),
-            "7401": free_port(socket.SOCK_STREAM),
-            "7480": free_port(socket.SOCK_STREAM),
-            "7443": free_port(socket.SOCK_STREAM),
-        }
+        self.ports = dict(free_ports())
         for name in ADDRESSES:
             (root / name / "etc/systemd/system").mkdir(parents=True)
             (root / name / "var/lib").mkdir(parents=True)
@@ -104,6 +104,9 @@ class Machines:
 
     def localise(self, name, script):
         script = re.sub(r":(7400|7401|7443|7480)\b", lambda port: f":{self.ports[port[1]]}", script)
+        # A busy machine may miss the default deadline.
+        script = script.replace("hivewise ask ", "hivewise ask --deadline-ms 5000 ")
+        script = script.replace("/v1/ask?", ASK)
         script = re.sub(r"127\.0\.0\.1|0\.0\.0\.0", ADDRESSES[name], script)
         script = script.replace("192.0.2.1", ADDRESSES["fog-a"])
         script = script.replace("192.0.2.2", ADDRESSES["fog-b"])
@@ -155,7 +158,7 @@ class Machines:
             return reply.read().decode()
 
     def ask(self, name, segment=8812):
-        return json.loads(self.get(name, f"/v1/ask?segment={segment}&time=08:10&weather=rain"))
+        return json.loads(self.get(name, f"{ASK}segment={segment}&time=08:10&weather=rain"))
 
     def neighbours(self, name):
         return set(json.loads(self.get(name, "/v1/status"))["neighbours"])

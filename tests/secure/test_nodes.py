@@ -20,7 +20,7 @@ from hivewise.pki.certs import DAY_S, Credentials
 from hivewise.routing.interface import Observer
 from hivewise.routing.peer import Peer
 from tests.client.conftest import town  # noqa: F401
-from tests.client.town import answered, eventually, trips
+from tests.client.town import OWN_HOST, answered, eventually, trips
 
 # ruff: noqa: F811
 WOULD_RELAY = {"relay": True, "advertise": "127.0.0.1:0"}
@@ -148,7 +148,7 @@ async def test_a_revoked_node_is_not_ready_even_after_a_restart(town):
 
 
 async def test_a_link_is_resumed_after_both_nodes_have_restarted(town):
-    address = "127.0.0.1:0"
+    address = f"{OWN_HOST}:0"
     for resumed in (0, 1):
         async with serve(load_config(town.configure("box", bind=address))) as box:
             address = box.peer

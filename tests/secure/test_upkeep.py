@@ -17,7 +17,7 @@ from hivewise.api.errors import Unavailable
 from hivewise.cli.app import app
 from hivewise.node.config import ConfigError, load_config
 from hivewise.node.hooks import Hooks
-from hivewise.node.runtime import kept
+from hivewise.node.runtime import driver, kept
 from hivewise.node.runtime.assembly import serve
 from hivewise.node.store.archive import Archive
 from hivewise.pki.authority import Authority
@@ -200,7 +200,23 @@ def test_a_reader_of_the_log_who_stalls_stops_nothing():
 
 
 @pytest.mark.long
-async def test_a_small_mtu_is_named_on_a_link_that_is_open_already(town):
+async def test_a_small_mtu_is_named_on_a_link_that_is_open_already(town, monkeypatch):
+    """The nodes' clock is the test's, since a phone that is held up may skip the check."""
+
+    async def within_20_s(check):
+        for _ in range(20_000):
+            if check(phone.device.status()):
+                return
+            now[0] += 0.001
+            for node in box, phone:
+                with node.device.driver:
+                    node.device.driver.agenda.run(now[0])
+            await asyncio.sleep(0)
+        pytest.fail("it never came true")
+
+    now = [driver.clock()]
+    monkeypatch.setattr(driver, "clock", lambda: now[0])
+    monkeypatch.setattr(driver, "_wall_clock", lambda: 0.0)  # so that no packet has waited
     box, _ = await town.start("box")
     narrow, hooks = [], Hooks()
     hooks.wrap = lambda send, receive, _: (
@@ -209,11 +225,11 @@ async def test_a_small_mtu_is_named_on_a_link_that_is_open_already(town):
     )
     config = load_config(town.configure("phone", seeds=(box.peer,)))
     async with serve(config, hooks=hooks) as phone:
-        await holds(lambda: phone.device.status().settled)
+        await within_20_s(lambda status: status.settled)
         narrow.append(True)
         with phone.device.driver:
             phone.device.desk.router.parts.links.all["box"].send(Revoked([bytes(2000)]))
-        await holds(lambda: any("large packets" in w for w in phone.device.status().warnings))
+        await within_20_s(lambda status: any("large packets" in w for w in status.warnings))
 
 
 @pytest.mark.parametrize("link", ["web.key", "web.pem"])
