@@ -53,7 +53,7 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     for name in NODES:  # the boxes were enrolled for 30 days
         eventually(lambda name=name: machines.expiry(name) > time.time() + 89 * 86_400)
 
-    machines.follow("Get an answer", until="```\n\n")
+    machines.follow("Get an answer", until="\n\n")
     eventually(lambda: "seconds" in machines.ask("fog-b"))
     alias = re.search(r"~\w+", machines.follow("Get an answer"))[0]
     assert machines.run("enrol", f"hivewise ca resolve /var/lib/service '{alias}'") == "van-1\n"
