@@ -187,7 +187,7 @@ def test_a_new_zone_is_labelled_while_some_entry_lacks_it():
     behind = next(box for box in town.all_boxes if box not in listed_keepers(town, FAR))
     keeper, town.network.city = listed_keepers(town, FAR)[0], grid_city()
     town.sever([behind], [keeper])  # as among many hubs
-    for box in set(town.all_boxes) - {behind}:
+    for box in sorted(set(town.all_boxes) - {behind}):
         town.remap(box, city)
     town.run(LABELS_S)
     assert town.says(keeper, FAR) == (None, "catching_up") and town.says(keeper) == ("ann", None)

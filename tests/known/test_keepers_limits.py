@@ -20,9 +20,11 @@ from tests.deposits.operator import (
     declare_lost,
     declare_lost_by_clock,
     edition,
+    listed_keepers,
     reinstall,
     set_lease,
     sign,
+    zone_of,
 )
 from tests.deposits.test_disks_of_0_7_0 import SAMPLE, stopped_town
 from tests.deposits.test_pacing import city
@@ -199,3 +201,25 @@ def test_boxes_that_go_back_to_before_a_loss_do_not_take_it_for_word_of_that(str
     town.hand_list("f0")
     town.run(LABELS_S)
     should(town.says("f0") != ("ann", None), "the poorer answer has no label")
+
+
+@unless_spared("1404, an heir that has never been whole counts only with a disk to spare")
+def test_one_new_disk_hides_no_sleeper_though_two_heirs_were_down_in_the_handover(struck):
+    town = Town(8)
+    town.run(10)
+    retired, place = listed_keepers(town)[:2], town.network.city.place_of[zone_of(town)]
+    seating = seating_of(town.network.authority.current)
+    left = seating.listed - sum(1 << seating.seat_of[box] for box in retired)
+    keepers = [seating.names[seat] for seat in seating.keepers(place, left)]
+    stayer, heirs = keepers[0], [box for box in keepers if box not in listed_keepers(town)]
+    town.kill("ann", *heirs)
+    town.run(8)
+    for box in retired:
+        town.retire(box, via=stayer)
+    town.run(20)
+    town.kill(*town.all_boxes)
+    for box in town.all_boxes:
+        town.wipe(box) if struck and box == heirs[0] else town.start(box)
+    town.run(30)
+    assert len(heirs) == 2
+    should(town.says(stayer)[0] == "ann", "the sleeper has no answer")
