@@ -2,12 +2,13 @@
 
 **Status:** fixed
 
-**Found by:** CI, and a second time by the same test on a crowded machine
+**Found by:** CI
 
 **How it showed.** A phone had left a hub that was paused for 2 s.
 
-**Cause.** The test was wrong. One check-in in 16 draws advice that nobody asked for, and a phone whose entry has just lost its questions follows a spare's advice to the box that suits it best. It is served throughout.
-The simulator shows that on 1 of 119 seeds, and on 23 if the pause lasts 2.5 s. In the second failure, two phones had links to both boxes, and closed one.
+**Cause.** The test was wrong: it took every link for a home, and every move for a flight from the pause. On a crowded machine it failed 7 runs of 16.
+In four, a phone that had joined while the boxes were still starting asked for fresh advice at its next check-in, and moved to the box that suits it best. In three, a phone closed a link that was not its home.
+Advice that nobody asked for moves a phone too: in the simulator on 1 of 119 seeds, and on 23 if the pause lasts 2.5 s.
 
 **Fix.** On real processes the test waits until each phone is served, whether it left or stayed. Who stays, and that all are served within a second, is judged by the simulator's clock.
 
