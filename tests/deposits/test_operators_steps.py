@@ -239,7 +239,7 @@ class Steps:
             box = self.any_box()
             self.town.kill(box)
             self.town.devices[box].wall_ahead_s = self.random.choice([-3600, 4 * 86_400])
-            for one in {box, *self.boxes()} if self.random.random() < 0.5 else [box]:
+            for one in sorted({box, *self.boxes()}) if self.random.random() < 0.5 else [box]:
                 self.town.kill(one)
             self.revive()
             self.town.run(10)
