@@ -10,7 +10,7 @@ import pytest
 from hivewise import Area, BadRequest, HivewiseError, embed
 from hivewise.node.runtime import peering, rowfile
 from tests.client.conftest import town  # noqa: F401
-from tests.client.town import answered, confirmed, eventually, trips
+from tests.client.town import OWN_HOST, answered, confirmed, eventually, trips
 from tests.deposits.test_shelf import no_room
 from tests.deposits.town import LEASE_S
 from tests.editions.publishing import ask, hivewise
@@ -22,7 +22,7 @@ class Street:
     """One box, and Ann's phone, which knows road 1. Each runs while its block lasts."""
 
     def __init__(self, town):  # noqa: F811
-        self.town, self.address = town, "127.0.0.1:0"
+        self.town, self.address = town, f"{OWN_HOST}:0"
 
     @asynccontextmanager
     async def box(self, **settings):
