@@ -4,14 +4,17 @@ So a death moves nothing. Only while too few of those are present do the next hu
 """
 
 from bisect import bisect_left
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from itertools import islice
+from typing import Final
 
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.volunteers import volunteers_for
 from hivewise.routing.interface import Host
 from hivewise.routing.params import FULL_MESH
 from hivewise.routing.ring import VOLUNTEERS, candidates_among, live_keepers, place_of
+
+_FEW_LISTS: Final = 3
 
 
 class Keepers:
@@ -20,6 +23,7 @@ class Keepers:
         self._listed: dict[int, list[int]] = {}
         self._seating = self._told_by = mesh.ring.seating
         self._histories: dict[int, list[tuple[int, int]]] = {}
+        self._last = self._seating, -1, list[int](), list[tuple[int, list[int]]]()
 
     def listed(self, zone: int) -> list[int]:
         """By the list alone, so every hub that has it names the same, in the same order."""
@@ -82,19 +86,23 @@ class Keepers:
             self._histories[number] = seating.history(number)
         return self._histories[number]
 
-    def _by_each_list(self, zone: int, number: int) -> Iterator[tuple[int, list[int]]]:
-        ring = self._mesh.ring
-        for at, members in self.history(number) if zone in ring.place_of else ():
-            yield at, ring.seating.keepers(ring.place_of[zone], members, at)
-
     def since(self, zone: int, number: int) -> list[tuple[int, list[int]]]:
         """Its keepers by that list, and at each later change, with the list's number. Empty if
-        that is not known.
+        that is not known. Zones that see all the seats in the same order have the same, and with
+        many lists it is quicker to find that out.
         """
-        found = list[tuple[int, list[int]]]()
-        for at, seats in self._by_each_list(zone, number):
-            if not found or sorted(seats) != found[-1][1]:
-                found.append((at, sorted(seats)))
+        ring, found = self._mesh.ring, list[tuple[int, list[int]]]()
+        if zone not in ring.place_of:
+            return found
+        place, history = ring.place_of[zone], self.history(number)
+        order = list(ring.seating.nearest(place, -1)) if len(history) > _FEW_LISTS else [zone]
+        if self._last[:3] == (ring.seating, number, order):
+            return self._last[3]
+        self._last = ring.seating, number, order, found
+        for at, members in history:
+            seats = sorted(ring.seating.keepers(place, members, at))
+            if not found or seats != found[-1][1]:
+                found.append((at, seats))
         return found
 
     def work_since(self, number: int) -> int:
@@ -102,14 +110,11 @@ class Keepers:
 
     def kept_until(self, zone: int, number: int) -> int:
         """The first later list that took it from this hub, or 0, as if that one did not give it."""
-        for place, (at, seats) in enumerate(self._by_each_list(zone, number)):
-            if self._mesh.seat not in seats:
-                return at if place else 0
-        return 0
+        lists = self.since(zone, number)
+        without = [at for at, seats in lists if self._mesh.seat not in seats]
+        return without[0] if without and without[0] != lists[0][0] else 0
 
     def has_kept(self, zone: int, number: int) -> bool:
         """Whether this hub has kept it by every list since that one."""
-        is_told = zone in self._mesh.ring.place_of and bool(self.history(number))
-        return is_told and all(
-            self._mesh.seat in one[1] for one in self._by_each_list(zone, number)
-        )
+        lists = self.since(zone, number)
+        return bool(lists) and all(self._mesh.seat in seats for _, seats in lists)

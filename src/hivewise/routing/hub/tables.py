@@ -107,7 +107,7 @@ class Tables:
         """By every list since its last, or as a stand-in for the same keepers."""
         keepers, zone, number = self._keepers, table.zone, self._list_number
         if not is_own or not (
-            keepers.has_kept(zone, number) or len(keepers.since(zone, number)) == 1
+            len(keepers.since(zone, number)) == 1 or keepers.has_kept(zone, number)
         ):
             table.left_at, table.last_watermark = self._agenda.now, table.standing.watermark
             until = keepers.kept_until(zone, number)
