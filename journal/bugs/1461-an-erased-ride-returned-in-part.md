@@ -10,7 +10,7 @@
 
 **Fix.** An erase that takes a ride's last leg, and names no place, leaves a keyed hash of its trace's digest, or of the name that 0.7.0 made from that. `ride` then leaves out all of it, in that mode and weather.
 
-**Cost.** 8 bytes a ride.
+**Cost.** 8 bytes a ride. As since bug 115, a better export of an erased ride needs `--with-erased`. The refusals and the manual that advise the erase now say so.
 
 **What failed.** The journey's name would not do. An app may use it again, and a ride of 0.7.0 comes back under another.
 

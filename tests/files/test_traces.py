@@ -36,3 +36,10 @@ def test_gpx_is_read_in_any_encoding(tmp_path, saved, declared, name):
     content = xml.encode(saved, "replace")
     (path := tmp_path / name).write_bytes(gzip.compress(content) if "gz" in name else content)
     assert read_fixes(path) == FIXES
+
+
+def test_the_first_of_a_points_two_times_counts(tmp_path):
+    times = "<time>2027-01-04T08:10:0{}Z</time><time>2027-01-04T09:00:00Z</time>"
+    points = "".join(f'<trkpt lat="51" lon="12">{times.format(n)}</trkpt>' for n in (1, 2))
+    (path := tmp_path / "a.gpx").write_text(f"<gpx><trk><trkseg>{points}</trkseg></trk></gpx>")
+    assert [time.second for time, _, _ in read_fixes(path)] == [1, 2]

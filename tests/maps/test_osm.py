@@ -63,6 +63,8 @@ def by_ends(city):
         ({"highway": "cycleway", "foot": "no", "oneway": "yes"}, "bike", ""),
         ({"route": "ferry", "motor_vehicle": "no"}, SLOW, SLOW),
         ({"route": "ferry", "foot": "yes"}, SLOW, SLOW),
+        ({"route": "ferry", "foot": "yes", "ferry": "primary"}, ALL, ALL),
+        ({"route": "ferry", "foot": "yes", "ferry": "primary", "motor_vehicle": "no"}, SLOW, SLOW),
         ({"route": "ferry", "foot": "yes", "motorcar": "yes"}, ALL, ALL),
         ({"oneway": "yes", "cycleway__left": "opposite_lane"}, ALL, SLOW),
         ({"oneway": "yes", "cycleway__left": "lane", "cycleway__left__oneway": "-1"}, ALL, SLOW),
@@ -320,3 +322,13 @@ def test_cars_may_drive_up_to_a_barrier_from_both_sides_but_not_past_it(tags, pa
     roads = by_ends(built(nodes, {7: way(1, 2, 3, 4)})).values()
     assert " ".join(mode for mode in MODES if all(mode in road.modes for road in roads)) == passing
     assert sum(road.length_m for road in roads if "car" in road.modes) > 1950
+
+
+@pytest.mark.parametrize("ways", [[(1, 2, 3, 4)], [(1, 2), (2, 3, 4)], [(2, 1), (2, 3), (4, 3)]])
+@pytest.mark.parametrize("barred", [{1}, {2}, {4}, {2, 3}, {1, 2, 3, 4}], ids=str)
+def test_a_barrier_shuts_only_a_few_metres_of_a_long_street(barred, ways):
+    nodes = {n: (400 * n, 0, {"barrier": "bollard"} if n in barred else {}) for n in range(1, 5)}
+    roads = by_ends(built(nodes, {n: way(*refs) for n, refs in enumerate(ways, 7)})).values()
+    shut_m = sum(road.length_m for road in roads if "car" not in road.modes) / 2
+    assert 4 * len(barred) < shut_m < 11 * len(barred)
+    assert sum(road.length_m for road in roads) == approx(2400, abs=5)

@@ -107,7 +107,9 @@ class _Gpx:
             self._time.append(text)
 
     def end(self, name: str) -> None:
-        if self._is_in("trkpt") and (time := "".join(self._time).strip()):
+        if self._is_in("trkpt", "time"):
+            self._time.append("\0")  # which no XML has. The first of several times counts
+        if self._is_in("trkpt") and (time := "".join(self._time).partition("\0")[0].strip()):
             try:
                 at, lat, lon = _fix(time, self._place.get("lat", ""), self._place.get("lon", ""))
             except ValueError as error:

@@ -28,6 +28,7 @@ from hivewise.node.store.freshness import Ridden
 from hivewise.node.store.ride_legs import StoredLeg, leg_id
 from hivewise.node.threads import in_thread
 
+_THEN: Final = " (`hivewise ride` then needs --with-erased)"
 _REDRAWN_S: Final = 3.0
 """By so much a redrawn junction may move the time at which a rider passed it."""
 
@@ -114,7 +115,7 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
 def _names_another(journey: str) -> Conflict:
     return Conflict(
         f"id {journey!r} names a different ride, or this one with another mode or weather;"
-        " nothing was stored. To replace it, erase that journey first"
+        f" nothing was stored. To replace it, erase that journey first{_THEN}"
     )
 
 
@@ -191,7 +192,7 @@ def _refuse_overlap(legs: list[Observation], others: list[StoredLeg], zone: dt.t
     for other in (other for leg in legs for other in timeline.during(leg)):
         raise Conflict(
             f"this ride overlaps journey {other.journey!r} in time, so it may be another export of"
-            " it; nothing was stored. To replace that journey, erase it first"
+            f" it; nothing was stored. To replace that journey, erase it first{_THEN}"
         )
 
 

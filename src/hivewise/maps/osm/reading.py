@@ -2,6 +2,7 @@
 
 from array import array
 from collections.abc import Callable, Iterator
+from hashlib import blake2s
 from itertools import groupby, pairwise
 from math import cos, hypot, radians, remainder
 from pathlib import Path
@@ -23,6 +24,9 @@ _Node: TypeAlias = tuple[int, int, int]
 
 _STOPS: Final = ("highway", "traffic_signals"), ("railway", "level_crossing")
 _FACING: Final = {"forward": 1, "backward": -1}
+_SHUT_M: Final = 5.0
+_ADDED: Final = 1 << 60
+"""Far above the id of any node of OpenStreetMap."""
 _NO_IDS: Final = (
     "its ways' points have no ids, so nothing shows where they meet. From Overpass, ask for"
     " `out geom` and not `out tags geom`"
@@ -61,12 +65,10 @@ class Extract:
         if len(nodes := [node for node, _ in groupby(nodes)]) < 2:
             return
         first, metres, before = len(self.nodes), 0.0, None
-        for node in nodes:
+        for node in self._with_room_to_shut(use, nodes):
             ref, lon, lat = node
             if before:
-                east = remainder(lon - before[1], 360 * STEPS)
-                east *= cos(radians(lat + before[2]) / (2 * STEPS))
-                metres += hypot(east, lat - before[2]) * (DEGREE_M / STEPS)
+                metres += _metres(before, node)
             self.nodes.append(ref)
             self.lons.append(lon)
             self.lats.append(lat)
@@ -76,18 +78,42 @@ class Extract:
             use = use._replace(kmh=(3.6 * metres / use.crossing_s,) * 2)
         self.ways += self._between_barriers(Way(id, use, first, len(self.nodes) - 1))
 
+    def _stopped_at(self, ref: int, use: Use) -> set[Mode]:
+        stopped = self.barriers.get(ref)
+        return stopped if stopped and without(use, stopped) != use else set()
+
+    def _with_room_to_shut(self, use: Use, nodes: list[_Node]) -> list[_Node]:
+        """Adds a node next to each barrier that has none near, or a whole street would be shut."""
+        for at in [at for at, node in enumerate(nodes) if node[0] in self.barriers][::-1]:
+            sides = [n for n in (at - 1, at + 1) if 0 <= n < len(nodes)]
+            metres, side = min((_metres(nodes[at], nodes[n]), n) for n in sides)
+            if metres > 2 * _SHUT_M and self._stopped_at(nodes[at][0], use):
+                (ref, lon, lat), (other, to_lon, to_lat) = nodes[at], nodes[side]
+                digest = blake2s(b"%d %d" % (ref, other), digest_size=7).digest()
+                lon += round(remainder(to_lon - lon, 360 * STEPS) * _SHUT_M / metres)
+                lat += round((to_lat - lat) * _SHUT_M / metres)
+                nodes.insert(max(at, side), (_ADDED + int.from_bytes(digest), lon, lat))
+        return nodes
+
     def _between_barriers(self, way: Way) -> Iterator[Way]:
         """A barrier shuts the way from its node to the nearer of the next two."""
         shut = dict[int, set[Mode]]()
         for at in range(way.first, way.last + 1):
-            stopped = self.barriers.get(self.nodes[at])
-            if stopped and without(way.use, stopped) != way.use:
+            if self.nodes[at] in self.barriers and (
+                stopped := self._stopped_at(self.nodes[at], way.use)
+            ):
                 sides = [start for start in (at - 1, at) if way.first <= start < way.last]
                 start = min(sides, key=lambda n: self.along_m[n + 1] - self.along_m[n])
                 shut.setdefault(start, set()).update(stopped)
         for first, last in pairwise(sorted({way.first, way.last, *shut, *[n + 1 for n in shut]})):
             use = without(way.use, shut[first]) if first in shut else way.use
             yield Way(way.id, use, first, last)
+
+
+def _metres(one: _Node, other: _Node) -> float:
+    east = remainder(other[1] - one[1], 360 * STEPS)
+    east *= cos(radians(other[2] + one[2]) / (2 * STEPS))
+    return hypot(east, other[2] - one[2]) * (DEGREE_M / STEPS)
 
 
 def read_ways(path: Path, modes: frozenset[Mode], progress: Progress) -> Extract:

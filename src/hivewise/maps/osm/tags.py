@@ -133,7 +133,9 @@ def use_of(pairs: tuple[tuple[str, str], ...], wanted: frozenset[Mode]) -> Use |
         tags.get("ferry") in ("footway", "path", "cycleway")
         or not _OPEN.isdisjoint(map(tags.get, ("foot", "bicycle")))
     ):
-        usual_modes = MODES if _OPEN.intersection(map(tags.get, _ACCESS["car"])) else _SLOW
+        is_road = "car" in _KINDS.get(tags.get("ferry", ""), (0, ()))[1]
+        takes_cars = is_road or _OPEN.intersection(map(tags.get, _ACCESS["car"]))
+        usual_modes = MODES if takes_cars else _SLOW
     forward, backward = (
         tuple(m for m in MODES if m in wanted and _may_go(m, side, tags, m in usual_modes))
         for side in _SIDES
