@@ -8,6 +8,8 @@ REAL := $(SIMULATED) --maxprocesses 12
 
 # Tests start hundreds of processes, and without cached bytecode each would compile the source anew.
 unexport PYTHONDONTWRITEBYTECODE
+# The order of a set of strings is a draw like any other. Give another seed to try another order.
+export PYTHONHASHSEED ?= 0
 
 .PHONY: demo test check test-long test-source test-installs lint compiled lock
 

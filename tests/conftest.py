@@ -5,6 +5,7 @@ import os
 from collections import Counter
 
 import pytest
+from hypothesis.internal.conjecture import providers
 
 # The nodes that tests start inherit these.
 os.environ.setdefault("HIVEWISE_BUILD", "source")
@@ -14,8 +15,12 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 from hivewise import _build
 
+# Even when derandomized, Hypothesis would draw the constants of whichever modules are loaded.
+providers._get_local_constants = providers.Constants
+
 _SIMULATED = {"check", "deposits", "known", "maps", "model", "routing", "sim", "spec", "world"}
 _BUT_REAL = {
+    "check/test_planted_bugs",
     "deposits/test_hung_stores",
     "deposits/test_ledger_machine",
     "deposits/test_real_midnights",

@@ -742,7 +742,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1266](1266-phones-hid-a-ferry.md) | A phone that had once queued for a ferry withheld it | fixed |
 | [1267](1267-withheld-exit-gave-its-queue-to-all.md) | The queue for a withheld road slowed every turn | partly fixed |
 | [1268](1268-split-road-lost-its-turns.md) | A split road lost its turns, with no label | fixed |
-| [1269](1269-slow-days-narrow-a-route.md) | A route whose roads are slow on the same days has too narrow an interval | open |
+| [1269](1269-slow-days-narrow-a-route.md) | A route whose roads are slow on the same days has too narrow an interval | partly fixed |
 | [1270](1270-one-jammed-morning.md) | One jammed morning became a turn's time, or lights | fixed |
 | [1271](1271-line-skipped-its-first-lights.md) | A line that began just before lights got only a part of their wait | fixed |
 | [1272](1272-rare-turns-queue-diluted.md) | A rare turn's occasional queue was spread over all trips | fixed |
@@ -763,8 +763,17 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1309](1309-probed-zone-seems-shared-for-three-days.md) | A new phone said that one zone's answers might be served for three days, whatever the lease | fixed |
 | [1400](1400-table-is-whole-without-what-it-skipped.md) | A table became whole without the deposits that it had passed over | fixed |
 | [1401](1401-old-loss-that-comes-late.md) | An old `ca lost` that reaches restored boxes late is taken for a new one | open |
+| [1402](1402-list-during-the-upgrade-hides-sleepers.md) | A change of list during the upgrade hid sleepers for a lease | fixed |
+| [1403](1403-many-lists-at-once-freeze-a-box.md) | Many lists at once froze a box | fixed |
+| [1404](1404-heirs-that-were-down-and-one-new-disk.md) | One new disk can hide sleepers, if heirs were down during a handover | open |
 | [1440](1440-test-of-a-short-pause-forbids-a-move.md) | The test of a hub's pause took a phone's ordinary move for a fault | fixed |
 | [1441](1441-stalled-apps-read-as-missing-replies.md) | The lab reported missing replies after its own apps had stalled | fixed |
+| [1460](1460-erased-rows-returned-in-another-export.md) | Erased rows returned in another export, or after a junction was redrawn | fixed |
+| [1461](1461-an-erased-ride-returned-in-part.md) | An erased ride returned where it had not been timed | fixed |
+| [1462](1462-an-import-after-an-erase-held-up-replies.md) | An import after an erase held up a box's replies | fixed |
+| [1463](1463-a-sound-last-row-was-refused.md) | A sound last row was taken for a cut one | fixed |
+| [1464](1464-a-bollard-closed-a-whole-street.md) | A bollard closed a whole street | fixed |
+| [1465](1465-a-car-ferry-lost-its-cars.md) | A car ferry lost its cars, and a point with two times was refused | fixed |
 | [1480](1480-service-logs-a-closed-caller.md) | The enrolment service logs a traceback for a caller that it has just closed | fixed |
 | [1500](1500-new-seeds-reload-everything.md) | New seeds from the service reloaded a node's whole config | fixed |
 | [1501](1501-sectors-one-by-one-freeze-a-box.md) | A list with thousands of changes of sector froze a box | fixed |
