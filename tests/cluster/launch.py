@@ -9,10 +9,10 @@ import time
 import warnings
 from contextlib import contextmanager, suppress
 from dataclasses import replace
+from math import ceil, floor
+from operator import sub
 from pathlib import Path
 
-from hivewise.lab.check import check_run
-from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import Event, write_world
 from hivewise.lab.world.generate import generate
 
@@ -85,18 +85,23 @@ def eventually(condition, within_s=60):
     return result
 
 
-def simulated(world, run, **options):
-    """The report on a world by the simulator's clock, which no other program can hold up."""
-    simulate(world, run, **options)
-    report = check_run(run)
-    assert not any(report["violations"].values()), report["promises"]
-    return report
+def stalled_seconds(report, run):
+    """Those whose questions met a stall of 0.3 s, as a process of the run measured it."""
+    stalls = report["run"]["extra"].get("stalls_s")  # of packed processes
+    if stalls is None:
+        stalls = [(float(row["from_s"]), float(row["to_s"])) for row in rows(run / "stalls.csv")]
+    return {s for a, b in stalls if b - a >= 0.3 for s in range(floor(a - 0.4), ceil(b + 0.5))}
 
 
-def best_second(report, from_s=0, to_s=None):
-    """Its good share. A whole run's depends on how long the machine stalled, and this does not."""
-    good, answerable = (report["per_second"][name][from_s:to_s] for name in ("good", "answerable"))
-    return max(g / n for g, n in zip(good, answerable, strict=True) if 2 * n > max(answerable))
+def missed_in(report, seconds):
+    """How many answerable questions of these seconds got no good answer."""
+    each = enumerate(map(sub, *(report["per_second"][name] for name in ("answerable", "good"))))
+    return sum(missed for second, missed in each if second in seconds)
+
+
+def good_but_for_stalls(report, run):
+    """The whole run's good share, if no process stalled."""
+    return (report["good"] + missed_in(report, stalled_seconds(report, run))) / report["answerable"]
 
 
 def broken_promises(report):

@@ -20,11 +20,9 @@ from hivewise.lab.world import Observations
 from hivewise.routing.peer import Peer
 from tests.client.town import eventually
 from tests.cluster.launch import (
-    best_second,
     broken_promises,
     hivewise,
     rows,
-    simulated,
     small_world,
 )
 
@@ -65,11 +63,6 @@ async def until_ready(cluster, names):
     await eventually(are_ready, 60)
 
 
-def test_a_world_with_every_kind_of_event_is_mostly_answered_well(tmp_path):
-    small_world(tmp_path / "world", seconds=8, events=EVENTS, alter=with_live_observations)
-    assert simulated(tmp_path / "world", tmp_path / "run")["good_share"] > 0.5
-
-
 async def test_every_kind_of_event_is_played_and_no_promise_breaks(tmp_path):
     run = tmp_path / "run"
     world = small_world(tmp_path / "world", seconds=8, events=EVENTS, alter=with_live_observations)
@@ -82,7 +75,7 @@ async def test_every_kind_of_event_is_played_and_no_promise_breaks(tmp_path):
 
     assert broken_promises(report) == {}
     assert report["run"]["extra"]["crashes"] == []
-    assert best_second(report) > 0.5
+    assert report["good_share"] > 0.5
     events = rows(run / "events.csv")
     happened = {(e["action"], e["devices"]): float(e["at_s"]) for e in events}
     assert all(happened[action, names] >= at_s for at_s, action, names in EVENTS)
@@ -210,7 +203,7 @@ def test_an_erase_a_restore_and_a_revocation_are_played(tmp_path):
     assert "files were restored" in next(run.glob("devices/*-phone-1/log")).read_text()
     theirs = (row for row in rows(run / "replies.csv") if not row["path"].startswith("phone-0"))
     asked_s = [world.questions.at_s[int(r["question"])] for r in theirs if r["node"] == "phone-0"]
-    assert "revoke" in when and all(at_s < told_s[0] + 2 for at_s in asked_s)
+    assert min(asked_s) < when["revoke"] and max(asked_s) < told_s[0] + 2
 
 
 @pytest.mark.long

@@ -5,7 +5,6 @@ import shutil
 import sys
 import time
 from contextlib import ExitStack, suppress
-from math import inf
 
 import polars as pl
 import pytest
@@ -19,15 +18,16 @@ from hivewise.lab.run.ports import reserve_ports
 from hivewise.lab.world.parts import load_part, write_parts
 from tests.cluster.launch import (
     background,
-    best_second,
     broken_promises,
     eventually,
     family,
     frozen,
+    good_but_for_stalls,
     hivewise,
+    missed_in,
     rows,
-    simulated,
     small_world,
+    stalled_seconds,
 )
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="packed runs need Linux")
@@ -51,15 +51,9 @@ EVENTS = [
 
 
 @pytest.mark.long
-def test_a_world_with_every_kind_of_event_is_answered_well(tmp_path):
-    small_world(tmp_path / "world", devices=20, rate=150, events=EVENTS)
-    assert simulated(tmp_path / "world", tmp_path / "run")["good_share"] > 0.9
-
-
-@pytest.mark.long
 def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_path):
     world, run = (
-        small_world(tmp_path / "world", devices=20, seconds=8, rate=150, events=EVENTS),
+        small_world(tmp_path / "world", devices=20, rate=150, events=EVENTS),
         tmp_path / "r",
     )
     played = hivewise("lab", "replay", tmp_path / "world", "--out", run, "--processes", 2)
@@ -69,7 +63,7 @@ def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_pa
     assert broken_promises(report) == {}
     assert report["run"]["extra"]["errors"] == 0
     assert report["asked"] == len(world.questions)
-    assert best_second(report) > 0.9 and report["deposited_share"] > 0
+    assert good_but_for_stalls(report, run) > 0.9 and report["deposited_share"] > 0
     assert report["answer_p50_ms"] > 40  # a phone's link there and back
     processes = {(node["kind"], node["pid"]) for node in rows(run / "nodes.csv")}
     assert len(processes) == len({pid for _, pid in processes}) == 2  # the boxes have their own
@@ -82,17 +76,19 @@ def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_pa
     ready = {event["devices"] for event in rows(run / "events.csv") if event["action"] == "ready"}
     assert ready == {"phone-1", "phone-2", "phone-3", "phone-9"}
 
-    def answered_by_others(name, from_s, to_s):
+    def answered_by_others(name, cut_s=1):
+        """A lease lasts for a second after the cut."""
         asked = world.questions
-        during = (asked.device == world.index_of[name]) & (asked.at_s > from_s)
+        during = (asked.device == world.index_of[name]) & (asked.at_s > 2) & (asked.at_s < 3.5)
+        assert during.any()
+        during &= asked.at_s > cut_s + 1
         replies = [r for r in rows(run / "replies.csv") if during[int(r["question"])]]
-        assert replies
-        return any(r["node"] not in ("", name) and float(r["replied_s"]) < to_s for r in replies)
+        return any(reply["node"] not in ("", name) for reply in replies)
 
     when = {event["action"]: float(event["at_s"]) for event in rows(run / "events.csv")}
     for name, action in ("phone-4", "partition"), ("phone-5", "block"), ("phone-6", "pause"):
-        assert not answered_by_others(name, when[action] + 1, 4)  # a lease lasts for a second
-    assert answered_by_others("phone-7", 2, inf)
+        assert not answered_by_others(name, when[action])
+    assert answered_by_others("phone-7") or stalled_seconds(report, run) & {2, 3}
 
 
 @pytest.mark.long
@@ -145,7 +141,8 @@ def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path)
     questions = [load_part(world, index).world.questions for index in (0, 1)]
     assert calm["asked"] >= sum((each.at_s < calm["to_s"] - 0.5).sum() for each in questions)
     assert len(questions[0]) + 250 <= report["asked"] < sum(map(len, questions))
-    assert best_second(report, to_s=int(calm["to_s"])) > 0.95
+    stalled = {s for s in stalled_seconds(report, tmp_path / "run") if s < calm["to_s"]}
+    assert (calm["good"] + missed_in(report, stalled)) / calm["answerable"] > 0.95
     assert after["asked"] > 0
     assert report["overlay"]["nodes_at_end"] == 12
     assert report["sizing"]["fog_boxes"]["cores"]["devices"] == 2

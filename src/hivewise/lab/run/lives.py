@@ -6,6 +6,7 @@ packed process. The first keeps a folder, and the second a journal.
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 
@@ -21,6 +22,8 @@ from hivewise.lab.run.packed import journal
 
 PULSE_FILE: Final = "pulse.json"
 PULSE_S: Final = 0.1
+_STALL_S: Final = 0.3
+"""A longer gap between a packed process's pulses is reported."""
 _MOST: Final = (
     *("formed_s", "joining_s", "settled_in_s"),
     *("busiest", "worst_app_lag_ms", "longest_stall_ms", "most_idle_packets_per_s"),
@@ -160,6 +163,8 @@ def _of_journal(path: Path, processes: int) -> Life:
                 life.costs, life.cores = life.costs | _closing(entry), entry.fog_cores
     times_s, cpu_s = [pulse.alive_s for pulse in pulses], [pulse.cpu_s for pulse in pulses]
     cores = np.diff(np.interp(np.arange(int(alive_s) + 1), times_s, cpu_s)).tolist()
+    gaps_s = pairwise([min(times_s[0], 0.0), *times_s])
+    life.costs["stalls_s"] = [(round(a, 2), round(b, 2)) for a, b in gaps_s if b - a > _STALL_S]
     life.costs["cores_by_second"] = {"hubs" if "hubs" in life.costs else "phones": cores}
     return life
 
