@@ -11,6 +11,7 @@ from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.datagrams import open_socket
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.shortbuffer import FIRST_FLIGHTS, MOST_PLACES, places_for
+from tests.client.test_sockets import Spy
 from tests.client.town import eventually
 
 on_linux = pytest.mark.skipif(sys.platform != "linux", reason="it needs Linux's socket filters")
@@ -53,6 +54,25 @@ async def test_a_crowd_of_callers_keeps_out_no_question_and_no_handshake_that_is
     others = [proven, handshake.packet(handshake.Kind.FINISH, bytes(8)), b"x"]
     read, shed = await read_after_a_stall([*calls * 3 * MOST_PLACES, QUESTION, *others])
     assert read[:4] == [*others, QUESTION] and set(read[4:]) == {*calls} and shed
+
+
+@on_linux
+async def test_replies_leave_before_a_call_is_read_that_would_end_their_link():
+    driver = Driver(sock := open_socket(("127.0.0.1", 0)), Hooks())
+    driver.open_short_buffer()
+    spy = Spy(driver.agenda)
+    driver.attach(spy, driver.agenda, lambda data, _: (spy.ask if data == QUESTION else spy.call)())
+    with open_socket(("127.0.0.1", 0)) as phone:
+        for packet in QUESTION, handshake.packet(handshake.Kind.RESUME, bytes(8), bytes(16)):
+            phone.sendto(packet, sock.getsockname())
+
+    async def steps():
+        names = [name for name, _ in spy.calls]
+        return "call" in names and names
+
+    names = await eventually(steps)
+    driver.close()
+    assert "uncork" in names[names.index("ask") : names.index("call")]
 
 
 @on_linux

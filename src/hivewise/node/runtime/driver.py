@@ -231,7 +231,12 @@ class Driver:
             if asked:
                 cost_s = (time.thread_time() - began_s) / len(asked)
                 callers.resize(questions.fit(cost_s, bool(shed)))
-        self._take(self._datagrams.receive(CALLER_BATCH, callers.handle), CALLER_BATCH)
+        calls = self._datagrams.receive(CALLER_BATCH, callers.handle)
+        if calls and self._uncork is not None and self._cork is not None:
+            # A phone that has waited calls again. That ends its link, and the replies held on it.
+            self._uncork()
+            self._cork()
+        self._take(calls, CALLER_BATCH)
 
     def _on_timer(self, due: float) -> None:
         self.begin()
