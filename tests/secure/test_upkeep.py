@@ -14,6 +14,7 @@ import pytest
 from typer.testing import CliRunner
 
 from hivewise.api.errors import Unavailable
+from hivewise.api.lag import Lag
 from hivewise.cli.app import app
 from hivewise.node.config import ConfigError, load_config
 from hivewise.node.hooks import Hooks
@@ -201,22 +202,7 @@ def test_a_reader_of_the_log_who_stalls_stops_nothing():
 
 @pytest.mark.long
 async def test_a_small_mtu_is_named_on_a_link_that_is_open_already(town, monkeypatch):
-    """The nodes' clock is the test's, since a phone that is held up may skip the check."""
-
-    async def within_20_s(check):
-        for _ in range(20_000):
-            if check(phone.device.status()):
-                return
-            now[0] += 0.001
-            for node in box, phone:
-                with node.device.driver:
-                    node.device.driver.agenda.run(now[0])
-            await asyncio.sleep(0)
-        pytest.fail("it never came true")
-
-    now = [driver.clock()]
-    monkeypatch.setattr(driver, "clock", lambda: now[0])
-    monkeypatch.setattr(driver, "_wall_clock", lambda: 0.0)  # so that no packet has waited
+    """Once they have met the clock is the test's, since a phone that lags may skip the check."""
     box, _ = await town.start("box")
     narrow, hooks = [], Hooks()
     hooks.wrap = lambda send, receive, _: (
@@ -225,11 +211,23 @@ async def test_a_small_mtu_is_named_on_a_link_that_is_open_already(town, monkeyp
     )
     config = load_config(town.configure("phone", seeds=(box.peer,)))
     async with serve(config, hooks=hooks) as phone:
-        await within_20_s(lambda status: status.settled)
+        await holds(lambda: phone.device.status().settled)
+        now, drivers = [driver.clock()], (box.device.driver, phone.device.driver)
+        monkeypatch.setattr(driver, "clock", lambda: now[0])
+        monkeypatch.setattr(driver, "_wall_clock", lambda: 0.0)  # so that no packet has waited
+        for each in drivers:
+            each.lag = Lag()
         narrow.append(True)
         with phone.device.driver:
             phone.device.desk.router.parts.links.all["box"].send(Revoked([bytes(2000)]))
-        await within_20_s(lambda status: any("large packets" in w for w in status.warnings))
+        ends = now[0] + 20
+        while not any("large packets" in w for w in phone.device.status().warnings):
+            assert now[0] < ends
+            now[0] += 0.001
+            for each in drivers:
+                with each:
+                    each.agenda.run(now[0])
+            await asyncio.sleep(0)
 
 
 @pytest.mark.parametrize("link", ["web.key", "web.pem"])
