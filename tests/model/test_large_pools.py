@@ -5,6 +5,7 @@ from random import Random
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from hivewise.model.choosing import MOST_POOLED, chosen
 from hivewise.model.citymap import Segment
@@ -88,6 +89,12 @@ def test_no_figures_that_peers_can_send_break_a_large_pool(estimates, exit, road
     found = judge(estimates, days[: len(estimates)], exit, road)
     assert found.winners[0] in found.behind and (found.disputed or found.winners == [0])
     assert len(estimates) > 1 or not may_hold_news(estimates)
+
+
+def test_the_only_rider_with_a_day_may_have_taken_another_exit():
+    undated = commuted([60, 61, 62])
+    turned = replace(commuted([200, 201, 202]), turns=(Turn(1, None),))
+    assert not judge([turned, *[undated] * 4], [1, 0, 0, 0, 0], 0, None).disputed
 
 
 @pytest.mark.parametrize(("slower", "least", "most"), [(1, 0, 0.01), (1.5, 0.75, 1), (2, 0.98, 1)])

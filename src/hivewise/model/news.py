@@ -149,7 +149,7 @@ def _like(estimates: Sequence[Estimate], first: int) -> list[int]:
 
 def _allow_for_stops(every: list[Opinion], road: Segment | None) -> None:
     """A few trips that all met green lights, or all red, are less sure than they look."""
-    moving_s = exp(min([one.moving for one in every]))
+    moving_s = exp(min([one.moving for one in every], default=0.0))
     if (stops := stops_seen(every) or expected_on(road, moving_s, 0.0)) is not None:
         variance = stops.share * (1 - stops.share) * log_delay(stops) ** 2
         for one in every:
