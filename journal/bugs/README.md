@@ -775,6 +775,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1464](1464-a-bollard-closed-a-whole-street.md) | A bollard closed a whole street | fixed |
 | [1465](1465-a-car-ferry-lost-its-cars.md) | A car ferry lost its cars, and a point with two times was refused | fixed |
 | [1480](1480-service-logs-a-closed-caller.md) | The enrolment service logs a traceback for a caller that it has just closed | fixed |
+| [1481](1481-call-ends-a-held-reply.md) | A box that is held up for 0.1 s loses its reply to a phone | fixed |
+| [1482](1482-no-dated-opinion.md) | A keeper fails on a road whose only dated rider took another exit | fixed |
 | [1500](1500-new-seeds-reload-everything.md) | New seeds from the service reloaded a node's whole config | fixed |
 | [1501](1501-sectors-one-by-one-freeze-a-box.md) | A list with thousands of changes of sector froze a box | fixed |
 | [1502](1502-seed-with-a-space.md) | One seed with a space in it stopped every node for good | fixed |

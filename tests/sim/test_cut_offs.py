@@ -101,7 +101,10 @@ def test_keepers_that_restart_in_turn_do_not_wake_the_crowd(seed):
         story.start("p20")
         story.run(120 + 2 * GRACE_S)
         assert story.ask(keeper, ROAD).node == "p1"
-    assert not depositors(said)
+    # At each start a phone may ask what keepers hold, by an empty record that any other outbids.
+    sent = [(by, *its) for by, _, one in said if isinstance(one, Deposit) for its in one.records]
+    assert {(by, one.number, bool(one.items), ms) for by, one, ms in sent} <= {("p20", 1, False, 0)}
+    assert depositors(said) <= {"p20"} and len(sent) <= len(keepers(story, ROAD))
 
 
 @any_seed
