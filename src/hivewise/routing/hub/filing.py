@@ -145,7 +145,7 @@ class Filing:
             table.waiting.add(record.node)
             self._unchecked[table] = None
         self._past.note_record()
-        if record.items or is_cut(record) or left_s > self._past.lease_s:
+        if record.items or is_cut(record):  # a withdrawal may be only a guess at a lost past
             self._past.note_deposit(left_s)
         return held
 
