@@ -150,11 +150,15 @@ def busy_s(process):
 
 
 async def test_five_large_trips_hold_no_other_question_up_for_a_deadline(town):
-    """Waits are counted in the box's own processor time, so a busy machine does not add to them."""
+    """Waits are counted in the box's own processor time, so a busy machine does not add to them.
+
+    This process may be held up too. So a wait runs from when it has surely sent the question, until
+    it last looked in vain for the reply. That is up to two looks too short.
+    """
     process, box, seeds = await founded(town)
     roads, quarters = range(1, 31), [f"{q // 4}:{15 * (q % 4):02}" for q in range(1, 96)]
     await box.observe(trip for road in roads for trip in trips(road, count=12))
-    _, phone = await town.spawn(town.configure("phone", seeds=seeds))
+    _, phone = await town.start("phone", seeds=seeds)
     await answered(phone, 3)
     served, refused, waits_s = [], [], []
 
@@ -164,19 +168,26 @@ async def test_five_large_trips_hold_no_other_question_up_for_a_deadline(town):
                 await box.trip(roads, "00:00", "rain", deadline_ms=5000, also_at=quarters)
             )
 
+    async def waits(asking):
+        for _ in range(10):  # more rounds than a question or its reply spends here
+            await asyncio.sleep(0)
+        return not (await asyncio.wait([asking], timeout=0.005))[0]
+
     async def ride(client, plans):
         while not plans.done():
-            before_s = busy_s(process)
-            reply = await client.ask(3, "08:10", "rain", deadline_ms=5000)
-            waits_s.append(busy_s(process) - before_s)
-            if reply.outcome != "answer":
+            asking = asyncio.create_task(client.ask(3, "08:10", "rain", deadline_ms=5000))
+            looks_s = []
+            while await waits(asking):
+                looks_s.append(busy_s(process))
+            waits_s.extend(at_s - looks_s[0] for at_s in looks_s[:-1])
+            if (reply := asking.result()).outcome != "answer":
                 refused.append(reply.reason)
             await asyncio.sleep(0.02)
 
     for _ in range(3):
         plans = asyncio.gather(*(plan() for _ in range(5)))
         await asyncio.gather(plans, ride(box, plans), ride(phone, plans))
-    assert served and not refused and max(waits_s) <= 0.4
+    assert served and not refused and max(waits_s, default=0) <= 0.38
 
 
 async def test_a_route_of_red_lights_takes_as_long_as_it_really_does(town):
