@@ -69,3 +69,6 @@ It now spares a link whose last reply took over 0.4 s. But heavy loss delays pac
 Going by the link's usual round trip, and not its last, broke both limits again. Dialling further boxes while one link works, and pressing for 10 s after the last sign, made no clear difference.
 
 **What is left.** Boxes that all lose most packets do not hear two thirds of each other, as in 21518. 20064 and 20385, in which most boxes do, still have late receipts on some draws. No number of tries makes any row impossible.
+
+On one draw 20385 also misses a label. A phone publishes at 157.93 s, while it, its entry and three of the zone's four keepers lose most packets. It sends its deposit to that entry at 159.09 s,
+and no keeper has been given it by 167.96 s, when one of them vouches for a poorer answer. The grace had ended 0.02 s earlier.
