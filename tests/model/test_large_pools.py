@@ -97,6 +97,17 @@ def test_the_only_rider_with_a_day_may_have_taken_another_exit():
     assert not judge([turned, *[undated] * 4], [1, 0, 0, 0, 0], 0, None).disputed
 
 
+def test_the_most_confident_rider_answers_once_a_change_has_ended_the_dispute():
+    riders = [(173, 6, 1), (126, 6, 19), (148, 6, 15), (81, 6, 5), (62, 3, 2), (50, 3, 7)]
+    riders.append((154, 3, 17))
+    pool = [
+        commuted([seconds * 0.9, seconds, seconds * 1.1] * (n // 3)) for seconds, n, _ in riders
+    ]
+    found = judge(pool, [day for *_, day in riders], None, SIGNAL)
+    assert weigh(pool, None, SIGNAL)[1:] == (1, True)
+    assert (found.winners, found.disputed) == ([0], False)
+
+
 @pytest.mark.parametrize(("slower", "least", "most"), [(1, 0, 0.01), (1.5, 0.75, 1), (2, 0.98, 1)])
 def test_how_often_three_newcomers_get_a_road_disputed(slower, least, most):
     random, disputed = Random(1), 0

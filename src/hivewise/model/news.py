@@ -125,6 +125,7 @@ def judge(
                 elif reply and not change.is_known_to(every[reply]):
                     reply = 0
             disputed = disputed or not is_accepted
+            reply = reply if disputed else 0
     return Verdict(consensus, _like(estimates, reply) if reply else [0], disputed, behind)
 
 
