@@ -110,3 +110,53 @@ These oracles of the store were wrong, and are now wider by what its rules allow
 | `winding`, an erase by area | Its areas are 15 m in radius, and not 20 | Within a survey's 25 m of a retired road, the store erases it with its heir |
 | `machine`, an answer's range | The trips' own deviation, if that is between 10 and 16% | Rounding may move a time so far |
 | `machine`, an erase of a retired road | An heir stays if they share under 125 m and under 30% of each | That is a neighbour whose junction moved |
+
+## Tests that failed now and then
+
+A model that wrote none of these read each change. Most now wait for a state, where they had counted on a time. They demand the same replies, but for what this table says.
+
+| Test | Now | As strict? |
+| --- | --- | --- |
+| `cluster/test_up.py`, a hub that wakes | Waits until each phone is served. The simulator judges who stays, and that all are served in a second. | Yes for stale questions. **Real phones may now leave after 2 s, and be served late.** The old form was wrong ([1440](bugs/1440-test-of-a-short-pause-forbids-a-move.md)). |
+| The same file, a killed launcher | All its descendants must end, within 60 s and not 5. Their ports are not tried. | Stricter on which end, **looser on when** |
+| The same file, an outside program | Takes its expert from an unlabelled answer | Yes |
+| `packed/test_packed_runs.py`, `rivals/test_compare.py` | The same shares, but misses count as good in the seconds around a measured stall of 0.3 s | Yes on a calm machine. **Two stalls can excuse a whole run, even if the nodes cause them.** A first replacement judged only the best second. |
+| `packed/test_metropolis.py` | Needs no vouched answer after a stall of 1 s | Yes on a calm machine, and **weaker on a busy one** |
+| `rivals/test_compare.py`, the sweep's command | Plays a simulated design. The rivals are measured in another test. | Yes, but the command itself starts no rival. |
+| `cluster/test_replay.py`, every kind of event | Goes by when events happened. A departed phone's app may say `timeout` if it is 0.2 s late. | Yes. The phones that are struck get their trips beforehand, and a third must store its live ones. |
+| The same file, a revocation | The phone answers no question that is due 2 s after the hubs were told, and must have answered before | Yes, unless the telling takes over 0.6 s |
+| `cluster/test_machines.py` | Plays 22 s and not 13, kills a machine's every process, and freezes its apps first | Stricter in its faults. A cut may be listed twice, if 1 s apart. |
+| `lab check`, a lost machine | Judges replies up to what its apps had written out | Wider by just the apps' measured lag (bug 1441) |
+| `client/test_callers.py`, a far node | The same bounds, from when the relay passed the request on | Yes, but for the client's own time before it sends |
+| `client/test_processes.py`, five large trips | A wait runs between two looks that found no reply, and its limit is 0.38 s for 0.4 | Yes while the test looks every 5 ms. What passes while the test is stalled may go uncounted. |
+| `secure/test_upkeep.py`, a small MTU | The same 20 s, on the test's clock | Yes, but uncompiled only. A first replacement failed on a slow disk. |
+| The examples, the console, the installs, the guide, `client/test_turns.py` and `test_phones.py` | Ask with deadlines of 3 or 5 s | **They no longer show that a reply fits in 400 ms, or that the guide's `sleep 2` is enough.** |
+| `check/test_planted_bugs.py`, `cluster/test_empty_machine.py`, `packed/test_switch.py`, `deposits/test_real_nodes.py`, and the tests that choose ports | Another set-up, with the same assertions | Yes |
+| Tests that use Hypothesis, and two stories that went by a set's order | Always make the same draws | Yes for one run. Further runs add no draws, and free ones found bug 1482. |
+
+These changed with a fix.
+
+| Test | Now | As strict? |
+| --- | --- | --- |
+| Schedule 20385 | May also miss a label | **Weaker.** It misses one, in a burst of loss, as bug 967 describes. |
+| Schedules 21238, 23108 and 24126, and the tests of bugs 1212 and 1269 | Must pass | Stricter. The old form of 1212's test passes too. |
+| The tests of bugs 920, 950 and 1211 | The old case must pass, and a narrower one is expected to fail | Stricter. Each passing form needs more of its set-up: the node's call of `sweep`, a clock that shows the store's day, and a list that is numbered by the time. |
+| `sim/test_cut_offs.py`, keepers that restart | The one phone that restarts may send an empty record at each start | **Weaker** by those records, the cost of bug 1224's fix. The crowd must still send nothing. |
+| `deposits/test_standing.py`, a list's history | Looks each earlier sector up | Yes |
+| Two mutations | Follow the new code | Yes. Both were played, and are caught. |
+| `spec`, 6 and 7 | Also assume a right clock at a wiped box, and say what restored boxes make of a later loss | **Weaker**, by open bugs 1211 and 1401 |
+
+## The other lines that went after 0.7.0
+
+The same reader checked these, and played the old forms of the last three on the present code.
+
+| Test | What changed | As strict? |
+| --- | --- | --- |
+| `client/test_older_nodes.py` | Deleted, with the code that it tested | **No. Python's client can no longer ask a node of 0.6.0.** The changelog says so. |
+| `secure/test_nodes.py` | No longer checks a memory's age | Yes. Nothing read that age, in 0.7.0 either. The checks of a restore stand. |
+| `check/test_disclosures.py` | Lists new fields and messages | Yes. No assertion changed. |
+| `deposits/test_shelf.py`, a full disk | A withdrawn figure must go, while its record's number stays. A phone's file counts as behind, not as restored. | Stricter, with four kinds of change and three of file. The phone distrusts it as before. |
+| `client/test_rider_controls.py` | Calls a renamed function | Yes |
+| `store/test_rider_control.py` | Two expected failures must pass. Rows are marked as a file's are. | Stricter. Unmarked, they are an app's trips, which are stored again by design. |
+| `store/test_rows_like_erased_ones.py` | Has three more cases, and expects eight marks for an erased row where it had two | Stricter. The old form passes. |
+| `known/test_stops_of_a_route.py`, a van that stops | Must pass on 20 roads, and be labelled only if it is slowed. Four unmarked roads are expected to fail. | Stricter. The old form passes. |
