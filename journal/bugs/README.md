@@ -722,7 +722,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1208](1208-edition-just-after-upgrade.md) | An edition that comes within seconds of the upgrade can stay labelled for a lease | open |
 | [1209](1209-first-boxes-after-relays.md) | The first boxes of a network of relays never served sleepers | fixed |
 | [1210](1210-retired-boxes-count-again.md) | After every disk is lost, boxes that were retired count again in spite of `--phones-know` | open |
-| [1211](1211-loss-declared-too-soon.md) | `ca lost` has no effect on wiped boxes that have only just started | partly fixed |
+| [1211](1211-loss-declared-too-soon.md) | `ca lost` has no effect on wiped boxes that have only just started | open |
 | [1212](1212-renewal-is-cut-down-with-its-table.md) | A renewal at a box with another origin can end a deposit | fixed |
 | [1220](1220-change-told-to-a-volunteer.md) | A change that only a volunteer heard never reaches the boxes | fixed |
 | [1221](1221-volunteers-offers-replace-deposits.md) | The offers that a volunteer was given replace a phone's deposits | fixed |
@@ -766,6 +766,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1402](1402-list-during-the-upgrade-hides-sleepers.md) | A change of list during the upgrade hid sleepers for a lease | fixed |
 | [1403](1403-many-lists-at-once-freeze-a-box.md) | Many lists at once froze a box | fixed |
 | [1404](1404-heirs-that-were-down-and-one-new-disk.md) | One new disk can hide sleepers, if heirs were down during a handover | open |
+| [1405](1405-a-guess-passes-for-a-deposit.md) | A network that never had a deposit labelled for three days | fixed |
 | [1440](1440-test-of-a-short-pause-forbids-a-move.md) | The test of a hub's pause took a phone's ordinary move for a fault | fixed |
 | [1441](1441-stalled-apps-read-as-missing-replies.md) | The lab reported missing replies after its own apps had stalled | fixed |
 | [1460](1460-erased-rows-returned-in-another-export.md) | Erased rows returned in another export, or after a junction was redrawn | fixed |
@@ -777,6 +778,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1480](1480-service-logs-a-closed-caller.md) | The enrolment service logs a traceback for a caller that it has just closed | fixed |
 | [1481](1481-call-ends-a-held-reply.md) | A box that is held up for 0.1 s loses its reply to a phone | fixed |
 | [1482](1482-no-dated-opinion.md) | A keeper fails on a road whose only dated rider took another exit | fixed |
+| [1483](1483-rival-outlasts-its-dispute.md) | A less confident rider answers with no label, once a change has ended a dispute | fixed |
 | [1500](1500-new-seeds-reload-everything.md) | New seeds from the service reloaded a node's whole config | fixed |
 | [1501](1501-sectors-one-by-one-freeze-a-box.md) | A list with thousands of changes of sector froze a box | fixed |
 | [1502](1502-seed-with-a-space.md) | One seed with a space in it stopped every node for good | fixed |

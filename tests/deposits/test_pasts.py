@@ -177,21 +177,7 @@ def test_a_box_that_learns_that_it_is_revoked_keeps_no_deposit():
     assert msgpack.encode(0.8) in town.disks()
 
 
-@pytest.mark.parametrize("after_s", [0, 1, 3, 4])
-def test_wiped_boxes_heed_a_loss_however_soon_it_comes(after_s):
-    town = Town(4)
-    town.run(10)
-    for box in town.all_boxes:
-        town.wipe(box)
-    town.run(after_s)
-    declare_lost_by_clock(town, "f0")
-    town.run(30)
-    assert not any(town.status(box).gauges["zones_catching_up"] for box in town.all_boxes)
-    town.said_for(5, "ann")
-    assert town.says("f0")[0] == "ann"
-
-
-@pytest.mark.parametrize("ahead_s", [0, 3600, -3600])
+@pytest.mark.parametrize("ahead_s", [0, 20, 3600, -3600])
 def test_boxes_that_go_back_to_before_a_loss_do_not_take_it_for_word_of_that(ahead_s):
     town = Town(4)
     backups = {box: town.backup(box) for box in town.all_boxes}

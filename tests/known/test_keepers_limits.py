@@ -18,7 +18,6 @@ from hivewise.routing.saved import ANNALS, read
 from tests.deposits.operator import (
     LABELS_S,
     declare_lost,
-    declare_lost_by_clock,
     edition,
     listed_keepers,
     reinstall,
@@ -172,14 +171,14 @@ def test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_r
     should(town.status("f3").shared_s is None, "no receipt")
 
 
-@unless_spared("1211, with a wrong clock a loss counts only on disks that had a quorum before it")
+@unless_spared("1211, a loss counts only on disks that have had a quorum before it")
 def test_a_loss_that_is_declared_as_soon_as_the_boxes_run_ends_their_labels(struck):
     town = Town(4)
     town.run(10)
     for box in town.all_boxes:
         town.wipe(box)
-    town.run(1)
-    declare_lost_by_clock(town, "f0", ahead_s=-3600 * struck)
+    town.run(1 if struck else 15)
+    declare_lost(town, "f0")
     town.run(30)
     should(not town.status("f0").gauges["zones_catching_up"], "its zones are not whole")
 

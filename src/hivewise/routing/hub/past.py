@@ -17,7 +17,6 @@ from msgspec.structs import replace
 
 from hivewise.pki.hublist import Entry
 from hivewise.routing import saved
-from hivewise.routing.clock import AGREED_S
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.disk import Disk, keepers_rows
 from hivewise.routing.hub.keepers import Keepers
@@ -25,7 +24,7 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import Annals, Met
 from hivewise.routing.hub.table import Table
 from hivewise.routing.interface import LONGEST_LEASE_S, Host
-from hivewise.routing.params import PRESENT_S, TRUST_S
+from hivewise.routing.params import PRESENT_S
 from hivewise.routing.records import LIVE_S
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import FIRST_LISTED
@@ -104,7 +103,7 @@ class Past:
         self._writes_at_start = disk.writing.count
         self._mapped_at = self._remapped_at = -inf
         """When it last knew `mapped_list` to hold, and when it last heard of a newer map."""
-        self._news_at, self._damaged_at = inf, self._started_at
+        self._news_at = inf
         self._given_up: set[int] = set()
         """Zones that have not been whole since a loss."""
         self._lists: dict[tuple[int, int], list[tuple[int, list[int]]]] = {}
@@ -183,7 +182,7 @@ class Past:
 
     def note_damage(self) -> None:
         """The disk has lost records that it had confirmed."""
-        self.annals.intact, self.annals.fresh_from, self._damaged_at = False, 0, self._agenda.now
+        self.annals.intact, self.annals.fresh_from = False, 0
 
     @property
     def intact_from(self) -> int | None:
@@ -276,7 +275,7 @@ class Past:
         if not self.has_quorum():
             return set()
         if not annals.intact:
-            annals.intact, annals.intact_from = True, min([number + 1, *self._new_losses()])
+            annals.intact, annals.intact_from = True, number + 1
         if self.has_news_of_loss():
             return self._begin(unsure, None)
         if has_caught_up:  # if it lost its disk, it cannot say when records began
@@ -343,14 +342,6 @@ class Past:
             for loss in hubs.contents.losses:
                 self._lost_at |= dict.fromkeys(loss.zones or [None], loss.number)
         return self._lost_at
-
-    def _new_losses(self) -> list[int]:
-        """Those that came and were signed after this disk began, so that no earlier one had them.
-        A number is the time of signing. The window is short, so that a wrong clock finds none.
-        """
-        wall, ago_s = self._host.wall(), min(self._agenda.now - self._damaged_at, TRUST_S)
-        news = [at for at in self._losses().values() if at > (self.annals.loss or 0)]
-        return [at for at in news if -AGREED_S < wall - at < ago_s + AGREED_S]
 
     def _loss_in(self, zone: int) -> int:
         losses = self._losses()
