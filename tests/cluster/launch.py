@@ -13,6 +13,8 @@ from math import ceil, floor
 from operator import sub
 from pathlib import Path
 
+from hivewise.lab.check import check_run
+from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import Event, write_world
 from hivewise.lab.world.generate import generate
 
@@ -85,6 +87,14 @@ def eventually(condition, within_s=60):
     return result
 
 
+def simulated(world, run):
+    """The report on a world by the simulator's clock, where no stall excuses anything."""
+    simulate(world, run)
+    report = check_run(run)
+    assert not any(report["violations"].values()), report["promises"]
+    return report
+
+
 def stalled_seconds(report, run):
     """Those whose questions met a stall of 0.3 s, as a process of the run measured it."""
     stalls = report["run"]["extra"].get("stalls_s")  # of packed processes
@@ -96,7 +106,9 @@ def stalled_seconds(report, run):
 def missed_in(report, seconds):
     """How many answerable questions of these seconds got no good answer."""
     each = enumerate(map(sub, *(report["per_second"][name] for name in ("answerable", "good"))))
-    return sum(missed for second, missed in each if second in seconds)
+    if excused := sum(missed for second, missed in each if second in seconds):
+        warnings.warn(f"a stalled process: {excused} misses are excused", stacklevel=2)
+    return excused
 
 
 def good_but_for_stalls(report, run):

@@ -113,6 +113,7 @@ def test_a_run_survives_machines_that_restart_freeze_and_are_lost(tmp_path):
     assert [action for action, _ in events if action not in ("ready", "partition", "heal")] == [
         *("kill", "start", "pause", "resume", "kill")
     ]
+    assert events[0][0] == "partition"
     for cut in "partition", "heal":  # each counts once, unless a machine was late with it
         times_s = [float(e["at_s"]) for e in rows(run / "events.csv") if e["action"] == cut]
         assert times_s and all(np.diff(times_s) >= SAME_EVENT_S)

@@ -23,6 +23,7 @@ from tests.cluster.launch import (
     broken_promises,
     hivewise,
     rows,
+    simulated,
     small_world,
 )
 
@@ -61,6 +62,11 @@ async def until_ready(cluster, names):
         return {event["devices"] for event in events if event["action"] == "ready"} >= names
 
     await eventually(are_ready, 60)
+
+
+def test_a_world_with_every_kind_of_event_is_mostly_answered_well(tmp_path):
+    small_world(tmp_path / "world", seconds=8, events=EVENTS, alter=with_live_observations)
+    assert simulated(tmp_path / "world", tmp_path / "run")["good_share"] > 0.5
 
 
 async def test_every_kind_of_event_is_played_and_no_promise_breaks(tmp_path):

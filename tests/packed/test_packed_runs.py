@@ -26,6 +26,7 @@ from tests.cluster.launch import (
     hivewise,
     missed_in,
     rows,
+    simulated,
     small_world,
     stalled_seconds,
 )
@@ -48,6 +49,12 @@ EVENTS = [
     (4, "unblock", DEAF),
     (4, "resume", "phone-6"),
 ]
+
+
+@pytest.mark.long
+def test_a_world_with_every_kind_of_event_is_answered_well(tmp_path):
+    small_world(tmp_path / "world", devices=20, rate=150, events=EVENTS)
+    assert simulated(tmp_path / "world", tmp_path / "run")["good_share"] > 0.9
 
 
 @pytest.mark.long
@@ -137,7 +144,10 @@ def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path)
     report = judged("run")
     assert broken_promises(report) == {}
     assert not [what for what in report["unchecked"] if "nearby" in what]
-    calm, after = report["periods"]
+    calm, *between, after = report["periods"]
+    # A machine's processes end with their launcher, but one that is stalled does so later.
+    lost_s = [outage["from_s"] for outage in report["run"]["outages"]]
+    assert len(between) <= (max(lost_s) - min(lost_s) > 1)
     questions = [load_part(world, index).world.questions for index in (0, 1)]
     assert calm["asked"] >= sum((each.at_s < calm["to_s"] - 0.5).sum() for each in questions)
     assert len(questions[0]) + 250 <= report["asked"] < sum(map(len, questions))

@@ -5,6 +5,7 @@ import sys
 from argparse import Namespace
 from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -49,13 +50,13 @@ def test_the_floor_is_four_crossings_of_a_phones_link():
 
 @pytest.mark.long
 @pytest.mark.parametrize("design", ["kademlia-k3", "nats"])
-def test_a_rival_finds_experts_on_real_processes(tmp_path, monkeypatch, design):
+def test_a_rival_finds_experts_on_real_processes(tmp_path, design):
     """With 5 boxes, most questions need another box's entries, and with 3 replicas a look-up."""
     if needed := missing(design):
         pytest.skip(f"needs {needed}")
     args = Namespace(devices=12, fog=5, seed=SEED, fog_capacity=900, simulate=None)
-    monkeypatch.setitem(DESIGNS, design, partial(with_stalls_recorded, DESIGNS[design]))
-    result, report = measure(design, "rush-hour", 50, 3, args, tmp_path), report_in(tmp_path)
+    with patch.dict(DESIGNS, {design: partial(with_stalls_recorded, DESIGNS[design])}):
+        result, report = measure(design, "rush-hour", 50, 3, args, tmp_path), report_in(tmp_path)
     assert good_but_for_stalls(report, tmp_path / "run") > 0.9
     assert result.good == pytest.approx(report["fleet_share"], abs=1e-5)
 
