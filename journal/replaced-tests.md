@@ -117,11 +117,11 @@ A model that wrote none of these read each change. Most now wait for a state, wh
 
 | Test | Now | As strict? |
 | --- | --- | --- |
-| `cluster/test_up.py`, a hub that wakes | Waits until each phone is served. The simulator judges who stays, and that all are served in a second. | Yes for stale questions. **Real phones may now leave after 2 s, and be served late.** The old form was wrong ([1440](bugs/1440-test-of-a-short-pause-forbids-a-move.md)). |
+| `cluster/test_up.py`, a hub that wakes | Waits until each phone is served. The simulator judges who stays, and that all are served in a second. | As before for stale questions, but **with deposits on, the simulated check passes even without its guards. Real phones may now leave after 2 s, and be served late.** The old form was wrong ([1440](bugs/1440-test-of-a-short-pause-forbids-a-move.md)). |
 | The same file, a killed launcher | All its descendants must end, within 60 s and not 5. Their ports are not tried. | Stricter on which end, **looser on when** |
 | The same file, an outside program | Takes its expert from an unlabelled answer | Yes |
-| `packed/test_packed_runs.py`, `rivals/test_compare.py` | The same shares, but misses count as good in the seconds around a measured stall of 0.3 s | Yes on a calm machine. **Two stalls can excuse a whole run, even if the nodes cause them.** A first replacement judged only the best second. |
-| `packed/test_metropolis.py` | Needs no vouched answer after a stall of 1 s | Yes on a calm machine, and **weaker on a busy one** |
+| `packed/test_packed_runs.py`, `rivals/test_compare.py` | The same shares, but misses count as good in the seconds around a measured stall of 0.3 s | Yes on a calm machine. **Two stalls can excuse a whole run, even if the nodes cause them.** They then warn. The replay is also simulated, with no excuse. A world in parts may have a third period, if its lost processes end over 1 s apart. |
+| `packed/test_metropolis.py` | Needs no vouched answer after a stall of 1 s | Yes on a calm machine, where its author measured 61 ms, and **weaker on a busy one** |
 | `rivals/test_compare.py`, the sweep's command | Plays a simulated design. The rivals are measured in another test. | Yes, but the command itself starts no rival. |
 | `cluster/test_replay.py`, every kind of event | Goes by when events happened. A departed phone's app may say `timeout` if it is 0.2 s late. | Yes. The phones that are struck get their trips beforehand, and a third must store its live ones. |
 | The same file, a revocation | The phone answers no question that is due 2 s after the hubs were told, and must have answered before | Yes, unless the telling takes over 0.6 s |
@@ -140,11 +140,12 @@ These changed with a fix.
 | --- | --- | --- |
 | Schedule 20385 | May also miss a label | **Weaker.** It misses one, in a burst of loss, as bug 967 describes. |
 | Schedules 21238, 23108 and 24126, and the tests of bugs 1212 and 1269 | Must pass | Stricter. The old form of 1212's test passes too. |
-| The tests of bugs 920, 950 and 1211 | The old case must pass, and a narrower one is expected to fail | Stricter. Each passing form needs more of its set-up: the node's call of `sweep`, a clock that shows the store's day, and a list that is numbered by the time. |
+| The tests of bugs 920 and 950 | The old case must pass, and a narrower one is expected to fail | Stricter. Each passing form needs more of its set-up: the node's call of `sweep`, or a clock that shows the store's day. |
 | `sim/test_cut_offs.py`, keepers that restart | The one phone that restarts may send an empty record at each start | **Weaker** by those records, the cost of bug 1224's fix. The crowd must still send nothing. |
+| Schedule 21469 | Must pass | Stricter, but it passes by its draws, and no longer shows open bug 1117. |
 | `deposits/test_standing.py`, a list's history | Looks each earlier sector up | Yes |
-| Two mutations | Follow the new code | Yes. Both were played, and are caught. |
-| `spec`, 6 and 7 | Also assume a right clock at a wiped box, and say what restored boxes make of a later loss | **Weaker**, by open bugs 1211 and 1401 |
+| The mutation of a referral | Follows the new code | Yes. It was played, and is caught. |
+| `spec`, 7 | Says what restored boxes make of a later loss | It assumes no more, and names open bug 1401's result. |
 
 ## The other lines that went after 0.7.0
 
