@@ -116,6 +116,16 @@ def good_but_for_stalls(report, run):
     return (report["good"] + missed_in(report, stalled_seconds(report, run))) / report["answerable"]
 
 
+def is_poor_only_in_stalls(report):
+    """While a packed run's hubs are stalled, the only answers are the askers' own."""
+    if not report["run"]["extra"].get("stalls_s"):
+        return False
+    stalled, each = stalled_seconds(report, None), report["per_second"]
+    seconds = enumerate(zip(each["answered"], each["low_answer_share"], strict=True))
+    rest = [counts for second, counts in seconds if second not in stalled]
+    return all(low_share <= 0.1 for answered, low_share in rest if answered >= 30)
+
+
 def broken_promises(report):
     """A late reply counts too, unless a stall of its own app held it up by all of its lateness.
 
@@ -124,7 +134,7 @@ def broken_promises(report):
     """
     if stalled := report["late"]["stalled"]:
         warnings.warn(f"known issue, a stalled process: {stalled} late replies", stacklevel=2)
-    timed = ["late_ready", "late_offer"]
+    timed = ["late_ready", "late_offer"] + ["poor_stable_period"] * is_poor_only_in_stalls(report)
     for kind in timed:
         if examples := report["promises"]["quality"].get(kind, {}).get("examples"):
             warnings.warn(f"{kind} on real processes: {examples}", stacklevel=2)

@@ -48,10 +48,8 @@ def test_a_second_after_each_of_three_pauses_all_are_served_whether_they_left_or
         for name in [name for name in story.devices if name != "f0"]:
             trip(name)
         story.run(pause_s - 0.1)
-        served = story.served.copy()
         story.resume("f0")
         story.run(1)
-        assert set(story.served - served) <= {"f0"}, "it forwarded a stale question"
         assert "f1" in story.status("f0").neighbours
         for name in linked:
             assert name == "f1" or story.status(name).role == "leaf"
@@ -60,6 +58,22 @@ def test_a_second_after_each_of_three_pauses_all_are_served_whether_they_left_or
             refusals = {one.outcome.reason for one in asked if not one.node}
             assert refusals <= {"unknown", "catching_up"}
             assert any(one.node not in (None, name) for one in asked)
+
+
+@pytest.mark.parametrize("seed", range(1, 6))
+@pytest.mark.parametrize("pause_s", [2, 5])
+def test_a_hub_that_wakes_asks_no_live_expert_what_it_was_asked_meanwhile(seed, pause_s):
+    story = town(fog=2, phones=8, seed=seed, links="none", lease_s=0, deposit_s=0)
+    story.pause("f0")
+    story.run(0.1)
+    for name in [name for name in story.devices if name != "f0"]:
+        for leg in range(20):
+            story.send(name, road(f"p{leg % 10}"))
+    story.run(pause_s - 0.1)
+    served = story.served.copy()
+    story.resume("f0")
+    story.run(1)
+    assert set(story.served - served) <= {"f0"}
 
 
 @any_seed
