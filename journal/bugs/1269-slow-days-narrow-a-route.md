@@ -35,3 +35,6 @@ Testing every trip that counts was no better than one a day, and made the review
 Two riders of 15 days, with a correlation of 1, are on time for 87%, since the error of their own times is shared too.
 
 **Test.** `tests/model/test_same_days.py`, in which the route with lights on every road is expected to fail.
+
+**Also left.** The independent test of the fix found that a road is compared with all the others of its hour. With 40 unrelated roads beside a route of 20, the interval covered 54% again, so the fix will seldom work on a box.
+`tests/model/test_same_days.py::test_roads_say_so_whatever_else_their_expert_times` is expected to fail.

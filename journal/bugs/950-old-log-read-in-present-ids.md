@@ -19,3 +19,6 @@ A log with new rows from before either is refused until `--map` says whose ids t
 Rows with ids of their own pass as an app's do, unless the same call repeats stored ones.
 
 **Test.** `tests/store/test_logs_and_new_ids.py`: `test_an_old_log_that_was_never_imported_goes_to_no_other_road` and the two after it. The rest is expected to fail in `tests/known/test_wrong_matches.py`.
+
+**Also left.** The independent test of the fix found two more cases, which have no test here. An old log goes to the wrong roads if 0.8.0 first starts on a CSV that is already renumbered.
+And if only the junctions' ids and the origin change, the fix asks for `--map` without need.

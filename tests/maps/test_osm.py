@@ -332,3 +332,11 @@ def test_a_barrier_shuts_only_a_few_metres_of_a_long_street(barred, ways):
     shut_m = sum(road.length_m for road in roads if "car" not in road.modes) / 2
     assert 4 * len(barred) < shut_m < 11 * len(barred)
     assert sum(road.length_m for road in roads) == approx(2400, abs=5)
+
+
+@pytest.mark.parametrize("barred", [1, 2])
+def test_other_programs_get_the_real_nodes_of_a_street_with_a_barrier(barred):
+    nodes = {n: (400 * n, 0, {"barrier": "bollard"} if n == barred else {}) for n in (1, 2)}
+    city = built(nodes, {7: way(1, 2)})
+    for_cars = [road.segment for road in city.segments.values() if "car" in road.modes]
+    assert sorted(city.lines[segment].real_nodes() for segment in for_cars) == [[1, 2], [2, 1]]

@@ -68,6 +68,18 @@ def jams_in(model):
     return sum(said.jam for said in model.estimates.values())
 
 
+@unless_spared("a road is compared with all the others of its hour, not with its route (1269)")
+def test_roads_say_so_whatever_else_their_expert_times(struck):
+    random = Random(1)
+    others = [
+        (context_of(1000 + road, SLOT), DAY - ago, 40 * random.lognormvariate(0, 0.15))
+        for road in range(200 * struck)
+        for ago in range(24)
+    ]
+    model = Model.from_history(commute(random, 24, 1) + others, TODAY)
+    should(jams_in(model) >= len(ROUTE) / 2, "few of its roads say so")
+
+
 @pytest.mark.parametrize("days", [6, 12, 24, 60])
 def test_roads_that_vary_by_themselves_do_not_say_so(days):
     random = Random(days)

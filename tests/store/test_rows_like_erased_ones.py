@@ -13,6 +13,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
 from hivewise.node.store.ride_legs import leg_id
 from hivewise.node.store.store import Receipt
+from tests.known.issues import should, unless_spared
 from tests.store.trips import MORNING, erase, files_of
 
 UTC, BERLIN = ZoneInfo("UTC"), ZoneInfo("Europe/Berlin")
@@ -215,3 +216,17 @@ def test_a_counters_growing_logs_add_just_the_rows_that_are_new(start, city, see
             moved += 1
             roads = (replace(road, segment=n + moved) for n, road in city.segments.items())
             store = start(city=CityMap(roads))
+
+
+@unless_spared("1504, an erased row is known only by its road's id or by its junctions' ids")
+def test_an_erased_row_is_known_after_roads_and_junctions_are_renumbered(start, city, struck):
+    start().add([[row(3), row(4)]])
+    erase(start(), segments=[3])
+    by = 1000 * struck
+    roads = (
+        replace(road, segment=n + 100, from_node=road.from_node + by, to_node=road.to_node + by)
+        for n, road in city.segments.items()
+    )
+    store = start(city=CityMap(roads))
+    assert store.add([[row(104)]])[0] != STORED
+    should(store.add([[row(103)]])[0] != STORED, "it is stored again")

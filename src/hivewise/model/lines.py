@@ -1,7 +1,7 @@
 """Where a road runs, and what OpenStreetMap calls it."""
 
 from collections.abc import Sequence
-from itertools import accumulate, pairwise
+from itertools import accumulate, groupby, pairwise
 from math import cos, hypot, radians, remainder
 from operator import sub
 from typing import Final, TypeAlias
@@ -16,6 +16,8 @@ STEPS: Final = 10_000_000
 DEGREE_M: Final = 111_195
 """Of latitude."""
 
+_IDS: Final = 1 << 40
+_ADDED: Final = 1 << 60
 _ENCODE: Final = msgspec.msgpack.Encoder().encode
 _DECODE: Final = msgspec.msgpack.Decoder(tuple[list[int], list[int], list[int], list[int]]).decode
 
@@ -57,6 +59,16 @@ class Line(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """OpenStreetMap's id for each point."""
         nodes = list(accumulate(_DECODE(self.packed)[3]))
         return nodes[::-1] if self.backward else nodes
+
+    def real_nodes(self) -> list[int]:
+        """For other programs. A node that was added counts as the one that it is beside."""
+        real = [n if n < _ADDED else n % _IDS - _IDS // 2 for n in self.nodes()]
+        return [node for node, _ in groupby(real)]
+
+
+def added_node(beside: int, toward: int) -> int:
+    """An id for a point next to a node, far above any of OpenStreetMap's."""
+    return _ADDED + toward % (_ADDED // _IDS) * _IDS + beside + _IDS // 2
 
 
 def offset_m(origin: Point, point: Point) -> tuple[float, float]:

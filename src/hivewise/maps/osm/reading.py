@@ -2,7 +2,6 @@
 
 from array import array
 from collections.abc import Callable, Iterator
-from hashlib import blake2s
 from itertools import groupby, pairwise
 from math import cos, hypot, radians, remainder
 from pathlib import Path
@@ -16,7 +15,7 @@ from hivewise.maps.osm.tags import BARRIERS, Use, keys_read, kinds_for, stopped_
 from hivewise.maps.sources import extract_format
 from hivewise.model.citymap import MAX_LATITUDE
 from hivewise.model.context import Mode
-from hivewise.model.lines import DEGREE_M, STEPS
+from hivewise.model.lines import DEGREE_M, STEPS, added_node
 
 Progress: TypeAlias = Callable[[str], object]
 _Node: TypeAlias = tuple[int, int, int]
@@ -25,8 +24,6 @@ _Node: TypeAlias = tuple[int, int, int]
 _STOPS: Final = ("highway", "traffic_signals"), ("railway", "level_crossing")
 _FACING: Final = {"forward": 1, "backward": -1}
 _SHUT_M: Final = 5.0
-_ADDED: Final = 1 << 60
-"""Far above the id of any node of OpenStreetMap."""
 _NO_IDS: Final = (
     "its ways' points have no ids, so nothing shows where they meet. From Overpass, ask for"
     " `out geom` and not `out tags geom`"
@@ -89,10 +86,9 @@ class Extract:
             metres, side = min((_metres(nodes[at], nodes[n]), n) for n in sides)
             if metres > 2 * _SHUT_M and self._stopped_at(nodes[at][0], use):
                 (ref, lon, lat), (other, to_lon, to_lat) = nodes[at], nodes[side]
-                digest = blake2s(b"%d %d" % (ref, other), digest_size=7).digest()
                 lon += round(remainder(to_lon - lon, 360 * STEPS) * _SHUT_M / metres)
                 lat += round((to_lat - lat) * _SHUT_M / metres)
-                nodes.insert(max(at, side), (_ADDED + int.from_bytes(digest), lon, lat))
+                nodes.insert(max(at, side), (added_node(ref, other), lon, lat))
         return nodes
 
     def _between_barriers(self, way: Way) -> Iterator[Way]:

@@ -47,7 +47,9 @@ async def speeds_of(desk: Desk, wanted: SpeedsWanted) -> Speeds:
             if reply.outcome == "answer":
                 road = some[context]
                 kmh = 3.6 * road.length_m / _mean_s(road, slot, reply)
-                speeds.append(Speed(city.lines[road.segment].nodes(), kmh, bool(reply.degraded)))
+                speeds.append(
+                    Speed(city.lines[road.segment].real_nodes(), kmh, bool(reply.degraded))
+                )
             else:
                 refused[str(reply.reason)] += 1
     return Speeds(speeds, refused, date, city.zones[at] if at < len(city.zones) else None)
