@@ -23,3 +23,8 @@ on a small machine alone. mypyc can translate modules apart, but calls between t
 run other code than users do. We did not try that.
 
 The stamp still covers 218 files, the store among them, since compiled parts of the node import it.
+
+## Tests that failed by chance
+
+CI kept failing on one or two tests of 8,000. Tests on real nodes ran beside simulations that filled every core, so they now run afterwards, 12 at a time.
+The seed of Python's hashes is fixed, and so are Hypothesis's draws. The causes that were found are bugs 1440, 1441, 1480 and 1481.
