@@ -6,17 +6,17 @@ A patch holds for its whole process, so every run needs a fresh one, on the buil
 from dataclasses import dataclass
 from typing import Final
 
-from hivewise.routing import calls
 from hivewise.routing.copies.hub import HubCopies
 from hivewise.routing.copies.recruiting import Recruiting
-from hivewise.routing.hub.advice import Advice
+from hivewise.routing.hub.entry.home_advice import Advice
 from hivewise.routing.hub.membership.mesh import Mesh
-from hivewise.routing.hub.ways import Ways
+from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.interface import Host
-from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import PRESENT_S
 from hivewise.routing.peer import Peer
-from hivewise.routing.tries import Budget
+from hivewise.routing.rpc import calls
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.tries import Budget
 
 Patch = tuple[object, str, object]
 

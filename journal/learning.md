@@ -103,7 +103,7 @@ seeds: the old ones give 78% in the 14th bad second.
 
 ### How long blame should last
 
-`sick-hubs`, with the constants in `routing/neighbour.py` changed by hand; the mean of two seeds.
+`sick-hubs`, with the constants in `routing/rpc/neighbour.py` changed by hand; the mean of two seeds.
 
 | Blame fades in | First failure of a hub counts | Good share in the 14th bad second | Healthy, 20,000 q/s: good, p99 |
 | --- | --- | ---: | ---: |

@@ -10,7 +10,7 @@ A seeded state machine over a real phone and box showed the family. On 0.7.0 it 
 
 ## The rule
 
-`routing/ledger.py` believes at least as much to be out as keepers hold. A record goes only once its row has its number and lease, and
+`routing/depositor/outstanding.py` believes at least as much to be out as keepers hold. A record goes only once its row has its number and lease, and
 no receipt for anything else. Whatever may have lost rows is one state, a *lost past*: a restore, a wipe, another folder, a stop on a full
 disk, a release with no ledger, or a keeper's word that a new phone is not new. The answer to each is to sweep every zone.
 

@@ -6,7 +6,7 @@ A hub was over ten times slower than the same packets in C, and its profile was 
 ## The design
 
 The full path notes what a reply rests on as it goes, and the reply is kept in its zone's table.
-`routing/hub/ready.py` has the table of what ends it.
+`routing/hub/answer/cache.py` has the table of what ends it.
 
 - **The reply is taken from the full path,** so no second piece of code decides what to answer.
   Refusals with a nearby answer, labelled replies and repeats of live experts are kept too.

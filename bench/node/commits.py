@@ -22,8 +22,9 @@ from msgspec.structs import replace
 
 from bench.node.store import TODAY, trip
 from hivewise.model.citymap import CityMap, Segment
-from hivewise.node.store import database, tally
-from hivewise.node.store.spare_journal import SpareJournal
+from hivewise.node.store.sqlite import database
+from hivewise.node.store.sqlite import row_count as tally
+from hivewise.node.store.sqlite.spare_journal import SpareJournal
 from hivewise.node.store.store import Store
 
 SEGMENTS = 40

@@ -21,8 +21,8 @@ from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import SLOT_BITS
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Model
-from hivewise.node.store import trip_table
-from hivewise.node.store.database import Database
+from hivewise.node.store.rows import table as trip_table
+from hivewise.node.store.sqlite.database import Database
 from hivewise.node.store.store import Store
 
 TODAY = date(2027, 1, 4)

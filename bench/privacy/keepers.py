@@ -24,7 +24,7 @@ from bench.privacy.reader import HOUR_S, Clues, Town, report
 from hivewise.model.context import context_of
 from hivewise.node.runtime.rowfile import RowFile
 from hivewise.routing import saved
-from hivewise.routing.depositing import Own
+from hivewise.routing.depositor.records import Own
 from hivewise.routing.interface import LONGEST_LEASE_S
 
 DAY_S, WEEK = 24 * HOUR_S, range(7)

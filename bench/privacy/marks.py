@@ -32,7 +32,7 @@ from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import describe_slot, split
 from hivewise.model.observation import Observation
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
 from hivewise.node.store.store import Store
 
 SIDE, BLOCK_M, BLOCK_S, ROUTE_BLOCKS = 91, 100, 15, 40

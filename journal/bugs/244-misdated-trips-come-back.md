@@ -11,7 +11,7 @@
 they were found false.
 
 **Fix.** When the date goes back by over a week, the store notes its last trip's number, the new date and how far it
-went (`node/store/false_dates.py`). Whenever those trips are learned again, the later ones move back by as much (414). A
+went (`node/store/rows/false_dates.py`). Whenever those trips are learned again, the later ones move back by as much (414). A
 leap forward of over a week undoes only that much of the note, as the clock may have been behind, or the node off.
 
 **Cost.** One more field in the store's state. It holds a date on which the clock was set back.

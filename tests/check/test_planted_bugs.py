@@ -18,12 +18,12 @@ from hivewise.lab.sim.story import grid_city
 from hivewise.lab.world import Device, Event, Observations, Questions, World, write_world
 from hivewise.model.aliases import alias
 from hivewise.model.history import trips_of
-from hivewise.routing import neighbour
-from hivewise.routing.asking import Expert
+from hivewise.routing.asker.questions import Expert
 from hivewise.routing.greetings import Message
-from hivewise.routing.hub.live import Live
+from hivewise.routing.hub.answer.live_experts import Live
 from hivewise.routing.peer import Peer
-from hivewise.routing.recent import Recent
+from hivewise.routing.rpc import neighbour
+from hivewise.routing.rpc.expiring_cache import Recent
 from tests.check.bugs import peer_that_saves_lazily
 from tests.check.runs import faults
 

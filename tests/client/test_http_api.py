@@ -22,7 +22,7 @@ from hivewise.maps.mapfile import write_map
 from hivewise.node.config import PublicApi
 from hivewise.node.folder import Folder
 from hivewise.node.http import connections
-from hivewise.node.store.database import StoreUnwritable
+from hivewise.node.store.sqlite.database import StoreUnwritable
 from tests.client.town import ASK, answered, eventually, http, trips
 from tests.rides.grid import ZIGZAG, drive, grid
 

@@ -18,8 +18,8 @@ from hivewise.node.runtime import planning
 from hivewise.node.runtime.assembly import serve
 from hivewise.node.runtime.desk import Batch, Desk
 from hivewise.routing import rule
-from hivewise.routing.calls import Calls
-from hivewise.routing.neighbours import Links
+from hivewise.routing.rpc.calls import Calls
+from hivewise.routing.rpc.neighbours import Links
 from tests.client.town import MONDAY, answered, confirmed, eventually, rest, trips
 from tests.editions.publishing import all_hold, hand_to
 

@@ -6,7 +6,7 @@ import pytest
 
 from hivewise.model.context import split
 from hivewise.model.estimate import Turn
-from hivewise.routing.hub.table import Table
+from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.messages import Item, Record
 from hivewise.routing.rule import Standing
 from tests.deposits.crowds import ROAD, crowd, figures

@@ -4,8 +4,8 @@ import pytest
 
 from hivewise.model.aliases import alias
 from hivewise.pki.identity import key_mark
-from hivewise.routing.hub import merging
-from hivewise.routing.hub.seals import AT_ONCE
+from hivewise.routing.hub.replica import sync as merging
+from hivewise.routing.hub.storage.revoked import AT_ONCE
 from tests.deposits.operator import (
     FAR,
     LABELS_S,

@@ -3,7 +3,7 @@
 import pytest
 
 from hivewise.routing.params import GRACE_S
-from hivewise.routing.phone.pressing import Pressing
+from hivewise.routing.phone.urgent_change import Pressing
 from tests.deposits.test_delivery import HEAVY_LOSS
 from tests.deposits.town import ROAD, Town
 from tests.sim.town import any_seed, both_ways

@@ -7,7 +7,7 @@ import pytest
 
 from hivewise import Area
 from hivewise.node import muting
-from hivewise.node.store.controls import ControlFiles
+from hivewise.node.store.rider.controls import ControlFiles
 from tests.client.conftest import town
 from tests.client.town import answered, confirmed, trips
 from tests.deposits.test_real_nodes import gone, street

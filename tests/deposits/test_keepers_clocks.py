@@ -5,7 +5,7 @@ from msgspec import msgpack
 
 from hivewise.links.agenda import Agenda
 from hivewise.pki.identity import key_mark
-from hivewise.routing.hub.writing import Writing
+from hivewise.routing.hub.storage.commits import Writing
 from hivewise.routing.interface import Shelf
 from tests.deposits.operator import LABELS_S, declare_lost, erase_while_down
 from tests.deposits.test_pasts import revoke

@@ -14,7 +14,7 @@ from hivewise.model.context import split
 from hivewise.node.config import load_config
 from hivewise.node.runtime import kept, peering, rowfile
 from hivewise.node.runtime.assembly import serve
-from hivewise.routing.hub import riders
+from hivewise.routing.hub.entry import phones as riders
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import eventually, trips
 from tests.deposits.test_shelf import no_room

@@ -4,13 +4,13 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.links.agenda import BEHIND_S, Agenda
+from hivewise.routing.depositor.send_queue import REFRESH_S
 from hivewise.routing.hub.messages import Post, Store
 from hivewise.routing.interface import Shelf
 from hivewise.routing.messages import Carry
-from hivewise.routing.pacing import REFRESH_S
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
-from hivewise.routing.pressure import STRAINED, Load
+from hivewise.routing.rpc.pressure import STRAINED, Load
 from tests.deposits.test_pacing import sends
 from tests.sim.town import listen
 

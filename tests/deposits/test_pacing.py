@@ -6,15 +6,15 @@ import pytest
 
 from hivewise.lab.sim.story import Asked, Story, grid_city
 from hivewise.model.context import context_of
-from hivewise.routing import visits
 from hivewise.routing.greetings import encode
-from hivewise.routing.hub import intake
+from hivewise.routing.hub.entry import receipts as intake
 from hivewise.routing.hub.messages import Store
 from hivewise.routing.messages import CheckIn, Deposit
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.phone.questions import Questions
 from hivewise.routing.records import MOST_HOMES
+from hivewise.routing.rpc import admission as visits
 from tests.deposits.test_ledger import receipts, records
 from tests.deposits.town import ROAD, Town
 from tests.sim.town import listen

@@ -7,7 +7,7 @@ from msgspec import msgpack
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.pki.identity import key_mark
-from hivewise.routing.hub import seals
+from hivewise.routing.hub.storage import revoked as seals
 from hivewise.routing.messages import Deposit
 from hivewise.routing.peer import Peer
 from tests.deposits.operator import LABELS_S, declare_lost, declare_lost_by_clock, roll_out_lease

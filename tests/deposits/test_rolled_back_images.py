@@ -8,7 +8,8 @@ from msgspec import msgpack
 from hivewise import HivewiseError
 from hivewise.node import originals
 from hivewise.node.runtime import rowfile
-from hivewise.node.store import controls, database
+from hivewise.node.store.rider import controls
+from hivewise.node.store.sqlite import database
 from hivewise.routing import saved
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import answered, confirmed, eventually, trips

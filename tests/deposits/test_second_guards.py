@@ -1,6 +1,6 @@
 """Rules that another one backs up, so that no whole story misses them."""
 
-from hivewise.routing.hub.table import Table
+from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.messages import Deposit, Record
 from hivewise.routing.rule import Standing
 from tests.deposits.town import ROAD, Town

@@ -9,7 +9,7 @@ import pytest
 from hivewise.lab.sim.story import GivenModel
 from hivewise.model.context import context_of
 from hivewise.pki.identity import key_mark
-from hivewise.routing.hub.table import Table
+from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.ring import Seating, seating_of
 from tests.deposits.operator import roll_out_lease
 from tests.deposits.test_pacing import city

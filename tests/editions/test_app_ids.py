@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hivewise import BadRequest
 from hivewise.model.areas import Area
-from hivewise.routing import depositing
+from hivewise.routing.depositor import records as depositing
 from tests.client.town import answered, trips
 from tests.editions.publishing import (
     RENUMBERED,

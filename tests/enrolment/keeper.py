@@ -5,8 +5,8 @@ from types import SimpleNamespace
 from hivewise.links.agenda import Agenda
 from hivewise.model.aliases import alias
 from hivewise.pki.identity import key_mark
-from hivewise.routing.hub.seals import Seals, resealed
-from hivewise.routing.hub.table import Table
+from hivewise.routing.hub.storage.revoked import Seals, resealed
+from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.interface import Host, Settings
 from hivewise.routing.messages import Offered, Record
 from hivewise.routing.records import seal_of

@@ -12,7 +12,7 @@ from hivewise.pki.bulletin import LIST_ENTRIES
 from hivewise.pki.identity import DAY_S, key_mark
 from hivewise.pki.keys import new_key
 from hivewise.pki.revocations import KnownRevocations
-from hivewise.routing.hub import seals
+from hivewise.routing.hub.storage import revoked as seals
 from tests.enrolment.machine import Install
 
 

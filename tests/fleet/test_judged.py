@@ -4,7 +4,7 @@ from types import SimpleNamespace as Stub
 
 import pytest
 
-from hivewise.routing.hub.query import Judged
+from hivewise.routing.hub.answer.query import Judged
 
 
 @pytest.mark.source

@@ -8,7 +8,7 @@ import pytest
 
 from hivewise.api.device import Erasure
 from hivewise.model import publishing
-from hivewise.node.store import conversion
+from hivewise.node.store.upgrade import conversion
 from tests.known.issues import known_issue, should
 from tests.store.conftest import city, data, start, stop
 from tests.store.trips import MORNING, trip

@@ -4,7 +4,7 @@ from datetime import UTC, timedelta
 from math import log
 from statistics import fmean
 
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
 from tests.known.issues import known_issue, should
 from tests.now.test_levels import said
 from tests.store.commutes import STREET, drive, roads_of

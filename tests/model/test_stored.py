@@ -6,7 +6,7 @@ from random import Random
 
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.rounding import REVISION
-from hivewise.node.store import stored_model
+from hivewise.node.store.learn import stored_model
 from hivewise.node.store.store import Store
 from tests.store.trips import MORNING, TODAY, erase, shown, trip
 

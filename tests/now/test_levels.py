@@ -27,7 +27,7 @@ from hivewise.model.now import LASTS_S, factor_over, of_all, with_vehicles
 from hivewise.model.now import Now as Timed
 from hivewise.model.publishing import Model
 from hivewise.node.ids import AppIds
-from hivewise.node.store import timing
+from hivewise.node.store.learn import present_times as timing
 from hivewise.node.store.store import Store
 from hivewise.routing import messages
 from hivewise.routing.interface import Answer, Outcome

@@ -15,7 +15,7 @@ from hivewise.matching.course import finished
 from hivewise.model.ends import Ends, driven
 from hivewise.model.observation import Observation
 from hivewise.node.rides import Recording, _matched
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
 from hivewise.node.store.store import Store
 from tests.rides.grid import BLOCK_M, grid, place, segments
 from tests.store.commutes import roads_of

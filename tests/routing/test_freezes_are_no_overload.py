@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from hivewise.links.agenda import Agenda
-from hivewise.routing.pressure import Door
+from hivewise.routing.rpc.pressure import Door
 
 TWO_STALLS = [(1.5, 1.5), (1.5, 1.2), (2.0, 0.0), (4.5, 1.5), (4.5, 1.2), (5.0, 0.0)]
 A_STANDING_QUEUE = [(1.5 + n / 2, 1.2) for n in range(9)]

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from hivewise.links.agenda import Agenda
-from hivewise.routing.pressure import MAX_WAIT_S, NEW, Load, Pace, Spacing
+from hivewise.routing.rpc.pressure import MAX_WAIT_S, NEW, Load, Pace, Spacing
 
 
 def admitted(load, agenda, times):

@@ -8,7 +8,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import WEATHERS
-from hivewise.routing.hub.table import Table
+from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.peer import Peer
 
 

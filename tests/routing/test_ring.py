@@ -8,7 +8,7 @@ import pytest
 
 from hivewise.lab.sim.story import grid_city
 from hivewise.pki.hublist import Contents, HubList
-from hivewise.routing.hub.keepers import Keepers
+from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.params import BESIDE, ENOUGH_HUBS, FULL_MESH, GRID, LIVE_KEEPERS
 from hivewise.routing.ring import (
     FIRST_LISTED,

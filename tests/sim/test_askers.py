@@ -6,11 +6,11 @@ from msgspec.structs import replace
 
 from hivewise.links.agenda import Agenda
 from hivewise.model.estimate import Estimate
-from hivewise.routing.asking import Asking
+from hivewise.routing.asker.questions import Asking
 from hivewise.routing.interface import Answer
 from hivewise.routing.messages import LEVEL, Question, Reply
 from hivewise.routing.params import TRUST_S
-from hivewise.routing.tries import Budget, Tries
+from hivewise.routing.rpc.tries import Budget, Tries
 from tests.deposits.town import ROAD, Town
 
 

@@ -8,7 +8,7 @@ from collections import Counter
 from hivewise.lab.sim.story import Story
 from hivewise.routing.messages import Ping, Reply, View
 from hivewise.routing.peer import Peer
-from hivewise.routing.pressure import STRAINED
+from hivewise.routing.rpc.pressure import STRAINED
 from tests.sim.town import SPARE, any_seed, both_ways, keepers, listen, named, shares, town
 
 pytestmark = any_seed

@@ -3,7 +3,7 @@
 from pathlib import Path
 from unittest.mock import patch
 
-from hivewise.node.store.database import FILE_NAME, PAGE_BYTES
+from hivewise.node.store.sqlite.database import FILE_NAME, PAGE_BYTES
 from tests.store.trips import add
 
 JOURNAL = f"{FILE_NAME}-journal"

@@ -3,8 +3,8 @@ from datetime import date
 import pytest
 
 from hivewise.model.citymap import CityMap, Segment
+from hivewise.node.store.rows.table import TripTable
 from hivewise.node.store.store import Store
-from hivewise.node.store.trip_table import TripTable
 
 
 @pytest.fixture

@@ -33,9 +33,10 @@ from hivewise.model.citymap import TOUCHING_M, CityMap, Segment, Successor
 from hivewise.model.context import split
 from hivewise.model.observation import Observation
 from hivewise.model.revising import revise
-from hivewise.node.store import cache, erasing
-from hivewise.node.store.database import FILE_NAME
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.erase import run as erasing
+from hivewise.node.store.learn import cache
+from hivewise.node.store.learn.freshness import Freshness
+from hivewise.node.store.sqlite.database import FILE_NAME
 from hivewise.node.store.store import Store, StoreUnwritable
 from tests.store.trips import TODAY, files_of, full_disk, replace_store
 

@@ -19,8 +19,8 @@ from hivewise.model.areas import Area
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import split
-from hivewise.node.store.database import Database, StoreUnwritable
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
+from hivewise.node.store.sqlite.database import Database, StoreUnwritable
 from hivewise.node.store.store import Store
 
 ZONE, TODAY, HOLIDAY = ZoneInfo("Europe/Copenhagen"), date(2027, 1, 4), date(2026, 12, 18)

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.observation import Observation
-from hivewise.node.store.database import FILE_NAME
+from hivewise.node.store.sqlite.database import FILE_NAME
 from hivewise.node.store.store import Store
 
 ROADS, CALL = 120, 200

@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import pytest
 
-from hivewise.node.store.database import FILE_NAME
+from hivewise.node.store.sqlite.database import FILE_NAME
 from hivewise.node.store.store import StoreUnwritable
 from tests.store.test_migration import assert_whole
 from tests.store.test_migration import former as former

@@ -12,8 +12,8 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.context import split
 from hivewise.node.ids import AppIds
 from hivewise.node.store import archive as module
-from hivewise.node.store import erasing
 from hivewise.node.store.archive import Archive
+from hivewise.node.store.erase import run as erasing
 from tests.store.trips import shown, trip
 
 

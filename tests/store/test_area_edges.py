@@ -10,7 +10,7 @@ from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import split
 from hivewise.model.ends import Ends, driven
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
 from tests.store.commutes import STREET, drive, roads_of
 from tests.store.test_trip_ends import MORNING, MORNINGS
 from tests.store.trips import erase, refusing_commits

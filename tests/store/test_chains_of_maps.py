@@ -17,7 +17,7 @@ from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
 from hivewise.model.observation import Observation
-from hivewise.node.store.database import Database, StoreError, StoreUnwritable
+from hivewise.node.store.sqlite.database import Database, StoreError, StoreUnwritable
 from tests.store import make_mapped
 from tests.store.trips import MORNING, add, erase, refusing_commits, sharing, shown
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hivewise.api.device import Erased
 from hivewise.files.times import city_time
 from hivewise.model.context import split
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
 from tests.store.commutes import STREET, drive
 from tests.store.trips import erase, shown, trip
 

@@ -16,8 +16,9 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.context import mode_of, split
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Model
-from hivewise.node.store import cell_log, stored_model, trip_table
-from hivewise.node.store.database import FILE_NAME, Database, stored_ids
+from hivewise.node.store.learn import cell_log, stored_model
+from hivewise.node.store.rows import table as trip_table
+from hivewise.node.store.sqlite.database import FILE_NAME, Database, stored_ids
 from hivewise.node.store.store import (
     Receipt,
     Store,

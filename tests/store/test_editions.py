@@ -9,8 +9,8 @@ from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment, Successor
 from hivewise.model.context import split
 from hivewise.model.revising import revise
-from hivewise.node.store import placing
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
+from hivewise.node.store.rows import new_map as placing
 from tests.store.commutes import STREET, drive, roads_of
 from tests.store.trips import MORNING, add, erase, files_of, shown, trip
 

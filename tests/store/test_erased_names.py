@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.files.observations import read_rows
-from hivewise.node.store import erasing
-from hivewise.node.store.database import FILE_NAME, stored_ids
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.erase import run as erasing
+from hivewise.node.store.learn.freshness import Freshness
+from hivewise.node.store.sqlite.database import FILE_NAME, stored_ids
 from tests.store.trips import MORNING, ROAD, add, erase, replace_store, settled, shown, trip
 
 

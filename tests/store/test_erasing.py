@@ -11,10 +11,12 @@ from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment, Successor
 from hivewise.model.context import split
 from hivewise.model.revising import revise
-from hivewise.node.store import cache, erased_roads, erasing
-from hivewise.node.store.database import FILE_NAME, stored_ids
-from hivewise.node.store.freshness import Freshness
-from hivewise.node.store.wishes import Pinned
+from hivewise.node.store.erase import by_road as erased_roads
+from hivewise.node.store.erase import run as erasing
+from hivewise.node.store.learn import cache
+from hivewise.node.store.learn.freshness import Freshness
+from hivewise.node.store.rider.settings import Pinned
+from hivewise.node.store.sqlite.database import FILE_NAME, stored_ids
 from tests.store.commutes import STREET, drive
 from tests.store.trips import (
     MORNING,

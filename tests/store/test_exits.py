@@ -9,8 +9,10 @@ from hivewise.model.citymap import Segment, Successor
 from hivewise.model.context import split
 from hivewise.model.observation import Observation
 from hivewise.model.revising import revise
-from hivewise.node.store import conversion, stored_model, trip_table
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn import stored_model
+from hivewise.node.store.learn.freshness import Freshness
+from hivewise.node.store.rows import table as trip_table
+from hivewise.node.store.upgrade import conversion
 from tests.store.commutes import STREET, drive
 from tests.store.test_held_trips import set_clock as set_clock
 from tests.store.trips import MORNING, shown

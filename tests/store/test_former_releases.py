@@ -23,12 +23,12 @@ from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import split
 from hivewise.model.revising import revise
 from hivewise.node.originals import note_original
-from hivewise.node.store import conversion
-from hivewise.node.store.database import FILE_NAME, Database, StoreDamaged
-from hivewise.node.store.freshness import Freshness
-from hivewise.node.store.spare_journal import SpareJournal
+from hivewise.node.store.learn.freshness import Freshness
+from hivewise.node.store.rows.table import Trip
+from hivewise.node.store.sqlite.database import FILE_NAME, Database, StoreDamaged
+from hivewise.node.store.sqlite.spare_journal import SpareJournal
 from hivewise.node.store.store import Receipt, StoreUnwritable
-from hivewise.node.store.trip_table import Trip
+from hivewise.node.store.upgrade import conversion
 from tests.known.issues import known_issue, should
 from tests.maps.towns import streets
 from tests.store.make_former import MAP, log, trips

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.model.calendar import Calendar
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
 from tests.known.issues import should, unless_spared
 from tests.store.commutes import STREET, drive, roads_of
 from tests.store.trips import MORNING, OTHER_ROAD, ROAD, TODAY, add, erase, files_of, shown, trip

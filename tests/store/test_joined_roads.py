@@ -12,7 +12,7 @@ from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.lines import Line
 from hivewise.model.observation import Observation
 from hivewise.node.ids import AppIds
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
 from tests.store.make_misled import MORNINGS, times_of
 from tests.store.trips import erase, shown
 from tests.store.winding import corner, drawn, in_degrees, source_id
@@ -74,7 +74,7 @@ def test_one_drive_is_one_trip_though_each_leg_has_a_name_of_its_own(start, labe
 
 
 def test_logs_that_come_a_road_at_a_time_are_added_up(start, monkeypatch):
-    monkeypatch.setattr("hivewise.node.store.trip_table._ROWS_A_SCAN", 5)
+    monkeypatch.setattr("hivewise.node.store.rows.table._ROWS_A_SCAN", 5)
     store = start(city=after(cut_at(JUNCTIONS | {18}), cut_at(JUNCTIONS)))
     for log in on((14, 18), 200), on((18, 23), 40, 200):
         store.add([log])

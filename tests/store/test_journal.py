@@ -13,10 +13,10 @@ import pytest
 
 from hivewise.api.device import Erased
 from hivewise.model.context import split
-from hivewise.node.store import database
-from hivewise.node.store import journal as journal_file
-from hivewise.node.store.database import FILE_NAME, stored_ids
-from hivewise.node.store.spare_journal import SpareJournal
+from hivewise.node.store.sqlite import database
+from hivewise.node.store.sqlite import journal as journal_file
+from hivewise.node.store.sqlite.database import FILE_NAME, stored_ids
+from hivewise.node.store.sqlite.spare_journal import SpareJournal
 from hivewise.node.store.store import StoreUnwritable
 from tests.store.commits import JOURNAL, PAGE, SPARE, killed_in, torn
 from tests.store.trips import (

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.ends import Ends, driven
 from hivewise.model.exits import with_exits
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
 from tests.store.commutes import STREET, drive, roads_of
 from tests.store.trips import erase
 

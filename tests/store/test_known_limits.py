@@ -2,7 +2,7 @@
 
 from hivewise.model.citymap import CityMap
 from hivewise.node.originals import note_original
-from hivewise.node.store.cache import Cache
+from hivewise.node.store.learn.cache import Cache
 from tests.known.issues import should, unless_spared
 from tests.store.trips import ROAD, add, erase, shown
 

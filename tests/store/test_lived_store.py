@@ -8,7 +8,7 @@ import pytest
 from hivewise.model.calendar import Calendar
 from hivewise.model.context import split
 from hivewise.model.revising import revise
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
 from tests.store import make_lived as lived
 from tests.store.make_lived import CLOSED, RAISED, street
 from tests.store.test_former_releases import unpack

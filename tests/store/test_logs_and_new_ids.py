@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hivewise.files.observations import read_rows
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.observation import Observation
-from hivewise.node.store.database import FILE_NAME
+from hivewise.node.store.sqlite.database import FILE_NAME
 from tests.store import repeated_logs as logs
 from tests.store.trips import MORNING, erase, replace_store
 

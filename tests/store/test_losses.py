@@ -11,8 +11,9 @@ from types import SimpleNamespace
 import pytest
 
 from hivewise.model.areas import Area
-from hivewise.node.store import database, locking, tally
-from hivewise.node.store.database import FILE_NAME, stored_ids
+from hivewise.node.store.sqlite import database, locking
+from hivewise.node.store.sqlite import row_count as tally
+from hivewise.node.store.sqlite.database import FILE_NAME, stored_ids
 from hivewise.node.store.store import Receipt, StoreUnwritable
 from tests.store.commits import JOURNAL, PAGE, SPARE, killed_in
 from tests.store.trips import (

@@ -11,8 +11,8 @@ from hivewise.api.device import Erased
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
-from hivewise.node.store import erasing
-from hivewise.node.store.database import FILE_NAME, Database, StoreUnwritable
+from hivewise.node.store.erase import run as erasing
+from hivewise.node.store.sqlite.database import FILE_NAME, Database, StoreUnwritable
 from tests.store.trips import (
     MORNING,
     add,

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from hivewise.api.device import Switches
 from hivewise.model.areas import Area
 from hivewise.model.context import SLOT_BITS
-from hivewise.node.store.database import FILE_NAME
+from hivewise.node.store.sqlite.database import FILE_NAME
 from hivewise.node.store.store import Receipt, Store, StoreDamaged, StoreUnwritable
 from tests.store.trips import (
     ROAD,

@@ -11,7 +11,7 @@ import pytest
 
 from hivewise.node import originals
 from hivewise.node.originals import is_original, note_original
-from hivewise.node.store.database import FILE_NAME
+from hivewise.node.store.sqlite.database import FILE_NAME
 from tests.store.trips import ROAD, add, erase, replace_store, sharing, shown
 
 

@@ -15,12 +15,12 @@ from hivewise.api.device import AreaChanges, Switches
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap
 from hivewise.model.revising import revise
-from hivewise.node.store import controls
-from hivewise.node.store.database import FILE_NAME, Database, stored_ids
-from hivewise.node.store.schema import KEY_TABLES
-from hivewise.node.store.sealed_erasures import SealedErasures
+from hivewise.node.store.learn.stored_model import StoredModel
+from hivewise.node.store.rider import controls
+from hivewise.node.store.rider.sealed_erasures import SealedErasures
+from hivewise.node.store.sqlite.database import FILE_NAME, Database, stored_ids
+from hivewise.node.store.sqlite.schema import KEY_TABLES
 from hivewise.node.store.store import Store, StoreUnwritable
-from hivewise.node.store.stored_model import StoredModel
 from tests.store.trips import (
     MORNING,
     OTHER_ROAD,

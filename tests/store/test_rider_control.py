@@ -17,8 +17,8 @@ from hivewise.api.device import Erased, Switches
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
-from hivewise.node.store import controls
-from hivewise.node.store.database import FILE_NAME
+from hivewise.node.store.rider import controls
+from hivewise.node.store.sqlite.database import FILE_NAME
 from hivewise.node.store.store import StoreUnwritable
 from tests.store.trips import (
     MORNING,

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
-from hivewise.node.store.ride_legs import leg_id
+from hivewise.node.store.rows.ride_legs import leg_id
 from hivewise.node.store.store import Receipt
 from tests.known.issues import should, unless_spared
 from tests.store.trips import MORNING, erase, files_of

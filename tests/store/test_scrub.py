@@ -10,10 +10,10 @@ from random import Random
 import pytest
 
 from hivewise.api.device import Erasure
-from hivewise.node.store import database
-from hivewise.node.store import scrub as scrubbing
-from hivewise.node.store.database import FILE_NAME
-from hivewise.node.store.scrub import written_free_pages
+from hivewise.node.store.sqlite import database
+from hivewise.node.store.sqlite import scrub as scrubbing
+from hivewise.node.store.sqlite.database import FILE_NAME
+from hivewise.node.store.sqlite.scrub import written_free_pages
 from tests.store.commits import JOURNAL, PAGE, killed_in
 from tests.store.trips import add, erase, files_of, full_disk, replace_store, trip
 

@@ -8,7 +8,8 @@ import pytest
 
 from hivewise.model.calendar import Calendar
 from hivewise.model.context import split
-from hivewise.node.store import cache, stored_model, trip_table
+from hivewise.node.store.learn import cache, stored_model
+from hivewise.node.store.rows import table as trip_table
 from tests.store.trips import MORNING, TODAY, add, sharing, shown, trip
 
 FRIDAY = MORNING - timedelta(3)

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.files.observations import read_rows
-from hivewise.node.store.database import FILE_NAME, KEY_TABLES
+from hivewise.node.store.sqlite.database import FILE_NAME, KEY_TABLES
 from hivewise.node.store.store import Receipt
 from tests.store.trips import MORNING, add, erase, shown, trip
 

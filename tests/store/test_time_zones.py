@@ -10,8 +10,8 @@ from hivewise.api.device import Erased
 from hivewise.files.observations import read_rows
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import describe_slot, split
-from hivewise.node.store.database import FILE_NAME
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
+from hivewise.node.store.sqlite.database import FILE_NAME
 from hivewise.node.store.store import Receipt
 from tests.store.commutes import STREET, drive
 from tests.store.test_clock_changes import sent

@@ -13,7 +13,7 @@ from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, project
 from hivewise.model.ends import Ends, driven
 from hivewise.model.journeys import find_journeys
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
 from tests.known.issues import known_issue, should
 from tests.store.commutes import STREET, drive, roads_of
 from tests.store.trips import erase, settled, shown
@@ -160,7 +160,9 @@ def test_the_weather_changes_at_a_secret_place_on_each_day():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_neither_order_nor_a_restart_changes_where_the_weather_does(phone, seed, monkeypatch):
-    monkeypatch.setattr("hivewise.node.store.cache.too_like", lambda *_: False)  # nothing waits
+    monkeypatch.setattr(
+        "hivewise.node.store.learn.cache.too_like", lambda *_: False
+    )  # nothing waits
     store, legs = phone(), [leg for morning in MORNINGS for leg in into_the_rain(morning)]
     Random(seed).shuffle(legs)
     for first in range(0, len(legs), 40):
@@ -222,7 +224,7 @@ def test_neither_order_nor_pieces_nor_a_restart_change_what_is_hidden_or_its_hou
 ):
     """The trips cross 09:00, and a leg may be learned before it is known to be part of one."""
     if not may_wait:  # otherwise legs that change their hour wait for a step
-        monkeypatch.setattr("hivewise.node.store.cache.too_like", lambda *_: False)
+        monkeypatch.setattr("hivewise.node.store.learn.cache.too_like", lambda *_: False)
     monkeypatch.setattr("secrets.token_bytes", Random(seed).randbytes)
     random, store = Random(seed), phone()
     legs = [replace(leg, time=leg.time + timedelta(minutes=38)) for leg in COMMUTES]

@@ -6,7 +6,7 @@ from unittest.mock import patch
 from hivewise.api.device import Erasure, Switches
 from hivewise.model.calendar import USUAL
 from hivewise.model.observation import Observation
-from hivewise.node.store.database import Database, StoreUnwritable
+from hivewise.node.store.sqlite.database import Database, StoreUnwritable
 
 MORNING = datetime(2027, 1, 4, 8, 10)
 TODAY = MORNING.date()

@@ -24,8 +24,8 @@ from hivewise.model.history import CARRIED, extended, trips_of
 from hivewise.model.lines import DEGREE_M, STEPS, Line
 from hivewise.model.observation import Observation
 from hivewise.node.ids import AppIds
-from hivewise.node.store.database import stored_ids
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
+from hivewise.node.store.sqlite.database import stored_ids
 from hivewise.node.store.store import Store
 from tests.store.machine import WEEKDAYS, main, name_of
 

@@ -8,7 +8,7 @@ from hivewise.cli.local import announce
 from hivewise.files.table import FileError
 from hivewise.node.config import load_config
 from hivewise.node.runtime.assembly import run
-from hivewise.node.store.database import StoreError
+from hivewise.node.store.sqlite.database import StoreError
 from hivewise.pki.certs import CertificateError
 
 

@@ -24,8 +24,8 @@ from hivewise.model.observation import Observation
 from hivewise.node.device import Device
 from hivewise.node.ride_names import Digests, digests_of
 from hivewise.node.runtime.atlas import drawn_map
-from hivewise.node.store.freshness import Ridden
-from hivewise.node.store.ride_legs import StoredLeg, leg_id
+from hivewise.node.store.learn.freshness import Ridden
+from hivewise.node.store.rows.ride_legs import StoredLeg, leg_id
 from hivewise.node.threads import in_thread
 
 _THEN: Final = " (`hivewise ride` then needs --with-erased)"

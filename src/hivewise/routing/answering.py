@@ -1,13 +1,13 @@
 """A device's reply when a keeper asks it live."""
 
 from hivewise.model.context import SLOTS, context_of, split
-from hivewise.routing.asking import Expert
-from hivewise.routing.depositing import Depositing
+from hivewise.routing.asker.questions import Expert
+from hivewise.routing.depositor.records import Depositing
 from hivewise.routing.interface import NO_QUERY, Host
 from hivewise.routing.messages import Ask, Item, Reply, Request
-from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.pressure import ASK, OPINION
-from hivewise.routing.visits import Visit, Visits
+from hivewise.routing.rpc.admission import Visit, Visits
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.pressure import ASK, OPINION
 
 
 class Answering:

@@ -1,12 +1,12 @@
 """What a node has whether it is a phone or a hub."""
 
-from hivewise.routing.asking import Expert
-from hivewise.routing.calls import Calls
-from hivewise.routing.depositing import Depositing
-from hivewise.routing.errands import Errands
+from hivewise.routing.asker.questions import Expert
+from hivewise.routing.depositor.hearsay import Errands
+from hivewise.routing.depositor.records import Depositing
 from hivewise.routing.interface import Host
-from hivewise.routing.neighbours import Links
-from hivewise.routing.visits import Visits
+from hivewise.routing.rpc.admission import Visits
+from hivewise.routing.rpc.calls import Calls
+from hivewise.routing.rpc.neighbours import Links
 
 
 class Parts:

@@ -1,10 +1,11 @@
 """One node's routing. It is either a phone or a hub, and may change between the two.
 
-asking.py       its own questions, and its model's answers
-depositing.py   its own records, and their receipts
-phone/          finding hubs, and staying silent otherwise
-hub/            keeping zones, and serving others' questions
-rule.py         when a receipt may be given, and when an answer needs a label
+asker/       its own questions, and its model's answers
+depositor/   its own records, and their receipts
+phone/       finding hubs, and staying silent otherwise
+hub/         keeping zones, and serving others' questions
+rpc/         links to neighbours, requests and replies
+rule.py      when a receipt may be given, and when an answer needs a label
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -19,9 +20,8 @@ from hivewise.model.context import Context
 from hivewise.routing import messages as m
 from hivewise.routing import saved
 from hivewise.routing.answering import Answering
-from hivewise.routing.asking import Asking
-from hivewise.routing.calls import refusal
-from hivewise.routing.claims import no_objection
+from hivewise.routing.asker.legs import Legs
+from hivewise.routing.asker.questions import Asking
 from hivewise.routing.copies.messages import OF_COPIES
 from hivewise.routing.greetings import (
     Goodbye,
@@ -34,11 +34,11 @@ from hivewise.routing.greetings import (
     Sync,
     encode,
 )
-from hivewise.routing.hub.disk import keepers_rows
 from hivewise.routing.hub.membership.directory import is_sane
 from hivewise.routing.hub.messages import ON_LINKS, PROTOCOL
-from hivewise.routing.hub.releasing import releasing
+from hivewise.routing.hub.replica.shutdown import releasing
 from hivewise.routing.hub.role import Hub, retired_seat
+from hivewise.routing.hub.storage.disk import keepers_rows
 from hivewise.routing.interface import (
     AlreadyInitialised,
     Event,
@@ -48,12 +48,13 @@ from hivewise.routing.interface import (
     Status,
     ask_each,
 )
-from hivewise.routing.legs import Legs
-from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import ENOUGH_HUBS
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.role import QUIET_S, Phone
 from hivewise.routing.ring import FIRST_LISTED, seating_of
+from hivewise.routing.rpc.calls import refusal
+from hivewise.routing.rpc.claims import no_objection
+from hivewise.routing.rpc.neighbour import Neighbour
 
 _READY_S: Final = 2.6
 """A node that knows the network is ready after this long, whatever it could not finish."""

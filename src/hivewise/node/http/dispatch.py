@@ -21,7 +21,7 @@ from hivewise.node.http.access import BadToken, TooOften
 from hivewise.node.http.calls import Call, Upload, read_upload
 from hivewise.node.http.traces import read_recording
 from hivewise.node.rides import Recording
-from hivewise.node.store.database import StoreError, StoreUnwritable
+from hivewise.node.store.sqlite.database import StoreError, StoreUnwritable
 from hivewise.pki.certs import CertificateError
 
 _READ_AT_ONCE: Final = 4096

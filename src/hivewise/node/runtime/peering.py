@@ -50,7 +50,7 @@ from hivewise.pki.keys import is_new_key
 from hivewise.pki.known_hubs import KnownHubs
 from hivewise.pki.revocations import KnownRevocations
 from hivewise.routing import interface as routing
-from hivewise.routing import ledger
+from hivewise.routing.depositor import outstanding as ledger
 
 GOODBYE_S: Final = 0.3
 ANSWERING: Final = {"fog": MAX_ANSWERING, "phone": MAX_ANSWERING // 4}

@@ -13,7 +13,7 @@ from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.kept import RETRY_S
 from hivewise.node.runtime.rowfile import Changes, RowFile
 from hivewise.node.threads import in_thread
-from hivewise.routing.hub.disk import row_without_figures
+from hivewise.routing.hub.storage.disk import row_without_figures
 from hivewise.routing.interface import OWN_ROWS, Shelf
 from hivewise.routing.saved import RECORD
 

@@ -20,7 +20,7 @@ from hivewise.model.publishing import Publication
 from hivewise.node.config import Config
 from hivewise.node.hooks import Hooks
 from hivewise.node.ids import AppIds
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.learn.freshness import Freshness
 from hivewise.node.store.store import Receipt, Store
 from hivewise.node.threads import Worker, in_thread
 

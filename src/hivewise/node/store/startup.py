@@ -12,8 +12,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from hivewise.node.store.rider.settings import Stamp, Wishes, past_the_gap
 from hivewise.node.store.store_state import State
-from hivewise.node.store.wishes import Stamp, Wishes, past_the_gap
 
 
 class Evidence(NamedTuple):

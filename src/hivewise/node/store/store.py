@@ -36,24 +36,26 @@ from hivewise.model.publishing import Model, Publication, Snapshot
 from hivewise.model.rounding import REVISION
 from hivewise.node.areas import PlacedArea
 from hivewise.node.ids import AppIds
-from hivewise.node.store import erased_roads, erasing, startup
-from hivewise.node.store.controls import ControlFiles
-from hivewise.node.store.conversion import load_state
-from hivewise.node.store.database import READINGS, Database, explained, stored_ids
-from hivewise.node.store.database import StoreDamaged as StoreDamaged
-from hivewise.node.store.database import StoreError as StoreError
-from hivewise.node.store.database import StoreUnwritable as StoreUnwritable
-from hivewise.node.store.erased_rows import ErasedRows
-from hivewise.node.store.freshness import Freshness
-from hivewise.node.store.private_roads import PrivateRoads, with_areas
-from hivewise.node.store.ride_legs import StoredLeg, stored_leg
-from hivewise.node.store.roads import Roads
+from hivewise.node.store import startup
+from hivewise.node.store.erase import by_road as erased_roads
+from hivewise.node.store.erase import run as erasing
+from hivewise.node.store.learn.freshness import Freshness
+from hivewise.node.store.learn.stored_model import StoredModel
+from hivewise.node.store.rider.controls import ControlFiles
+from hivewise.node.store.rider.private_roads import PrivateRoads, with_areas
+from hivewise.node.store.rider.settings import Wishes, past_the_gap
+from hivewise.node.store.rows.erased import ErasedRows
+from hivewise.node.store.rows.ride_legs import StoredLeg, stored_leg
+from hivewise.node.store.rows.roads import Roads
+from hivewise.node.store.rows.table import Receipt as Receipt
+from hivewise.node.store.rows.table import Trip, count_trips, index_again, microseconds
+from hivewise.node.store.sqlite.database import READINGS, Database, explained, stored_ids
+from hivewise.node.store.sqlite.database import StoreDamaged as StoreDamaged
+from hivewise.node.store.sqlite.database import StoreError as StoreError
+from hivewise.node.store.sqlite.database import StoreUnwritable as StoreUnwritable
+from hivewise.node.store.sqlite.row_count import Tally, new_line
 from hivewise.node.store.store_state import State
-from hivewise.node.store.stored_model import StoredModel
-from hivewise.node.store.tally import Tally, new_line
-from hivewise.node.store.trip_table import Receipt as Receipt
-from hivewise.node.store.trip_table import Trip, count_trips, index_again, microseconds
-from hivewise.node.store.wishes import Wishes, past_the_gap
+from hivewise.node.store.upgrade.conversion import load_state
 from hivewise.routing.interface import Timed
 
 _log = logging.getLogger(__name__)

@@ -11,10 +11,10 @@ from msgspec.structs import asdict, replace
 from hivewise.model.confidence import NO_PRIOR, Prior
 from hivewise.model.context import Mode
 from hivewise.model.holdback import HeldTrip
-from hivewise.node.store.cell_log import LogEnd
-from hivewise.node.store.database import Database, StoreDamaged, sealed, unsealed
-from hivewise.node.store.false_dates import SetBacks
-from hivewise.node.store.wishes import Wishes
+from hivewise.node.store.learn.cell_log import LogEnd
+from hivewise.node.store.rider.settings import Wishes
+from hivewise.node.store.rows.false_dates import SetBacks
+from hivewise.node.store.sqlite.database import Database, StoreDamaged, sealed, unsealed
 
 _Kept = TypeVar("_Kept")
 

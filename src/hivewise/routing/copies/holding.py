@@ -5,14 +5,14 @@ from math import inf
 from typing import Final, TypeAlias
 
 from hivewise.model.context import context_of
-from hivewise.routing.asking import label
+from hivewise.routing.asker.questions import label
 from hivewise.routing.copies.messages import Copy, Ready, WantCopy
 from hivewise.routing.interface import Answer, Host
 from hivewise.routing.messages import Question, Reply
-from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.now import Told, newest
 from hivewise.routing.params import GRACE_S, LEASE_S, PRESENT_S
 from hivewise.routing.records import is_of_its_day
+from hivewise.routing.rpc.neighbour import Neighbour
 
 WANT_S: Final = 1.0
 """Between a borrower's signs of life."""

@@ -7,27 +7,27 @@ from typing import Any, Final
 
 from hivewise.model.context import context_of
 from hivewise.routing.answering import Answering
+from hivewise.routing.asker.legs import question_of
 from hivewise.routing.copies.holding import WANT_S, Holding
 from hivewise.routing.copies.lending import Lending
 from hivewise.routing.copies.messages import Copy, Refer, Referral, Unheld, WantCopy
 from hivewise.routing.copies.recruiting import Recruiting
 from hivewise.routing.copies.renewing import Renewing
-from hivewise.routing.hub.consulting import Consulting
-from hivewise.routing.hub.keepers import Keepers
-from hivewise.routing.hub.live import Live
+from hivewise.routing.hub.answer.choose import Consulting
+from hivewise.routing.hub.answer.live_experts import Live
+from hivewise.routing.hub.answer.query import Query
+from hivewise.routing.hub.forward.question import Serving
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import Passed
-from hivewise.routing.hub.query import Query
-from hivewise.routing.hub.serving import Serving
-from hivewise.routing.hub.tables import Tables
-from hivewise.routing.hub.ways import Ways
-from hivewise.routing.legs import question_of
+from hivewise.routing.hub.placement.keepers import Keepers
+from hivewise.routing.hub.placement.next_hop import Ways
+from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.messages import Question, Reply, Request, Route
-from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.next_hop import FILLING, load_of
 from hivewise.routing.params import PRESENT_S
 from hivewise.routing.parts import Parts
-from hivewise.routing.pressure import PASSED_ON, STRAINED
+from hivewise.routing.rpc.load import FILLING, load_of
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.pressure import PASSED_ON, STRAINED
 from hivewise.routing.rule import Hearing
 
 _WORTH_A_COPY: Final = 20

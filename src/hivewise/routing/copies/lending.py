@@ -12,13 +12,13 @@ from hivewise.routing.copies.holding import Key
 from hivewise.routing.copies.messages import Copy, Ready, WantCopy, ZoneCopy
 from hivewise.routing.copies.renewing import Renewing, Watched
 from hivewise.routing.greetings import in_ms
-from hivewise.routing.hub.consulting import Consulting
-from hivewise.routing.hub.table import Held, Table
-from hivewise.routing.hub.tables import Tables
-from hivewise.routing.hub.timing import Timing
+from hivewise.routing.hub.answer.choose import Consulting
+from hivewise.routing.hub.answer.present_times import Timing
+from hivewise.routing.hub.replica.zones import Tables
+from hivewise.routing.hub.storage.table import Held, Table
 from hivewise.routing.interface import Host
-from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import LEASE_S, PRESENT_S
+from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rule import Hearing
 
 _CONTEXTS: Final = 512

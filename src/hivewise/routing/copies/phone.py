@@ -7,14 +7,14 @@ from typing import Any, Final
 
 from hivewise.links.wire import Address
 from hivewise.model.context import context_of
-from hivewise.routing.calls import refusal
 from hivewise.routing.copies.messages import Appoint, Copy, Refer, Referral
 from hivewise.routing.copies.volunteer import Volunteer
 from hivewise.routing.interface import Step
 from hivewise.routing.messages import Question, Reply
-from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.parts import Parts
+from hivewise.routing.rpc.calls import refusal
+from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rule import Whereabouts
 
 _EAGER: Final = 4.0

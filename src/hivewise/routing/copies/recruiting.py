@@ -4,12 +4,12 @@ from typing import Final
 
 from hivewise.routing.copies.lending import Lending
 from hivewise.routing.copies.messages import Appoint, Referral
-from hivewise.routing.hub.keepers import Keepers
 from hivewise.routing.hub.membership.mesh import Mesh
-from hivewise.routing.hub.tables import Tables
-from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.hub.placement.keepers import Keepers
+from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.params import GRACE_S, PRESENT_S, TRUST_S
 from hivewise.routing.parts import Parts
+from hivewise.routing.rpc.neighbour import Neighbour
 
 _MOST: Final = 12
 _HEADROOM: Final = 2.5

@@ -10,8 +10,8 @@ from typing import Final
 
 from hivewise.model.context import SLOT_BITS
 from hivewise.routing.answering import Answering
-from hivewise.routing.hub.live import Live
-from hivewise.routing.hub.table import Held
+from hivewise.routing.hub.answer.live_experts import Live
+from hivewise.routing.hub.storage.table import Held
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Ask, Reply
 from hivewise.routing.params import LEASE_S, OPINION_S

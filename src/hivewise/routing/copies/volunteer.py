@@ -5,20 +5,20 @@ from typing import Final
 
 from hivewise.links.agenda import Timer, cancel
 from hivewise.model.context import context_of
-from hivewise.routing.asking import label
-from hivewise.routing.calls import refusal
+from hivewise.routing.asker.questions import label
 from hivewise.routing.copies.holding import WANT_S, Holding
 from hivewise.routing.copies.messages import Appoint, Copy, Refer, Unheld
 from hivewise.routing.interface import Step
 from hivewise.routing.messages import Question, Reply
-from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.next_hop import FILLING
 from hivewise.routing.params import TRUST_S
 from hivewise.routing.parts import Parts
-from hivewise.routing.pressure import NEW
 from hivewise.routing.records import register_of
+from hivewise.routing.rpc.admission import Visit
+from hivewise.routing.rpc.calls import refusal
+from hivewise.routing.rpc.load import FILLING
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.pressure import NEW
 from hivewise.routing.rule import GAP_S, Whereabouts
-from hivewise.routing.visits import Visit
 
 _SILENT_S: Final = 20.0
 """An asker's link is forgotten after this long. The asker has given it up by then."""

@@ -1,10 +1,12 @@
 """A node while it is a hub: its parts, the messages that go to each, and the tick.
 
-serving.py, consulting.py, live.py    a question: to a keeper, at the keeper, to a live expert
-ready.py, made.py                     the replies that a keeper has made, to give again
-riders.py, intake.py                  phones' check-ins, and their deposits
-tables.py, merging.py                 what it keeps, and how it catches up
-timing.py                             roads' present times, from boxes to keepers
+membership/   who the hubs are, and which of them this one can reach
+placement/    which hubs keep a zone, and the way to each
+forward/      a question or a route: answer it here, or pass it on
+answer/       a question at its keeper
+entry/        its phones, their deposits and their receipts
+replica/      which zones it keeps, and how their tables catch up
+storage/      the tables themselves, in memory and on disk
 """
 
 from collections.abc import Callable
@@ -21,30 +23,30 @@ from hivewise.routing.answering import Answering
 from hivewise.routing.copies.hub import HubCopies
 from hivewise.routing.greetings import MAX_STANDBYS, Heartbeat, Member, Members, Sync, encode
 from hivewise.routing.hub import messages as h
-from hivewise.routing.hub.consulting import Consulting
-from hivewise.routing.hub.intake import FEW_HUBS, Intake
-from hivewise.routing.hub.keepers import Keepers
-from hivewise.routing.hub.live import Live
+from hivewise.routing.hub.answer.cache import Ready
+from hivewise.routing.hub.answer.choose import Consulting
+from hivewise.routing.hub.answer.live_experts import Live
+from hivewise.routing.hub.answer.present_times import Timing
+from hivewise.routing.hub.answer.query import Judged
+from hivewise.routing.hub.entry.phones import Riders
+from hivewise.routing.hub.entry.receipts import FEW_HUBS, Intake
+from hivewise.routing.hub.forward.question import Serving
+from hivewise.routing.hub.forward.route import Splitting
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
 from hivewise.routing.hub.membership.versions import Versions, hubs_before_upgrade
 from hivewise.routing.hub.membership.volunteers import Volunteers
-from hivewise.routing.hub.merging import Merging
-from hivewise.routing.hub.query import Judged
-from hivewise.routing.hub.ready import Ready
-from hivewise.routing.hub.riders import Riders
-from hivewise.routing.hub.serving import Serving
-from hivewise.routing.hub.splitting import Splitting
-from hivewise.routing.hub.tables import Tables
-from hivewise.routing.hub.timing import Timing
-from hivewise.routing.hub.ways import Ways
+from hivewise.routing.hub.placement.keepers import Keepers
+from hivewise.routing.hub.placement.next_hop import Ways
+from hivewise.routing.hub.replica.sync import Merging
+from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.interface import Host
-from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, PRESENT_S, ROSTER_HUBS
 from hivewise.routing.parts import Parts
-from hivewise.routing.pressure import STRAINED, Door
 from hivewise.routing.ring import FIRST_LISTED, seating_of, seats_in
 from hivewise.routing.rosters import better_roster, roster_of
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.pressure import STRAINED, Door
 from hivewise.routing.saved import Memory
 
 _SWEEP_S: Final = 5.0

@@ -10,18 +10,18 @@ from typing import Final
 from zlib import crc32
 
 from hivewise.links.wire import BRIEF_DIAL_S, Address
-from hivewise.routing.carrying import Carrying
+from hivewise.routing.depositor.delivery import Carrying
+from hivewise.routing.depositor.send_queue import REFRESH_S
 from hivewise.routing.messages import LEVEL, CheckIn, View
-from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.next_hop import FILLING, FULL, load_of
-from hivewise.routing.pacing import REFRESH_S
 from hivewise.routing.params import GRACE_S, HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.search import ROUND_S, Search
-from hivewise.routing.pressure import STRAINED
 from hivewise.routing.records import MOST_HOMES
 from hivewise.routing.ring import FIRST_LISTED, holds
 from hivewise.routing.rosters import better_roster, roster_of
+from hivewise.routing.rpc.load import FILLING, FULL, load_of
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.pressure import STRAINED
 from hivewise.routing.rule import Whereabouts
 from hivewise.routing.saved import Memory
 

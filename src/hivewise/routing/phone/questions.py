@@ -14,18 +14,18 @@ from typing import Final
 from hivewise.links.link import RADIO_IDLE_S
 from hivewise.links.wire import Address
 from hivewise.model.context import context_of
-from hivewise.routing.calls import refusal
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.interface import Step
 from hivewise.routing.messages import Claim, Question, Reply
-from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import PRESENT_S
 from hivewise.routing.parts import Parts
-from hivewise.routing.phone.calling import Calling
+from hivewise.routing.phone.first_packet import Calling
 from hivewise.routing.phone.homes import Home, Homes
 from hivewise.routing.phone.spares import Spares
+from hivewise.routing.rpc.calls import refusal
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.tries import Race, Tries
 from hivewise.routing.rule import Whereabouts
-from hivewise.routing.tries import Race, Tries
 
 _AT_HUBS_S: Final = 0.02
 _NEW_LINK_S: Final = 1.5

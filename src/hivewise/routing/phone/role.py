@@ -17,21 +17,21 @@ from hivewise.links.agenda import Timer, cancel
 from hivewise.links.link import RADIO_IDLE_S
 from hivewise.links.wire import Address
 from hivewise.routing import messages as m
-from hivewise.routing.asking import label
+from hivewise.routing.asker.legs import Legs
+from hivewise.routing.asker.questions import label
 from hivewise.routing.copies.phone import PhoneCopies
+from hivewise.routing.depositor.send_queue import BATCH_BYTES, REFRESH_S
 from hivewise.routing.greetings import Members, Sync, encode
-from hivewise.routing.legs import Legs
-from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.pacing import BATCH_BYTES, REFRESH_S
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.homes import Home, Homes
-from hivewise.routing.phone.pressing import Pressing
 from hivewise.routing.phone.routes import Routes
 from hivewise.routing.phone.search import TURN_S
 from hivewise.routing.phone.spares import Spares
+from hivewise.routing.phone.urgent_change import Pressing
 from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rosters import better_roster, roster_of
+from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rule import Whereabouts
 from hivewise.routing.saved import Memory
 

@@ -8,17 +8,17 @@ from collections.abc import Callable
 from functools import partial
 from typing import Final
 
-from hivewise.routing.calls import refusal
+from hivewise.routing.asker.legs import Legs, id_of, is_plain
 from hivewise.routing.greetings import encode
-from hivewise.routing.legs import Legs, id_of, is_plain
 from hivewise.routing.messages import ROUTE_BYTES, PlacedLeg, Question, Replies, Reply, Route, read
-from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.homes import Home, Homes
 from hivewise.routing.phone.questions import Questions
 from hivewise.routing.phone.spares import Spares
+from hivewise.routing.rpc.calls import refusal
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.tries import Tries
 from hivewise.routing.rule import Whereabouts
-from hivewise.routing.tries import Tries
 
 _LEG_BYTES: Final = 7
 """The most that a leg takes besides its two roads."""

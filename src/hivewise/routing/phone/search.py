@@ -8,10 +8,10 @@ from typing import Final
 
 from hivewise.links.wire import BRIEF_DIAL_S, Address
 from hivewise.routing.interface import Host
-from hivewise.routing.neighbours import Links
 from hivewise.routing.params import PING_S
-from hivewise.routing.pressure import Backoff
 from hivewise.routing.rosters import roster_of
+from hivewise.routing.rpc.neighbours import Links
+from hivewise.routing.rpc.pressure import Backoff
 
 PATIENCE_S: Final = 0.09
 """Some 19 replies in 20 come sooner. With less, a calm network would have many more calls."""

@@ -25,7 +25,7 @@ from hivewise.lab.run.options import Options, refuse_if_used
 from hivewise.lab.run.plan import write_plan
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.world import BLOCKS, CUTS, STARTS, Action, World, leases_s, read_world
-from hivewise.node.store.database import stored_ids
+from hivewise.node.store.sqlite.database import stored_ids
 from hivewise.routing.peer import Peer
 
 INIT_S: Final = 1.5

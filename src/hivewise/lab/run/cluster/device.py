@@ -28,7 +28,7 @@ from hivewise.node.config import load_config
 from hivewise.node.hooks import Arrive, Carry, Hooks
 from hivewise.node.http import openapi
 from hivewise.node.runtime import assembly as runtime
-from hivewise.node.store.trip import name_of
+from hivewise.node.store.rows.observation import name_of
 from hivewise.routing.interface import Router, RouterFactory
 
 SNAPSHOT: Final = signal.SIGUSR1

@@ -15,11 +15,11 @@ from msgspec.structs import replace
 from hivewise.pki.hublist import SERVED_DAYS
 from hivewise.routing import greetings as m
 from hivewise.routing.interface import Host
-from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.neighbours import Links
 from hivewise.routing.params import ENOUGH_HUBS, EPOCH_S, GRID, SEARCH_S
 from hivewise.routing.ring import FIRST_LISTED, seating_of, seats_in
 from hivewise.routing.rosters import edition_of
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.neighbours import Links
 
 _RECORDS: Final = 512
 """In one message. A seed that sent each of a city's boxes all of them would serve nobody."""

@@ -12,11 +12,11 @@ from hivewise.links.wire import Address
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.pinging import Pinging
 from hivewise.routing.interface import Host
-from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.neighbours import Links
 from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S
-from hivewise.routing.pressure import Backoff
 from hivewise.routing.ring import seats_in
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.neighbours import Links
+from hivewise.routing.rpc.pressure import Backoff
 
 DIALS: Final = 4
 """Under way at once. More would form a network sooner only where processors are idle."""

@@ -8,16 +8,14 @@ from typing import Final
 from hivewise.links.link import DEAD_S
 from hivewise.links.wire import Address
 from hivewise.routing import greetings as m
-from hivewise.routing.hub.membership.age import NetworkAge
-from hivewise.routing.hub.membership.comings import Comings
 from hivewise.routing.hub.membership.directory import Directory
+from hivewise.routing.hub.membership.flapping import Comings
+from hivewise.routing.hub.membership.founding import NetworkAge
 from hivewise.routing.hub.membership.linking import Linking
-from hivewise.routing.hub.membership.listening import Listening
 from hivewise.routing.hub.membership.presence import Epoch, Presence, marks_of
-from hivewise.routing.hub.membership.pulling import Pulling
+from hivewise.routing.hub.membership.quorum import Listening
+from hivewise.routing.hub.membership.revocations import Pulling
 from hivewise.routing.interface import Host
-from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.neighbours import Links
 from hivewise.routing.params import (
     EPOCH_S,
     FULL_MESH,
@@ -25,9 +23,11 @@ from hivewise.routing.params import (
     HEARTBEATS_A_SECOND,
     PRESENT_S,
 )
-from hivewise.routing.pressure import STRAINED
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, Ring
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.neighbours import Links
+from hivewise.routing.rpc.pressure import STRAINED
 from hivewise.routing.saved import Memory
 
 TICK_S: Final = HEARTBEAT_S / 4

@@ -6,9 +6,9 @@ from math import inf
 
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
-from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import PRESENT_S
 from hivewise.routing.ring import corners
+from hivewise.routing.rpc.neighbour import Neighbour
 
 
 class Paths:

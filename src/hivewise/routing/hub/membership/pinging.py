@@ -12,10 +12,10 @@ from typing import Final
 from hivewise.links.wire import PAIR, Address, halves
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.interface import Host
-from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.neighbours import Links
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PING_S, SWEEP_S, TRUST_S
 from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, seats_in
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.neighbours import Links
 from hivewise.routing.rule import has_two_thirds
 
 PINGS_A_SECOND: Final = 24

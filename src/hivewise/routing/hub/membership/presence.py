@@ -12,9 +12,9 @@ from math import inf
 from typing import Final
 
 from hivewise.routing import greetings as m
-from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S
 from hivewise.routing.ring import FIRST_LISTED, seats_in
+from hivewise.routing.rpc.neighbour import Neighbour
 
 _BYTES: Final = 1108
 """Of epochs in one heartbeat, which then fits a packet."""

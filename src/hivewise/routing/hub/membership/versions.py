@@ -9,8 +9,8 @@ from hivewise.routing import saved
 from hivewise.routing.greetings import FormerMemory, Member
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.interface import Host
-from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.ring import FIRST_LISTED
+from hivewise.routing.rpc.neighbour import Neighbour
 
 _GONE_S: Final = 15.0
 """A hub pings each missing neighbour and seed more often than this."""

@@ -13,10 +13,10 @@ from hivewise.model.citymap import LINE
 from hivewise.routing.greetings import Recruit
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
-from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.next_hop import FILLING
 from hivewise.routing.params import ENOUGH_HUBS, GRACE_S, PRESENT_S
 from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, keepers_among, place_of, seats_in
+from hivewise.routing.rpc.load import FILLING
+from hivewise.routing.rpc.neighbour import Neighbour
 
 _STRONGER: Final = 1.5
 """A phone must have this many times a hub's capacity to relieve it, which moves all its riders."""

@@ -1,0 +1,1 @@
+"""The stored observations, and their roads."""

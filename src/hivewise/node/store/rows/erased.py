@@ -1,0 +1,227 @@
+"""Knows the rows of a log that were erased, so that a longer export does not bring them back.
+
+Each leaves a keyed hash of all that makes it one row: its road, time, weather, seconds, mode and
+label. So nothing can be read back, and only a guess at the whole of a row can be confirmed.
+A road counts by its junctions and rough length, which outlast new ids, and again by its id and
+rough place, which outlast new junctions.
+
+Another map cuts a ride into other legs. So an erased leg also leaves a hash of its journey's name
+with each few seconds that it took. That name changes if the trace has grown, so it needs both.
+Another map may also time more of it, so a ride that is erased whole leaves a hash of its digest.
+"""
+
+import os
+from collections import Counter
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from hashlib import blake2b
+from itertools import product
+from math import log
+from pathlib import Path
+from typing import Final, TypeAlias
+
+from msgspec.structs import replace
+
+from hivewise.model.citymap import junctions
+from hivewise.model.context import MODES, Mode, Weather
+from hivewise.model.observation import Observation
+from hivewise.node.store.rows.duplicates import Arrival, whole_id
+from hivewise.node.store.rows.new_map import Road
+from hivewise.node.store.rows.observation import Form, Trip, name_of
+from hivewise.node.store.rows.ride_legs import is_of_ride, stored_leg
+from hivewise.node.store.rows.roads import Roads
+from hivewise.node.store.sqlite.database import explained
+from hivewise.pki.disk import sync_folder
+
+_MARK_BYTES: Final = 8
+_OF_A_RIDE: Final = ()
+_NO_SOURCE: Final = 0
+_ANY_ID: Final = 1
+"""The two label a row that a log with no source, or one with ids, has yet to list."""
+_CELL: Final = 200
+"""In a map's units, which are about metres."""
+_MOMENT_US: Final = 4_000_000
+_HEAD_BYTES: Final = 4
+"""These leave out the label, so that one look passes nearly every other row."""
+_TAIL_BITS: Final = 8 * (_MARK_BYTES - _HEAD_BYTES)
+
+_Marks: TypeAlias = dict[bytes, bytearray]
+"""By their first two bytes. To sort millions would hold up every thread, and so the replies."""
+
+
+class ErasedRows:
+    def __init__(self, folder: Path, secret: bytes) -> None:
+        self._path = folder / "erased-rows"
+        self._keyed = blake2b(key=secret, digest_size=_MARK_BYTES, person=b"erased rows")
+        self._marks: _Marks | None = None
+        """Once an import has needed them."""
+
+    def keep(self, trips: Iterable[Trip], roads: Roads, is_gone: Callable[[str], bool]) -> None:
+        """Before their deletion is committed. `is_gone` tells of a ride. Raises StoreError."""
+        marks, starts, ends, rides = list[int](), set[int](), set[int](), dict[str, Trip]()
+        for trip in filter(Trip.content, trips):
+            if is_of_ride(trip):
+                moments = range(_moment(trip, 0) + 1, _moment(trip, 1))
+                marks += [self._of_ride(trip, n, trip.mode) for n in {*moments, _moment(trip, 0.5)}]
+                starts.add(self._of_ride(trip, _moment(trip, 0), trip.mode))
+                ends.add(self._of_ride(trip, _moment(trip, 1), trip.mode))
+                rides[trip.journey or ""] = trip
+            labels, form = _labels(trip), trip.form()
+            for place, rough in _places(trip, roads.row(trip.road)):
+                head, what = self._head(form, place)
+                marks += [head | self._tail(what, rough, trip.mode, label) for label in labels]
+        marks += starts & ends
+        for journey, trip in rides.items():
+            if is_gone(journey) and (leg := stored_leg(trip)):
+                weather = leg.observation.weather
+                marks.append(self._of_trace(leg.digest or journey, weather, trip.mode))
+        if not marks:
+            return
+        content = b"".join(mark.to_bytes(_MARK_BYTES) for mark in sorted(marks))
+        known, self._marks = self._marks, None
+        with explained(self._path):
+            with open(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
+                size = file.seek(0, os.SEEK_END)
+                file.seek(size - size % _MARK_BYTES)  # a crash may have cut the last one short
+                file.write(content)
+                file.flush()
+                os.fsync(file.fileno())
+            sync_folder(self._path.parent)
+        if known is not None:
+            _add(known, content)
+            self._marks = known
+
+    def has(self, arrival: Arrival, row: Road, forms: Iterable[Form], taken: Counter[int]) -> bool:
+        """Whether it is an erased row in one of these forms, by the rules of `duplicates.py`.
+
+        As a stored row does, an erased one takes only one arrival with a label that it lacked.
+        `taken` counts those. Raises StoreError.
+        """
+        if not (marks := self._loaded()):
+            return False
+        o = arrival.observation
+        modes, (labels, room) = _modes(o.mode), _sought(o)
+        if o.journey and is_of_ride(trip := replace(arrival.trip, id=o.id)):
+            middles = (self._of_ride(trip, _moment(trip, 0.5), mode) for mode in modes)
+            if any(_count(marks, mark) for mark in middles):
+                return True
+            labels, room = [_OF_A_RIDE], []
+        places = dict.fromkeys([*_places(arrival.trip, row), (o.segment, (0,))])
+        near = [
+            (head, what, size)
+            for form in forms
+            for place, rough in places
+            for head, what in [self._head(form, place)]
+            if _count(marks, head, _HEAD_BYTES)
+            for size in product(*[(n, n - 1, n + 1) for n in rough])
+        ]
+        for label in *labels, *room:
+            tries = (h | self._tail(w, size, m, label) for h, w, size in near for m in modes)
+            if found := [mark for mark in tries if _count(marks, mark)]:
+                if label in labels:
+                    return True
+                if taken[found[0]] < _count(marks, found[0]):
+                    taken[found[0]] += 1
+                    return True
+        return False
+
+    def has_ride(self, names: Iterable[str], weather: Weather, mode: Mode | None) -> bool:
+        """Whether a trace with one of these digests was erased whole. Raises StoreError."""
+        marks = (self._of_trace(name, weather, one) for name in names for one in _modes(mode))
+        return any(_count(self._loaded(), mark) for mark in marks)
+
+    def forget(self) -> None:
+        self._marks = None
+        with explained(self._path):
+            self._path.unlink(missing_ok=True)
+
+    def _loaded(self) -> _Marks:
+        if self._marks is None:
+            content = b""
+            with explained(self._path), suppress(FileNotFoundError):
+                content = self._path.read_bytes()
+            _add(marks := _Marks(), content)
+            self._marks = marks
+        return self._marks
+
+    def _of_ride(self, trip: Trip, moment: int, mode: object) -> int:
+        return self._hash(repr((trip.journey, moment, trip.weather, mode)))
+
+    def _of_trace(self, name: str, weather: Weather, mode: object) -> int:
+        return self._hash(repr((name, weather, mode)))
+
+    def _head(self, form: Form, place: object) -> tuple[int, str]:
+        what = repr((place, form[1:]))
+        return self._hash(what) >> _TAIL_BITS << _TAIL_BITS, what
+
+    def _tail(self, *parts: object) -> int:
+        return self._hash(repr(parts)) % (1 << _TAIL_BITS)
+
+    def _hash(self, text: str) -> int:
+        (keyed := self._keyed.copy()).update(text.encode())
+        return int.from_bytes(keyed.digest())
+
+
+def _add(marks: _Marks, content: bytes) -> None:
+    for end in range(_MARK_BYTES, len(content) + 1, _MARK_BYTES):
+        mark = content[end - _MARK_BYTES : end]
+        marks.setdefault(mark[:2], bytearray()).extend(mark)
+
+
+def _count(marks: _Marks, mark: int, size: int = _MARK_BYTES) -> int:
+    """Of those that begin with so many of its bytes."""
+    sought = mark.to_bytes(_MARK_BYTES)[:size]
+    return marks.get(sought[:2], b"").count(sought)
+
+
+def _moment(trip: Trip, share: float) -> int:
+    """At which that share of its time had passed."""
+    return (trip.form()[2] + int(share * trip.seconds * 1e6)) // _MOMENT_US
+
+
+def _modes(mode: Mode | None) -> list[Mode | None]:
+    return [None, *([mode] if mode else MODES)]
+
+
+def _places(trip: Trip, row: Road | None) -> list[tuple[object, tuple[int, ...]]]:
+    """Its junctions with its length in steps of 5%, and its id with roughly where it lies.
+
+    A road that no map had yet is known only by its id.
+    """
+    if row is None or row.described is None:
+        return [(trip.sent_as, (0,))]
+    road = row.described.seen.road
+    length = round(20 * log(max(road.length_m, 1)))
+    return [
+        (junctions(road), (length,)),
+        (road.segment, (int(road.x // _CELL), int(road.y // _CELL))),
+    ]
+
+
+def _labels(trip: Trip) -> set[object]:
+    """Under which a log may list it. A ride numbers its legs anew when it comes again."""
+    if is_of_ride(trip):
+        return {_OF_A_RIDE}
+    source = trip.source or None
+    counts = [one for one in ((None, trip.repeat), (source, trip.nth)) if one[1]]
+    names = map(whole_id, filter(None, (trip.name, trip.alias)))
+    labels: set[object] = {*names, *counts}
+    if not counts and (source or not trip.id):
+        labels.add((source, trip.copy + 1))
+    if (source or trip.id) and not trip.repeat:
+        labels.add(_NO_SOURCE)
+    if source and trip.id:
+        labels.add((_NO_SOURCE, whole_id(trip.id)))
+    if not trip.id and (counts or not trip.sent):
+        labels.add((_ANY_ID, source))
+    return labels
+
+
+def _sought(o: Observation) -> tuple[list[object], list[object]]:
+    """The labels that name it, and those of rows that had room for it."""
+    sources = dict.fromkeys((o.source, None))
+    if not o.id:
+        return [(source, o.repeat) for source in sources], [] if o.source else [_NO_SOURCE]
+    names: list[object] = [whole_id(name_of(source, o.id)) for source in sources]
+    names += [] if o.source else [(_NO_SOURCE, whole_id(o.id))]
+    return names, [(_ANY_ID, source) for source in sources]

@@ -1,0 +1,1 @@
+"""The file beneath the store, and its faults."""

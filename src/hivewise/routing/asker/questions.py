@@ -1,0 +1,145 @@
+"""A node's own questions, from the app's call to its outcome, and its own model's answers."""
+
+from collections.abc import Callable
+from functools import partial
+from math import isfinite
+from typing import Final, cast
+
+from hivewise.model.context import SLOT_BITS, SLOTS, Context, split
+from hivewise.routing.interface import Answer, Host, Outcome, Reason, Step
+from hivewise.routing.messages import LEVEL, Question, Reply
+from hivewise.routing.params import TRUST_S
+from hivewise.routing.records import confidence_of, is_near, is_sound, register_of
+from hivewise.routing.rpc.calls import refusal
+from hivewise.routing.rpc.claims import TAKEN
+from hivewise.routing.rpc.neighbour import public_name
+from hivewise.routing.rpc.pressure import Pace
+
+_REASON_CHARS: Final = 32
+"""A later hub may have new reasons, which go to the app as they came."""
+
+
+def label(reply: Reply, reason: str = "catching_up") -> None:
+    """Takes back a keeper's word, if it gave one. `unknown` is a promise too."""
+    if reply.reason in ("", "unknown"):
+        reply.reason = reason
+
+
+class Expert:
+    """This node's own model, as others see it."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._key = b"" if host.settings.kind == "fog" else host.settings.alias_key
+
+    def name_in(self, zone: int) -> str:
+        return public_name(self._host.settings.name, self._key, zone)
+
+    def answer(self, context: Context) -> Answer | None:
+        model = self._host.model
+        estimate = model.estimates.get(context)
+        zone = None if estimate is None else self._host.city.zone_of.get(context >> SLOT_BITS)
+        if estimate is None or zone is None:
+            return None
+        return Answer(
+            self.name_in(zone), model.version_of(context), estimate, self._host.outdated()
+        )
+
+
+class Asking:
+    def __init__(self, host: Host, expert: Expert, pace: Pace) -> None:
+        self._host, self._expert, self._pace = host, expert, pace
+        self._given: dict[Context, dict[str, tuple[int, float]]] = {}
+        """The answers of the last two minutes: for each keeper, a confidence and when."""
+        self._sweep_at = host.agenda.now
+
+    def question(
+        self, query_id: int, context: Context, hop_limit: int, explain: bool, exit: int | None
+    ) -> Question:
+        host, (segment, slot) = self._host, split(context)
+        if host.observer is not None:
+            host.observer.visited(query_id, None)
+        salt, register = host.random.getrandbits(63), register_of(host.city)
+        question = Question(query_id ^ salt, 0, LEVEL, register, segment, slot, hop_limit, salt)
+        question.edition, question.exit, question.explain = host.city.edition, exit, explain
+        return question
+
+    def ending(self, context: Context, done: Callable[[Outcome], None]) -> Callable[[Reply], None]:
+        return partial(self._end, context, self._host.city.zone_of[context >> SLOT_BITS], done)
+
+    def _end(
+        self, context: Context, zone: int, done: Callable[[Outcome], None], reply: Reply
+    ) -> None:
+        done(self.outcome(context, zone, reply))
+
+    def outcome(self, context: Context, zone: int, reply: Reply) -> Outcome:
+        if reply.answer is not None and not is_sound(reply.answer):
+            reply = refusal("no_route")
+        if reply.reason == TAKEN or not reply.reason.isprintable():
+            reply.reason = "no_route" if reply.answer is None else "timeout"
+        reply.reason = reply.reason[:_REASON_CHARS] or ("" if reply.answer else "no_route")
+        if reply.answer is None and reply.reason in ("timeout", "no_route"):
+            reply.reason = "busy" if self._pace.overloaded else reply.reason
+        own = self._expert.answer(context)
+        outdone = not is_near(confidence_of(reply.answer), confidence_of(own))
+        # Overload can last, and then a retry is better than a poor answer.
+        if outdone and reply.reason not in ("disputed", "busy"):
+            reply.answer, reply.age_ms, reply.deposited = own, 0, False
+            reply.consensus = reply.nearby = None
+            label(reply)
+        if reply.answer is not None and reply.answer.outdated:
+            label(reply)
+        self._hold_to_earlier(context, reply)
+        return self._outcome(reply, self._expert.name_in(zone))
+
+    def _hold_to_earlier(self, context: Context, reply: Reply) -> None:
+        """A better answer that the app has just had may have no receipt, so that this keeper lacks
+        it. Only the keeper that gave it can say that it has fallen since.
+        """
+        now, confidence = self._host.agenda.now, confidence_of(reply.answer)
+        if now >= self._sweep_at:
+            self._sweep_at = now + TRUST_S
+            self._given = {
+                one: given
+                for one, given in self._given.items()
+                if any(now < at + TRUST_S for _, at in given.values())
+            }
+        given = self._given.setdefault(context, {})
+        if reply.reason in ("", "unknown"):
+            given.pop(reply.keeper, None)
+        for keeper, (earlier, at) in list(given.items()):
+            if now >= at + TRUST_S or earlier <= confidence:
+                del given[keeper]
+            elif not is_near(confidence, earlier):
+                reply.best = max(reply.best, earlier)
+                label(reply, "expert_lost")
+        given[reply.keeper] = max(confidence, given.get(reply.keeper, (0, now))[0]), now
+
+    def _outcome(self, reply: Reply, alias: str) -> Outcome:
+        """To its own app a node goes by its name."""
+        name, answer, pooled = self._host.settings.name, reply.answer, reply.consensus
+        outcome = Outcome([name, *reply.reached], reason=cast(Reason | None, reply.reason or None))
+        outcome.now = reply.now
+        if reply.steps is not None:
+            outcome.steps = [
+                Step(name, s.chose, s.expected, s.why) if s.node == alias else s
+                for s in reply.steps
+            ]
+        if reply.reason in ("", "unknown"):
+            outcome.vouched_by = name if reply.keeper == alias else reply.keeper
+        if pooled is not None and isfinite(pooled.seconds + pooled.low_s + pooled.high_s):
+            outcome.consensus = pooled
+        if answer is None:
+            if reply.nearby is not None and reply.nearby[0] < SLOTS and is_sound(reply.nearby[1]):
+                outcome.nearby = reply.nearby[0], _renamed(reply.nearby[1], alias, name)
+                outcome.nearby_disputed = reply.nearby[2]
+            return outcome
+        outcome.answer = _renamed(answer, alias, name)
+        outcome.age_ms, outcome.deposited = reply.age_ms, reply.deposited
+        if reply.reason:
+            outcome.best_confidence = max(reply.best / 1000, answer.estimate.confidence)
+        return outcome
+
+
+def _renamed(answer: Answer, alias: str, name: str) -> Answer:
+    return Answer(name, answer.version, answer.estimate) if answer.node == alias else answer

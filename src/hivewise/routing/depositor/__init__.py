@@ -1,0 +1,1 @@
+"""A device's own records, until they have a receipt."""

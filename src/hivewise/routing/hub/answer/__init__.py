@@ -1,0 +1,1 @@
+"""A question at its keeper."""

@@ -1,0 +1,396 @@
+"""A question at its keeper: the most confident answer, what the others say of it, and its label.
+
+Deposits and live offers stand in one ranking. A deposit is in hand. A live expert must be asked,
+and its answer may then be repeated for a second. After that it still serves as an *opinion* in the
+consensus, until the expert's record says that something has changed.
+"""
+
+from collections.abc import Callable
+from functools import cache, partial
+from itertools import takewhile
+from math import inf
+from typing import Final
+
+from hivewise.links.agenda import cancel
+from hivewise.model.context import (
+    SLOT_BITS,
+    SLOT_MASK,
+    Context,
+    slot_distance,
+    slots_like,
+)
+from hivewise.model.news import Verdict, judge
+from hivewise.routing.asker.questions import Expert
+from hivewise.routing.greetings import in_ms
+from hivewise.routing.hub.answer.live_experts import Live
+from hivewise.routing.hub.answer.query import Query
+from hivewise.routing.hub.replica.zones import Tables
+from hivewise.routing.hub.storage.cached_reply import Basis, LiveExpert
+from hivewise.routing.hub.storage.table import Offer, Table
+from hivewise.routing.interface import Answer, Host
+from hivewise.routing.messages import Reply, Witnesses
+from hivewise.routing.params import GRACE_S, LEASE_S, OPINION_S
+from hivewise.routing.records import confidence_of, is_near, is_of_its_day
+from hivewise.routing.rule import Hearing
+
+_MOST_EXITS: Final = 16
+"""A row remembers its verdicts for so many. An asker may name any road as its exit."""
+_SLOW_S: Final = 0.11
+"""An expert that has not answered by then has its runner-up asked too."""
+_PROMPT_S: Final = 0.08
+"""The opinion of one that has lately missed an ask gets a round trip, but no time for a resend."""
+_DECIDING_S: Final = 0.25
+"""One that could decide a dispute gets the time for a resend."""
+_SPARE_S: Final = 0.12
+"""With less time left, an answer in hand waits for no opinion."""
+_RETRY_S: Final = 2.0
+"""Between asks of an expert that keeps missing them."""
+_RENEW_FROM: Final = 0.7
+"""An answer that is repeated this far into its second is asked for again, before anyone waits."""
+_TIE: Final = 0.98
+"""An answer in hand is as good as one on offer that is no further above it than this."""
+
+
+@cache
+def _stand_ins(slot: int) -> list[int]:
+    return sorted(slots_like(slot), key=lambda other: slot_distance(slot, other))
+
+
+class Voice:
+    """An answer that the keeper has for one question."""
+
+    def __init__(self, answer: Answer, day: int, offer: Offer | None, fresh: bool) -> None:
+        self.answer, self.day, self.offer = answer, day, offer
+        self.confidence = confidence_of(answer)
+        self.fresh = fresh
+        """Whether it may be the reply, and is no mere opinion."""
+
+
+def _rank(voice: Voice) -> tuple[int, str]:
+    return -voice.confidence, voice.answer.node
+
+
+def _label(reply: Reply, have: int, shortfall: str, vouches: bool) -> None:
+    """`have` is the best confidence that the keeper could reply with."""
+    if reply.reason:
+        return
+    if not is_near(have, reply.best):
+        reply.reason = shortfall
+    elif not vouches:
+        reply.reason = "catching_up"
+    elif reply.answer is None:
+        reply.reason = "unknown"
+
+
+class Consulting:
+    def __init__(
+        self, host: Host, hearing: Hearing, tables: Tables, live: Live, expert: Expert
+    ) -> None:
+        self._host, self._agenda, self._hearing = host, host.agenda, hearing
+        self._tables, self._live, self._expert = tables, live, expert
+        self.on_made: Callable[[Query, Table, Reply, Basis], None] | None = None
+        live.on_news = self.consult
+
+    def consult(self, query: Query) -> None:
+        """Finishes it, or has this called again when an expert answers or is overdue."""
+        table = self._tables.kept(query.zone)
+        cancel(query.timer)
+        usual = query.timer is None and not query.known and self._agenda.now < query.deadline
+        query.basis = Basis() if usual else None
+        if table is None:
+            query.finish(Reply(0, reason="catching_up"))
+        while table is not None and query.is_open:
+            reply = self._reply(query, table)
+            if reply is None:
+                return
+            if query.refused is not None and reply.answer is not None:
+                disputed = reply.reason == "disputed"
+                query.refused.nearby = query.target & SLOT_MASK, reply.answer, disputed
+                query.refused.consensus = reply.consensus
+            if reply.answer is not None or not self._turn_nearby(query, table):
+                self._finish(query, table, query.refused or reply)
+            query.refused = query.refused or reply
+
+    def _finish(self, query: Query, table: Table, reply: Reply) -> None:
+        if query.asked or query.aside or not table.standing.is_whole(self._agenda.now):
+            query.basis = None
+        if query.basis is not None and (on_made := self.on_made) is not None:
+            on_made(query, table, reply, query.basis)
+        query.finish(reply)
+
+    def _turn_nearby(self, query: Query, table: Table) -> bool:
+        """To the next nearest slot of the same road that anybody offers."""
+        if self._agenda.now >= query.deadline or query.shortfall == "busy":
+            return False
+        road, slots = query.context & ~SLOT_MASK, _stand_ins(query.context & SLOT_MASK)
+        for slot in slots[slots.index(query.target & SLOT_MASK) + 1 :]:
+            if road | slot in table.rows:
+                query.target = road | slot
+                return True
+        return False
+
+    def _reply(self, query: Query, table: Table) -> Reply | None:
+        """None while it waits."""
+        context, exit = query.target, query.question.exit
+        voices, unheard, best = self._gather(table, context, query)
+        have = voices[0].confidence if voices else 0
+        self._note_basis(query, table, unheard, have)
+        if unheard:
+            again_at = self._ask_better(query, unheard, have)
+            if self._waits(query, min(again_at, self._ask_opinions(query, table, unheard))):
+                return None
+        reply = Reply(0, keeper=query.name, best=best, edition=self._host.city.edition)
+        if voices:
+            verdict = self._judge(table, context, exit, voices)
+            tied = bool(unheard) and verdict.disputed
+            if tied and self._waits(query, self._ask_opinions(query, table, unheard, _DECIDING_S)):
+                return None
+            ahead = takewhile(lambda one: not one.fresh, [voices[n] for n in verdict.winners])
+            due = [one.offer for one in ahead if one.offer is not None]
+            query.basis = None if due else query.basis
+            if due and self._waits(query, self._ask_better(query, due, 0)):
+                return None
+            if len(due) == len(verdict.winners) and self._agenda.now >= query.deadline:
+                return Reply(0, reason="timeout", best=best)  # a retry beats an outvoted answer
+            self._give(verdict, voices, reply, query)
+            if (observer := self._host.observer) is not None:
+                behind = [voices[place].answer for place in verdict.behind]
+                observer.pooled(query.app_id, query.zone, behind)
+                if query.basis is not None:
+                    query.basis.pooled = behind
+        shortfall = query.shortfall if self._agenda.now < query.deadline else "timeout"
+        vouches = self._vouches(query, table)
+        _label(reply, have, shortfall, vouches)
+        if query.basis is not None:
+            query.basis.vouched = vouches
+        query.note("", have / 1000, f"replies: {reply.reason or 'vouched for'}")
+        # A busy expert may stay so, and then a retry is better than a poor answer.
+        return Reply(0, reason="busy", best=best) if reply.reason == "busy" else reply
+
+    def _note_basis(self, query: Query, table: Table, unheard: list[Offer], have: int) -> None:
+        """A reply has no basis if the next question might have to ask some live expert."""
+        basis, context = query.basis, query.target
+        if basis is None:
+            return
+        basis.own.append((context, self._expert.answer(context)))
+        panel = table.rows[context].panel(query.question.exit) if unheard else unheard
+        for offer in table.ranking(context, self._agenda.now):
+            if not offer.deposited and offer.node != query.name:
+                expert = LiveExpert(offer, offer not in unheard, self._stands(table, offer))
+                basis.live.append(expert)
+                wanted = have < _TIE * offer.confidence or (offer in panel and not expert.stands)
+                if offer.node in query.path or (wanted and not expert.fresh):
+                    query.basis = None
+
+    def is_as_it_was(self, table: Table, expert: LiveExpert) -> bool:
+        offer = expert.offer
+        if offer.answer is not expert.answer or self._is_fresh(None, offer) != expert.fresh:
+            return False
+        return expert.fresh or self._stands(table, offer) == expert.stands
+
+    def ready(
+        self, table: Table, context: Context, exit: int | None = None
+    ) -> tuple[Reply, list[Answer]]:
+        """The reply that it can give now with no ask, and the answers behind that."""
+        voices, _, best = self._gather(table, context, None)
+        name, behind = self._expert.name_in(table.zone), []
+        reply = Reply(0, keeper=name, best=best, edition=self._host.city.edition)
+        if voices:
+            verdict = self._judge(table, context, exit, voices)
+            self._give(verdict, voices, reply, None)
+            behind = [voices[place].answer for place in verdict.behind]
+        vouches = table.standing.vouches(self._hearing, self._agenda.now)
+        _label(reply, voices[0].confidence if voices else 0, "expert_lost", vouches)
+        return reply, behind
+
+    def _gather(
+        self, table: Table, context: Context, query: Query | None
+    ) -> tuple[list[Voice], list[Offer], int]:
+        """The answers in hand with the best fresh one first, or none if none is fresh. Then the
+        live offers with no fresh answer, and the best confidence. An answer corrects its offer.
+        """
+        host, now, row = self._host, self._agenda.now, table.rows.get(context)
+        voices, unheard = list[Voice](), list[Offer]()
+        nodes = [self._expert.name_in(table.zone) if query is None else query.name]
+        if (own := self._expert.answer(context)) is not None:
+            voices.append(Voice(own, host.model.day_of(context), None, True))
+        for answer in query.known if query is not None and context == query.context else ():
+            its = None if row is None else row.offers.get(answer.node)
+            voices.append(Voice(answer, 0 if its is None else its.day, None, True))
+            nodes.append(answer.node)
+        for one in query.asked if query is not None and context == query.context else ():
+            replaced = not one.held.logged and one.node not in nodes
+            if replaced and one.answer is not None and self._is_fresh(query, one):
+                voices.append(Voice(one.answer, one.day, None, True))  # its record has since gone
+                nodes.append(one.node)
+        table.go_by(host.calendar())
+        best = 0
+        for offer in table.ranking(context, now):
+            visited = not offer.deposited and query is not None and offer.node in query.path
+            if offer.node in nodes or visited:
+                # A hub that refused the question as busy is on its path, but added no answer.
+                if query is not None and offer.node not in nodes and offer.node != query.path[0]:
+                    best = max(best, offer.confidence)
+                continue
+            for mine in () if query is None else query.asked:
+                offer = mine.in_place_of(offer)
+            fresh = offer.deposited or self._is_fresh(query, offer)
+            if not fresh:
+                unheard.append(offer)
+            if offer.answer is not None and (fresh or self._stands(table, offer)):
+                voices.append(Voice(offer.answer, offer.day, offer, fresh))
+        voices.sort(key=_rank)
+        best = max(best, table.best_withheld(context))
+        for offer in unheard:  # its last answer may have been better than its record yet says
+            best = max(best, offer.confidence, confidence_of(offer.answer))
+        for leader in voices:
+            if leader.fresh:
+                others = [one for one in voices if one is not leader and not one.answer.outdated]
+                return [leader, *others], unheard, max(best, leader.confidence)
+        return [], unheard, best
+
+    def _is_fresh(self, query: Query | None, offer: Offer) -> bool:
+        if query is not None and offer in query.asked:
+            return offer.node in query.reached
+        if query is not None and offer in query.aside:
+            return False  # to reply with an opinion that it sent for would hide a hop
+        return self._agenda.now < offer.asked_at + self._host.settings.lease_s
+
+    def _stands(self, table: Table, offer: Offer) -> bool:
+        """Whether a live expert's last answer may still be pooled."""
+        now = self._agenda.now
+        watched = offer.asked_at > offer.held.failed_at and table.standing.is_whole(now)
+        since, homes = offer.asked_at - GRACE_S, offer.held.record.homes
+        watched = watched and any(self._hearing.was_with(home, since, now, now) for home in homes)
+        return watched or now < offer.asked_at + OPINION_S
+
+    # Live experts
+
+    def _ask_better(self, query: Query, unheard: list[Offer], have: int) -> float:
+        """Asks the best, and its runner-up if that is slow. Returns when to look again, if ever."""
+        now, live, again_at = self._agenda.now, self._live, inf
+        for offer in unheard if now < query.deadline else ():
+            if have >= _TIE * offer.confidence:
+                break
+            if self._is_lost(query, offer):
+                continue
+            if self._host.settings.lease_s < LEASE_S and offer not in query.asked:
+                offer = offer.copy()  # another question's ask might outlast so short a lease
+            fetching = live.fetching.get(offer)
+            if fetching is None and all(one.node != offer.node for one in query.asked):
+                fetching = live.fetch(offer, query.target, query)
+                if fetching is None:
+                    self._fetch_aside(
+                        query, offer
+                    )  # its way is through a hub that this has visited
+                else:
+                    query.note(offer.node, offer.confidence / 1000, "is the best left")
+            if fetching is not None:
+                query.wait_for(offer, fetching.waiting)
+                waits_until, again_at = again_at, query.deadline
+                if now < fetching.began_at + _SLOW_S and not self._is_doubted(offer, unheard, have):
+                    return min(fetching.began_at + _SLOW_S, again_at)
+                if is_near(have, offer.confidence):
+                    return inf
+                if have and offer in query.aside:
+                    again_at = waits_until  # its answer could not be this question's reply
+        return again_at
+
+    def _is_doubted(self, offer: Offer, unheard: list[Offer], have: int) -> bool:
+        """Whether it has lately missed an ask, and another is nearly as good."""
+        if not self._live.missed_lately(offer.node):
+            return False
+        after = unheard[unheard.index(offer) + 1 :] if offer in unheard else []
+        return is_near(max([have, *[one.confidence for one in after]]), offer.confidence)
+
+    def _ask_opinions(
+        self, query: Query, table: Table, unheard: list[Offer], within_s: float = _SLOW_S
+    ) -> float:
+        now, again_at, row = self._agenda.now, inf, table.rows[query.target]
+        for offer in () if self._agenda.behind else row.panel(query.question.exit):
+            if offer in unheard and not (self._stands(table, offer) or self._is_lost(query, offer)):
+                self._fetch_aside(query, offer)
+                if (fetching := self._live.fetching.get(offer)) is not None:
+                    patience_s = _PROMPT_S if self._live.missed_lately(offer.node) else within_s
+                    until = min(fetching.began_at + patience_s, query.deadline - _SPARE_S)
+                    if now < until:
+                        query.wait_for(offer, fetching.waiting)
+                        again_at = min(again_at, until)
+        return again_at
+
+    def _is_lost(self, query: Query, offer: Offer) -> bool:
+        """Whether it missed its last ask. If so it is tried again, but no question waits."""
+        held = offer.held
+        if -inf < held.failed_at <= self._agenda.now - _RETRY_S * (held.failures > 1):
+            self._fetch_aside(query, offer)
+        return held.failed_at > -inf
+
+    def _fetch_aside(self, query: Query, offer: Offer) -> None:
+        """An ask that is no part of the question."""
+        if offer not in self._live.fetching and offer not in query.aside:
+            query.aside.append(offer)
+            self._live.fetch(offer, query.target, None)
+
+    def _waits(self, query: Query, until: float) -> bool:
+        if until < inf:
+            query.timer = self._agenda.at(until, partial(self.consult, query))
+        return until < inf
+
+    # The reply
+
+    def _judge(
+        self, table: Table, context: Context, exit: int | None, voices: list[Voice]
+    ) -> Verdict:
+        row, answers = table.rows.get(context), [voice.answer for voice in voices]
+        if row is not None and len(row.verdicts) > _MOST_EXITS:
+            row.changed()
+        if row is not None and (row.weighed != answers or row.judged_on != table.today):
+            row.weighed, row.verdicts, row.judged_on = answers, {}, table.today
+        verdict = None if row is None else row.verdicts.get(exit)
+        if verdict is None:
+            road = self._host.city.segments.get(context >> SLOT_BITS)
+            days = [voice.day for voice in voices]
+            verdict = judge([answer.estimate for answer in answers], days, exit, road, table.today)
+            if row is not None:
+                row.verdicts[exit] = verdict
+        return verdict
+
+    def _give(
+        self, verdict: Verdict, voices: list[Voice], reply: Reply, query: Query | None
+    ) -> None:
+        """If none of those who outvoted the leader can be had, it stands in for them."""
+        winner = next((voices[n] for n in verdict.winners if voices[n].fresh), voices[0])
+        settings, offer = self._host.settings, winner.offer
+        reply.answer, reply.consensus = winner.answer, verdict.consensus
+        reply.reason = "disputed" if verdict.disputed else ""
+        if offer is not None and offer.deposited:
+            # Its true age would be the same under each of the phone's aliases.
+            reply.deposited, reply.age_ms = True, in_ms(settings.deposit_s)
+        elif offer is not None and (query is None or offer not in query.asked):
+            reply.age_ms = self.age_ms(offer)
+            if query is not None and query.basis is not None:
+                query.basis.winner = offer
+            if query is not None and self.is_due(offer):
+                offer.held.renewed_at = self._agenda.now
+                self._fetch_aside(query, offer)
+
+    def age_ms(self, offer: Offer) -> int:
+        return max(in_ms(self._agenda.now - offer.asked_at), 1)
+
+    def is_due(self, offer: Offer) -> bool:
+        """Whether to ask again for a live answer that is being repeated."""
+        age_s = self._agenda.now - max(offer.asked_at, offer.held.renewed_at)
+        return 0 < _RENEW_FROM * self._host.settings.lease_s < age_s
+
+    def _vouches(self, query: Query, table: Table) -> bool:
+        if not is_of_its_day(self._host.calendar(), query.question.slot, query.question.day):
+            return False
+        return self.vouches(table, query.relays, query.question.witnesses)
+
+    def vouches(self, table: Table, relays: list[int], witnesses: Witnesses) -> bool:
+        now, hearing = self._agenda.now, self._hearing
+        for seat, since_ms, until_ms in witnesses:
+            if not hearing.was_with(seat, now - since_ms / 1000, now - until_ms / 1000, now):
+                return False
+        relayed = all(hearing.has_been_with(seat, now) for seat in relays)
+        return relayed and table.standing.vouches(hearing, now)

@@ -1,0 +1,1 @@
+"""A hub's phones, their deposits and their receipts."""

@@ -1,0 +1,505 @@
+"""Deposits on their way in. The entry hub gives each record to the zone's keepers, gathers their
+word, and gives the receipt. It keeps nothing afterwards, and no keeper is told who the phone is.
+
+One batch at a time is on its way to each keeper. So a slow keeper is sent less, and not more.
+A tick looks at the records that have news, and at a slice of the rest.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import islice
+from math import inf
+from typing import Final
+
+from msgspec.structs import replace
+
+from hivewise.links.stream import WINDOW
+from hivewise.links.wire import Address
+from hivewise.pki.identity import key_mark
+from hivewise.routing.greetings import in_ms
+from hivewise.routing.hub.entry.backlogs import Backlogs
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.messages import Store, Stored
+from hivewise.routing.hub.placement.keepers import Keepers
+from hivewise.routing.hub.placement.next_hop import Ways
+from hivewise.routing.hub.replica.zones import Tables
+from hivewise.routing.hub.storage.revoked import resealed
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Carry, Deposit, Leased, Receipt, Record
+from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S, PRESENT_S, TRUST_S
+from hivewise.routing.records import HELD_S, size_of
+from hivewise.routing.ring import seats_in
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.neighbours import FOG_WINDOW
+from hivewise.routing.rpc.pressure import STRAINED, RoundTrip
+from hivewise.routing.rule import SETTLE_S, Hearing, are_half
+
+_BATCH_BYTES: Final = 24_000
+"""Unless one record alone is larger."""
+_PACKET_BYTES: Final = 900
+_PACKETS: Final = 4
+MOST_BYTES = 16 << 20
+"""Of records at one entry. Beyond that only news is taken, up to as much again. Devices repeat the
+rest."""
+_PENDING_BYTES: Final = 100
+"""What a record counts for beside its size, since this hub notes much about even the smallest."""
+_SLICE: Final = 400
+_BULK_CHUNKS: Final = WINDOW - 1
+"""In flight to a keeper from all hubs together. Where they are few, each link has much to carry."""
+_OVERDUE_S: Final = 5.0
+"""A keeper that is present, and has been owed a record for this long, is told to label."""
+_SILENT_S: Final = 0.75
+"""A keeper that is well has replied by then, though one packet was lost."""
+_EARLIER: Final = 4
+FEW_HUBS: Final = 8
+_UNSAVED: Final = 4096
+
+
+class Sender:
+    """Gathers one deposit's receipts, so that they share a packet."""
+
+    def __init__(self, tell: Callable[[list[Receipt]], None], link: Neighbour | None) -> None:
+        self.tell, self.link = tell, link
+        self.mark = -1 if link is None else key_mark(link.session.alias_key)
+        self.receipts: list[Receipt] = []
+        self.passed: list[Address] = []
+        """The keepers that those have left out."""
+
+
+class Pending:
+    def __init__(self, sender: Sender, record: Record, left_s: float, now: float) -> None:
+        self.size, self.is_news = size_of(record), False
+        self.sender, self.record, self.key = sender, record, (record.zone, record.node)
+        self.began_at, self.until = now, now + left_s
+        self.stuck_since = now
+        """When it came, or else the first of those that it replaced with no receipt."""
+        self.have: set[int] = set()
+        self.elsewhere: set[int] = set()
+        """The keepers that have it by their own word, and by another side's."""
+        self.saved: set[int] = set()
+        self.unmapped_at: dict[int, float] = {}
+        """When each keeper last said that its map lacks the zone."""
+        self.earlier: list[tuple[int, set[int], set[int]]] = []
+        """The number of each record that it replaced, and who had that one, and has it on disk."""
+        self.whole = self.told_spread = self.tallied = self.answered = self.gathered = False
+
+    def lacks(self, seat: int) -> bool:
+        return seat not in self.have and seat not in self.elsewhere
+
+
+class Outbox:
+    """What one keeper is owed."""
+
+    def __init__(self) -> None:
+        self.since: dict[tuple[int, str], float] = {}
+        """For each record's zone and node, the oldest first."""
+        self.news: dict[tuple[int, str], None] = {}
+        """Those that go first, since they must be there within the grace."""
+        self.sent_at = self.due_at = -inf
+        """When the batch that is under way was first sent, and when it is next."""
+        self.tries = 0
+        self.has_more = False
+        """Whether the last batch left some out."""
+
+    def in_turn(self) -> Iterator[tuple[int, str]]:
+        yield from self.news
+        for key in self.since:
+            if key not in self.news:
+                yield key
+
+    def remove(self, key: tuple[int, str]) -> None:
+        self.since.pop(key, None)
+        self.news.pop(key, None)
+
+
+class Intake:
+    def __init__(
+        self, host: Host, mesh: Mesh, keepers: Keepers, hearing: Hearing, tables: Tables, ways: Ways
+    ) -> None:
+        self._host, self._agenda, self._mesh, self._keepers = host, host.agenda, mesh, keepers
+        self._hearing, self._tables, self._ways = hearing, tables, ways
+        self._round_trip = RoundTrip(host.random)
+        self.pending: dict[tuple[int, str], Pending] = {}
+        self._bytes = 0
+        self._stirred: dict[Pending, None] = {}
+        self._unseen: list[Pending] = []
+        """The records that have news, and those that the present round has yet to look at."""
+        self.on_stuck: Callable[[list[Pending]], None] = lambda pending: None
+        self._backlogs, self._poll_at = Backlogs(keepers.of), -inf
+        self._slow_at = self._flushed_at = self._heard_again_at = -inf
+        self._replied_at: dict[int, float] = {}
+        self._sent_twice: dict[int, tuple[Stored, float]] = {}
+        """A keeper's first reply to a batch that was sent again, and how long it took."""
+        self._outboxes: dict[int, Outbox] = {}
+        self._unsaved: deque[tuple[int, Stored]] = deque(maxlen=_UNSAVED)
+        """What this keeper took while it could not use its disk, with each entry."""
+
+    # At the entry
+
+    def admit(
+        self, deposit: Deposit, tell: Callable[[list[Receipt]], None], link: Neighbour | None
+    ) -> None:
+        """With no `link` it is this hub's own."""
+        now, sender, places = self._agenda.now, Sender(tell, link), self._host.city.place_of
+        news, taken, shed = set(deposit.news), [], []
+        may_skip = any(record.blind for record, _ in deposit.records) and self._has_missed_none()
+        for record, left_ms in [one for one in deposit.records if one[0].zone in places]:
+            if record.blind and not may_skip:
+                record = replace(record, blind=False)
+            one = Pending(sender, self._resealed(record, sender), left_ms / 1000, now)
+            one.is_news = link is None or record.zone in news
+            if self._bytes < MOST_BYTES * (1 + one.is_news):
+                self._bytes += one.size + _PENDING_BYTES
+                taken.append(one)
+            else:
+                shed.append(record.zone)
+        if not deposit.more:
+            self._backlogs.clear(link)
+        come = [record.zone for record, _ in deposit.records]
+        rtt_s = 0.0 if link is None else min(link.rtt_s, _OVERDUE_S / 10)
+        self._backlogs.note(link, places.keys() & deposit.backlog, come, now, rtt_s)
+        if shed:
+            self._backlogs.note(self, shed, [], now)
+        if link is None:
+            self._take(taken)
+        else:
+            self._agenda.chore(partial(self._take, taken), False)
+
+    def _has_missed_none(self) -> bool:
+        """Any hub that has been away may hold records as a stand-in, and hand them over later."""
+        now, counted = self._agenda.now, self._mesh.directory.seating.counted
+        watched = self._hearing.stalled_at < now - TRUST_S
+        return watched and all(self._hearing.has_been_with(s, now) for s in seats_in(counted))
+
+    def _resealed(self, record: Record, sender: Sender) -> Record:
+        if sender.link is None:
+            return resealed(record, key_mark(self._host.settings.alias_key), b"")
+        session = sender.link.session
+        return resealed(record, sender.mark, session.signer, session.pseudonym)
+
+    def _take(self, taken: list[Pending]) -> None:
+        for one in taken:
+            if (old := self.pending.get(one.key)) is not None:
+                earlier = [*old.earlier, (old.record.number, old.have | old.elsewhere, old.saved)]
+                one.stuck_since, one.earlier = old.stuck_since, earlier[-_EARLIER:]
+                self._drop(old)
+            self.pending[one.key] = one
+            self._owe(one)
+        self._send_all()
+
+    def _drop(self, one: Pending) -> None:
+        del self.pending[one.key]
+        self._stirred.pop(one, None)
+        self._bytes -= one.size + _PENDING_BYTES
+
+    def stir(self, one: Pending) -> None:
+        """It may have its receipt now."""
+        self._stirred[one] = None
+
+    def _to_look_at(self) -> list[Pending]:
+        self._unseen = self._unseen or list(self.pending.values())
+        some = [*self._unseen[:_SLICE], *islice(self._stirred, 3 * _SLICE)]
+        del self._unseen[:_SLICE]
+        for one in some:
+            self._stirred.pop(one, None)
+        return [one for one in dict.fromkeys(some) if self.pending.get(one.key) is one]
+
+    def tick(self) -> None:
+        now, senders = self._agenda.now, list[Sender]()
+        if any(not self.is_silent(seat) for seat in seats_in(self._kept_waiting())):
+            self._slow_at = now
+        slow = now < self._slow_at + _OVERDUE_S
+        looked_at = self._to_look_at()
+        for one in looked_at:
+            # Were it given up while it waits its turn for a slow keeper, it would be sent again.
+            is_waiting = self._awaits_disks(one) if one.told_spread else slow
+            expired = now > one.began_at + HELD_S * (5 if is_waiting else 1)
+            receipt = None if expired else self._receipt(one)
+            done = receipt is not None and receipt.safe and receipt.number == one.record.number
+            if expired or done:
+                self._drop(one)
+            if done and one.is_news and self._mesh.has_boxes and not self._mesh.is_strained:
+                self._name_passed(one)
+            if receipt is not None:
+                senders += [] if one.sender.receipts else [one.sender]
+                one.sender.receipts.append(receipt)
+        for sender in senders:
+            if sender.passed and sender.link is not None:
+                sender.link.send(Carry(b"", sender.passed))
+            sender.passed = []
+            receipts, sender.receipts = sender.receipts, []
+            sender.tell(receipts)
+        if self.pending and now >= self._poll_at:
+            self._poll_at = now + EPOCH_S / 2
+            self.on_stuck([one for one in looked_at if one.key in self.pending])
+        self._mesh.passed_over = self._hearing.passing(now)
+        self._send_all()
+
+    def _name_passed(self, one: Pending) -> None:
+        """A keeper that comes and goes is in no view's `absent`, but the phone may reach it."""
+        passing, members = self._hearing.passing(self._agenda.now), self._mesh.directory.members
+        for seat in self._keepers.listed(one.record.zone) if passing else ():
+            is_passed = passing >> seat & 1 and one.lacks(seat) and seat in members
+            if is_passed and members[seat].address not in one.sender.passed:
+                one.sender.passed.append(members[seat].address)
+
+    def _awaits_disks(self, one: Pending) -> bool:
+        listed = self._keepers.listed(one.record.zone)
+        unsaved = are_half(one.have, listed) and not are_half(one.saved, listed)
+        return unsaved and self._hearing.has_most(self._agenda.now)
+
+    def overdue(self) -> tuple[int, int]:
+        """The keepers that this hub is failing, and those that a backlog is still coming for."""
+        given_up, coming = self._backlogs.overdue(self._agenda.now)
+        return self._kept_waiting() | given_up, coming
+
+    def _kept_waiting(self) -> int:
+        waited_s, seats = self._agenda.listened_s, 0
+        for seat, outbox in self._outboxes.items():
+            if outbox.since and waited_s(next(iter(outbox.since.values()))) > _OVERDUE_S:
+                seats |= 1 << seat
+        return seats
+
+    def has_backlog(self, seat: int) -> bool:
+        return seat in self._outboxes and self._outboxes[seat].has_more
+
+    def is_silent(self, seat: int) -> bool:
+        """Whether that keeper is absent, or has left a batch unanswered and none other lately."""
+        outbox, listened_s = self._outboxes.get(seat), self._agenda.listened_s
+        if outbox is None or not outbox.tries:
+            return not self._mesh.is_present(seat)
+        lately = listened_s(self._replied_at.get(seat, -inf)) < PRESENT_S
+        return listened_s(outbox.sent_at) > _SILENT_S and not lately
+
+    def _owe(self, one: Pending) -> bool:
+        """Returns whether any keeper that is present lacks it."""
+        seats = self._keepers.of(one.record.zone)
+        lacking = [seat for seat in seats if one.lacks(seat) and self._mesh.is_present(seat)]
+        for seat in lacking:
+            if seat not in self._outboxes:
+                self._outboxes[seat] = Outbox()
+            self._outboxes[seat].since.setdefault(one.key, self._agenda.now)
+            if one.is_news:
+                self._outboxes[seat].news[one.key] = None
+        return bool(lacking)
+
+    def awaited(self, one: Pending) -> list[int]:
+        """The keepers that lack it. One that gains the zone catches up only after settling."""
+        since, seats = self._agenda.now - SETTLE_S / 3, self._keepers.of(one.record.zone)
+        return [s for s in seats if one.lacks(s) and one.unmapped_at.get(s, -inf) < since]
+
+    def _receipt(self, one: Pending) -> Receipt | None:
+        zone, number = one.record.zone, one.record.number
+        now, hearing, owed = self._agenda.now, self._hearing, self._owe(one)
+        listed = self._keepers.listed(zone)
+        is_saved = are_half(one.saved, listed)
+        if is_saved or one.earlier:
+            lacking = self.awaited(one)
+            # The two thirds that it has just heard may have been of the list before.
+            settled = hearing.lists.settled >= self._mesh.directory.seating.number
+            if is_saved and (one.gathered or (settled and hearing.may_give_receipt(lacking, now))):
+                return Receipt(zone, number, True, one.whole)
+            # An earlier record's receipt waits neither for slow disks to save this one, nor for a
+            # keeper that has died since it took that.
+            for place in range(len(one.earlier) - 1, -1, -1) if settled else ():
+                before, had, saved = one.earlier[place]
+                rest = [seat for seat in lacking if seat not in had or not self.is_silent(seat)]
+                is_safe = before <= number and are_half(saved | one.saved, listed)
+                if is_safe and hearing.may_give_receipt(rest, now):
+                    del one.earlier[: place + 1]
+                    return Receipt(zone, before, True, one.whole)
+            if is_saved and (hearing.has_most(now) or one.elsewhere):
+                self._pass_over(one, lacking)
+        if owed or not one.have:
+            return None
+        told, one.told_spread = one.told_spread, True
+        return None if told else Receipt(zone, number)
+
+    def _pass_over(self, one: Pending, lacking: list[int]) -> None:
+        """Those that do not reply. An absent one could come back for a moment, and begin the wait
+        anew. But the marks of many would be taken for others'.
+        """
+        now, hearing = self._agenda.now, self._hearing
+        overdue = now > one.stuck_since + PRESENT_S + _SILENT_S and not self._agenda.behind
+        few = overdue and hearing.has_listened(now) and self._mesh.missing.bit_count() <= FEW_HUBS
+        for seat in lacking:
+            if self._mesh.is_present(seat):  # to be whole again it needs a whole fellow, or all
+                begins = overdue and (one.whole or len(lacking) == 1)
+            else:
+                begins = few and hearing.awaits(seat, now)
+            is_deaf = self.is_silent(seat) or self._may_be_lossy(seat)
+            if (begins or hearing.passing(now) >> seat & 1) and is_deaf:
+                hearing.pass_over(seat, now)
+
+    def _send_all(self) -> None:
+        """While its contact comes and goes, keepers that this hub misses may yet count it in."""
+        now, is_present = self._agenda.now, self._mesh.is_present
+        is_fitful = now < self._heard_again_at + GRACE_S and not self._hearing.spell.lasts(now)
+        for seat, outbox in list(self._outboxes.items()):
+            if not (outbox.since and (is_present(seat) or is_fitful)):
+                del self._outboxes[seat]
+            elif now >= outbox.due_at and is_present(seat):
+                link = self._ways.link_to(seat)
+                if self._may_be_lossy(seat):
+                    self._scatter(seat, outbox)
+                elif not outbox.tries or link is None or link.delivered:  # or it is on its way
+                    self._send(seat, outbox)
+
+    def _send(self, seat: int, outbox: Outbox) -> None:
+        now, store = self._agenda.now, self._batch(outbox)
+        outbox.has_more, link = len(store.records) < len(outbox.since), self._ways.link_to(seat)
+        if link is not None and link.window <= _BULK_CHUNKS:
+            share = _BULK_CHUNKS // max(len(self._mesh.peers), 1)
+            link.window = max(share * outbox.has_more, FOG_WINDOW)
+        if not store.records:
+            return
+        outbox.sent_at = outbox.sent_at if outbox.tries else now
+        outbox.tries += 1
+        outbox.due_at = now + self._round_trip.wait_s(outbox.tries)
+        self._post(seat, outbox, store)
+
+    def _scatter(self, seat: int, outbox: Outbox) -> None:
+        """Repeats a few packets with no back-off. Each is of use, whichever others are lost."""
+        store, room = self._batch(outbox, _PACKETS * _PACKET_BYTES), 0
+        outbox.tries += 1
+        outbox.due_at, parts = self._agenda.now + self._round_trip.counts_s / 2, list[Store]()
+        for leased in store.records:
+            if (size := size_of(leased[0])) <= _PACKET_BYTES:
+                if size > room:
+                    parts.append(Store([], store.checked_by))
+                    room = _PACKET_BYTES
+                parts[-1].records.append(leased)
+                room -= size
+        for part in parts:
+            self._post(seat, outbox, part)
+
+    def _post(self, seat: int, outbox: Outbox, store: Store) -> None:
+        if outbox.tries > 1 and self._may_be_blocked(seat, outbox.sent_at):
+            self._ways.post_round(seat, store)
+        else:
+            self._ways.post(seat, store)
+
+    def _may_be_lossy(self, seat: int) -> bool:
+        """Whether small records go unanswered, though neither end is short of time."""
+        if (outbox := self._outboxes.get(seat)) is None or not outbox.since:
+            return False
+        link, waited_s = self._mesh.linking.by_seat.get(seat), self._agenda.now - outbox.sent_at
+        if not (outbox.tries and _SILENT_S < waited_s < HELD_S) or self._mesh.is_strained:
+            return False
+        first = self.pending.get(next(outbox.in_turn()))
+        has_time = self._mesh.is_neighbour(seat) if link is None else 2 * link.load < STRAINED
+        return has_time and (first is None or first.size <= _PACKET_BYTES)
+
+    def _may_be_blocked(self, seat: int, since: float) -> bool:
+        """A detour would only add to the work of hubs that are slow."""
+        link = self._ways.link_to(seat)
+        unheard = link is None or link.answered_at < max(since, self._agenda.now - _SILENT_S)
+        return unheard and seat != self._mesh.seat and not self._mesh.is_strained
+
+    def _batch(self, outbox: Outbox, room: int = _BATCH_BYTES) -> Store:
+        now, gone, records = self._agenda.now, [], list[Leased]()
+        seals = self._tables.seals
+        for key in islice(outbox.in_turn(), 10 * _SLICE):
+            one = self.pending.get(key)
+            if one is not None and one.sender.mark in seals.marks:
+                self._drop(one)
+            if one is None or key not in self.pending:
+                gone.append(key)
+            elif records and one.size > room:
+                break
+            else:
+                room -= one.size
+                records.append((one.record, in_ms(one.until - now)))
+        for key in gone:
+            outbox.remove(key)
+        return Store(records, seals.checksum)
+
+    def heard_again(self, link: Neighbour) -> None:
+        """One heartbeat on that link, and askers take this hub to be back on its side, however
+        short the contact. So what the keepers there lack goes ahead of it, by the same link.
+        """
+        now, mesh, owed = self._agenda.now, self._mesh, dict[int, Outbox]()
+        self._heard_again_at = now
+        if now < link.answered_at + 2 * EPOCH_S:
+            return  # it was only slow
+        if self._hearing.has_most(now) or now < self._flushed_at + HEARTBEAT_S or mesh.is_strained:
+            return
+        for one in islice(reversed(self.pending.values()), _SLICE):
+            for seat in self._keepers.listed(one.record.zone):
+                if one.lacks(seat) and mesh.is_late(seat):
+                    owed.setdefault(seat, Outbox()).since[one.key] = now
+        for seat, outbox in owed.items():
+            self._ways.post_round(seat, self._batch(outbox), link)
+        if owed:
+            self._flushed_at = now
+            link.nudge()
+
+    def on_stored(self, seat: int, stored: Stored) -> None:
+        outbox = self._outboxes.get(seat) or Outbox()
+        owed, self._replied_at[seat] = len(outbox.since), self._agenda.now
+        keys = [(zone, node) for zone, node, _, _ in stored.held if (zone, node) in self.pending]
+        was_small = sum([self.pending[key].size for key in keys]) <= _PACKET_BYTES
+        for zone, node, number, whole in stored.held:
+            one = self.pending.get((zone, node))
+            if one is not None and number > one.record.number:
+                self._drop(one)
+                one.sender.tell([Receipt(zone, one.record.number, reason="outbid", highest=number)])
+            elif one is not None and number == one.record.number:
+                one.have.add(seat)
+                one.saved.update([seat] * stored.saved)
+                one.whole |= whole
+            elif one is not None and zone in stored.unmapped:
+                one.unmapped_at[seat] = self._agenda.now
+            for before, _, saved in one.earlier if one is not None and stored.saved else ():
+                saved.update([seat] * (before == number))
+            outbox.remove((zone, node))  # if it is still owed, it goes to the back
+            if one is not None and not (seat in one.have and self._is_queued(one)):
+                self.stir(one)
+        first = self._sent_twice.pop(seat, None)
+        if first is not None and first[0] == stored:  # nothing was lost, so the keeper is slow
+            self._round_trip.measured(first[1])
+        if len(outbox.since) < owed and not (was_small and self._may_be_lossy(seat)):
+            if outbox.tries == 1:
+                self._round_trip.measured(self._agenda.now - outbox.sent_at)
+            elif outbox.tries == 2:
+                self._sent_twice[seat] = stored, self._agenda.now - outbox.sent_at
+            outbox.tries, outbox.due_at = 0, -inf
+            self._send(seat, outbox)
+
+    def _is_queued(self, one: Pending) -> bool:
+        for seat in self._keepers.listed(one.record.zone):
+            if seat in self._outboxes and one.key in self._outboxes[seat].since:
+                return True
+        return False
+
+    # At a keeper
+
+    def on_store(self, entry: int, store: Store) -> None:
+        """It holds number 0 of a zone that it does not keep, and of a device that is revoked."""
+        now, tables, checked_by = self._agenda.now, self._tables, store.checked_by
+        stored = Stored([], tables.saving and not tables.writing.stuck)
+        zones = dict.fromkeys([record.zone for record, _ in store.records])
+        stored.unmapped = [zone for zone in zones if zone not in self._host.city.place_of]
+        for record, left_ms in store.records:
+            table = tables.kept(record.zone)
+            whole = table is not None and table.standing.is_whole(now)
+            if record.blind and whole and table is not None and record.node not in table.held:
+                stored.held.append((record.zone, record.node, record.number, whole))
+                continue
+            held = None if table is None else tables.take(table, record, left_ms / 1000, checked_by)
+            number = 0 if held is None else held.record.number
+            if held is not None and number == record.number:
+                held.told_at = now
+            stored.held.append((record.zone, record.node, number, whole))
+        if not stored.saved or tables.writing.is_slow:  # the next batch must not wait for the disk
+            self._ways.post(entry, replace(stored, saved=False))
+        if stored.saved:
+            tables.writing.then(partial(self._ways.post, entry, stored))
+        else:
+            self._unsaved.append((entry, Stored(stored.held, True)))
+
+    def confirm_unsaved(self) -> None:
+        while self._unsaved and self._tables.saving and not self._tables.writing.stuck:
+            entry, stored = self._unsaved.popleft()
+            self._tables.writing.then(partial(self._ways.post, entry, stored))

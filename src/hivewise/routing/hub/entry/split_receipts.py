@@ -1,0 +1,175 @@
+"""A receipt from several sides, where a phone reaches hubs that cannot reach each other.
+
+The phone deposits on each side. An entry that is stuck has it carry a `Poll` to the others, and
+each replies with its `Word`. The sides then count as one, if they all spoke within `POLL_S`.
+They must have one list, so a side with an older one is sent the newer in reply.
+"""
+
+from functools import partial
+from typing import Final
+
+from hivewise.routing import saved
+from hivewise.routing.greetings import Members, encode, pack_seats, unpack_seats
+from hivewise.routing.hub.entry.receipts import FEW_HUBS, Intake, Pending
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.messages import NOTES, Note, Poll, Tally, Word
+from hivewise.routing.hub.placement.keepers import Keepers
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Carry
+from hivewise.routing.params import EPOCH_S, PRESENT_S
+from hivewise.routing.ring import FIRST_LISTED, seats_in
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.pressure import STRAINED
+from hivewise.routing.rule import LISTEN_S, POLL_S, Hearing, are_half
+
+_STUCK_S: Final = 1.0
+"""A sound network has given the receipt by then."""
+_SLOWER: Final = 3
+"""Polls are so much rarer where no other side answers them, as when those boxes are dead."""
+_NAMED: Final = 4
+"""Of the keepers that an entry cannot get to, the phone tries so many at a time."""
+
+
+class Round:
+    """One poll."""
+
+    def __init__(self, now: float, asked: list[Pending], heard: int, company: int) -> None:
+        self.began_at, self.asked, self.heard = now, asked, heard
+        self.hubs = [company] * len(asked)
+        """For each record, the hubs of the sides that wait for no keeper."""
+
+
+class Gathering:
+    def __init__(
+        self, host: Host, mesh: Mesh, keepers: Keepers, hearing: Hearing, intake: Intake
+    ) -> None:
+        self._host, self._agenda, self._mesh = host, host.agenda, mesh
+        self._keepers, self._hearing, self._intake = keepers, hearing, intake
+        self._rounds: dict[int, Round] = {}
+        self._turn, self._list_at = 0, host.agenda.now
+        intake.on_stuck = self._poll_all
+
+    def _poll_all(self, pending: list[Pending]) -> None:
+        now, stuck = self._agenda.now, dict[Neighbour, list[Pending]]()
+        tallies = dict[Neighbour, Tally]()
+        self._rounds = {n: one for n, one in self._rounds.items() if now <= one.began_at + POLL_S}
+        # Polls are dear. Between phones, a keeper that has many batches to take seems silent.
+        spared = self._mesh.is_strained or not self._mesh.has_boxes
+        for one in () if spared or self._mesh.seat < FIRST_LISTED else pending:
+            link, listed = one.sender.link, self._keepers.listed(one.record.zone)
+            if link is None or not link.usable or now <= one.stuck_since + _STUCK_S:
+                continue
+            if self._hearing.has_most(now) and not any(map(self._intake.is_silent, listed)):
+                continue  # slow keepers would be given every record once more, by another entry
+            if not one.tallied:
+                one.tallied, had = True, (one.record.zone, one.record.number, sorted(one.have))
+                tallies.setdefault(link, Tally([])).had.append(had)
+            if not (self._hearing.has_listened(now) and are_half(one.saved, listed) and one.whole):
+                stuck.setdefault(link, []).append(one)
+        for link, tally in tallies.items():
+            link.send(Carry(self._note(tally), keep=True))
+        heard, company = self._side() if stuck else (0, 0)
+        self._turn += 1
+        unsettled = now < self._hearing.most_at + LISTEN_S
+        for link, asked in stuck.items():
+            hopeful = any(one.answered or now < one.began_at + _STUCK_S for one in asked)
+            if (
+                (hopeful or unsettled) and 2 * self._mesh.load < STRAINED
+            ) or not self._turn % _SLOWER:
+                self._poll(link, Round(now, asked, heard, company))
+
+    def _poll(self, link: Neighbour, round: Round) -> None:
+        random, members = self._host.random, self._mesh.directory.members
+        number, silent = random.getrandbits(48), set[int]()
+        self._rounds[number], unspoken = round, self._unspoken_for(round)
+        for place, one in enumerate(round.asked):
+            lacking = [seat for seat in self._keepers.listed(one.record.zone) if one.lacks(seat)]
+            silent.update([s for s in lacking if s in members and self._intake.is_silent(s)])
+            if self._waits(one):
+                round.hubs[place] = 0
+        named = random.sample(sorted(silent), min(len(silent), _NAMED))
+        others = [seat for seat in seats_in(unspoken) if seat in members and seat not in silent]
+        named += random.sample(others, min(len(others), _NAMED))
+        poll = Poll(number, [(one.record.zone, one.record.number) for one in round.asked])
+        link.send(Carry(self._note(poll), [members[seat].address for seat in named]))
+
+    def _unspoken_for(self, round: Round) -> int:
+        """The hubs that must speak for themselves, as this one has not heard them throughout."""
+        hubs = self._mesh.directory.seating.listed & ~(round.hubs[0] | 1 << self._mesh.seat)
+        overdue = any(round.began_at > one.stuck_since + PRESENT_S for one in round.asked)
+        return hubs if overdue and hubs.bit_count() <= FEW_HUBS else 0
+
+    def _side(self) -> tuple[int, int]:
+        heard = self._mesh.presence.heard_since(self._agenda.now - 2 * EPOCH_S)
+        return heard, heard & self._hearing.company(self._agenda.now)
+
+    def _waits(self, one: Pending) -> bool:
+        lacking = self._intake.awaited(one)
+        return any(self._hearing.awaits(seat, self._agenda.now, POLL_S) for seat in lacking)
+
+    def _note(self, body: Poll | Word | Tally) -> bytes:
+        return encode(Note(NOTES, self._list_number(), body))
+
+    def _list_number(self) -> int:
+        """0 unless all of this side has the same list."""
+        number = self._mesh.directory.seating.number
+        epochs = self._mesh.presence.since(self._agenda.now - 2 * EPOCH_S)
+        return number if all(e.oldest_list == number == e.newest_list for e in epochs) else 0
+
+    def on_carry(self, link: Neighbour, carry: Carry) -> None:
+        """A note bears only on its carrier's own records, so a forged one harms nobody else."""
+        note, own = saved.read(carry.note, Note), self._list_number()
+        if note is None and (members := saved.read(carry.note, Members)) is not None:
+            # A box that it retires would step down, and could leave its side with no hub.
+            hubs, name = self._host.hubs, self._host.settings.name
+            if (newer := hubs.verify(members.signed_list)) is not None and name in newer.seat_of:
+                hubs.accept(members.signed_list)
+        elif note is not None and 0 < note.list_number < own and self._agenda.now > self._list_at:
+            self._list_at = self._agenda.now + POLL_S  # the phone may be the only way to that side
+            link.send(Carry(encode(Members([], self._host.hubs.current.signed))))
+        if note is None or not own or (note.protocol, note.list_number) != (NOTES, own):
+            return
+        if isinstance(note.body, Poll):
+            self._on_poll(link, note.body)
+        elif isinstance(note.body, Word):
+            self._on_word(link, note.body)
+        else:  # after the deposit that it came with
+            self._agenda.chore(partial(self._on_tally, link, note.body), False)
+
+    def _on_tally(self, link: Neighbour, tally: Tally) -> None:
+        for zone, number, have in tally.had:
+            one = self._intake.pending.get((zone, link.public(zone)))
+            if one is not None and not one.earlier:
+                one.earlier = [(number, set(have), set())]
+
+    def _on_poll(self, link: Neighbour, poll: Poll) -> None:
+        heard, company = self._side()
+        word = Word(poll.number, pack_seats(heard), pack_seats(company), [])
+        for place, (zone, number) in enumerate(poll.records):
+            one = self._intake.pending.get((zone, link.public(zone)))
+            if one is not None and one.record.number == number:
+                word.held.append(
+                    (place, sorted(one.have), sorted(one.saved), one.whole, self._waits(one))
+                )
+        link.send(Carry(self._note(word)))
+
+    def _on_word(self, link: Neighbour, word: Word) -> None:
+        round, seating = self._rounds.get(word.number), self._mesh.directory.seating
+        if round is None or self._agenda.now > round.began_at + POLL_S:
+            return
+        round.heard |= unpack_seats(word.heard)
+        if self._hearing.lists.has_most(round.heard, seating):
+            self._hearing.joined_at = self._agenda.now
+        for place, have, on_disk, whole, waits in word.held:
+            if place < len(round.asked) and (one := round.asked[place]).sender.link is link:
+                one.elsewhere.update(have)
+                one.saved.update(on_disk)
+                one.whole, one.answered = one.whole or whole, True
+                round.hubs[place] |= 0 if waits else unpack_seats(word.company)
+                zone = one.record.zone
+                lacking = any(one.lacks(seat) for seat in self._keepers.of(zone))
+                most = self._hearing.lists.has_most(
+                    round.hubs[place] if lacking else round.heard, seating
+                )
+                one.gathered |= most and are_half(one.saved, self._keepers.listed(zone))
+                self._intake.stir(one)

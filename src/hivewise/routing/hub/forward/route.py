@@ -1,0 +1,258 @@
+"""A route at a hub. The entry splits it by keeper, and passes each keeper's replies back unread.
+
+Legs go together only straight from their entry to a box that keeps their zones. Any other is
+served as a single question, and just its reply rejoins the route.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import Final
+
+from hivewise.links.agenda import Timer, cancel
+from hivewise.model.context import SLOTS, context_of
+from hivewise.routing.asker.legs import id_of, is_plain, question_of
+from hivewise.routing.greetings import encode
+from hivewise.routing.hub.answer.cache import ReadyZone
+from hivewise.routing.hub.forward.question import LEAST_TO_ASK, PING_STEP_S, Serving
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.messages import Passed
+from hivewise.routing.messages import ROUTE_BYTES, Claim, PlacedLeg, Replies, Reply, Route, read
+from hivewise.routing.parts import Parts
+from hivewise.routing.records import register_of
+from hivewise.routing.rpc.admission import Visit
+from hivewise.routing.rpc.calls import refusal
+from hivewise.routing.rpc.claims import is_granted
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.pressure import NEW, PASSED_ON
+
+_BESIDE_BODY: Final = 9
+"""The most bytes that a leg's place and framing add to its reply."""
+
+
+class _Taken:
+    """A packet of legs, and the replies that have gone back."""
+
+    def __init__(self, visit: Visit, route: Route) -> None:
+        self.visit, self.id, self.common = visit, route.id, route.common
+        self.askers = route.askers
+        self.gathering = True
+        """Whether more replies may be ready in this turn."""
+        self._places: list[int] = []
+        self._bodies: list[bytes] = []
+        self._unusual: list[int] = []
+        self._sent: list[tuple[list[int], bytes]] = []
+
+    def came_by(self, zone: int) -> tuple[list[str], list[int]]:
+        """Who had that zone's legs before this hub, and the seats of the hubs among them."""
+        link = self.visit.link
+        if self.askers is None or link.member is None:
+            return [link.public(zone)], []
+        return [self.askers.get(zone, ""), link.public(zone)], [link.member.seat]
+
+    def reply(self, place: int, reply: Reply) -> None:
+        self.add(place, encode(reply), reply.reason)
+
+    def add(self, place: int, body: bytes, reason: str) -> None:
+        if not is_plain(reason):
+            self._unusual.append(place)
+        self._places.append(place)
+        self._bodies.append(body)
+        if not self.gathering:
+            self.flush()
+
+    def flush(self) -> None:
+        places, bodies, unusual = self._places, self._bodies, self._unusual
+        self._places, self._bodies, self._unusual, self.gathering = [], [], [], False
+        start = size = 0
+        for end, body in enumerate(bodies, 1):
+            size += len(body) + _BESIDE_BODY
+            if end == len(bodies) or size + len(bodies[end]) > ROUTE_BYTES:
+                some = places[start:end]
+                odd = [place for place in unusual if place in some]
+                self.send(Replies(0, 0, 0, some, bodies[start:end], [], odd))
+                start, size = end, 0
+
+    def send(self, replies: Replies) -> None:
+        self.visit.reply(replies)
+        self._sent.append((replies.places, self.visit.sent))
+        self.visit.sent = b""  # the visit is remembered for far longer
+
+    def resend(self, legs: list[PlacedLeg]) -> None:
+        wanted, link = {leg[0] for leg in legs}, self.visit.link
+        again = [sent for places, sent in self._sent if not wanted.isdisjoint(places)]
+        for sent in again:
+            link.recast(sent)
+        if not again:
+            link.keep_alive()
+
+
+class _Share:
+    """The legs of one packet that go to one keeper."""
+
+    def __init__(self, taken: _Taken, link: Neighbour, seat: int) -> None:
+        self.taken, self.link, self.seat = taken, link, seat
+        self.legs: list[PlacedLeg] = []
+        self.askers: dict[int, str] = {}
+        self.needs_ping = False
+        self.pinging: Timer | None = None
+
+
+class Splitting:
+    def __init__(
+        self, parts: Parts, mesh: Mesh, serving: Serving, has_copy: Callable[[int, int], bool]
+    ) -> None:
+        self._host, self._agenda, self._expert = parts.host, parts.host.agenda, parts.expert
+        self._calls, self._visits = parts.calls, parts.visits
+        self._mesh, self._serving = mesh, serving
+        self._open: dict[int, _Taken] = {}
+        self._by_age: deque[_Taken] = deque()
+        self._has_copy, self._register = has_copy, register_of(parts.host.city)
+
+    def on_route(self, link: Neighbour, route: Route) -> None:
+        """From a phone, or from its entry."""
+        earlier = self._open.get(route.id)
+        if earlier is not None and earlier.visit.link is link:
+            return earlier.resend(route.legs)
+        visit = self._visits.begin(link, route)
+        if visit is None:
+            return
+        taken, shares = self._remember(_Taken(visit, route)), dict[Neighbour, _Share]()
+        for zone, legs in self._admit(taken, route).items():
+            if taken.askers is not None or not self._share_out(taken, zone, legs, shares):
+                self._serve(taken, zone, legs)
+        for share in shares.values():
+            if share.needs_ping:
+                self._ping(share)
+            else:
+                self._forward(share)
+        taken.flush()
+
+    def _remember(self, taken: _Taken) -> _Taken:
+        by_age = self._by_age
+        while by_age and by_age[0].visit.is_given_up():
+            self._open.pop(by_age.popleft().id, None)
+        by_age.append(taken)
+        self._open[taken.id] = taken
+        return taken
+
+    def _admit(self, taken: _Taken, route: Route) -> dict[int, list[PlacedLeg]]:
+        """Refuses some legs, and returns the others by their zones."""
+        visits, visit, common = self._visits, taken.visit, taken.common
+        reserve = NEW if taken.askers is None else PASSED_ON
+        first, zone_of = common.id ^ common.salt, self._host.city.zone_of
+        outdated, all_served = common.level < LEAST_TO_ASK, True
+        by_zone: dict[int, list[PlacedLeg]] = {}
+        for leg in route.legs:
+            zone = zone_of.get(leg[1])
+            if not visits.count(visit, id_of(first, leg[0]), reserve):
+                all_served = False
+                if not visit.is_given_up():
+                    taken.reply(leg[0], refusal("busy"))
+            elif outdated or zone is None or visit.link.foreign:
+                taken.reply(leg[0], refusal("upgrade_required" if outdated else "no_route"))
+            else:
+                by_zone.setdefault(zone, []).append(leg)
+        visits.note(visit, route, reserve, all_served)
+        return by_zone
+
+    def _serve(self, taken: _Taken, zone: int, legs: list[PlacedLeg]) -> None:
+        common, ready = taken.common, self._ready(taken, zone)
+        first, day = common.id ^ common.salt, common.day
+        for leg in legs:
+            place, segment, slot, exit = leg
+            made = None
+            if ready is not None and slot < SLOTS:
+                made = ready.reply(context_of(segment, slot), exit, day, id_of(first, place))
+            if made is None:
+                self._serve_alone(taken, leg)
+            else:
+                taken.add(place, made.body, made.reply.reason)
+
+    def _ready(self, taken: _Taken, zone: int) -> ReadyZone | None:
+        if zone in self._serving.timing.zones or taken.common.register != self._register:
+            return None
+        path, relays = taken.came_by(zone)
+        return self._serving.ready.zone(zone, relays, taken.common.witnesses, path)
+
+    def _serve_alone(self, taken: _Taken, leg: PlacedLeg) -> None:
+        done = partial(taken.reply, leg[0])
+        self._serving.begin(self._passed(taken, leg), taken.visit.deadline, done)
+
+    def _passed(self, taken: _Taken, leg: PlacedLeg) -> Passed:
+        """The leg as it would have come by itself."""
+        question = question_of(taken.common, leg)
+        path, relays = taken.came_by(self._host.city.zone_of.get(leg[1], 0))
+        return Passed(question.id, 0, self._mesh.seat, question, path, relays)
+
+    # At the entry
+
+    def _share_out(
+        self, taken: _Taken, zone: int, legs: list[PlacedLeg], shares: dict[Neighbour, _Share]
+    ) -> bool:
+        """Returns whether they can go to a keeper together."""
+        way = self._serving.straight_way(taken.common, zone)
+        if way is None or way[0].session.role != "fog" or self._has_copy(zone, len(legs)):
+            return False
+        link, seat, needs_ping = way
+        together = []
+        for leg in legs:
+            if self._expert.answer(context_of(leg[1], leg[2])) is None:
+                together.append(leg)
+            else:  # it takes this hub's own answer along
+                self._serve_alone(taken, leg)
+        if together:
+            share = shares[link] = shares.get(link) or _Share(taken, link, seat)
+            share.legs += together
+            share.askers[zone] = taken.visit.link.public(zone)
+            share.needs_ping |= needs_ping
+        return True
+
+    def _ping(self, share: _Share) -> None:
+        """One ping claims the keeper for all the legs. If it is slow, each looks for another."""
+        common, link = share.taken.common, share.link
+        assert common.attempt is not None
+        ids = [id_of(common.id, leg[0]) for leg in share.legs]
+        ping = self._calls.ping_for(Claim(ids[0], next(iter(share.askers)), common.attempt))
+        ping.also = ids[1:]
+        slow_at = self._agenda.now + max(2 * link.rtt_s, PING_STEP_S) + 2 * self._agenda.lag_s
+        share.pinging = self._agenda.at(slow_at, partial(self._pinged, share, None))
+        self._calls.make(link, ping, share.taken.visit.deadline, partial(self._pinged, share))
+
+    def _pinged(self, share: _Share, reply: Reply | None) -> None:
+        timer, share.pinging = share.pinging, None
+        cancel(timer)
+        if timer is not None and is_granted(reply):
+            self._forward(share)
+        elif timer is not None:
+            for leg in share.legs:
+                self._serve_alone(share.taken, leg)
+
+    def _forward(self, share: _Share) -> None:
+        common, legs = share.taken.common, share.legs
+        self._serving.forwards += len(legs)
+        request = Route(id_of(common.id, legs[0][0]), 0, common, legs, share.askers)
+        heard, ended = partial(self._heard, share), partial(self._ended, share, request)
+        self._calls.make_many(share.link, request, share.taken.visit.deadline, heard, ended)
+
+    def _heard(self, share: _Share, replies: Replies) -> None:
+        if replies.unusual:
+            bodies = dict(zip(replies.places, replies.bodies, strict=True))
+            for leg in share.legs:
+                if leg[0] in replies.unusual and leg[0] in bodies:
+                    self._go_on(share, leg, read(bodies.pop(leg[0])))
+            replies = Replies(0, 0, 0, list(bodies), list(bodies.values()))
+        if replies.places:
+            replies.reached = [share.link.name]
+            share.taken.send(replies)
+
+    def _ended(self, share: _Share, request: Route, last: Reply | None) -> None:
+        share.taken.gathering = True
+        for leg in request.legs:
+            self._go_on(share, leg, None)
+        share.taken.flush()
+
+    def _go_on(self, share: _Share, leg: PlacedLeg, reply: Reply | None) -> None:
+        taken = share.taken
+        passed, done = self._passed(taken, leg), partial(taken.reply, leg[0])
+        self._serving.go_on(passed, taken.visit.deadline, done, share.link, share.seat, reply)

@@ -1,0 +1,1 @@
+"""Which hubs keep a zone, and the way to each."""

@@ -1,0 +1,226 @@
+"""How a hub reaches another, and which of a zone's keepers it turns to.
+
+On a long list most hubs are not neighbours. A hub then dials a keeper of each zone, and keeps
+those *direct* links with no heartbeats. Until one is open, or if it fails, the grid is the way.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from math import inf
+from typing import Final
+from zlib import crc32
+
+from hivewise.links.wire import Address
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.paths import Paths
+from hivewise.routing.hub.messages import MAX_POST_HOPS, Fetched, Letter, Post, Store, Stored
+from hivewise.routing.hub.placement.keepers import Keepers
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Claim
+from hivewise.routing.params import EPOCH_S, FULL_MESH, PRESENT_S, RETRY_S, SOONEST_S
+from hivewise.routing.rpc.load import FILLING, FULL, load_of
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.neighbours import Links
+from hivewise.routing.rule import Hearing
+
+_DIALS: Final = 2
+"""Direct links being opened at once. The rest of the budget is for the mesh."""
+_LOOKED_AT: Final = 8
+_LINKS_A_ZONE: Final = 2
+"""A second try has no hops to spare for the grid, and one keeper may be dead or reserved."""
+_REDIAL_S: Final = 30.0
+_UNSURE_S: Final = 5.0
+"""A keeper that could not vouch is passed over for this long."""
+_QUEUE_S: Final = RETRY_S / 2
+"""Records that would wait longer on their way through another hub are dropped."""
+
+# What each doubt about a keeper costs, on a scale where a second's delay costs 1.
+_SILENT: Final = 2.0
+_STAND_IN: Final = 1.0
+_FULL: Final = 0.5
+_LABELS: Final = 0.3
+_DETOUR: Final = 0.05
+_AFFINITY: Final = 0.02
+
+
+class Ways:
+    def __init__(
+        self, host: Host, links: Links, mesh: Mesh, keepers: Keepers, hearing: Hearing
+    ) -> None:
+        self._agenda, self._random, self._links = host.agenda, host.random, links
+        self._mesh, self._keepers, self._hearing = mesh, keepers, hearing
+        self._paths = Paths(host, mesh)
+        self.direct: dict[int, Neighbour] = {}
+        self.deliver: Callable[[int, Letter], None] = lambda origin, letter: None
+        self._dialled_at: dict[Address, float] = {}
+        self._unsure_until: dict[int, float] = {}
+        self._way_back: dict[int, tuple[list[int], float]] = {}
+        """To each hub whose batch has come by a detour, with when it did. Only replies take it, or
+        two hubs' batches would keep each other there."""
+
+    # Links
+
+    def link_to(self, seat: int) -> Neighbour | None:
+        link = self._mesh.link_to(seat) or self.direct.get(seat)
+        return link if link is not None and link.usable else None
+
+    def step(self, seat: int, visited: list[int]) -> Neighbour | None:
+        """The link to that hub, or else to one that leads there and has not been visited."""
+        if (link := self.link_to(seat)) is not None:
+            return link
+        steps = [link for link in self._paths.first_steps(seat) if link.seat not in visited]
+        if len(visited) > 1 or not steps:  # it has had its corner, so it follows word of that hub
+            source = self._source(seat, visited)
+            if source is not None:
+                return source
+        return self._random.choice(steps) if steps else None
+
+    def _source(self, seat: int, visited: list[int]) -> Neighbour | None:
+        link = self._mesh.presence.source(seat, self._agenda.now - PRESENT_S)
+        return link if link is not None and link.seat >= 0 and link.seat not in visited else None
+
+    def relay_to(self, seat: int, visited: list[int]) -> Neighbour | None:
+        """A neighbour that has its own link to that hub, and has not been visited."""
+        steps = [link for link in self._paths.first_steps(seat) if link.seat not in visited]
+        return next((link for link in steps if self._paths.leads_to(link, seat)), None)
+
+    def want_direct(self, seat: int) -> None:
+        now, member = self._agenda.now, self._mesh.directory.members.get(seat)
+        if member is None or member.name in self._links.all or not self._mesh.is_far(seat):
+            return
+        room = len(self._links.endpoint.dialling) < _DIALS and not self._agenda.behind
+        if room and now >= self._dialled_at.get(member.address, -inf) + _REDIAL_S:
+            self._dialled_at[member.address] = now
+            self._links.dial(member.address, brief=True)
+
+    def link_ahead(self, zones: list[int]) -> None:
+        """Looks at a few zones, and dials a keeper of the one that it has fewest links toward."""
+        fewest, wanted = _LINKS_A_ZONE, -1
+        for zone in self._random.choices(zones, k=_LOOKED_AT):
+            seats = [seat for seat in self._keepers.listed(zone) if self._mesh.is_present(seat)]
+            unlinked = [seat for seat in seats if self.link_to(seat) is None]
+            if unlinked and len(seats) - len(unlinked) < fewest and self._mesh.seat not in seats:
+                fewest = len(seats) - len(unlinked)
+                wanted = min(unlinked, key=partial(self._liking, zone, self._mesh.seat))
+        self.want_direct(wanted)
+
+    def dialled_direct(self, link: Neighbour) -> bool:
+        at = self._dialled_at.pop(link.session.address, -inf) if link.session.dialled else -inf
+        return self._agenda.now < at + PRESENT_S
+
+    def lost(self, hubs: int) -> None:
+        """A hub that is absent may restart, and the mesh may need to dial it itself."""
+        for seat, link in list(self.direct.items()):
+            if hubs >> seat & 1:
+                self._links.close(link)
+
+    # Letters
+
+    def post(self, to: int, letter: Letter) -> None:
+        """It may be lost."""
+        own = self._mesh.seat
+        if to == own:
+            gap_s = SOONEST_S if isinstance(letter, Store) else 0.0  # or one turn would file many
+            self._agenda.at(self._agenda.now + gap_s, partial(self.deliver, own, letter))
+        else:
+            way, came_at = self._way_back.get(to, ([], -inf))
+            lately = isinstance(letter, Stored) and self._agenda.now < came_at + EPOCH_S
+            self._forward(Post(to, [own], letter, list(way) if lately else None))
+
+    def post_round(self, to: int, letter: Letter, first: Neighbour | None = None) -> None:
+        """By the way that word of that hub came. Among many hubs, a blocked link is doubted only
+        after seconds, but heartbeats get round it at once.
+        """
+        self._forward(Post(to, [self._mesh.seat], letter, [] if first is None else [first.seat]))
+
+    def on_post(self, link: Neighbour, post: Post) -> None:
+        if link.foreign:
+            return
+        if post.to == self._mesh.seat:
+            if post.way is not None and isinstance(post.body, Store):
+                self._way_back[post.seats[0]] = post.seats, self._agenda.now
+            self.deliver(post.seats[0], post.body)
+        elif len(post.seats) < MAX_POST_HOPS:
+            post.seats.append(self._mesh.seat)
+            self._forward(post)
+
+    def _forward(self, post: Post) -> None:
+        link = self.link_to(post.way.pop()) if post.way else None
+        if link is None and post.way is not None:
+            link = self._source(post.to, post.seats)
+        own = self._mesh.linking.by_seat.get(post.to) or self.direct.get(post.to)
+        is_heard = own is not None and self._agenda.now < own.answered_at + PRESENT_S
+        if is_heard and self._mesh.is_strained:
+            link = link or own  # it is probably only slow, and a detour would double the work
+        link = link or self.step(post.to, post.seats) or self._mesh.linking.by_seat.get(post.to)
+        if link is None:
+            return
+        # A sender waits only for its own link to the receiver, so repeats would fill any other.
+        is_own = len(post.seats) == 1 and link is own
+        if is_own or link.backlog_s < _QUEUE_S or not isinstance(post.body, Store | Fetched):
+            link.cast(post)
+
+    # Keepers
+
+    def reserved(self, zone: int, entry: int) -> int:
+        """The keeper to which that entry may send a first try with no ping, or -1."""
+        return min(self._keepers.listed(zone), key=partial(self._liking, zone, entry), default=-1)
+
+    def _liking(self, zone: int, entry: int, seat: int) -> float:
+        """The lower the better. On a short list all entries agree, so that a zone's questions meet
+        at one keeper's repeats. On a long one each likes the same hubs for all their zones, and so
+        needs fewer direct links.
+        """
+        key = zone if self._mesh.directory.seating.count <= FULL_MESH else entry
+        return (crc32(b"%d %d" % (seat, key)) * 2654435761 % 65521) / 65521
+
+    def keepers_for(self, zone: int, visited: list[int]) -> list[int]:
+        """Those that are present, the most promising first. The list gives a first estimate, and
+        replies teach the rest: silence, delay, load and labels.
+        """
+        mesh, listed = self._mesh, self._keepers.listed(zone)
+        costs = [
+            (self._cost(seat, zone) + (0.0 if seat in listed else _STAND_IN), seat)
+            for seat in self._keepers.of(zone)
+            if seat not in visited and mesh.is_present(seat)
+        ]
+        return [seat for _, seat in sorted(costs)]
+
+    def _cost(self, seat: int, zone: int) -> float:
+        now, link = self._agenda.now, self.link_to(seat)
+        cost = _AFFINITY * self._liking(zone, self._mesh.seat, seat)
+        unsure = now < self._unsure_until.get(seat, -inf)
+        cost += _LABELS * (unsure + self._mesh.is_young(seat) + self._mesh.is_flapping(seat))
+        if self._mesh.is_late(seat):
+            cost += _SILENT
+        if link is None:  # a link that has failed more often means a death than a block
+            failed = seat in self.direct or seat in self._mesh.linking.by_seat
+            return cost + (_SILENT if failed else _DETOUR)
+        if self._random.random() * (FULL - FILLING) < load_of(link, now) - FILLING:
+            cost += _FULL
+        return cost + 3 * link.fault + max(link.rtt_s - 1.5 * link.usual_rtt_s, 0.0)
+
+    def may_vouch(self, seat: int) -> bool:
+        """False for a hub that is young, or has been away."""
+        now, hearing = self._agenda.now, self._hearing
+        if seat == self._mesh.seat:
+            return hearing.is_steady(now)
+        return hearing.has_been_with(seat, now)
+
+    def was_just_with(self, seat: int) -> bool:
+        """As `may_vouch`, but it may have gone too lately for a new offer on its side to count."""
+        now = self._agenda.now
+        return self._hearing.was_with(seat, -inf, now - PRESENT_S, now)
+
+    def spoils(self, claim: Claim | None, seat: int) -> bool:
+        """Whether a later try would gain a witness in that hub, of which a keeper that may yet
+        vouch for the first try knows nothing.
+        """
+        was_with = self.was_just_with
+        if claim is None or not claim.attempt.number or was_with(seat):
+            return False
+        entry = self._mesh.directory.seating.seat_of.get(claim.attempt.first_entry, -1)
+        return was_with(entry) and any(map(was_with, self.keepers_for(claim.zone, [])))
+
+    def was_unsure(self, seat: int) -> None:
+        self._unsure_until[seat] = self._agenda.now + _UNSURE_S

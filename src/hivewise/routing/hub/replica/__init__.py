@@ -1,0 +1,1 @@
+"""How a keeper's tables become whole, and stay so."""

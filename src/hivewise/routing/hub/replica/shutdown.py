@@ -1,0 +1,22 @@
+"""Frees the tables of a hub that has left, and may join again in the same process.
+
+A router is full of cycles, so they would otherwise stay until one collection freed them all.
+"""
+
+from collections.abc import Iterator
+
+from hivewise.routing.hub.replica.zones import Tables
+from hivewise.routing.hub.storage.table import size_of
+
+
+def releasing(tables: Tables) -> Iterator[int]:
+    """Its disk stays as it is. Freeing an answer is a small part of the work of filing one."""
+    for table in list(tables.all.values()):
+        table.next_generation()
+        while table.rows:
+            yield 1 + len(table.rows.popitem()[1].offers) // 8
+        while table.held:
+            _, held = table.held.popitem()
+            if held.logged:
+                tables.filing.log.remove(held)
+            yield 1 + size_of(held.record) // 8

@@ -1,0 +1,398 @@
+"""A keeper's tables: which zones it has, and how each of them stands.
+
+changes.py                  the records that enter and leave them
+sync.py                     how fellow keepers pull each other's changes
+recovery.py, handover.py    tables that it has yet to have whole, and those it no longer keeps
+origins.py                  whose tables each may merge
+"""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from math import inf
+from typing import Final
+
+from hivewise.model.context import Context
+from hivewise.routing import saved
+from hivewise.routing.clock import AGREED_S
+from hivewise.routing.greetings import Range, encode
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.placement.keepers import Keepers
+from hivewise.routing.hub.replica.changes import Filing
+from hivewise.routing.hub.replica.handover import Handover
+from hivewise.routing.hub.replica.origins import Origins
+from hivewise.routing.hub.replica.recovery import Past
+from hivewise.routing.hub.storage.disk import Disk
+from hivewise.routing.hub.storage.table import Held, Table, is_cut
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Record
+from hivewise.routing.origin import Origin
+from hivewise.routing.params import GRACE_S, PRESENT_S
+from hivewise.routing.records import LIVE_S
+from hivewise.routing.revisions import revision_of
+from hivewise.routing.ring import EVERYTHING, NOTHING
+from hivewise.routing.rule import Hearing, Spell, Standing, has_two_thirds
+
+_STUCK_S: Final = 30.0
+"""A table that is not whole so long after its fellows had more to give needs missing disks."""
+_CALM_S: Final = 5.0
+"""While every table is whole, they are gone over only this often."""
+
+
+class Tables:
+    def __init__(
+        self, host: Host, mesh: Mesh, keepers: Keepers, hearing: Hearing,
+        shelved: dict[bytes, bytes],
+    ) -> None:  # fmt: skip
+        self._host, self._agenda, self._mesh = host, host.agenda, mesh
+        self._keepers, self._hearing = keepers, hearing
+        self.all: dict[int, Table] = {}
+        self.unsure: list[Table] = []
+        """Those that it keeps, and that were not whole at the last review."""
+        self.leaving: list[Table] = []
+        """Those that it no longer keeps."""
+        self.fellows: set[int] = set()
+        self.heirs: set[int] = set()
+        self.others: set[int] = set()
+        """Those that it hands zones to, and the same with the former keepers that it needs."""
+        self.range: Range = NOTHING
+        self.filled_at = self.drained_at = -inf
+        """When it last had more to read or to fetch, and when an heir had more to fetch from it."""
+        self.gave_up_at = -inf
+        """What it asked for before then may be what it has given up since."""
+        self.on_gain: Callable[[], None] = lambda: None
+        self._disk = disk = Disk(host, shelved)
+        self.past = Past(host, mesh, keepers, hearing, disk, shelved)
+        self.filing = Filing(host, disk, self.past, self.all, self._table_for)
+        self.origins = Origins(
+            host.agenda, hearing, disk.clock, self.past, self.filing, self._pull_anew
+        )
+        self.handover = Handover(host, mesh, keepers)
+        self.writing, self.clock, self.seals = disk.writing, disk.clock, self.filing.seals
+        self.is_loaded = False
+        self._settled = disk.clock.settled
+        self._dropping: set[Table] = set()
+        self._announced, self._today = (0, False), host.today()
+        self._go_over_at, self._maps_agreed_at = -inf, host.agenda.now
+        self._calm_in: Spell | None = None
+        self._list_number = mesh.directory.seating.number
+
+    def _pull_anew(self) -> None:
+        self.on_gain()
+
+    # Which zones
+
+    def place(self) -> None:
+        """After a change in the list, the map, or who is present."""
+        keepers, zones = self._keepers, self._keepers.own_zones()
+        number, own = self._mesh.directory.seating.number, set(zones)
+        for zone, table in self.all.items():
+            if table.left_at == inf and (zone not in own or number != self._list_number):
+                self._leave_unless_kept(table, zone in own)
+        self.fellows = {seat for zone in zones for seat in keepers.of(zone)} - {self._mesh.seat}
+        gained = [zone for zone in zones if self.kept(zone) is None]
+        for zone in gained if number == self._list_number else zones:
+            self._take_on(zone)
+        before, self._list_number, self.range = self._list_number, number, NOTHING
+        if run := keepers.own_run():
+            everything = len(run) == len(self._host.city.zones)
+            self.range = EVERYTHING if everything else (run[0], run[-1] + 1)
+        if gained:
+            self._announced = 0, False
+            self.on_gain()
+        self._calm_in = None
+        self.review()
+        self.past.note_list(before, number)  # any sooner, and the gained zones would pass for new
+
+    def _leave_unless_kept(self, table: Table, is_own: bool) -> None:
+        """By every list since its last, or as a stand-in for the same keepers."""
+        keepers, zone, number = self._keepers, table.zone, self._list_number
+        if not is_own or not (
+            len(keepers.since(zone, number)) == 1 or keepers.has_kept(zone, number)
+        ):
+            table.left_at, table.last_watermark = self._agenda.now, table.standing.watermark
+            until = keepers.kept_until(zone, number)
+            table.standing = table.standing.after_leaving(until, table.left_at)
+            self.handover.begin(table.zone, self.filing.log.cursor)
+
+    def _table_for(self, zone: int) -> Table:
+        if zone not in self.all:
+            table = self.all[zone] = Table(zone, Standing(self._agenda.now, False), 0)
+            table.left_at = self._agenda.now
+            if not self.is_loaded and (kept := self._disk.standings.get(zone)) is not None:
+                table.origin = Origin(kept.origin[0], kept.origin[1])
+        return self.all[zone]
+
+    def _take_on(self, zone: int) -> None:
+        table, listed = self._table_for(zone), self._keepers.listed(zone)
+        if table.left_at < inf:
+            table.left_at, table.standing.kept_at = inf, self._agenda.now
+            self._dropping.discard(table)
+            self.handover.end(zone)
+        table.keepers = max(table.keepers, len(listed))
+        table.owed |= self._mesh.seat in listed
+
+    def _announce(self) -> None:
+        """For the lab. A hub with no quorum may have a list that was replaced long ago."""
+        observer, seating = self._host.observer, self._mesh.directory.seating
+        state = seating.number, self._hearing.lists.settled >= seating.number
+        if observer and state != self._announced and self._hearing.spell.lasts(self._agenda.now):
+            self._announced = state
+            observer.keeps(None, list(seating.seat_of))
+            for zone, table in self.all.items():
+                if self._is_listed(table):
+                    observer.keeps(zone, [seating.names[s] for s in self._keepers.listed(zone)])
+
+    def _is_listed(self, table: Table) -> bool:
+        return table.left_at == inf and self._mesh.seat in self._keepers.listed(table.zone)
+
+    def kept(self, zone: int) -> Table | None:
+        table = self.all.get(zone)
+        if table is None:
+            return None
+        table.judge_on(self._today)
+        if table.is_due(self._agenda.now):
+            self.filing.age(table)
+        return table if table.left_at == inf else None
+
+    # Records
+
+    def take(self, table: Table, record: Record, left_s: float, checked_by: int) -> Held | None:
+        """From its device. Returns what it now holds of that, which may be a later record."""
+        return self.filing.take(table, record, left_s, checked_by)
+
+    @property
+    def checked_by(self) -> int:
+        """The revocations that the tables have been checked against."""
+        return self.seals.checked_by
+
+    @property
+    def saving(self) -> bool:
+        """Whether what it takes will outlast a restart."""
+        return self._disk.is_dated and not self.past.has_news_of_loss()
+
+    def load(self) -> bool:
+        """Reads the disk, if it can and has yet to. Returns whether that is still under way."""
+        if self.clock.known and not self._disk.is_dated:
+            self.past.note_lease()
+            self.clock.lost_s = 0.0
+            self._disk.date()
+            self.filing.slices.start(self._load())
+        lost_s = self.clock.lost_s if self.clock.lost_s > AGREED_S else 0.0
+        if self.is_loaded and (lost_s or self._settled != self.clock.settled):
+            self.clock.lost_s -= lost_s
+            self._settled = self.clock.settled
+            self.past.note_leap(lost_s)
+            for table in list(self.all.values()):
+                self.filing.slices.start(self.filing.backdating(table, lost_s))
+        return self._disk.is_dated and not self.is_loaded
+
+    def _load(self) -> Iterator[int]:
+        yield from self.filing.loading()
+        for zone, kept in list(self._disk.standings.items()):
+            table = self._table_for(zone)
+            table.owed, table.revision = table.owed or kept.owed, kept.revision
+            standing, number = table.standing, self._disk.header.list_number
+            until = self._keepers.kept_until(zone, number) if kept.sound else 0
+            standing.sound_until = max(standing.sound_until, kept.sound_until, until)
+            standing.sound |= kept.sound and self._keepers.has_kept(zone, number)
+            table.count_from(kept.whole_list or number * kept.sound, kept.keepers)
+            yield 4
+        for zone, table in self.all.items():
+            if table.left_at < inf:
+                self.handover.begin(zone, self.filing.log.cursor)
+        self.is_loaded, self.filled_at = True, self._agenda.now
+
+    # Each second
+
+    def review(self) -> None:
+        now, spell = self._agenda.now, self._hearing.spell
+        self._today = self._host.today()
+        self._announce()
+        self.load()
+        if self.clock.known:
+            self._host.hubs.common_s = self.past.reading()
+        self.filing.review()
+        self._follow_maps()
+        if self.seals.is_shut_out:  # it deletes its records, and may then be given a new key
+            self.disown()
+        calm = spell is self._calm_in and spell.lasts(now)
+        if not calm or now >= self._go_over_at:
+            self._go_over()
+            done = self.is_loaded and self.saving and self.past.has_quorum()
+            busy = self.unsure or self.leaving or not done
+            self._calm_in, self._go_over_at = None if busy else spell, now + _CALM_S
+        if self.is_loaded:
+            self.past.annals.checked_by = self.checked_by
+        self.past.save()
+        self.writing.flush()
+
+    def _go_over(self) -> None:
+        now, hearing, own, past = self._agenda.now, self._hearing, self._mesh.seat, self.past
+        lease_s, self.unsure, self.leaving = past.lease_s, [], []
+        for zone, table in list(self.all.items()):
+            standing = table.standing
+            if self.kept(zone) is None:
+                self.leaving.append(table)
+            elif standing.is_whole(now):
+                table.keepers, table.whole_list = len(self._keepers.listed(zone)), self._list_number
+                past.note_whole(zone)
+            else:
+                self.unsure.append(table)
+                if self.is_loaded and zone not in self._disk.standings and past.is_new_zone(zone):
+                    table.revision = revision_of(self._host.city)
+                    past.begin_zone(table)
+                    if standing.is_whole(now):
+                        self.origins.share(table, next(iter(self.all.values())))
+                disk = 1 << own if self.is_sound(table) else 0
+                standing.merged(hearing, now, -inf, disk, table.keepers)
+                if not standing.is_whole(now):
+                    standing.review(hearing, lease_s, now)
+                    if standing.is_whole(now) and now >= hearing.spell.began_at + lease_s:
+                        self.origins.begin(table, lease_s)
+        self.heirs = {seat for table in self.leaving for seat in self.handover.to_pull_from(table)}
+        self.others = set(self.heirs)
+        if not self.is_loaded:
+            return
+        lost = past.giving_up([*self.unsure, *self.leaving], max(self.filled_at, self.drained_at))
+        if self.gave_up_at < inf and lost is not None:
+            self.gave_up_at = inf
+            number = self._host.hubs.current.contents.losses[-1].number
+            self.filing.slices.start(self._give_up(lost, number))
+        caught_up = not self.unsure or len(self.unsure) + len(self.leaving) < len(self.all)
+        self.others |= past.review(self.unsure, caught_up)
+        for table in self.leaving:
+            if table not in self._dropping and self.handover.is_done(table, lease_s):
+                self._dropping.add(table)
+                table.standing = Standing(now, False)
+                self.filing.slices.start(self._drop(table))
+        self._save_standings()
+
+    def _save_standings(self) -> None:
+        standings = {
+            zone: saved.Kept(
+                t.keepers,
+                self.is_sound(t),
+                t.standing.sound_until,
+                t.whole_list,
+                t.owed,
+                t.revision,
+                self.origins.of(t),
+            )
+            for zone, t in self.all.items()
+        }
+        self._disk.save_standings(standings, self._list_number)
+
+    def _give_up(self, lost: dict[Table, float], number: int) -> Iterator[int]:
+        """An erase may have been on the lost disks alone, so no older deposit can be served."""
+
+        def is_unproved(since: float, held: Held) -> bool:
+            return held.told_at < since and (bool(held.record.items) or is_cut(held.record))
+
+        for table, since in lost.items():
+            yield from self.filing.dropping(table, partial(is_unproved, since))
+            self.past.give_up(table)
+            self.origins.begin_anew(table)
+            yield 4
+        self.past.annals.loss, self.gave_up_at = number, self._agenda.now
+        self.past.save()
+        self.on_gain()
+
+    def _drop(self, table: Table) -> Iterator[int]:
+        """It ends early if the zone comes back."""
+        yield from self.filing.dropping(table, lambda held: table in self._dropping)
+        if table in self._dropping and not table.held:
+            del self.all[table.zone]
+            self.handover.end(table.zone)
+        self._dropping.discard(table)
+
+    def _follow_maps(self) -> None:
+        """An entry drops the records of a zone that its map lacks."""
+        now, own = self._agenda.now, revision_of(self._host.city)
+        peers = [link.hello for link in self._mesh.peers if link.usable and not link.foreign]
+        revisions = [own, *[hello.map.revision for hello in peers if hello is not None]]
+        self.past.hear_of_map(max(revisions))
+        self._mesh.revision = own
+        epochs = self._mesh.presence.since(now - PRESENT_S)
+        oldest = min([own, *[epoch.oldest_map for epoch in epochs]])
+        if oldest == own:
+            self._maps_agreed_at = now
+        for table in self.all.values() if now > self._maps_agreed_at + GRACE_S / 2 else ():
+            if table.revision > oldest:
+                table.standing.missed_at = now
+
+    def disown(self) -> None:
+        """From now on its disk counts as one that was wiped."""
+        self.past.note_damage()
+        for table in self.all.values():
+            table.standing = Standing(self._agenda.now, False)
+        self._disk.spoil_all()
+        self._calm_in = None
+
+    def is_sound(self, table: Table) -> bool:
+        return table.standing.sound and self._is_listed(table)
+
+    # For the hub
+
+    def lacks_own(self) -> bool:
+        """Whether some zone that the list gives this hub is not whole."""
+        return any(self._is_listed(table) for table in self.unsure)
+
+    def is_steady(self) -> bool:
+        """Whether it vouches in every zone that is whole. One that it has gained takes time."""
+        now, hearing = self._agenda.now, self._hearing
+        whole = [t.standing for t in self.all.values() if t.standing.is_whole(now)]
+        return hearing.is_steady(now) and all(one.vouches(hearing, now) for one in whole)
+
+    def is_empty(self) -> bool:
+        return not (self.all or self._disk.unread) and (self.is_loaded or not self._disk.is_dated)
+
+    def warnings(self) -> list[str]:
+        now, spell, found = self._agenda.now, self._hearing.spell, []
+        since = max(spell.began_at, self.filled_at)
+        stuck = [t.zone for t in self.unsure if now > max(since, t.standing.kept_at) + _STUCK_S]
+        # Keepers with another map or protocol have their disks, and `ca lost` would give those up.
+        waits = self._mesh.listening.shut or (self._disk.is_dated and not self.is_loaded)
+        if stuck and spell.lasts(now) and self.past.lease_s > LIVE_S and not waits:
+            found.append(
+                f"answers in {len(stuck)} of this box's zones are labelled, since half of their "
+                "keepers' disks are missing. Start those boxes. If the disks are lost, wait a "
+                f"lease or run `hivewise ca lost CA {' '.join([str(z) for z in sorted(stuck)])}`"
+            )
+        seating, present = self._mesh.directory.seating, self._mesh.present
+        gone = [seating.holders[seat] for seat in seating.retired if not present >> seat & 1]
+        is_held_up = gone and not self._hearing.lists.has_most(present, seating)
+        if is_held_up and has_two_thirds(present, [seating.listed]):
+            found.append(
+                "no change gets a receipt, since retired boxes may be cut off with an earlier "
+                "list. Start them, or if they are off for good run `hivewise ca retire CA "
+                f"--switched-off {' '.join(gone)}`"
+            )
+        if self._mesh.seat in seating.retired:
+            found.append("this box is retired, but is still handing over deposits. Keep it running")
+        return found
+
+    def report_holdings(self) -> None:
+        if (observer := self._host.observer) is not None:
+            for zone, table in self.all.items():
+                own = table.held.get(self._host.settings.name)
+                alone = [c for c in own.contexts if len(table.rows[c].offers) == 1] if own else []
+                observer.holds(zone, len(table.rows) - len(alone))
+
+    def leaders(self) -> dict[Context, str]:
+        now, first = self._agenda.now, dict[Context, str]()
+        for table in self.all.values():
+            for context in table.rows:
+                if ranking := table.ranking(context, now):
+                    first[context] = ranking[0].node
+        return first
+
+    def clear(self) -> dict[bytes, bytes]:
+        """It is a hub no longer. Returns the rows by which a box remembers a full handover."""
+        has_handed_over = self._host.settings.kind == "fog" and self.is_empty()
+        left = self._disk.clear(encode(self.past.annals) if has_handed_over else None)
+        self._host.hubs.common_s = inf
+        for held in self.filing.log.since(0):
+            self._disk.delete(held.record)
+        self.all.clear()
+        self.writing.flush()
+        return left

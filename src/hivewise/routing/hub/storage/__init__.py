@@ -1,0 +1,1 @@
+"""A keeper's records, in memory and on disk."""

@@ -1,0 +1,183 @@
+"""A keeper's rows on its shelf, and the clock that dates them.
+
+Its records are *unread* until the hubs' common clock is known, since that tells what has lapsed.
+Deleting figures does not wait for that.
+"""
+
+from typing import Final
+
+from msgspec.structs import replace
+
+from hivewise.routing import saved
+from hivewise.routing.clock import AGREED_S, OWN, Clock
+from hivewise.routing.greetings import encode
+from hivewise.routing.hub.storage.commits import Writing
+from hivewise.routing.hub.storage.table import Held, cut_down
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Record
+
+_DRIFT_S: Final = 1.0
+"""The header is written anew once a clock has moved this far against it."""
+_MARK_S: Final = 600.0
+"""And this often, since no wall clock is believed that is earlier than the header."""
+_UNSOUND: Final = saved.Kept(0, sound=False, owed=False, origin=(1, False))
+
+
+def keepers_rows(shelved: dict[bytes, bytes]) -> list[bytes]:
+    kinds = saved.HEADER, saved.RECORD, saved.STANDING, saved.ANNALS
+    return [key for key in shelved if key[:1] in kinds]
+
+
+def _key(record: Record) -> bytes:
+    return saved.key_of(saved.RECORD, record.zone, record.node)
+
+
+def _standing(data: bytes) -> saved.Kept:
+    keepers = saved.read(data, int) or 0
+    return saved.read(data, saved.Kept) or saved.Kept(keepers, keepers > 0)
+
+
+def _without_figures(old: saved.Shelved, later: Record | None) -> saved.Shelved | None:
+    """What to leave of a row whose successor cannot be saved, if it has to change at all. It still
+    outbids all that it replaced, so the disk has lost nothing that it confirmed.
+    """
+    if later is not None and not (later.items or later.offers):
+        return replace(old, record=replace(later, after_ms=0))
+    if old.record.items and (later is None or old.record.items != later.items):
+        return replace(old, record=cut_down(old.record))
+    return None
+
+
+def row_without_figures(data: bytes, unsaved: bytes | None) -> bytes | None:
+    old, later = saved.read(data, saved.Shelved), saved.read(unsaved or b"", saved.Shelved)
+    bare = None if old is None else _without_figures(old, None if later is None else later.record)
+    return None if bare is None else encode(bare)
+
+
+class Disk:
+    def __init__(self, host: Host, shelved: dict[bytes, bytes]) -> None:
+        self._host, self._agenda, city = host, host.agenda, host.city
+        self.writing = Writing(host.shelf, host.agenda)
+        self.writing.count = saved.read(shelved.get(saved.WRITES, b""), int) or 1
+        header = saved.read(shelved.get(saved.HEADER, b""), saved.Header)
+        is_void = header is None or host.settings.restored
+        if header is None or is_void:
+            header = saved.Header(city.register, 0, 0, 0.0)
+        self.had_other_map = not city.shares_ids_with(header.lineage or [header.register])
+        """Whether its records' ids may have meant other roads."""
+        rows = [key for key in keepers_rows(shelved) if key not in (saved.HEADER, saved.ANNALS)]
+        self.had_other_map |= is_void and bool(rows)
+        if self.had_other_map:
+            for key in rows:
+                self.writing.put(key, None)
+            header, rows = replace(header, register=city.register, lineage=city.lineage), []
+            self.writing.put(saved.HEADER, encode(header))
+        self.header = header
+        self.unread = {key: shelved[key] for key in rows if key[:1] == saved.RECORD}
+        self.standings = {
+            saved.zone_in(key): _standing(shelved[key]) for key in rows if key[:1] == saved.STANDING
+        }
+        for key in () if header.read_at else self.unread:  # 0.7.0 noted only the sound ones
+            self.standings.setdefault(saved.zone_in(key), _UNSOUND)
+        reading = max(host.wall() + header.ahead_s, header.read_at)
+        self.clock = Clock(reading, header.era, header.doubt_s, host.agenda.now, header.vote_s)
+        if header.era and host.wall() + header.ahead_s < header.read_at - AGREED_S:
+            self.clock.reset.add(OWN)
+        self._doubts = 0.0, 0.0
+        self._dated_by: float | None = None
+        """How far the dates of its rows are ahead of this node's clock."""
+
+    @property
+    def is_dated(self) -> bool:
+        return self._dated_by is not None
+
+    def date(self) -> None:
+        """Once the clock is known."""
+        self._dated_by = self.clock.ahead_s - self.header.shift_s
+        self._doubts = self.header.doubt_s, self.clock.doubt_s
+
+    def lease_of(self, row: saved.Shelved, lease_s: float) -> tuple[float, float]:
+        """With the doubt that has come since it was saved, and the value that this then had."""
+        before_s, doubt_s = self._doubts
+        more_s = max(doubt_s - before_s, 0.0)
+        return lease_s + more_s, doubt_s if more_s > AGREED_S else row.doubt_s
+
+    def left_s(self, row: saved.Shelved) -> float:
+        return row.until - (self._dated_by or 0.0) - self._agenda.now
+
+    def pop_unread(self, record: Record) -> bytes | None:
+        return self.unread.pop(_key(record), None)
+
+    def put(self, record: Record, held: Held, erases: bool) -> None:
+        if self._dated_by is not None:
+            row = saved.Shelved(record, held.until + self._dated_by, held.lease_s, held.doubt_s)
+            self.writing.put(_key(record), encode(row), erases)
+        elif (old := self.peek(_key(record))) is not None and old.record.number < record.number:
+            bare = _without_figures(old, record)
+            if bare is not None:
+                self.rewrite(bare)
+
+    def delete(self, record: Record) -> None:
+        if (key := _key(record)) not in self.unread:
+            self.writing.put(key, None)
+
+    def peek(self, key: bytes) -> saved.Shelved | None:
+        return saved.read(self.unread[key], saved.Shelved) if key in self.unread else None
+
+    def rewrite(self, row: saved.Shelved) -> None:
+        """One that stays unread."""
+        data = self.unread[_key(row.record)] = encode(row)
+        self.writing.put(_key(row.record), data, True)
+
+    def spoil(self, key: bytes) -> None:
+        """Deletes a record that it may have confirmed, and in the same write its table's claims."""
+        self._spoil(saved.zone_in(key))
+        self.writing.put(key, None)
+
+    def spoil_all(self) -> None:
+        for zone in self.standings:
+            self._spoil(zone)
+        while self.unread:
+            self.writing.put(self.unread.popitem()[0], None)
+
+    def _spoil(self, zone: int) -> None:
+        if (kept := self.standings.get(zone)) is not None and (kept.sound or kept.sound_until):
+            kept = self.standings[zone] = replace(kept, sound=False, sound_until=0)
+            self.writing.put(saved.key_of(saved.STANDING, zone), encode(kept), True)
+
+    def save_standings(self, standings: dict[int, saved.Kept], list_number: int) -> None:
+        """Writes are in order, so a zone is sound on the disk only once its records are there."""
+        if standings != self.standings:
+            for zone in sorted({zone for zone, _ in standings.items() ^ self.standings.items()}):
+                data = encode(standings[zone]) if zone in standings else None
+                self.writing.put(saved.key_of(saved.STANDING, zone), data)
+            self.standings = standings
+        clock, old = self.clock, self.header
+        reading, shift_s = self._agenda.now + clock.ahead_s, clock.ahead_s - (self._dated_by or 0.0)
+        ahead_s = reading - self._host.wall()
+        lineage = max(old.lineage, self._host.city.lineage, key=len)
+        moved = max(abs(ahead_s - old.ahead_s), abs(shift_s - old.shift_s)) > _DRIFT_S
+        differs = (old.list_number, old.era, old.lineage) != (list_number, clock.era, lineage)
+        if moved or differs or clock.doubt_s != old.doubt_s or reading > old.read_at + _MARK_S:
+            self.header = saved.Header(
+                old.register,
+                list_number,
+                clock.era,
+                ahead_s,
+                shift_s,
+                reading,
+                lineage,
+                clock.doubt_s,
+                clock.vote_s,
+            )
+            self.writing.put(saved.HEADER, encode(self.header))
+
+    def clear(self, annals: bytes | None) -> dict[bytes, bytes]:
+        """All but the records that have been read, and these annals. Returns what counts still."""
+        standings = [saved.key_of(saved.STANDING, zone) for zone in self.standings]
+        rows = {saved.HEADER: encode(self.header), saved.WRITES: encode(self.writing.count)}
+        left = {} if annals is None else rows | {saved.ANNALS: annals}
+        for key in [*standings, saved.ANNALS, saved.WRITES, *self.unread]:
+            self.writing.put(key, left.get(key))
+        self.unread, self.standings, self.writing.count = {}, {}, 0
+        return left

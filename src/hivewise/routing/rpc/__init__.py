@@ -1,0 +1,1 @@
+"""Links to neighbours, requests and replies, and load."""
