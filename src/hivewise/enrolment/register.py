@@ -23,6 +23,7 @@ KEYS_PAGE: Final = 100 * LIST_ENTRIES
 _SCHEMA: Final = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
+PRAGMA fullfsync = ON;
 CREATE TABLE IF NOT EXISTS phones (
     id INTEGER PRIMARY KEY, name_id INTEGER, name TEXT, key BLOB UNIQUE, enrolled_at REAL,
     certificate BLOB

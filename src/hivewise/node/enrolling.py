@@ -29,7 +29,7 @@ from hivewise.node.fetching import Copies
 from hivewise.node.runtime.kept import KeptFile
 from hivewise.node.threads import in_thread
 from hivewise.pki.certs import Credentials
-from hivewise.pki.disk import write_over
+from hivewise.pki.disk import sync_folder, write_over
 from hivewise.pki.edition import EDITION_FILE, signed_in, verify_edition
 from hivewise.pki.identity import (
     AUTHORITY_FILE,
@@ -318,6 +318,7 @@ class Enrolling:
             if edition.map:
                 install(draft, edition.map, unpacked)
             draft.replace(path)
+            sync_folder(path.parent)
         finally:
             draft.unlink(missing_ok=True)
             unpacked.unlink(missing_ok=True)

@@ -10,6 +10,7 @@ from typing import Final
 
 from hivewise.api.errors import Unavailable
 from hivewise.api.forks import keep_from_children
+from hivewise.pki.disk import sync_file, sync_folder
 
 _URL: Final = re.compile(rb"https?://[!-~]+:\d+")
 
@@ -89,10 +90,11 @@ def replace(path: Path, text: str) -> None:
         _write(path, text, 0)  # in place, which needs no room
     else:
         draft.replace(path)
+        sync_folder(path.parent)
 
 
 def _write(path: Path, text: str, flags: int) -> None:
     with open(os.open(path, os.O_WRONLY | flags, 0o600), "w") as file:
         file.write(text)
         file.truncate()
-        os.fsync(file.fileno())
+        sync_file(file)

@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Final
 
 from hivewise.pki.births import born_ns
-from hivewise.pki.disk import sync_folder
+from hivewise.pki.disk import sync_file, sync_folder
 
 _ROUNDING_S: Final = 3
 _IDENTITY: Final = struct.Struct("<QqQq")
@@ -43,7 +43,7 @@ def note_original(path: Path, label: str = "") -> None:
             file.truncate(os.pwrite(file.fileno(), identity, 0))
             if not born_ns(note):
                 os.utime(note, ns=(changed_ns := _IDENTITY.unpack(identity)[1], changed_ns))
-            os.fsync(file.fileno())
+            sync_file(file)
     sync_folder(path.parent)
 
 
@@ -56,7 +56,7 @@ def note_replacement(path: Path) -> None:
         inode, _, *folder = _IDENTITY.unpack(_identity(path, note))
         with note.open("r+b", buffering=0) as file:
             file.write(_IDENTITY.pack(inode, -time.time_ns(), *folder))
-            os.fsync(file.fileno())
+            sync_file(file)
 
 
 def remove_notes(path: Path) -> None:

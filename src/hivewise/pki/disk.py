@@ -1,10 +1,13 @@
 """Writes files so that they outlast a loss of power."""
 
+import errno
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import BinaryIO
+from typing import IO, Any, BinaryIO, Final
+
+_UNSUPPORTED: Final = errno.ENOTSUP, errno.EOPNOTSUPP, errno.ENOTTY, errno.EINVAL
 
 
 def write_new(path: Path, data: bytes, *, secret: bool = False) -> None:
@@ -42,9 +45,28 @@ def sync_folder(folder: Path) -> None:
     """A file's name is part of its folder, so syncing the file alone does not keep it."""
     descriptor = os.open(folder, os.O_RDONLY)
     try:
-        os.fsync(descriptor)
+        _sync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def sync_file(file: IO[Any]) -> None:
+    file.flush()
+    _sync(file.fileno())
+
+
+def _sync(descriptor: int) -> None:
+    """On Apple's systems plain `fsync` leaves the data in the drive's cache."""
+    import fcntl  # here, since a client imports this module on systems that have none
+
+    if full_sync := getattr(fcntl, "F_FULLFSYNC", 0):
+        try:
+            fcntl.fcntl(descriptor, full_sync)
+            return
+        except OSError as error:
+            if error.errno not in _UNSUPPORTED:  # as on some network shares
+                raise
+    os.fsync(descriptor)
 
 
 @contextmanager
@@ -54,8 +76,7 @@ def _new(path: Path, secret: bool) -> Iterator[BinaryIO]:
     try:
         with open(descriptor, "wb") as file:
             yield file
-            file.flush()
-            os.fsync(descriptor)
+            sync_file(file)
     except BaseException:
         path.unlink()
         raise

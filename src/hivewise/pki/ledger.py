@@ -73,7 +73,7 @@ def create_ledger(folder: Path) -> None:
     """In the first format, so that there is one way to the present one."""
     try:
         with closing(sqlite3.connect(folder / LEDGER_FILE)) as db:
-            db.executescript(_FORMAT_1)
+            db.executescript(f"PRAGMA fullfsync = ON; {_FORMAT_1}")
     except sqlite3.Error as error:
         raise CertificateError(f"cannot make the ledger {folder / LEDGER_FILE}: {error}") from error
 
@@ -88,6 +88,7 @@ def open_ledger(
         with closing(sqlite3.connect(f"{path.as_uri()}?mode=rw", uri=True, timeout=120)) as db:
             # A commit deletes the journal, and only EXTRA syncs the folder after that.
             db.execute("PRAGMA synchronous = EXTRA")
+            db.execute("PRAGMA fullfsync = ON")  # for Apple's systems
             with db:
                 ledger = Ledger(db, folder, signer, clock, new)
                 yield ledger

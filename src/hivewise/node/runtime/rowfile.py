@@ -27,7 +27,7 @@ from hivewise.node.originals import (
     noted_label,
     remove_notes,
 )
-from hivewise.pki.disk import replacing, sync_folder
+from hivewise.pki.disk import replacing, sync_file, sync_folder
 
 Changes: TypeAlias = dict[bytes, bytes | None]
 _Entry: TypeAlias = tuple[bytes, int | None, int]
@@ -273,8 +273,7 @@ class RowFile:
     def _editing(self) -> Iterator[BinaryIO]:
         with open(os.open(self.path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
             yield file
-            file.flush()
-            os.fsync(file.fileno())
+            sync_file(file)
 
 
 def _copying(
@@ -287,8 +286,7 @@ def _copying(
     values_at, room = _append(new, label, entries, ()), step
     for place in filter(None, rows.values()):
         if room <= 0:
-            new.flush()
-            os.fsync(new.fileno())
+            sync_file(new)
             room = step
             yield True
         room -= new.write(os.pread(old.fileno(), place.size, place.at))
@@ -303,8 +301,7 @@ def _wiping(file: BinaryIO) -> Iterator[bool]:
             yield True
         file.seek(at)
         file.write(bytes(min(STEP_BYTES, status.st_size - at)))
-        file.flush()
-        os.fsync(file.fileno())
+        sync_file(file)
 
 
 def _value(data: bytes, checksum: int) -> bytes | None:

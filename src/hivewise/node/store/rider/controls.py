@@ -36,7 +36,7 @@ from hivewise.node.store.rider.settings import Key, Pinned, Stamp, Wishes
 from hivewise.node.store.sqlite.database import StoreError, explained, sealed, unsealed
 from hivewise.node.store.startup import Action, Evidence, decide
 from hivewise.node.store.store_state import State
-from hivewise.pki.disk import make_folder, sync_folder
+from hivewise.pki.disk import make_folder, sync_file, sync_folder
 
 FINGERPRINT_BYTES: Final = 5
 """Enough to recognise an erased trip, and too few to list the trips from their fingerprints."""
@@ -198,7 +198,7 @@ class ControlFiles:
         with explained(self._fingerprints), _overwrite(self._fingerprints) as file:
             file.seek(first * FINGERPRINT_BYTES)
             file.write(b"".join(sorted(map(self.fingerprint, contents))))
-            _flush(file)
+            sync_file(file)
 
     def fingerprints(self, first: int) -> set[bytes]:
         """Of the trips erased from that one on. Empty if some are missing."""
@@ -280,20 +280,15 @@ def _write(path: Path, value: object, least_bytes: int, more_bytes: int = 0) -> 
     with _overwrite(path) as file:
         size = max(least_bytes, os.fstat(file.fileno()).st_size)
         file.write((content := sealed(msgspec.json.encode(value))).ljust(size))
-        _flush(file)
+        sync_file(file)
         # Long controls get as much room beyond them as short ones, while the disk has it.
         wanted = least_bytes + more_bytes + len(content) // _BLOCK_BYTES * _BLOCK_BYTES
         if least_bytes and wanted > file.tell():
             with suppress(OSError):
                 os.write(file.fileno(), b" " * (wanted - file.tell()))
-                os.fsync(file.fileno())
+                sync_file(file)
     note_original(path)
 
 
 def _overwrite(path: Path) -> BinaryIO:
     return open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b")
-
-
-def _flush(file: BinaryIO) -> None:
-    file.flush()
-    os.fsync(file.fileno())

@@ -31,7 +31,7 @@ from hivewise.node.store.rows.observation import Form, Trip, name_of
 from hivewise.node.store.rows.ride_legs import is_of_ride, stored_leg
 from hivewise.node.store.rows.roads import Roads
 from hivewise.node.store.sqlite.database import explained
-from hivewise.pki.disk import sync_folder
+from hivewise.pki.disk import sync_file, sync_folder
 
 _MARK_BYTES: Final = 8
 _OF_A_RIDE: Final = ()
@@ -84,8 +84,7 @@ class ErasedRows:
                 size = file.seek(0, os.SEEK_END)
                 file.seek(size - size % _MARK_BYTES)  # a crash may have cut the last one short
                 file.write(content)
-                file.flush()
-                os.fsync(file.fileno())
+                sync_file(file)
             sync_folder(self._path.parent)
         if known is not None:
             _add(known, content)

@@ -17,6 +17,7 @@ from itertools import chain
 from typing import BinaryIO, Final
 
 from hivewise.node.store.sqlite.locking import PENDING_BYTE
+from hivewise.pki.disk import sync_file
 
 SLICE_PAGES: Final = 32_768
 _FILE_HEADER_BYTES: Final = 100
@@ -86,7 +87,7 @@ def scrub(
         ):
             if page.count(0, start, end) < end - start <= len(page) - start:
                 os.pwrite(file.fileno(), bytes(end - start), offset + start)
-    os.fsync(file.fileno())
+    sync_file(file)
     progress.done, progress.changed, progress.free = last, set(), free
     return last == pages
 

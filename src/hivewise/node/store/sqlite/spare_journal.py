@@ -10,7 +10,6 @@ Another program may have undone the broken commit, and made one of its own since
 writes a random mark into the store's header, which tells whether the spare is still the right one.
 """
 
-import fcntl
 import os
 import secrets
 import shutil
@@ -23,7 +22,7 @@ from zlib import crc32
 
 from hivewise.node.store.sqlite import journal
 from hivewise.node.store.sqlite.schema import FORMAT
-from hivewise.pki.disk import sync_folder
+from hivewise.pki.disk import sync_file, sync_folder
 
 _MARKS: Final = 10**8
 """The header has one field for an application's own use, `user_version`. Its last eight digits are
@@ -67,8 +66,7 @@ class SpareJournal:
                     checksum = crc32(piece, checksum)
                     to.write(piece)
                 to.write(mark.to_bytes(4) + crc32(mark.to_bytes(4), checksum).to_bytes(4, "little"))
-                to.flush()
-                os.fsync(to.fileno())
+                sync_file(to)
             if is_new:
                 sync_folder(self.path.parent)
         except OSError:
@@ -133,10 +131,7 @@ class SpareJournal:
     def sync(self) -> None:
         """A spare that came back after a power cut would undo an acknowledged commit."""
         with suppress(FileNotFoundError), self.path.open("rb") as file:
-            os.fsync(file.fileno())
-            if past_the_drives_cache := getattr(fcntl, "F_FULLFSYNC", 0):  # Apple's systems
-                with suppress(OSError):
-                    fcntl.fcntl(file, past_the_drives_cache)
+            sync_file(file)
 
 
 def format_in(user_version: int) -> int:
