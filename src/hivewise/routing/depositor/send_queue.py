@@ -147,6 +147,8 @@ class Pacer:
             wait_s = REFRESH_S + (turn.share - LEAST_SHARE) * LIVE_S
         elif turn.rank == RENEWS and self.lasts_long and not turn.safe:
             wait_s = REFRESH_S * (turn.stagger + turn.spread / 2)
+            if turn.wanted_at <= turn.sent_at + RESEND_S:  # a keeper has no answer without it
+                return min(turn.sent_at + wait_s, self.strained_at + RESEND_S)
         return min(turn.sent_at + wait_s, self.strained_at + REFRESH_S)
 
     # What happens to a record

@@ -144,6 +144,8 @@ class Riders:
         now, unsure = self._agenda.now, 0
         if self._agenda.listened_s(self._started_at) < PRESENT_S:
             return []  # it has yet to hear the others, and every phone would deposit all again
+        if self._mesh.is_strained:
+            return []  # its own slowness may be why it misses them, and deposits would add to it
         if not self._hearing.spell.lasts(now):
             return zones
         for epoch in self._mesh.presence.since(now - PRESENT_S):
