@@ -9,7 +9,7 @@ from typing import Final
 from hivewise.routing.copies.hub import HubCopies
 from hivewise.routing.copies.recruiting import Recruiting
 from hivewise.routing.hub.entry.home_advice import Advice
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.interface import Host
 from hivewise.routing.params import PRESENT_S
@@ -43,7 +43,7 @@ LESSONS: Final[dict[str, tuple[Patch, ...]]] = {
     # A link is used until it has been silent for so long that its hub counts as absent.
     "silence": (
         (Neighbour, "usable", property(lambda link: link.open and link.silent_s < PRESENT_S)),
-        (Mesh, "is_late", lambda mesh, seat: False),
+        (Membership, "is_late", lambda members, seat: False),
     ),
     "loss": ((calls, "_LEARNING", 0.0),),
     "delay": ((Ways, "_cost", _cost_at_usual_delay),),

@@ -78,7 +78,7 @@ class Bench:
             self.story.devices["new"].wire.revocations.revoke(f" {mark:x}", False)
 
     def is_past_midnight(self) -> bool:
-        helds = [held for table in self.tables("old").all.values() for held in table.held.values()]
+        helds = [held for table in self.tables("old").all.values() for held in table.all_held()]
         return not any(held.record.coming for held in helds)
 
     def holds(self, box: str, count: int) -> bool:

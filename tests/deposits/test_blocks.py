@@ -9,8 +9,8 @@ from tests.deposits.town import ROAD, Town
 from tests.sim.town import any_seed, entry_of, lose
 
 
-def mesh_of(town, name):
-    return town.devices[name].router.role.mesh
+def members_of(town, name):
+    return town.devices[name].router.role._members
 
 
 def all_but(town, *names):
@@ -99,21 +99,23 @@ def test_a_box_with_one_open_link_among_many_has_its_receipt_before_it_doubts_th
 
 def strangers(town, box):
     """Hubs that it would find only by pinging every one."""
-    mesh = mesh_of(town, box)
-    seats = {one: mesh.directory.seating.seat_of[one] for one in town.all_boxes[10:]}
-    return [one for one, seat in seats.items() if mesh.is_far(seat) and not mesh.link_to(seat)]
+    members = members_of(town, box)
+    seats = {one: members.seating.seat_of[one] for one in town.all_boxes[10:]}
+    return [
+        one for one, seat in seats.items() if members.is_far(seat) and not members.link_to(seat)
+    ]
 
 
 @pytest.mark.long
 def test_a_box_that_is_cut_off_again_finds_its_one_way_out_though_it_has_just_built_bridges():
     town, box = Town(140), "f70"
-    mesh, gate = mesh_of(town, box), strangers(town, box)[0]
+    members, gate = members_of(town, box), strangers(town, box)[0]
     heal, open_gate = town.partition(box), town.sever([box], [gate])
     town.move(box)  # so that no other can find it
     town.run(20)
     heal()
     town.run(2)
-    assert sum(link.session.dialled and mesh.is_far(link.seat) for link in mesh.peers) == 3
+    assert sum(link.session.dialled and members.is_far(link.seat) for link in members.peers) == 3
     open_gate()
     town.sever([box], all_but(town, box, gate))
     town.publish(box, {ROAD: 0.95})

@@ -23,16 +23,16 @@ def test_of_thousands_it_sorts_only_the_surest_the_newest_and_each_turns_own():
     for n, (estimate, day) in enumerate(rare + many):
         record = Record(1, f"~{n}", b"", 1, [Item(*split(ROAD), 1, estimate, day)])
         table.put(record, 1000.0).told_at = 0.0
-        assert len(table.rows[ROAD].front()) < 200
+        assert len(table._rows[ROAD].front()) < 200
     assert {offer.node for offer in table.ranking(ROAD, 0.0)} >= {"~0", "~1", "~2"}
-    confidences = sorted([offer.confidence for offer in table.rows[ROAD].offers.values()])
+    confidences = sorted([offer.confidence for offer in table._rows[ROAD].offers.values()])
     for _ in range(300):
         best = table.ranking(ROAD, 0.0)[0]
         assert best.confidence == confidences.pop()
         table.remove(best.held)
-    for held in list(table.held.values()):
+    for held in table.all_held():
         table.remove(held)
-    assert not table.rows
+    assert not table.context_count
 
 
 @pytest.mark.long

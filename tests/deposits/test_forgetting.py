@@ -121,7 +121,7 @@ def test_a_table_that_gives_way_spares_no_deposit_that_is_older_than_the_whole_o
     town.run_until(lambda: tables.is_loaded, 10, step_s=0.001)
     table = tables.all[zone_of(town)]
     town.run_until(lambda: table.origin == whole.origin, 10, step_s=0.001)
-    assert not table.rows[ROAD].offers
+    assert not table._rows[ROAD].offers
 
 
 def test_a_keeper_of_other_zones_tells_a_box_that_its_image_has_been_rolled_back():
@@ -223,7 +223,7 @@ def test_a_record_from_a_fellow_that_is_far_behind_is_not_served_until_it_is_che
     town.kill("ann")
     box, zone = town.devices["f0"], zone_of(town)
     table = box.router.role.tables.all[zone]
-    record = table.held[alias(town.devices["ann"].alias_key, zone)].record
+    record = table.held(alias(town.devices["ann"].alias_key, zone)).record
     later = range(1 << 64, (1 << 64) + AT_ONCE)
     revoke(town, "f0", [key_mark(town.devices["ann"].alias_key), *later])
     town.run(5)

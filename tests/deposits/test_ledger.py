@@ -15,7 +15,7 @@ from tests.sim.town import listen
 
 def records(story, hub):
     tables = story.devices[hub].router.role.tables.all.values()
-    held = [one.record for table in tables for one in table.held.values()]
+    held = [one.record for table in tables for one in table.all_held()]
     return [record for record in held if record.items or record.offers]
 
 

@@ -69,7 +69,7 @@ class Machine:
         device, status = self.node.device, self.node.device.status()
         offers = () if status.controls.suspended else device.archive.model.estimates
         tables = self.box.device.desk.router.role.tables.all.values()
-        records = [held.record for table in tables for held in table.held.values()]
+        records = [held.record for table in tables for held in table.all_held()]
         held = {(one.segment, one.slot) for r in records for one in [*r.items, *r.offers]}
         agrees = held == set(map(split, offers))
         assert agrees or status.shared_until, f"the keeper holds {held}"

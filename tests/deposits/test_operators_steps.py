@@ -70,11 +70,13 @@ class Steps:
         for (zone, node), (number, until) in self.receipts.items():
             if (table := router.role.tables.kept(zone)) is None:
                 continue
-            held, where = table.held.get(node), f"{box} in zone {zone} after {self.taken}"
+            held, where = table.held(node), f"{box} in zone {zone} after {self.taken}"
             if held is None or held.record.number < number:
                 is_due = self.town.now < until and table.standing.is_whole(agenda.now)
                 assert not is_due, f"a whole table lacks a record: {where}"
-                served = [o for context in table.rows for o in table.ranking(context, agenda.now)]
+                served = [
+                    o for context in table.contexts() for o in table.ranking(context, agenda.now)
+                ]
                 assert not any(o.node == node and o.deposited for o in served), f"revived: {where}"
 
     # The steps

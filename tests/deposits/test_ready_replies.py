@@ -38,7 +38,7 @@ def test_hits_count_as_visits_and_as_load(together):
 def test_the_simulator_stops_at_a_hit_that_consulting_would_not_give(together):
     town, keeper = warm_town()
     table = keeper.role.tables.kept(town.network.city.zone_of[ROUTE[5] >> SLOT_BITS])
-    table.ready[ROUTE[5]].reply.best += 1
+    table.reply_for(ROUTE[5]).reply.best += 1
     with pytest.raises(AssertionError, match="was ready, but consulting gives"):
         ask_again(town, together)
 

@@ -21,7 +21,7 @@ async def test_a_brief_run_deposits_what_midnight_will_bring(town, contexts):  #
 
     def records():
         tables = box.device.desk.router.role.tables.all.values()
-        return [held.record for table in tables for held in table.held.values()]
+        return [held.record for table in tables for held in table.all_held()]
 
     async def is_deposited():
         return any(one.coming and one.coming[0][1] != one.items for one in records())

@@ -36,7 +36,7 @@ def test_keepers_disks_hold_no_riders_name_and_nothing_that_joins_her_zones():
     town.until_receipt("ann")
     assert b"ann" not in town.disks()
     tables = town.devices["f0"].router.role.tables.all.values()
-    held = [one for table in tables for one in table.held.values()]
+    held = [one for table in tables for one in table.all_held()]
     one, other = [h for h in held if h.record.items[0].estimate.confidence == 0.8]
     assert one.record.node != other.record.node and one.record.seal != other.record.seal
     assert abs(one.until - other.until) > 600

@@ -93,21 +93,21 @@ def test_no_turn_handles_a_whole_table(town, work, event):
 
 def test_a_question_just_after_midnight_has_the_new_figures_before_the_records_do(town):
     box = town.keepers()[0]
-    (table,) = [t for t in town.devices[box].router.role.tables.all.values() if t.rows]
+    (table,) = [t for t in town.devices[box].router.role.tables.all.values() if t.context_count]
     town.run(MIDNIGHT_S - town.now - 1)
     town.pause(box)
     town.run(2)
     town.resume(box)
     asked = town.send(box, KNOWN[-1])
-    assert sum(bool(held.record.coming) for held in table.held.values()) > 20
-    assert {offer.confidence for offer in table.rows[KNOWN[-1]].offers.values()} == {850}
+    assert sum(bool(held.record.coming) for held in table.all_held()) > 20
+    assert {offer.confidence for offer in table._rows[KNOWN[-1]].offers.values()} == {850}
     town.run(0.1)
     assert asked.outcome.answer.estimate.confidence == 0.85
 
 
 def test_the_garbage_collector_walks_no_deposits_answers(town):
     tables = town.devices[town.keepers()[0]].router.role.tables.all.values()
-    helds = [held for table in tables for held in table.held.values() if held.record.items]
+    helds = [held for table in tables for held in table.all_held() if held.record.items]
     assert helds and not any(gc.is_tracked(h.record.items) for h in helds)
 
 
@@ -116,7 +116,7 @@ def test_the_garbage_collector_visits_nothing_for_each_deposited_answer():
     town.publish("ann", {context_of(n, slot): 0.5 for n in range(40) for slot in range(50)})
     town.until_receipt("ann", 20)
     tables = town.devices["f0"].router.role.tables.all.values()
-    rows = [row for table in tables for row in table.rows.values()]
+    rows = [row for table in tables for row in table._rows.values()]
     parts = [part for row in rows for part in (row, row.offers, *row.offers.values())]
     assert len(rows) >= 2000 and not any(map(gc.is_tracked, parts))
 

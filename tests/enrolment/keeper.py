@@ -51,7 +51,7 @@ class Keeper:
         return bool((held := self.holds(device, zone)) and held.record.offers)
 
     def holds(self, device, zone=1):
-        return zone in self.tables and self.tables[zone].held.get(_node(device, zone))
+        return zone in self.tables and self.tables[zone].held(_node(device, zone))
 
     def catch_up(self):
         self.seals.follow()

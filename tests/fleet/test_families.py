@@ -80,7 +80,8 @@ async def test_a_hub_knows_a_seed_by_either_of_its_hosts(town):
     second, _ = await town.start("b", seeds=seeds, **BOTH)
 
     async def has_met_both():
-        mesh = second.device.peering.census.mesh()
+        members = second.device.peering.census.members()
+        mesh = members and members._mesh
         return mesh and not mesh.linking._pinging._unmet_seeds(mesh.present, False)
 
     assert len(seeds) == 2 and await eventually(has_met_both)

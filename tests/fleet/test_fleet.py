@@ -92,7 +92,7 @@ class Grid:
             seat=seat,
             is_present=self.seats.__contains__,
             link_to=lambda other: self.link(seat, other),
-            directory=SimpleNamespace(seating=SimpleNamespace(seat_of=self.seats)),
+            seating=SimpleNamespace(seat_of=self.seats),
         )
         return Census(self.agenda, lambda: mesh, lambda _: Report(seat, "1", 0, 0, True, 0, {}))
 
@@ -104,7 +104,7 @@ class Grid:
 
     def survey(self):
         got, first = [], self.hubs[FIRST_LISTED]
-        first.gather(first.mesh(), self.seats, MAX_WAIT_MS, got.append)
+        first.gather(first.members(), self.seats, MAX_WAIT_MS, got.append)
         while not got:
             if not self.queue:
                 self.agenda.run(self.agenda.due())

@@ -95,7 +95,7 @@ def no_link_flaps_and_every_keeper_has_each_deposit(city):
     assert not closed
     zone = city.network.city.zone_of[split(road)[0]]
     for hub in keepers(city, road):
-        assert len(city.devices[hub].router.role.tables.kept(zone).held) == PHONES
+        assert city.devices[hub].router.role.tables.kept(zone).record_count == PHONES
 
 
 def a_sixth_of_the_ring_does_not_vouch_when_it_is_cut_off(city):

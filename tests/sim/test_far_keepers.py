@@ -13,6 +13,7 @@ from hivewise.routing.peer import Peer
 from tests.sim.town import (
     entry_of,
     keepers,
+    members_of,
     mesh_of,
     named,
 )
@@ -36,8 +37,8 @@ def new_city():
 
 def far_roads(story):
     """One in each zone whose keepers all run, and are no neighbours of the phone's entry."""
-    mesh = mesh_of(story, "f129")
-    near = {name for seat, name in mesh.directory.seating.names.items() if not mesh.is_far(seat)}
+    members = members_of(story, "f129")
+    near = {name for seat, name in members.seating.names.items() if not members.is_far(seat)}
     for road in {story.network.city.zone_of[road >> SLOT_BITS]: road for road in ROADS}.values():
         kept_by = keepers(story, road)
         if len(kept_by) == 8 and near.isdisjoint(kept_by) and not know(story, kept_by, road):
@@ -90,7 +91,7 @@ def test_a_keeper_dials_an_expert_when_both_hubs_between_them_are_dead():
     names = mesh_of(story, "f0").directory.seating.names
 
     def beside(hub):
-        return {name for seat, name in names.items() if not mesh_of(story, hub).is_far(seat)}
+        return {name for seat, name in names.items() if not members_of(story, hub).is_far(seat)}
 
     keeper = kept_by[0]  # eight of them have every box as a neighbour
     near, linked = beside(keeper), {*kept_by, *story.status(keeper).neighbours}
@@ -106,9 +107,11 @@ def test_a_keeper_dials_an_expert_when_both_hubs_between_them_are_dead():
 @pytest.mark.long
 def test_an_ask_for_a_far_home_is_given_only_to_a_hub_that_is_its_neighbour(city):
     """Word of the home may have come through any hub, but an ask has no hop for a third."""
-    mesh = mesh_of(city, "f129")
-    paths, names = Paths(city.devices["f129"].router.parts.host, mesh), mesh.directory.seating.names
+    members = members_of(city, "f129")
+    paths, names = Paths(city.devices["f129"].router.parts.host, members), members.seating.names
     # As on a longer list, where hubs do not say whom they are linked to.
-    links = [SimpleNamespace(seat=seat, linked=b"") for seat in filter(mesh.is_neighbour, names)]
-    pairs = [pair for pair in product(links, filter(mesh.is_far, names)) if paths.leads_to(*pair)]
-    assert {mesh_of(city, names[link.seat]).is_far(home) for link, home in pairs} == {False}
+    links = [SimpleNamespace(seat=seat, linked=b"") for seat in filter(members.is_neighbour, names)]
+    pairs = [
+        pair for pair in product(links, filter(members.is_far, names)) if paths.leads_to(*pair)
+    ]
+    assert {members_of(city, names[link.seat]).is_far(home) for link, home in pairs} == {False}

@@ -14,7 +14,7 @@ def offers(story, keeper):
     table = story.devices[keeper].router.role.tables.kept(
         story.network.city.zone_of[ROAD >> SLOT_BITS]
     )
-    return sorted(offer.confidence for offer in table.rows[ROAD].offers.values())
+    return sorted(offer.confidence for offer in table._rows[ROAD].offers.values())
 
 
 @pytest.mark.long

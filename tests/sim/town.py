@@ -69,6 +69,10 @@ def links_of(story, name):
     return story.devices[name].router.parts.links.all
 
 
+def members_of(story, hub):
+    return story.devices[hub].router.role._members
+
+
 def mesh_of(story, hub):
     return story.devices[hub].router.role.mesh
 

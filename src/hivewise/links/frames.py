@@ -7,7 +7,7 @@ A payload is a run of frames, each of which begins with its kind and the length 
 from collections.abc import Callable
 from typing import Final
 
-from hivewise.links.shared import Shared
+from hivewise.links.shared import Flushable, Shared
 from hivewise.links.wire import MAX_PAYLOAD, Session
 
 CAST: Final = 0
@@ -20,7 +20,7 @@ FRAME_BYTES: Final = MAX_PAYLOAD - 12
 """The longest, which leaves room for an acknowledgement."""
 
 
-class Frames:
+class Frames(Flushable):
     __slots__ = ("_endpoint", "_held", "_packet", "_send", "_sheddable", "name", "open", "session")
 
     def __init__(self, endpoint: Shared, session: Session) -> None:

@@ -2,15 +2,21 @@
 
 from collections.abc import Callable
 from math import inf
-from typing import TYPE_CHECKING, Any, Protocol
+from typing import Any, Protocol
 
 import msgspec
 
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
 
-if TYPE_CHECKING:
-    from hivewise.links.frames import Frames
+
+class Flushable:
+    """A link, as far as `uncork` needs to know it."""
+
+    __slots__ = ()
+
+    def flush(self) -> None:
+        raise NotImplementedError
 
 
 class Owner(Protocol):
@@ -35,7 +41,7 @@ class Shared:
     ) -> None:
         self.agenda, self.owner, self.tap = agenda, owner, tap
         self.corked = False
-        self.holding: list[Frames] = []
+        self.holding: list[Flushable] = []
         """The links that have frames waiting for `uncork`."""
         self.delays_acks = False
         """Whether its ACKs wait for a packet to share. That pays on a node that is often awake."""

@@ -259,7 +259,7 @@ class Peer:
 
     def init(self) -> None:
         if isinstance(self.role, Hub):
-            self.role.mesh.age.init()
+            self.role.init()
         elif self.role.memory().initialised:
             raise AlreadyInitialised
 

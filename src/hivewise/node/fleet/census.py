@@ -13,7 +13,7 @@ from typing import Final
 from hivewise.links.agenda import Agenda
 from hivewise.links.link import Link
 from hivewise.node.fleet.messages import Report, Reports, RollCall
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.params import PRESENT_S
 from hivewise.routing.ring import corners
 
@@ -30,21 +30,28 @@ class _Round:
 
 class Census:
     def __init__(
-        self, agenda: Agenda, mesh: Callable[[], Mesh | None], report: Callable[[Mesh], Report]
+        self,
+        agenda: Agenda,
+        members: Callable[[], Membership | None],
+        report: Callable[[Membership], Report],
     ) -> None:
-        """`mesh` gives None while this node is no hub."""
-        self._agenda, self.mesh, self._report = agenda, mesh, report
+        """`members` gives None while this node is no hub."""
+        self._agenda, self.members, self._report = agenda, members, report
         self._rounds: dict[int, _Round] = {}
         self._number = 0
 
     def gather(
-        self, mesh: Mesh, seats: Iterable[int], wait_ms: int, done: Callable[[list[Report]], None]
+        self,
+        members: Membership,
+        seats: Iterable[int],
+        wait_ms: int,
+        done: Callable[[list[Report]], None],
     ) -> None:
         wanted = set(seats)
-        begun = _Round([self._report(mesh)] if mesh.seat in wanted else [], {}, done)
+        begun = _Round([self._report(members)] if members.seat in wanted else [], {}, done)
         if wait_ms >= _LEVEL_MS and len(self._rounds) < MAX_ROUNDS:
-            for seat in wanted - {mesh.seat}:
-                if (link := self._toward(mesh, seat)) is not None:
+            for seat in wanted - {members.seat}:
+                if (link := self._toward(members, seat)) is not None:
                     begun.awaited.setdefault(link, set()).add(seat)
         if not begun.awaited:
             done(begun.reports)
@@ -55,17 +62,17 @@ class Census:
         for link, theirs in list(begun.awaited.items()):
             link.send(RollCall(number, sorted(theirs), wait_ms - _LEVEL_MS))
 
-    def _toward(self, mesh: Mesh, seat: int) -> Link | None:
-        for via in (seat, *corners(mesh.seat, seat)):
-            if mesh.is_present(via) and (link := mesh.link_to(via)) is not None:
+    def _toward(self, members: Membership, seat: int) -> Link | None:
+        for via in (seat, *corners(members.seat, seat)):
+            if members.is_present(via) and (link := members.link_to(via)) is not None:
                 return link
-        return mesh.presence.source(seat, self._agenda.now - PRESENT_S)
+        return members.source(seat, self._agenda.now - PRESENT_S)
 
     def on_roll_call(self, link: Link, call: RollCall) -> None:
         """Only a listed hub may ask, so that no rider's phone can set the whole city to work."""
-        if (mesh := self.mesh()) is not None and link.name in mesh.directory.seating.seat_of:
+        if (members := self.members()) is not None and link.name in members.seating.seat_of:
             self.gather(
-                mesh, call.seats, call.wait_ms, lambda got: link.send(Reports(call.number, got))
+                members, call.seats, call.wait_ms, lambda got: link.send(Reports(call.number, got))
             )
 
     def on_reports(self, link: Link, reply: Reports) -> None:

@@ -10,7 +10,7 @@ from hivewise.links.link import Link
 from hivewise.node.editions.following import Following
 from hivewise.node.fleet.census import Census
 from hivewise.node.fleet.messages import MAX_VERSIONS, Release, Report, Reports, RollCall
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.role import Hub
 from hivewise.routing.interface import Router
 from hivewise.routing.peer import Peer
@@ -26,7 +26,7 @@ class Reporting:
         self._router, self._editions = router, editions
         self._is_phone, self._expires_at = is_phone, expires_at
         self._versions: dict[Link, str] = {}
-        self.census = Census(agenda, self._mesh, self._report)
+        self.census = Census(agenda, self._members, self._report)
 
     @property
     def handlers(self) -> Mapping[type, Callable[[Any, Any], None]]:
@@ -54,8 +54,8 @@ class Reporting:
         role = self._router.role if isinstance(self._router, Peer) else None
         return role if isinstance(role, Hub) else None
 
-    def _mesh(self) -> Mesh | None:
-        return hub.mesh if (hub := self._hub()) else None
+    def _members(self) -> Membership | None:
+        return hub.members_now() if (hub := self._hub()) else None
 
     def _vouches(self) -> bool:
         """As `hivewise status` has it."""
@@ -63,12 +63,12 @@ class Reporting:
             return False
         return hub.tables.is_steady()
 
-    def _report(self, mesh: Mesh) -> Report:
+    def _report(self, members: Membership) -> Report:
         return Report(
-            mesh.seat,
+            members.seat,
             hivewise.__version__,
             self._editions.held.signed.edition.number,
-            mesh.load,
+            members.load,
             self._vouches(),
             int(self._expires_at()),
             dict(Counter(self._versions.values()).most_common(MAX_VERSIONS)),

@@ -18,21 +18,20 @@ from hivewise.routing.ring import Seating, seats_in
 async def fleet(device: Device, _: None) -> Fleet:
     """Every listed box's state, the zones that are short of keepers, and phones by version."""
     census = device.peering.census
-    if census is None or (mesh := census.mesh()) is None:
-        raise BadRequest("this node is no hub; ask a fog box that is on the list")
     gathered: asyncio.Queue[list[Report]] = asyncio.Queue()
     with device.driver:
-        mesh.catch_up_with_clock()
-        seating = mesh.directory.seating
-        seats = seats_in(mesh.present & seating.listed)
-        census.gather(mesh, seats, MAX_WAIT_MS, gathered.put_nowait)
+        if census is None or (members := census.members()) is None:
+            raise BadRequest("this node is no hub; ask a fog box that is on the list")
+        seating = members.seating
+        seats = seats_in(members.present & seating.listed)
+        census.gather(members, seats, MAX_WAIT_MS, gathered.put_nowait)
     try:
         reports = await asyncio.wait_for(gathered.get(), 3 * MAX_WAIT_MS / 1000)
     except TimeoutError:
         raise Unavailable("this box left the network while it was asking the others") from None
     # A city's zones take too long for the loop that answers questions.
-    running = mesh.present | mesh.of_other_protocol
-    known = mesh.directory.own.name, seating, dict(mesh.directory.members), running
+    running = members.present | members.of_other_protocol
+    known = members.directory[members.seat].name, seating, dict(members.directory), running
     return await in_thread(_describe, *known, reports, device.city)
 
 

@@ -17,7 +17,7 @@ from hivewise.routing.hub.answer.choose import Consulting
 from hivewise.routing.hub.answer.live_experts import Live
 from hivewise.routing.hub.answer.query import Query
 from hivewise.routing.hub.forward.question import Serving
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Passed
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
@@ -41,16 +41,16 @@ _HEAT_S: Final = 0.3
 
 class HubCopies:
     def __init__(
-        self, parts: Parts, mesh: Mesh, keepers: Keepers, hearing: Hearing, tables: Tables,
+        self, parts: Parts, members: Membership, keepers: Keepers, hearing: Hearing, tables: Tables,
         ways: Ways, live: Live, consulting: Consulting, serving: Serving, answering: Answering,
     ) -> None:  # fmt: skip
         host = self._host = parts.host
         self._agenda, self._visits, self._load = host.agenda, parts.visits, parts.visits.load
-        self._mesh, self._keepers, self._tables = mesh, keepers, tables
+        self._members, self._keepers, self._tables = members, keepers, tables
         self._ways, self._serving = ways, serving
         renewing = Renewing(host, live, answering)
         self._lending = Lending(host, hearing, tables, consulting, renewing, serving.timing)
-        self._recruiting = Recruiting(parts, mesh, keepers, tables, self._lending)
+        self._recruiting = Recruiting(parts, members, keepers, tables, self._lending)
         self._heat: dict[int, float] = {}
         self._passing: Counter[int] = Counter()
         """This second's questions about zones that others keep."""
@@ -116,7 +116,7 @@ class HubCopies:
         """A phone is told of all volunteers, and a hub of this one's."""
         told = self._told.setdefault(link, set())
         keepers = self._referrals.keys() - told
-        keepers &= keepers if link.member is None else {self._mesh.seat}
+        keepers &= keepers if link.member is None else {self._members.seat}
         if keepers:
             told.update(keepers)
             link.cast(Refer([self._referrals[seat][0] for seat in sorted(keepers)]))
@@ -129,7 +129,7 @@ class HubCopies:
         if visit is not None:
             path = [unheld.asker, link.public(zone)]
             known = [answer for answer in unheld.known if answer.node in path]
-            passed = Passed(question.id, 0, self._mesh.seat, question, path, [], known)
+            passed = Passed(question.id, 0, self._members.seat, question, path, [], known)
             self._serving.begin(passed, visit.deadline, visit.reply)
 
     # Other messages
@@ -151,7 +151,7 @@ class HubCopies:
 
     def _learn(self, referral: Referral) -> None:
         known = referral.keeper in self._referrals
-        if known or referral.keeper == self._mesh.seat or len(self._referrals) < _MOST_REFERRALS:
+        if known or referral.keeper == self._members.seat or len(self._referrals) < _MOST_REFERRALS:
             self._referrals[referral.keeper] = referral, self._agenda.now + PRESENT_S
             self._referred.update(referral.zones)
             for link in list(self._told) if self._load.is_full and not known else ():
@@ -167,7 +167,7 @@ class HubCopies:
         self._heat = {zone: rate * kept for zone, rate in self._heat.items() if rate > 1}
         if (own := recruiting.referral()) is not None:
             self._learn(own)
-            for link in self._mesh.peers if self._load.is_full else ():
+            for link in self._members.peers if self._load.is_full else ():
                 if link.usable and load_of(link, now) >= FILLING:
                     self._refer(link)
         if now < self._review_at:

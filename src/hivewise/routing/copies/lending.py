@@ -84,7 +84,7 @@ class Lending:
     def add(self, zone: int, key: Key) -> None:
         """A question has come that a copy may have lacked."""
         lent = self._lent.get(zone)
-        if lent is not None and key not in lent.replies and key[0] in lent.table.rows:
+        if lent is not None and key not in lent.replies and lent.table.has(key[0]):
             lent.asked_for[key], lent.made_from = None, None
             if len(lent.asked_for) > _CONTEXTS:
                 del lent.asked_for[next(iter(lent.asked_for))]
@@ -122,8 +122,8 @@ class Lending:
         return table.generation, table.standing.vouches(self._hearing, now), experts
 
     def _make(self, lent: _Lent) -> None:
-        rows, earlier, old = lent.table.rows, lent.experts, lent.replies
-        best = nlargest(_CONTEXTS, rows, key=lambda context: len(rows[context].offers))
+        earlier, old = lent.experts, lent.replies
+        best = nlargest(_CONTEXTS, lent.table.contexts(), key=lent.table.offer_count)
         keys: dict[Key, None] = {(context, None): None for context in best} | lent.asked_for
         lent.experts, lent.changes = {}, lent.changes + 1
         for expert in earlier.values():
@@ -142,7 +142,7 @@ class Lending:
             if key in old and old[key][2] != ready:
                 old[key] = lent.changes, old[key][1], ready
             elif key not in old and ready.reply is not None:
-                offers = len(rows[key[0]].offers)
+                offers = lent.table.offer_count(key[0])
                 old[key] = lent.changes, sum([offers < least for least in _TIERS]), ready
         lent.made_at, lent.made_from = self._agenda.now, self._sources(lent)
 

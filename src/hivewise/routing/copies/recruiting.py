@@ -4,7 +4,7 @@ from typing import Final
 
 from hivewise.routing.copies.lending import Lending
 from hivewise.routing.copies.messages import Appoint, Referral
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.params import GRACE_S, PRESENT_S, TRUST_S
@@ -24,9 +24,9 @@ def _capacity(link: Neighbour) -> int:
 
 class Recruiting:
     def __init__(
-        self, parts: Parts, mesh: Mesh, keepers: Keepers, tables: Tables, lending: Lending
+        self, parts: Parts, members: Membership, keepers: Keepers, tables: Tables, lending: Lending
     ) -> None:
-        self._parts, self._agenda, self._mesh = parts, parts.host.agenda, mesh
+        self._parts, self._agenda, self._members = parts, parts.host.agenda, members
         self._keepers, self._tables, self._lending = keepers, tables, lending
         self.volunteers: dict[Neighbour, float] = {}
         """With when each was appointed."""
@@ -65,11 +65,11 @@ class Recruiting:
 
     def _first_kept(self) -> list[int]:
         """If all hubs are full, each zone is so lent once. The best known come first."""
-        mesh, tables, zones = self._mesh, self._tables.all, []
+        members, tables, zones = self._members, self._tables.all, []
         for zone in tables:
-            if next(filter(mesh.is_present, self._keepers.of(zone)), -1) == mesh.seat:
+            if next(filter(members.is_present, self._keepers.of(zone)), -1) == members.seat:
                 zones.append(zone)
-        return sorted(zones, key=lambda zone: -len(tables[zone].held))
+        return sorted(zones, key=lambda zone: -tables[zone].record_count)
 
     def _appoint(self, lacking: float) -> None:
         """A phone that has been in touch for long enough to vouch comes first."""
@@ -90,4 +90,4 @@ class Recruiting:
             if borrower is not None and hello is not None and hello.address and link.usable:
                 spare = max(0.8 * hello.capacity - borrower.demand, hello.capacity / 50)
                 room.append((hello.address, 1 + int(spare)))
-        return Referral(self._mesh.seat, self.zones, room) if room else None
+        return Referral(self._members.seat, self.zones, room) if room else None

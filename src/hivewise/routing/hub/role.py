@@ -34,7 +34,9 @@ from hivewise.routing.hub.forward.question import Serving
 from hivewise.routing.hub.forward.route import Splitting
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
+from hivewise.routing.hub.membership.rosters import Rostering
 from hivewise.routing.hub.membership.versions import Versions, hubs_before_upgrade
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.membership.volunteers import Volunteers
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
@@ -69,31 +71,52 @@ class Hub:
         links.member = own
         directory = Directory(host, links, own, memory.members or hubs_before_upgrade(host.memory))
         self.mesh = mesh = Mesh(host, links, directory, strangers, memory)
+        self._members = members = Membership(mesh)
         self.hearing = hearing = mesh.hearing
         if memory.settled <= directory.seating.number:
             hearing.lists.hear((memory.settled, {}))
-        keepers = Keepers(host, mesh)
-        self.tables = tables = Tables(host, mesh, keepers, hearing, shelved)
-        self._ways = ways = Ways(host, links, mesh, keepers, hearing)
-        self._merging = Merging(host, mesh, keepers, hearing, tables, ways)
-        self._intake = intake = Intake(host, mesh, keepers, hearing, tables, ways)
+        keepers = Keepers(host, members)
+        self.tables = tables = Tables(host, members, mesh.remarks, keepers, hearing, shelved)
+        mesh.begin()
+        self._ways = ways = Ways(host, links, members, keepers, hearing)
+        self._merging = Merging(host, members, keepers, hearing, tables, ways)
+        self._intake = intake = Intake(host, members, mesh.remarks, keepers, hearing, tables, ways)
         calls, visits, expert = parts.calls, parts.visits, parts.expert
         answering = Answering(host, visits, expert, parts.depositing)
-        self._live = live = Live(host, mesh, tables, ways, calls, answering)
+        self._live = live = Live(host, members, hearing, tables, ways, calls, answering)
         consulting = Consulting(host, hearing, tables, live, expert)
-        self._timing = timing = Timing(host, mesh, keepers, ways)
+        self._timing = timing = Timing(host, members, keepers, ways)
         ready = Ready(parts, tables, consulting, Judged())
         self._serving = Serving(
-            host, mesh, tables, ways, calls, visits, consulting, expert, timing, ready
+            host, members, tables, ways, calls, visits, consulting, expert, timing, ready
         )
         self._riders = Riders(
-            host, links, mesh, keepers, hearing, tables, ways, intake, live, parts.errands
+            host,
+            links,
+            members,
+            keepers,
+            hearing,
+            tables,
+            ways,
+            intake,
+            live,
+            parts.errands,
+            Rostering(directory),
         )
         self.copies = HubCopies(
-            parts, mesh, keepers, hearing, tables, ways, live, consulting, self._serving, answering
+            parts,
+            members,
+            keepers,
+            hearing,
+            tables,
+            ways,
+            live,
+            consulting,
+            self._serving,
+            answering,
         )
         self._serving.from_copy = self.copies.reply
-        self._splitting = Splitting(parts, mesh, self._serving, self.copies.has_copy_for)
+        self._splitting = Splitting(parts, members, self._serving, self.copies.has_copy_for)
         self._riders.add_load, self._riders.recalled = visits.add_load, memory.roster
         self._serving.follow_up = live.follow_up
         self._door = Door(host.agenda, host.wire)
@@ -179,7 +202,7 @@ class Hub:
         members = [directory.members[seat] for seat in seats_in(near) if seat >= FIRST_LISTED]
         kept = self._memory.roster
         roster = better_roster(self._riders.roster(""), kept) if members else kept
-        homes = [(one.seat, one.address) for one in members if mesh.link_to(one.seat)][:2]
+        homes = [(one.seat, one.address) for one in members if self._members.link_to(one.seat)][:2]
         # It has not watched its side as an asker must, in case it next runs as a mere phone.
         age = mesh.age
         memory = Memory(True, False, age.initialised, homes, roster, members, founding=age.founding)
@@ -206,13 +229,13 @@ class Hub:
     def report(self, gauges: dict[str, float], counters: dict[str, int]) -> None:
         mesh, tables = self.mesh, self.tables.all.values()
         gauges["list_number"] = mesh.directory.seating.number
-        gauges["hubs"] = (mesh.present & mesh.directory.known | mesh.missing).bit_count()
-        gauges["hubs_missing"] = mesh.missing.bit_count()
+        gauges["hubs"] = (mesh.present & mesh.directory.known | self._members.missing).bit_count()
+        gauges["hubs_missing"] = self._members.missing.bit_count()
         gauges["steady"] = int(self.tables.is_steady())
         gauges["zones_kept"], gauges["zones_catching_up"] = len(tables), len(self.tables.unsure)
         gauges["zones_handing_over"] = len(self.tables.leaving)
-        gauges["contexts_kept"] = sum([len(table.rows) for table in tables])
-        gauges["records_kept"] = sum([len(table.held) for table in tables])
+        gauges["contexts_kept"] = sum([table.context_count for table in tables])
+        gauges["records_kept"] = sum([table.record_count for table in tables])
         self.copies.report(gauges)
         gauges["direct_links"] = len(self._ways.direct)
         gauges["other_protocols"] = self._versions.others()
@@ -343,6 +366,14 @@ class Hub:
     def _presence_changed(self, lost: int) -> None:
         self._ways.lost(lost)
         self._parts.depositing.hubs_changed(self._needy)
+
+    def members_now(self) -> Membership:
+        """For a caller from outside routing, which may come before the tick after a pause."""
+        self.mesh.catch_up_with_clock()
+        return self._members
+
+    def init(self) -> None:
+        self.mesh.age.init()
 
     def _tick(self) -> None:
         now, mesh = self._agenda.now, self.mesh

@@ -30,8 +30,6 @@ from hivewise.routing.records import is_of_its_day
 
 _MOST_EXITS: Final = 8
 """For one context. An asker may name any road as its exit."""
-_SPARE: Final = 1024
-"""A zone has replies for up to twice its rows and so many more, since refusals are kept too."""
 _encode: Final = msgpack.Encoder().encode
 
 
@@ -58,11 +56,8 @@ class Ready:
 
     def _keep(self, query: Query, table: Table, reply: Reply, basis: Basis) -> None:
         table.serve_by(self.host.city)
-        if len(table.ready) > 2 * len(table.rows) + _SPARE:
-            table.ready.clear()
         made = last = Made(query.question.exit, replace(reply), _encode(reply), basis)
-        other = table.ready.get(query.context)
-        table.ready[query.context] = made
+        other = table.keep_reply(query.context, made)
         for _ in range(_MOST_EXITS - 1):
             if other is not None:
                 if other.exit != made.exit:
@@ -94,7 +89,7 @@ class ReadyZone:
         return made
 
     def find(self, context: Context, exit: int | None, day: int) -> Made | None:
-        made = self._table.ready.get(context)
+        made = self._table.reply_for(context)
         while made is not None and made.exit != exit:
             made = made.other
         if made is None:

@@ -33,8 +33,6 @@ from hivewise.routing.params import GRACE_S, LEASE_S, OPINION_S
 from hivewise.routing.records import confidence_of, is_near, is_of_its_day
 from hivewise.routing.rule import Hearing
 
-_MOST_EXITS: Final = 16
-"""A row remembers its verdicts for so many. An asker may name any road as its exit."""
 _SLOW_S: Final = 0.11
 """An expert that has not answered by then has its runner-up asked too."""
 _PROMPT_S: Final = 0.08
@@ -124,7 +122,7 @@ class Consulting:
             return False
         road, slots = query.context & ~SLOT_MASK, _stand_ins(query.context & SLOT_MASK)
         for slot in slots[slots.index(query.target & SLOT_MASK) + 1 :]:
-            if road | slot in table.rows:
+            if table.has(road | slot):
                 query.target = road | slot
                 return True
         return False
@@ -173,7 +171,7 @@ class Consulting:
         if basis is None:
             return
         basis.own.append((context, self._expert.answer(context)))
-        panel = table.rows[context].panel(query.question.exit) if unheard else unheard
+        panel = table.panel(context, query.question.exit) if unheard else unheard
         for offer in table.ranking(context, self._agenda.now):
             if not offer.deposited and offer.node != query.name:
                 expert = LiveExpert(offer, offer not in unheard, self._stands(table, offer))
@@ -209,13 +207,13 @@ class Consulting:
         """The answers in hand with the best fresh one first, or none if none is fresh. Then the
         live offers with no fresh answer, and the best confidence. An answer corrects its offer.
         """
-        host, now, row = self._host, self._agenda.now, table.rows.get(context)
+        host, now = self._host, self._agenda.now
         voices, unheard = list[Voice](), list[Offer]()
         nodes = [self._expert.name_in(table.zone) if query is None else query.name]
         if (own := self._expert.answer(context)) is not None:
             voices.append(Voice(own, host.model.day_of(context), None, True))
         for answer in query.known if query is not None and context == query.context else ():
-            its = None if row is None else row.offers.get(answer.node)
+            its = table.offer_by(answer.node, context)
             voices.append(Voice(answer, 0 if its is None else its.day, None, True))
             nodes.append(answer.node)
         for one in query.asked if query is not None and context == query.context else ():
@@ -306,8 +304,8 @@ class Consulting:
     def _ask_opinions(
         self, query: Query, table: Table, unheard: list[Offer], within_s: float = _SLOW_S
     ) -> float:
-        now, again_at, row = self._agenda.now, inf, table.rows[query.target]
-        for offer in () if self._agenda.behind else row.panel(query.question.exit):
+        now, again_at = self._agenda.now, inf
+        for offer in () if self._agenda.behind else table.panel(query.target, query.question.exit):
             if offer in unheard and not (self._stands(table, offer) or self._is_lost(query, offer)):
                 self._fetch_aside(query, offer)
                 if (fetching := self._live.fetching.get(offer)) is not None:
@@ -341,18 +339,14 @@ class Consulting:
     def _judge(
         self, table: Table, context: Context, exit: int | None, voices: list[Voice]
     ) -> Verdict:
-        row, answers = table.rows.get(context), [voice.answer for voice in voices]
-        if row is not None and len(row.verdicts) > _MOST_EXITS:
-            row.changed()
-        if row is not None and (row.weighed != answers or row.judged_on != table.today):
-            row.weighed, row.verdicts, row.judged_on = answers, {}, table.today
-        verdict = None if row is None else row.verdicts.get(exit)
+        answers = [voice.answer for voice in voices]
+        verdicts = table.verdicts(context, answers)
+        verdict = verdicts.get(exit)
         if verdict is None:
             road = self._host.city.segments.get(context >> SLOT_BITS)
             days = [voice.day for voice in voices]
             verdict = judge([answer.estimate for answer in answers], days, exit, road, table.today)
-            if row is not None:
-                row.verdicts[exit] = verdict
+            verdicts[exit] = verdict
         return verdict
 
     def _give(

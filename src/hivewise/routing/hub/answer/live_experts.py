@@ -8,7 +8,7 @@ from typing import Final
 from hivewise.model.context import Context, context_of, split
 from hivewise.routing.answering import Answering
 from hivewise.routing.hub.answer.query import Query
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Carried
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
@@ -21,6 +21,7 @@ from hivewise.routing.rpc.admission import Visit
 from hivewise.routing.rpc.calls import Calls, refusal
 from hivewise.routing.rpc.claims import TAKEN
 from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rule import Hearing
 
 _PATIENCE_S: Final = 0.6
 """An ask goes on for at least this long, since later questions can use its answer."""
@@ -51,9 +52,11 @@ class Fetching:
 
 class Live:
     def __init__(
-        self, host: Host, mesh: Mesh, tables: Tables, ways: Ways, calls: Calls, answering: Answering
-    ) -> None:
-        self._agenda, self._random, self._mesh = host.agenda, host.random, mesh
+        self, host: Host, members: Membership, hearing: Hearing, tables: Tables, ways: Ways,
+        calls: Calls, answering: Answering,
+    ) -> None:  # fmt: skip
+        self._hearing = hearing
+        self._agenda, self._random, self._members = host.agenda, host.random, members
         self._tables, self._ways, self._calls, self._answering = tables, ways, calls, answering
         self.phones: dict[str, Neighbour] = {}
         """The live phones that are linked here, by each of their aliases."""
@@ -137,20 +140,20 @@ class Live:
 
     def _is_hub(self, offer: Offer, via: list[int]) -> bool:
         """Whether the last of those hubs is the expert itself, and a box."""
-        return bool(via) and self._mesh.directory.seating.names.get(via[-1]) == offer.node
+        return bool(via) and self._members.seating.names.get(via[-1]) == offer.node
 
     def _way(self, held: Held, visited: list[int]) -> list[int] | None:
         """The hubs between this one and the expert, its home last."""
-        mesh, ways, link = self._mesh, self._ways, self.phones.get(held.record.node)
+        members, ways, link = self._members, self._ways, self.phones.get(held.record.node)
         # A phone that has left for another home may not have been heard to say so.
-        quiet_s = _QUIET_S if mesh.seat in held.record.homes else _PATIENCE_S
+        quiet_s = _QUIET_S if members.seat in held.record.homes else _PATIENCE_S
         if link is not None and link.usable and self._agenda.now < link.heard_at + quiet_s:
             return []
-        homes = [s for s in held.record.homes if s != mesh.seat and s not in visited]
-        homes = [seat for seat in homes if not mesh.is_late(seat)]
+        homes = [s for s in held.record.homes if s != members.seat and s not in visited]
+        homes = [seat for seat in homes if not members.is_late(seat)]
         first = held.failures % len(homes) if homes else 0  # one home may have lost it
         # A hub that carries an ask relays its query, so one that has been away causes a label.
-        homes.sort(key=lambda seat: not mesh.hearing.has_been_with(seat, self._agenda.now))
+        homes.sort(key=lambda seat: not self._hearing.has_been_with(seat, self._agenda.now))
         homes = [*homes[first:], *homes[:first]]
         for home in homes:
             if ways.link_to(home) is not None:
@@ -172,7 +175,9 @@ class Live:
         genuine = answer is None or (answer.node == offer.node and is_sound(answer))
         if reply is not None and not reply.reason and genuine:
             # A slow or lossy home gives way to the next.
-            held.failures += self._agenda.now > fetching.began_at + _SLOW_S and self._mesh.has_boxes
+            held.failures += (
+                self._agenda.now > fetching.began_at + _SLOW_S and self._members.has_boxes
+            )
             if reply.digest:
                 self.renew_zone(held, reply, fetching.asked_at)
             offer.answer, offer.asked_at, held.failed_at = answer, fetching.asked_at, -inf
@@ -219,8 +224,8 @@ class Live:
         if table is None or not held.logged:
             return
         for context in held.contexts:
-            offer, item = table.rows[context].offers[node], told.get(context)
-            if offer.deposited:
+            offer, item = table.offer_by(node, context), told.get(context)
+            if offer is None or offer.deposited:
                 continue
             if item is not None and is_sound(answer := Answer(node, item.version, item.estimate)):
                 offer.answer, offer.asked_at = answer, asked_at

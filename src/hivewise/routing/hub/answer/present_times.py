@@ -9,7 +9,7 @@ from math import floor, inf
 from typing import Final
 
 from hivewise.routing.greetings import in_ms
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import AskNow, HasNow, NowIs
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
@@ -23,8 +23,8 @@ _TELL_S: Final = STANDS_S / 2 - 2 * _LOOK_S
 
 
 class Timing:
-    def __init__(self, host: Host, mesh: Mesh, keepers: Keepers, ways: Ways) -> None:
-        self._host, self._agenda, self._mesh = host, host.agenda, mesh
+    def __init__(self, host: Host, members: Membership, keepers: Keepers, ways: Ways) -> None:
+        self._host, self._agenda, self._members = host, host.agenda, members
         self._keepers, self._ways = keepers, ways
         self.zones: dict[int, dict[int, Told]] = {}
         """At a keeper: each box's word, by its seat. Only zones that have some are here."""
@@ -70,13 +70,13 @@ class Timing:
                 for seat in self._keepers.of(zone):
                     news.setdefault(seat, []).append(zone)
         for seat, zones in news.items():
-            if self._mesh.is_present(seat):
+            if self._members.is_present(seat):
                 self._ways.post(seat, HasNow(zones))
 
     # At a keeper
 
     def _take(self, origin: int, said: NowIs) -> None:
-        box = self._mesh.directory.members.get(origin)
+        box = self._members.directory.get(origin)
         if box is not None and not box.alias_key and said.zone in self._host.city.place_of:
             words = self.zones.setdefault(said.zone, {})
             told = Told(box.name, (said.stamp - said.earlier_ms) / 1000, said.roads)

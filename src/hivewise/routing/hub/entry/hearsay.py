@@ -78,7 +78,7 @@ class Heeding:
             tables.writing.then(partial(self._ways.post, entry, Hearsay([], heeded, hearsay.via)))
 
     def _strike(self, table: Table, told: Record) -> None:
-        held, tables = table.held.get(told.node), self._tables
+        held, tables = table.held(told.node), self._tables
         if held is None or (old := held.record).number >= told.number:
             return
         record, is_its = _struck(old, told), old.seal[:_TAG] in (told.seal[:_TAG], told.seal[_TAG:])

@@ -10,15 +10,15 @@ from msgspec.structs import replace
 from hivewise.links.wire import Address
 from hivewise.pki.identity import key_mark
 from hivewise.routing.depositor.hearsay import Errands
-from hivewise.routing.greetings import MAX_STANDBYS, in_ms
+from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.answer.live_experts import Live
 from hivewise.routing.hub.entry.hearsay import Heeding, as_hearsay
 from hivewise.routing.hub.entry.home_advice import Advice
 from hivewise.routing.hub.entry.new_box import Introducing
 from hivewise.routing.hub.entry.receipts import FEW_HUBS, Intake
 from hivewise.routing.hub.entry.split_receipts import Gathering
-from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.rosters import Rostering
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
@@ -42,16 +42,17 @@ _SILENT_S: Final = 70.0
 
 class Riders:
     def __init__(
-        self, host: Host, links: Links, mesh: Mesh, keepers: Keepers, hearing: Hearing,
+        self, host: Host, links: Links, members: Membership, keepers: Keepers, hearing: Hearing,
         tables: Tables, ways: Ways, intake: Intake, live: Live, errands: Errands,
+        rosters: Rostering,
     ) -> None:  # fmt: skip
-        self._host, self._agenda, self._links, self._mesh = host, host.agenda, links, mesh
+        self._host, self._agenda, self._links, self._members = host, host.agenda, links, members
         self._keepers, self._hearing, self._tables = keepers, hearing, tables
         self._ways, self._intake, self._live = ways, intake, live
-        self._rosters, self._advice = Rostering(mesh), Advice(host, mesh, keepers, ways)
+        self._rosters, self._advice = rosters, Advice(host, members, keepers, ways)
         self.introducing = Introducing(host, ways)
         self.heeding, self._errands = Heeding(host, links, keepers, tables, ways), errands
-        self.gathering = Gathering(host, mesh, keepers, hearing, intake)
+        self.gathering = Gathering(host, members, keepers, hearing, intake)
         self._started_at, self._addresses = host.agenda.now, set[tuple[int, Address]]()
         self._behind: set[Neighbour] = set()
         """The phones that have yet to hear of some box's address."""
@@ -67,7 +68,7 @@ class Riders:
         return self._rosters.roster(phone)
 
     def on_check_in(self, link: Neighbour, check_in: CheckIn) -> None:
-        now, hearing, mesh, host = self._agenda.now, self._hearing, self._mesh, self._host
+        now, hearing, members, host = self._agenda.now, self._hearing, self._members, self._host
         if check_in.zones is not None:
             self.parted(link)
             self.introducing.met(link)
@@ -79,18 +80,18 @@ class Riders:
         # A phone that is a hub shows that no box is in reach, and it must hold no rider's figures.
         lease_s = host.settings.deposit_s if host.settings.kind == "fog" else 0.0
         clock_ms, zones = int((now + self._tables.clock.ahead_s) * 1000), self.zones.get(link, [])
-        number, kept = mesh.directory.seating.number, self._tables.range
-        view = View(LEVEL, check_in.stamp, mesh.seat, in_ms(lease_s), clock_ms, number, kept)
+        number, kept = members.seating.number, self._tables.range
+        view = View(LEVEL, check_in.stamp, members.seat, in_ms(lease_s), clock_ms, number, kept)
         view.most_ms = in_ms(now - hearing.most_at) if now <= hearing.most_at + PRESENT_S else None
         view.born_ms = in_ms(now - hearing.born_at) if now < hearing.born_at + TRUST_S else None
         view.steady, view.needy = hearing.is_steady(now), self.needy(zones)
         roster = self.roster(link.name)
-        if not check_in.roster and mesh.seat < FIRST_LISTED:
+        if not check_in.roster and members.seat < FIRST_LISTED:
             roster = better_roster(roster, self.recalled)
         view.roster = b"" if crc32(roster) == check_in.roster else roster
         view.absent = self._absent(roster, check_in.former)
-        if (count := mesh.directory.seating.count) > ROSTER_HUBS:
-            view.missing = min(-(-1000 * mesh.missing.bit_count() // count), 999)
+        if (count := members.seating.count) > ROSTER_HUBS:
+            view.missing = min(-(-1000 * members.missing.bit_count() // count), 999)
         # Keepers drop what a replaced signer admitted, so under the next all is deposited again.
         # The sum must rise even if the phone has left a lost zone, so it counts every zone's loss.
         generation, voided_at, lost = link.session.generation, self._tables.past.annals.voided_at, 0
@@ -113,28 +114,28 @@ class Riders:
         self._behind.discard(link)
         if view.steady:  # this list must count for as long as the phone may go by its roster
             host.hubs.note_use()
-            if not mesh.age.initialised:
+            if not members.initialised:
                 host.hubs.note_unknown_past()
 
     def _one_held(self, link: Neighbour) -> tuple[int, int] | None:
         for zone in self.zones[link]:
             table = self._tables.all.get(zone)
-            if table is not None and (held := table.held.get(link.public(zone))) is not None:
+            if table is not None and (held := table.held(link.public(zone))) is not None:
                 return zone, held.record.number
         return None
 
     def _note_if_retired(self, name: str, list_number: int) -> None:
-        seating = self._mesh.directory.seating
+        seating = self._members.seating
         for seat, removed in seating.retired.items():
             if seating.holders[seat] == name and list_number >= removed:
                 self._hearing.lists.hear((0, {seat: removed}))
 
     def _absent(self, roster: bytes, former: list[int]) -> list[int]:
-        mesh = self._mesh
-        absent = (mesh.directory.seating.listed | mesh.directory.known) & ~mesh.present
-        if not mesh.directory.seating.count:  # a volunteer has no list, so any box may be missing
-            absent |= ((1 << FULL_MESH) - 1 << FIRST_LISTED) & ~mesh.present
-        if not absent or mesh.directory.seating.count <= FULL_MESH:
+        members = self._members
+        absent = (members.seating.listed | members.known) & ~members.present
+        if not members.seating.count:  # a volunteer has no list, so any box may be missing
+            absent |= ((1 << FULL_MESH) - 1 << FIRST_LISTED) & ~members.present
+        if not absent or members.seating.count <= FULL_MESH:
             return list(seats_in(absent))
         known = {*[seat for seat, _ in roster_of(roster).hubs], *former}
         return sorted([seat for seat in known if absent >> seat & 1])
@@ -144,18 +145,18 @@ class Riders:
         now, unsure = self._agenda.now, 0
         if self._agenda.listened_s(self._started_at) < PRESENT_S:
             return []  # it has yet to hear the others, and every phone would deposit all again
-        if self._mesh.is_strained:
+        if self._members.is_strained:
             return []  # its own slowness may be why it misses them, and deposits would add to it
         if not self._hearing.spell.lasts(now):
             return zones
-        for epoch in self._mesh.presence.since(now - PRESENT_S):
+        for epoch in self._members.epochs_since(now - PRESENT_S):
             unsure |= epoch.troubled  # a bit for each seat modulo 64
-        if self._mesh.directory.seating.count > FULL_MESH and unsure.bit_count() > 32:
+        if self._members.seating.count > FULL_MESH and unsure.bit_count() > 32:
             unsure = 0  # they tell nothing now, and every phone in the city would deposit again
-        seats = self._mesh.directory.seating.listed
-        if seats and not (unsure or seats & ~self._mesh.present):
+        seats = self._members.seating.listed
+        if seats and not (unsure or seats & ~self._members.present):
             return []
-        listed, is_present = self._keepers.listed, self._mesh.is_present
+        listed, is_present = self._keepers.listed, self._members.is_present
         return [
             zone
             for zone in zones
@@ -173,7 +174,7 @@ class Riders:
                 continue  # a phone of 0.7.0 gives them to every side
             elif record.node == link.public(zone) and record.seal == seal_of(mark, zone):
                 taken.append((record, left_ms))
-        news = set(deposit.news if self._mesh.seat < FIRST_LISTED else ())
+        news = set(deposit.news if self._members.seat < FIRST_LISTED else ())
         for record, left_ms in [one for one in taken if one[0].zone in news] if news else ():
             self._errands.add(as_hearsay(record, mark), left_ms / 1000)
         if refused:
@@ -194,14 +195,16 @@ class Riders:
         whose zones have become needy, or who must hear of a box's new address, since their next
         check-in may be a minute away.
         """
-        mesh, behind = self._mesh, self._behind
+        members, behind = self._members, self._behind
         self._note_new_addresses()
-        if mesh.seat >= FIRST_LISTED and not all(
-            mesh.present & one for one in mesh.ring.seating.lists
+        if members.seat >= FIRST_LISTED and not all(
+            members.present & one for one in members.ring.seating.lists
         ):
             standbys = roster_of(self.roster("")).standbys
             self.introducing.call_own(standbys)  # a phone may know only that list's boxes
-        for link, zones in self.zones.items() if behind or mesh.missing or mesh.troubled else ():
+        for link, zones in (
+            self.zones.items() if behind or members.missing or members.troubled else ()
+        ):
             if link in behind or set(self.needy(zones)).difference(self._told.get(link, ())):
                 self._host.wire.nudge(link.session.address, 0)
         for link in list(self._links.all.values()):
@@ -209,8 +212,8 @@ class Riders:
                 self._links.endpoint.drop(link)
 
     def _note_new_addresses(self) -> None:
-        members = self._mesh.directory.members
-        addresses = {(seat, one.address) for seat, one in members.items() if seat >= FIRST_LISTED}
+        directory = self._members.directory
+        addresses = {(seat, one.address) for seat, one in directory.items() if seat >= FIRST_LISTED}
         new, self._addresses = addresses - self._addresses, addresses
         for seat, _ in sorted(new) if len(new) <= FEW_HUBS else ():  # or this hub is the new one
             self.introducing.introduce(seat)
@@ -223,14 +226,11 @@ class Riders:
 
     def name_standbys(self) -> None:
         """Rosters name the strongest willing phones, which serve a side that has no hub."""
-        directory = self._mesh.directory
-        if directory.seating.count > FULL_MESH or self._mesh.seat < FIRST_LISTED:
+        if self._members.seating.count > FULL_MESH or self._members.seat < FIRST_LISTED:
             return
         hellos = [link.hello for link in self.zones if link.hello and link.hello.willing]
         willing = {(hello.capacity, hello.address) for hello in hellos if hello.address}
-        # Depositing phones come and go, so those that are named stay until stronger ones call.
-        named = [*directory.own.standbys, *sorted(willing - set(directory.own.standbys))]
-        directory.name_standbys(tuple(sorted(named, key=lambda one: -one[0])[:MAX_STANDBYS]))
+        self._rosters.name_standbys(willing)
 
 
 def _tell(link: Neighbour, receipts: list[Receipt]) -> None:

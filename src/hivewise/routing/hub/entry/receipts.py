@@ -19,7 +19,8 @@ from hivewise.links.wire import Address
 from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.entry.backlogs import Backlogs
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.remarks import Remarks
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Store, Stored
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
@@ -115,9 +116,11 @@ class Outbox:
 
 class Intake:
     def __init__(
-        self, host: Host, mesh: Mesh, keepers: Keepers, hearing: Hearing, tables: Tables, ways: Ways
-    ) -> None:
-        self._host, self._agenda, self._mesh, self._keepers = host, host.agenda, mesh, keepers
+        self, host: Host, members: Membership, remarks: Remarks, keepers: Keepers, hearing: Hearing,
+        tables: Tables, ways: Ways,
+    ) -> None:  # fmt: skip
+        self._remarks = remarks
+        self._host, self._agenda, self._members, self._keepers = host, host.agenda, members, keepers
         self._hearing, self._tables, self._ways = hearing, tables, ways
         self._round_trip = RoundTrip(host.random)
         self.pending: dict[tuple[int, str], Pending] = {}
@@ -168,7 +171,7 @@ class Intake:
 
     def _has_missed_none(self) -> bool:
         """Any hub that has been away may hold records as a stand-in, and hand them over later."""
-        now, counted = self._agenda.now, self._mesh.directory.seating.counted
+        now, counted = self._agenda.now, self._members.seating.counted
         watched = self._hearing.stalled_at < now - TRUST_S
         return watched and all(self._hearing.has_been_with(s, now) for s in seats_in(counted))
 
@@ -219,7 +222,7 @@ class Intake:
             done = receipt is not None and receipt.safe and receipt.number == one.record.number
             if expired or done:
                 self._drop(one)
-            if done and one.is_news and self._mesh.has_boxes and not self._mesh.is_strained:
+            if done and one.is_news and self._members.has_boxes and not self._members.is_strained:
                 self._name_passed(one)
             if receipt is not None:
                 senders += [] if one.sender.receipts else [one.sender]
@@ -233,16 +236,16 @@ class Intake:
         if self.pending and now >= self._poll_at:
             self._poll_at = now + EPOCH_S / 2
             self.on_stuck([one for one in looked_at if one.key in self.pending])
-        self._mesh.passed_over = self._hearing.passing(now)
+        self._remarks.passed_over = self._hearing.passing(now)
         self._send_all()
 
     def _name_passed(self, one: Pending) -> None:
         """A keeper that comes and goes is in no view's `absent`, but the phone may reach it."""
-        passing, members = self._hearing.passing(self._agenda.now), self._mesh.directory.members
+        passing, directory = self._hearing.passing(self._agenda.now), self._members.directory
         for seat in self._keepers.listed(one.record.zone) if passing else ():
-            is_passed = passing >> seat & 1 and one.lacks(seat) and seat in members
-            if is_passed and members[seat].address not in one.sender.passed:
-                one.sender.passed.append(members[seat].address)
+            is_passed = passing >> seat & 1 and one.lacks(seat) and seat in directory
+            if is_passed and directory[seat].address not in one.sender.passed:
+                one.sender.passed.append(directory[seat].address)
 
     def _awaits_disks(self, one: Pending) -> bool:
         listed = self._keepers.listed(one.record.zone)
@@ -268,14 +271,14 @@ class Intake:
         """Whether that keeper is absent, or has left a batch unanswered and none other lately."""
         outbox, listened_s = self._outboxes.get(seat), self._agenda.listened_s
         if outbox is None or not outbox.tries:
-            return not self._mesh.is_present(seat)
+            return not self._members.is_present(seat)
         lately = listened_s(self._replied_at.get(seat, -inf)) < PRESENT_S
         return listened_s(outbox.sent_at) > _SILENT_S and not lately
 
     def _owe(self, one: Pending) -> bool:
         """Returns whether any keeper that is present lacks it."""
         seats = self._keepers.of(one.record.zone)
-        lacking = [seat for seat in seats if one.lacks(seat) and self._mesh.is_present(seat)]
+        lacking = [seat for seat in seats if one.lacks(seat) and self._members.is_present(seat)]
         for seat in lacking:
             if seat not in self._outboxes:
                 self._outboxes[seat] = Outbox()
@@ -297,7 +300,7 @@ class Intake:
         if is_saved or one.earlier:
             lacking = self.awaited(one)
             # The two thirds that it has just heard may have been of the list before.
-            settled = hearing.lists.settled >= self._mesh.directory.seating.number
+            settled = hearing.lists.settled >= self._members.seating.number
             if is_saved and (one.gathered or (settled and hearing.may_give_receipt(lacking, now))):
                 return Receipt(zone, number, True, one.whole)
             # An earlier record's receipt waits neither for slow disks to save this one, nor for a
@@ -322,9 +325,11 @@ class Intake:
         """
         now, hearing = self._agenda.now, self._hearing
         overdue = now > one.stuck_since + PRESENT_S + _SILENT_S and not self._agenda.behind
-        few = overdue and hearing.has_listened(now) and self._mesh.missing.bit_count() <= FEW_HUBS
+        few = (
+            overdue and hearing.has_listened(now) and self._members.missing.bit_count() <= FEW_HUBS
+        )
         for seat in lacking:
-            if self._mesh.is_present(seat):  # to be whole again it needs a whole fellow, or all
+            if self._members.is_present(seat):  # to be whole again it needs a whole fellow, or all
                 begins = overdue and (one.whole or len(lacking) == 1)
             else:
                 begins = few and hearing.awaits(seat, now)
@@ -334,7 +339,7 @@ class Intake:
 
     def _send_all(self) -> None:
         """While its contact comes and goes, keepers that this hub misses may yet count it in."""
-        now, is_present = self._agenda.now, self._mesh.is_present
+        now, is_present = self._agenda.now, self._members.is_present
         is_fitful = now < self._heard_again_at + GRACE_S and not self._hearing.spell.lasts(now)
         for seat, outbox in list(self._outboxes.items()):
             if not (outbox.since and (is_present(seat) or is_fitful)):
@@ -350,7 +355,7 @@ class Intake:
         now, store = self._agenda.now, self._batch(outbox)
         outbox.has_more, link = len(store.records) < len(outbox.since), self._ways.link_to(seat)
         if link is not None and link.window <= _BULK_CHUNKS:
-            share = _BULK_CHUNKS // max(len(self._mesh.peers), 1)
+            share = _BULK_CHUNKS // max(len(self._members.peers), 1)
             link.window = max(share * outbox.has_more, FOG_WINDOW)
         if not store.records:
             return
@@ -384,18 +389,18 @@ class Intake:
         """Whether small records go unanswered, though neither end is short of time."""
         if (outbox := self._outboxes.get(seat)) is None or not outbox.since:
             return False
-        link, waited_s = self._mesh.linking.by_seat.get(seat), self._agenda.now - outbox.sent_at
-        if not (outbox.tries and _SILENT_S < waited_s < HELD_S) or self._mesh.is_strained:
+        link, waited_s = self._members.any_link_to(seat), self._agenda.now - outbox.sent_at
+        if not (outbox.tries and _SILENT_S < waited_s < HELD_S) or self._members.is_strained:
             return False
         first = self.pending.get(next(outbox.in_turn()))
-        has_time = self._mesh.is_neighbour(seat) if link is None else 2 * link.load < STRAINED
+        has_time = self._members.is_neighbour(seat) if link is None else 2 * link.load < STRAINED
         return has_time and (first is None or first.size <= _PACKET_BYTES)
 
     def _may_be_blocked(self, seat: int, since: float) -> bool:
         """A detour would only add to the work of hubs that are slow."""
         link = self._ways.link_to(seat)
         unheard = link is None or link.answered_at < max(since, self._agenda.now - _SILENT_S)
-        return unheard and seat != self._mesh.seat and not self._mesh.is_strained
+        return unheard and seat != self._members.seat and not self._members.is_strained
 
     def _batch(self, outbox: Outbox, room: int = _BATCH_BYTES) -> Store:
         now, gone, records = self._agenda.now, [], list[Leased]()
@@ -419,15 +424,19 @@ class Intake:
         """One heartbeat on that link, and askers take this hub to be back on its side, however
         short the contact. So what the keepers there lack goes ahead of it, by the same link.
         """
-        now, mesh, owed = self._agenda.now, self._mesh, dict[int, Outbox]()
+        now, members, owed = self._agenda.now, self._members, dict[int, Outbox]()
         self._heard_again_at = now
         if now < link.answered_at + 2 * EPOCH_S:
             return  # it was only slow
-        if self._hearing.has_most(now) or now < self._flushed_at + HEARTBEAT_S or mesh.is_strained:
+        if (
+            self._hearing.has_most(now)
+            or now < self._flushed_at + HEARTBEAT_S
+            or members.is_strained
+        ):
             return
         for one in islice(reversed(self.pending.values()), _SLICE):
             for seat in self._keepers.listed(one.record.zone):
-                if one.lacks(seat) and mesh.is_late(seat):
+                if one.lacks(seat) and members.is_late(seat):
                     owed.setdefault(seat, Outbox()).since[one.key] = now
         for seat, outbox in owed.items():
             self._ways.post_round(seat, self._batch(outbox), link)
@@ -484,7 +493,7 @@ class Intake:
         for record, left_ms in store.records:
             table = tables.kept(record.zone)
             whole = table is not None and table.standing.is_whole(now)
-            if record.blind and whole and table is not None and record.node not in table.held:
+            if record.blind and whole and table is not None and table.held(record.node) is None:
                 stored.held.append((record.zone, record.node, record.number, whole))
                 continue
             held = None if table is None else tables.take(table, record, left_ms / 1000, checked_by)

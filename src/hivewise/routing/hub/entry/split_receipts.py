@@ -11,7 +11,7 @@ from typing import Final
 from hivewise.routing import saved
 from hivewise.routing.greetings import Members, encode, pack_seats, unpack_seats
 from hivewise.routing.hub.entry.receipts import FEW_HUBS, Intake, Pending
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import NOTES, Note, Poll, Tally, Word
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.interface import Host
@@ -41,9 +41,9 @@ class Round:
 
 class Gathering:
     def __init__(
-        self, host: Host, mesh: Mesh, keepers: Keepers, hearing: Hearing, intake: Intake
+        self, host: Host, members: Membership, keepers: Keepers, hearing: Hearing, intake: Intake
     ) -> None:
-        self._host, self._agenda, self._mesh = host, host.agenda, mesh
+        self._host, self._agenda, self._members = host, host.agenda, members
         self._keepers, self._hearing, self._intake = keepers, hearing, intake
         self._rounds: dict[int, Round] = {}
         self._turn, self._list_at = 0, host.agenda.now
@@ -54,8 +54,8 @@ class Gathering:
         tallies = dict[Neighbour, Tally]()
         self._rounds = {n: one for n, one in self._rounds.items() if now <= one.began_at + POLL_S}
         # Polls are dear. Between phones, a keeper that has many batches to take seems silent.
-        spared = self._mesh.is_strained or not self._mesh.has_boxes
-        for one in () if spared or self._mesh.seat < FIRST_LISTED else pending:
+        spared = self._members.is_strained or not self._members.has_boxes
+        for one in () if spared or self._members.seat < FIRST_LISTED else pending:
             link, listed = one.sender.link, self._keepers.listed(one.record.zone)
             if link is None or not link.usable or now <= one.stuck_since + _STUCK_S:
                 continue
@@ -74,33 +74,33 @@ class Gathering:
         for link, asked in stuck.items():
             hopeful = any(one.answered or now < one.began_at + _STUCK_S for one in asked)
             if (
-                (hopeful or unsettled) and 2 * self._mesh.load < STRAINED
+                (hopeful or unsettled) and 2 * self._members.load < STRAINED
             ) or not self._turn % _SLOWER:
                 self._poll(link, Round(now, asked, heard, company))
 
     def _poll(self, link: Neighbour, round: Round) -> None:
-        random, members = self._host.random, self._mesh.directory.members
+        random, directory = self._host.random, self._members.directory
         number, silent = random.getrandbits(48), set[int]()
         self._rounds[number], unspoken = round, self._unspoken_for(round)
         for place, one in enumerate(round.asked):
             lacking = [seat for seat in self._keepers.listed(one.record.zone) if one.lacks(seat)]
-            silent.update([s for s in lacking if s in members and self._intake.is_silent(s)])
+            silent.update([s for s in lacking if s in directory and self._intake.is_silent(s)])
             if self._waits(one):
                 round.hubs[place] = 0
         named = random.sample(sorted(silent), min(len(silent), _NAMED))
-        others = [seat for seat in seats_in(unspoken) if seat in members and seat not in silent]
+        others = [seat for seat in seats_in(unspoken) if seat in directory and seat not in silent]
         named += random.sample(others, min(len(others), _NAMED))
         poll = Poll(number, [(one.record.zone, one.record.number) for one in round.asked])
-        link.send(Carry(self._note(poll), [members[seat].address for seat in named]))
+        link.send(Carry(self._note(poll), [directory[seat].address for seat in named]))
 
     def _unspoken_for(self, round: Round) -> int:
         """The hubs that must speak for themselves, as this one has not heard them throughout."""
-        hubs = self._mesh.directory.seating.listed & ~(round.hubs[0] | 1 << self._mesh.seat)
+        hubs = self._members.seating.listed & ~(round.hubs[0] | 1 << self._members.seat)
         overdue = any(round.began_at > one.stuck_since + PRESENT_S for one in round.asked)
         return hubs if overdue and hubs.bit_count() <= FEW_HUBS else 0
 
     def _side(self) -> tuple[int, int]:
-        heard = self._mesh.presence.heard_since(self._agenda.now - 2 * EPOCH_S)
+        heard = self._members.heard_since(self._agenda.now - 2 * EPOCH_S)
         return heard, heard & self._hearing.company(self._agenda.now)
 
     def _waits(self, one: Pending) -> bool:
@@ -112,18 +112,18 @@ class Gathering:
 
     def _list_number(self) -> int:
         """0 unless all of this side has the same list."""
-        number = self._mesh.directory.seating.number
-        epochs = self._mesh.presence.since(self._agenda.now - 2 * EPOCH_S)
+        number = self._members.seating.number
+        epochs = self._members.epochs_since(self._agenda.now - 2 * EPOCH_S)
         return number if all(e.oldest_list == number == e.newest_list for e in epochs) else 0
 
     def on_carry(self, link: Neighbour, carry: Carry) -> None:
         """A note bears only on its carrier's own records, so a forged one harms nobody else."""
         note, own = saved.read(carry.note, Note), self._list_number()
-        if note is None and (members := saved.read(carry.note, Members)) is not None:
+        if note is None and (theirs := saved.read(carry.note, Members)) is not None:
             # A box that it retires would step down, and could leave its side with no hub.
             hubs, name = self._host.hubs, self._host.settings.name
-            if (newer := hubs.verify(members.signed_list)) is not None and name in newer.seat_of:
-                hubs.accept(members.signed_list)
+            if (newer := hubs.verify(theirs.signed_list)) is not None and name in newer.seat_of:
+                hubs.accept(theirs.signed_list)
         elif note is not None and 0 < note.list_number < own and self._agenda.now > self._list_at:
             self._list_at = self._agenda.now + POLL_S  # the phone may be the only way to that side
             link.send(Carry(encode(Members([], self._host.hubs.current.signed))))
@@ -154,7 +154,7 @@ class Gathering:
         link.send(Carry(self._note(word)))
 
     def _on_word(self, link: Neighbour, word: Word) -> None:
-        round, seating = self._rounds.get(word.number), self._mesh.directory.seating
+        round, seating = self._rounds.get(word.number), self._members.seating
         if round is None or self._agenda.now > round.began_at + POLL_S:
             return
         round.heard |= unpack_seats(word.heard)

@@ -13,7 +13,7 @@ from hivewise.routing.hub.answer.cache import Ready
 from hivewise.routing.hub.answer.choose import Consulting
 from hivewise.routing.hub.answer.present_times import Timing
 from hivewise.routing.hub.answer.query import Query
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Passed
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
@@ -45,10 +45,10 @@ def _labelled(done: Callable[[Reply], None], reply: Reply) -> None:
 
 class Serving:
     def __init__(
-        self, host: Host, mesh: Mesh, tables: Tables, ways: Ways, calls: Calls, visits: Visits,
-        consulting: Consulting, expert: Expert, timing: Timing, ready: Ready,
+        self, host: Host, members: Membership, tables: Tables, ways: Ways, calls: Calls,
+        visits: Visits, consulting: Consulting, expert: Expert, timing: Timing, ready: Ready,
     ) -> None:  # fmt: skip
-        self._host, self._agenda, self._mesh, self._tables = host, host.agenda, mesh, tables
+        self._host, self._agenda, self._members, self._tables = host, host.agenda, members, tables
         self._ways, self._calls, self._visits = ways, calls, visits
         self._consulting, self._expert, self.timing = consulting, expert, timing
         self._register = register_of(host.city)
@@ -69,9 +69,7 @@ class Serving:
         settings, tries = self._host.settings, Tries(self._calls.budget, question, deadline, done)
         kept = self._tables.kept(self._host.city.zone_of.get(question.segment, -1)) is not None
         if settings.deposit_s and settings.kind == "fog" and not kept:
-            tries.plan_second(
-                self._mesh.directory.seating.number, _PATIENCE_S + 4 * self._agenda.lag_s
-            )
+            tries.plan_second(self._members.seating.number, _PATIENCE_S + 4 * self._agenda.lag_s)
             tries.again = partial(self._ask_again, tries)
         self._try(tries, question)
 
@@ -80,20 +78,20 @@ class Serving:
             self._try(tries, tries.add(1, self._host.settings.name))
 
     def _try(self, tries: Tries, question: Question) -> None:
-        passed = Passed(question.id, 0, self._mesh.seat, question, [], [])
+        passed = Passed(question.id, 0, self._members.seat, question, [], [])
         self.begin(passed, tries.deadline, tries.ended)
 
     # Others' questions
 
     def _judge_later_try(self, claim: Claim) -> str:
-        mesh, attempt = self._mesh, claim.attempt
-        seating = mesh.directory.seating
+        members, attempt = self._members, claim.attempt
+        seating = members.seating
         entry = seating.seat_of.get(attempt.first_entry, -1)
         if attempt.first_entry == self._host.settings.name:
             return TAKEN
         if attempt.list_number:
             same = attempt.list_number == seating.number and claim.zone in self._host.city.place_of
-            if not same or self._ways.reserved(claim.zone, entry) == mesh.seat:
+            if not same or self._ways.reserved(claim.zone, entry) == members.seat:
                 return TAKEN
         if self._agenda.behind or self._visits.load.percent >= FULL:
             return "busy"
@@ -111,7 +109,7 @@ class Serving:
             visit.reply(refusal("no_route"))
         else:
             own, question.own = question.own, None
-            passed = Passed(question.id, 0, self._mesh.seat, question, [link.public(zone)], [])
+            passed = Passed(question.id, 0, self._members.seat, question, [link.public(zone)], [])
             if own is not None and own.node == passed.path[0]:
                 passed.known = [own]
             done: Callable[[Reply], None] = visit.reply
@@ -124,10 +122,13 @@ class Serving:
 
         One that nobody here has heard may still hear the asker. Alone, it can relay nothing.
         """
-        attempt, ring = question.attempt, self._mesh.ring
+        attempt, ring = question.attempt, self._members.ring
         if attempt is None or not attempt.number:
             return False
-        entry, is_present = ring.seating.seat_of.get(attempt.first_entry, -1), self._mesh.is_present
+        entry, is_present = (
+            ring.seating.seat_of.get(attempt.first_entry, -1),
+            self._members.is_present,
+        )
         if self._ways.was_just_with(entry):
             return False
         near = islice(ring.seating.nearest(ring.place_of[zone], ring.seating.listed), FULL_MESH)
@@ -140,7 +141,7 @@ class Serving:
             self.begin(passed, visit.deadline, visit.reply)
 
     def begin(self, passed: Passed, deadline: float, done: Callable[[Reply], None]) -> None:
-        question, own = passed.question, self._mesh.seat
+        question, own = passed.question, self._members.seat
         zone = self._host.city.zone_of.get(question.segment)
         if zone is None or question.register != self._register or question.slot >= SLOTS:
             done(refusal("no_route"))
@@ -196,14 +197,14 @@ class Serving:
         self, passed: Passed, zone: int, deadline: float, done: Callable[[Reply], None]
     ) -> Query:
         name = self._expert.name_in(zone)
-        return Query(passed, zone, name, self._mesh.seat, deadline, done, self.judged)
+        return Query(passed, zone, name, self._members.seat, deadline, done, self.judged)
 
     def _is_filling(self, table: Table) -> bool:
         """Whether it is so new that a fellow's table probably has more."""
         now, standing = self._agenda.now, table.standing
         if standing.is_whole(now):
             return False
-        return now < standing.kept_at + (TRUST_S if self._mesh.load > FILLING else GRACE_S)
+        return now < standing.kept_at + (TRUST_S if self._members.load > FILLING else GRACE_S)
 
     def _pass_on(self, query: Query, to: int, otherwise: str) -> None:
         """To that keeper, if the sender chose one and it can be had."""
@@ -234,7 +235,7 @@ class Serving:
 
     def _is_reserved(self, query: Query, claim: Claim, link: Neighbour) -> bool:
         """Whether this is a first try at its entry, and that is the link to its reserved keeper."""
-        attempt, seating, own = claim.attempt, self._mesh.directory.seating, self._mesh.seat
+        attempt, seating, own = claim.attempt, self._members.seating, self._members.seat
         if attempt.number or query.relays or attempt.list_number != seating.number:
             return False
         if not attempt.list_number or own not in seating.names:
@@ -242,7 +243,7 @@ class Serving:
         reserved = self._ways.reserved(query.zone, own)
         if link is self._ways.link_to(reserved):
             return True
-        if self._mesh.is_present(reserved):
+        if self._members.is_present(reserved):
             self._ways.want_direct(reserved)
         return False
 
@@ -270,7 +271,7 @@ class Serving:
         ways, zone = self._ways, query.zone
         ways.want_direct(to)
         self.forwards += 1
-        self.forwards_corrected += to != ways.reserved(zone, self._mesh.seat)
+        self.forwards_corrected += to != ways.reserved(zone, self._members.seat)
         direct = link is ways.link_to(to)
         query.note(link.public(zone), 1.0, "keeps the zone" if direct else "leads to a keeper")
         question, own = query.question, self._expert.answer(query.context)
@@ -291,7 +292,7 @@ class Serving:
         if went_nowhere and link.member is not None:
             query.path, query.seats = [*query.path, name], [*query.seats, link.member.seat]
             query.hops_left -= 1
-            self._pass_on(query, self._mesh.seat, reply.reason)
+            self._pass_on(query, self._members.seat, reply.reason)
         elif reply.expert:
             self.follow_up(query, reply)
         else:

@@ -15,7 +15,7 @@ from hivewise.routing.asker.legs import id_of, is_plain, question_of
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.answer.cache import ReadyZone
 from hivewise.routing.hub.forward.question import LEAST_TO_ASK, PING_STEP_S, Serving
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Passed
 from hivewise.routing.messages import ROUTE_BYTES, Claim, PlacedLeg, Replies, Reply, Route, read
 from hivewise.routing.parts import Parts
@@ -100,11 +100,15 @@ class _Share:
 
 class Splitting:
     def __init__(
-        self, parts: Parts, mesh: Mesh, serving: Serving, has_copy: Callable[[int, int], bool]
+        self,
+        parts: Parts,
+        members: Membership,
+        serving: Serving,
+        has_copy: Callable[[int, int], bool],
     ) -> None:
         self._host, self._agenda, self._expert = parts.host, parts.host.agenda, parts.expert
         self._calls, self._visits = parts.calls, parts.visits
-        self._mesh, self._serving = mesh, serving
+        self._members, self._serving = members, serving
         self._open: dict[int, _Taken] = {}
         self._by_age: deque[_Taken] = deque()
         self._has_copy, self._register = has_copy, register_of(parts.host.city)
@@ -183,7 +187,7 @@ class Splitting:
         """The leg as it would have come by itself."""
         question = question_of(taken.common, leg)
         path, relays = taken.came_by(self._host.city.zone_of.get(leg[1], 0))
-        return Passed(question.id, 0, self._mesh.seat, question, path, relays)
+        return Passed(question.id, 0, self._members.seat, question, path, relays)
 
     # At the entry
 

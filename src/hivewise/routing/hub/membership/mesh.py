@@ -14,6 +14,7 @@ from hivewise.routing.hub.membership.founding import NetworkAge
 from hivewise.routing.hub.membership.linking import Linking
 from hivewise.routing.hub.membership.presence import Epoch, Presence, marks_of
 from hivewise.routing.hub.membership.quorum import Listening
+from hivewise.routing.hub.membership.remarks import Remarks
 from hivewise.routing.hub.membership.revocations import Pulling
 from hivewise.routing.interface import Host
 from hivewise.routing.params import (
@@ -51,7 +52,7 @@ class Mesh:
         self.listening = Listening(directory, self.presence, now)
         self.hearing, self._comings = self.listening.hearing, Comings()
         self.age = NetworkAge(host.agenda, self.hearing, memory.initialised, memory.founding)
-        self.present = self._lately = 1 << self.seat
+        self.present = self.lately = 1 << self.seat
         # Unless it has already looked for them in vain, listed hubs are given time to be heard.
         presumed = 0 if strangers else directory.seating.listed
         self.ring = Ring(host.city, directory.seating, self.present | presumed)
@@ -64,10 +65,11 @@ class Mesh:
         """Whether a new network of phones is still choosing its hubs."""
         self.outdated = False
         """Whether this volunteer has found the listed hubs again, and lacks their map."""
+        self.remarks = Remarks()
+        self.remarks.revision = revision_of(host.city)
         # The hub sets these before each tick.
-        self.load = self.phones = self.owed = self.behind = self.passed_over = self.first_list = 0
-        self.revision = revision_of(host.city)
-        self.troubled = self.door_shut = self.other_protocols = self.forgetful = False
+        self.load = self.phones = self.owed = self.behind = 0
+        self.troubled = self.door_shut = self.other_protocols = False
         self.of_other_protocol = 0
         """The listed hubs that it has links to, but cannot work with."""
         self.changes = 0
@@ -81,28 +83,12 @@ class Mesh:
         self.presence.advance(now)
         directory.on_change = self._member_changed
 
-    # What the rest of the hub asks
-
-    def link_to(self, seat: int) -> Neighbour | None:
-        link = self.linking.by_seat.get(seat)
-        return link if link is not None and link.usable else None
-
-    def is_present(self, seat: int) -> bool:
-        return seat >= 0 and bool(self.present >> seat & 1)
+    # What follows from it. The rest of the hub asks through `view.Membership`.
 
     def is_neighbour(self, seat: int) -> bool:
         return seat in self.linking.wanted_seats
 
-    def is_far(self, seat: int) -> bool:
-        """Whether the list puts another hub between the two. Only a long one does."""
-        return seat >= FIRST_LISTED and seat != self.seat and not self.is_neighbour(seat)
-
-    def is_late(self, seat: int) -> bool:
-        """A hub that has missed one whole epoch is steered around, well before anything moves."""
-        return not self._lately >> seat & 1
-
     def is_young(self, seat: int) -> bool:
-        """Whether it has started or come back so lately that a question there would be labelled."""
         now, link = self._agenda.now, self.linking.by_seat.get(seat)
         if seat == self.seat:
             return not self.hearing.is_steady(now)
@@ -120,10 +106,6 @@ class Mesh:
     def is_strained(self) -> bool:
         return self._agenda.behind or self.load >= STRAINED
 
-    @property
-    def missing(self) -> int:
-        return self.directory.seating.listed & ~self.present
-
     def catch_up_with_clock(self) -> None:
         """After a pause, queries may be read before the tick is run."""
         if self._agenda.now > self._judged_at + HEARTBEAT_S:
@@ -131,9 +113,8 @@ class Mesh:
 
     # What happens to it
 
-    def begin_with(self, first_list: int, forgetful: bool) -> None:
-        """What its disk says. Call it before any heartbeat."""
-        self.first_list, self.forgetful = first_list, forgetful
+    def begin(self) -> None:
+        """Call it once the remarks have what its disk says, and before any heartbeat."""
         self._enter(self.presence.epochs[0])
 
     def adopt_list(self) -> None:
@@ -212,12 +193,13 @@ class Mesh:
         self.linking.tick(self.present, self._agenda.now <= self.listening.most_at + PRESENT_S)
 
     def _enter(self, epoch: Epoch) -> None:
-        epoch.owed, epoch.passed_over = marks_of(self.owed), marks_of(self.passed_over)
+        remarks = self.remarks
+        epoch.owed, epoch.passed_over = marks_of(self.owed), marks_of(remarks.passed_over)
         epoch.behind = marks_of(self.behind)
         epoch.has_start = self._agenda.now < self._started_at + 2 * PRESENT_S
-        epoch.first_list, epoch.oldest_map = self.first_list, self.revision
+        epoch.first_list, epoch.oldest_map = remarks.first_list, remarks.revision
         epoch.troubled = int(self.troubled) << self.seat % 64
-        epoch.forgetful = int(self.forgetful and not self.age.founding) << self.seat % 64
+        epoch.forgetful = int(remarks.forgetful and not self.age.founding) << self.seat % 64
         epoch.other_maps = self.other_protocols or any(link.foreign for link in self.peers)
 
     def _judge(self) -> None:
@@ -226,8 +208,8 @@ class Mesh:
         presence.advance(now)
         present = self.present = presence.heard_since(now - PRESENT_S)
         lately = presence.heard_since(now - _LATELY_S)
-        if present != were or lately != self._lately:
-            self.changes, self._lately = self.changes + 1, lately
+        if present != were or lately != self.lately:
+            self.changes, self.lately = self.changes + 1, lately
             self._count_neighbours()
             for seat, link in self.linking.by_seat.items():
                 link.late = not lately >> seat & 1 and link.heard_at < now - _LATELY_S / 2

@@ -2,8 +2,9 @@
 
 from zlib import crc32
 
-from hivewise.routing.greetings import Roster, encode
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.links.wire import Address
+from hivewise.routing.greetings import MAX_STANDBYS, Roster, encode
+from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.params import ROSTER_HUBS
 from hivewise.routing.ring import VOLUNTEERS, draw, seats_in
 from hivewise.routing.rosters import STANDBYS
@@ -11,13 +12,19 @@ from hivewise.routing.rule import has_two_thirds
 
 
 class Rostering:
-    def __init__(self, mesh: Mesh) -> None:
-        self._mesh, self._digest = mesh, -1
+    def __init__(self, directory: Directory) -> None:
+        self._directory, self._digest = directory, -1
         self._rosters: dict[int, bytes] = {}
+
+    def name_standbys(self, willing: set[tuple[int, Address]]) -> None:
+        """Depositing phones come and go, so those that are named stay until stronger ones call."""
+        before = self._directory.own.standbys
+        named = sorted([*before, *sorted(willing - set(before))], key=lambda one: -one[0])
+        self._directory.name_standbys(tuple(named[:MAX_STANDBYS]))
 
     def roster(self, phone: str) -> bytes:
         """Phones get different parts of a long list, and each the same part from every hub."""
-        directory = self._mesh.directory
+        directory = self._directory
         members, seats = directory.members, directory.seating.shuffled
         if self._digest != directory.digest + directory.edition:
             self._digest, self._rosters = directory.digest + directory.edition, {}

@@ -12,6 +12,7 @@ from typing import Final
 from hivewise.model.citymap import LINE
 from hivewise.routing.greetings import Recruit
 from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.interface import Host
 from hivewise.routing.params import ENOUGH_HUBS, GRACE_S, PRESENT_S
 from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, keepers_among, place_of, seats_in
@@ -31,13 +32,13 @@ def volunteers_for(place: int, listed: list[int], present: int) -> list[int]:
     return [seat for _, seat in nearest[: keepers_among(ENOUGH_HUBS)]]
 
 
-def is_relieved(mesh: Mesh, seat: int) -> bool:
+def is_relieved(members: Membership, seat: int) -> bool:
     """A volunteer that must label does not relieve a hub that need not."""
     volunteer = seat - FIRST_LISTED
-    if mesh.has_boxes or not 0 <= volunteer < ENOUGH_HUBS or mesh.is_late(volunteer):
+    if members.has_boxes or not 0 <= volunteer < ENOUGH_HUBS or members.is_late(volunteer):
         return False
-    known = volunteer in mesh.directory.members
-    return known and (mesh.is_young(seat) or not mesh.is_young(volunteer))
+    known = volunteer in members.directory
+    return known and (members.is_young(seat) or not members.is_young(volunteer))
 
 
 class Volunteers:
@@ -86,7 +87,7 @@ class Volunteers:
             if vacant:
                 return self._random.choice(list(seats_in(vacant)))
         seat = mesh.seat - FIRST_LISTED if mesh.seat >= FIRST_LISTED else mesh.seat
-        free = seat < ENOUGH_HUBS and (seat == mesh.seat or not mesh.is_present(seat))
+        free = seat < ENOUGH_HUBS and (seat == mesh.seat or not mesh.present >> seat & 1)
         new = mesh.is_young(mesh.seat) and not any(link.steady for link in mesh.peers)
         stronger = capacity >= _STRONGER * mesh.directory.own.capacity
         return seat if free and stronger and (full or new) else -1

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from itertools import islice
 from typing import Final
 
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.membership.volunteers import volunteers_for
 from hivewise.routing.interface import Host
 from hivewise.routing.params import FULL_MESH
@@ -18,16 +18,16 @@ _FEW_LISTS: Final = 3
 
 
 class Keepers:
-    def __init__(self, host: Host, mesh: Mesh) -> None:
-        self._host, self._mesh = host, mesh
+    def __init__(self, host: Host, members: Membership) -> None:
+        self._host, self._members = host, members
         self._listed: dict[int, list[int]] = {}
-        self._seating = self._told_by = mesh.ring.seating
+        self._seating = self._told_by = members.ring.seating
         self._histories: dict[int, list[tuple[int, int]]] = {}
         self._last = self._seating, -1, list[int](), list[tuple[int, list[int]]]()
 
     def listed(self, zone: int) -> list[int]:
         """By the list alone, so every hub that has it names the same, in the same order."""
-        ring = self._mesh.ring
+        ring = self._members.ring
         if ring.seating is not self._seating:
             self._listed, self._seating = {}, ring.seating
         found = self._listed.get(zone)
@@ -38,9 +38,9 @@ class Keepers:
 
     def of(self, zone: int) -> list[int]:
         """With the volunteers, which serve where there is no box, and the stand-ins."""
-        ring, listed = self._mesh.ring, self.listed(zone)
+        ring, listed = self._members.ring, self.listed(zone)
         present = ring.present
-        if present & VOLUNTEERS and not self._mesh.has_boxes:
+        if present & VOLUNTEERS and not self._members.has_boxes:
             listed = [*listed, *volunteers_for(ring.place_of[zone], listed, present)]
         lacking = live_keepers(ring.seating.count, present.bit_count())
         lacking -= len([seat for seat in listed if present >> seat & 1])
@@ -51,15 +51,17 @@ class Keepers:
         return [*listed, *stand_ins[:lacking]]
 
     def own_zones(self) -> list[int]:
-        return [zone for zone in self._around(self._may_keep) if self._mesh.seat in self.of(zone)]
+        return [
+            zone for zone in self._around(self._may_keep) if self._members.seat in self.of(zone)
+        ]
 
     def own_run(self) -> list[int]:
         """Those of its zones that lie together. Sectors may give it others beyond."""
-        return self._around(lambda zone: self._mesh.seat in self.of(zone))
+        return self._around(lambda zone: self._members.seat in self.of(zone))
 
     def _may_keep(self, zone: int) -> bool:
-        ring, own = self._mesh.ring, self._mesh.seat
-        if ring.present & VOLUNTEERS and not self._mesh.has_boxes:
+        ring, own = self._members.ring, self._members.seat
+        if ring.present & VOLUNTEERS and not self._members.has_boxes:
             return True  # they spare it some zones, so the rest need not lie together
         nearest = ring.seating.nearest(ring.place_of[zone], ring.seating.listed)
         return own in self.of(zone) or own in islice(nearest, candidates_among(ring.seating.count))
@@ -68,7 +70,7 @@ class Keepers:
         """The zones on both sides of this hub's place, as far as that holds, in order."""
         city = self._host.city
         zones, found = city.zones, list[int]()
-        start = bisect_left(zones, city.zone_from(place_of(self._mesh.seat)))
+        start = bisect_left(zones, city.zone_from(place_of(self._members.seat)))
         for index, step in (start, 1), (start - 1, -1):
             while len(found) < len(zones) and holds(zone := zones[index % len(zones)]):
                 found.append(zone)
@@ -79,7 +81,7 @@ class Keepers:
     # By earlier lists. It may not have seen them all, but its own list tells of each.
 
     def history(self, number: int) -> list[tuple[int, int]]:
-        seating = self._mesh.ring.seating
+        seating = self._members.ring.seating
         if seating is not self._told_by:
             self._histories, self._told_by = {}, seating
         if number not in self._histories:
@@ -91,7 +93,7 @@ class Keepers:
         that is not known. Zones that see all the seats in the same order have the same, and with
         many lists it is quicker to find that out.
         """
-        ring, found = self._mesh.ring, list[tuple[int, list[int]]]()
+        ring, found = self._members.ring, list[tuple[int, list[int]]]()
         if zone not in ring.place_of:
             return found
         place, history = ring.place_of[zone], self.history(number)
@@ -111,10 +113,10 @@ class Keepers:
     def kept_until(self, zone: int, number: int) -> int:
         """The first later list that took it from this hub, or 0, as if that one did not give it."""
         lists = self.since(zone, number)
-        without = [at for at, seats in lists if self._mesh.seat not in seats]
+        without = [at for at, seats in lists if self._members.seat not in seats]
         return without[0] if without and without[0] != lists[0][0] else 0
 
     def has_kept(self, zone: int, number: int) -> bool:
         """Whether this hub has kept it by every list since that one."""
         lists = self.since(zone, number)
-        return bool(lists) and all(self._mesh.seat in seats for _, seats in lists)
+        return bool(lists) and all(self._members.seat in seats for _, seats in lists)

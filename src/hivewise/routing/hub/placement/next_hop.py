@@ -11,8 +11,8 @@ from typing import Final
 from zlib import crc32
 
 from hivewise.links.wire import Address
-from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import MAX_POST_HOPS, Fetched, Letter, Post, Store, Stored
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.interface import Host
@@ -45,11 +45,11 @@ _AFFINITY: Final = 0.02
 
 class Ways:
     def __init__(
-        self, host: Host, links: Links, mesh: Mesh, keepers: Keepers, hearing: Hearing
+        self, host: Host, links: Links, members: Membership, keepers: Keepers, hearing: Hearing
     ) -> None:
         self._agenda, self._random, self._links = host.agenda, host.random, links
-        self._mesh, self._keepers, self._hearing = mesh, keepers, hearing
-        self._paths = Paths(host, mesh)
+        self._members, self._keepers, self._hearing = members, keepers, hearing
+        self._paths = Paths(host, members)
         self.direct: dict[int, Neighbour] = {}
         self.deliver: Callable[[int, Letter], None] = lambda origin, letter: None
         self._dialled_at: dict[Address, float] = {}
@@ -61,7 +61,7 @@ class Ways:
     # Links
 
     def link_to(self, seat: int) -> Neighbour | None:
-        link = self._mesh.link_to(seat) or self.direct.get(seat)
+        link = self._members.link_to(seat) or self.direct.get(seat)
         return link if link is not None and link.usable else None
 
     def step(self, seat: int, visited: list[int]) -> Neighbour | None:
@@ -76,7 +76,7 @@ class Ways:
         return self._random.choice(steps) if steps else None
 
     def _source(self, seat: int, visited: list[int]) -> Neighbour | None:
-        link = self._mesh.presence.source(seat, self._agenda.now - PRESENT_S)
+        link = self._members.source(seat, self._agenda.now - PRESENT_S)
         return link if link is not None and link.seat >= 0 and link.seat not in visited else None
 
     def relay_to(self, seat: int, visited: list[int]) -> Neighbour | None:
@@ -85,8 +85,8 @@ class Ways:
         return next((link for link in steps if self._paths.leads_to(link, seat)), None)
 
     def want_direct(self, seat: int) -> None:
-        now, member = self._agenda.now, self._mesh.directory.members.get(seat)
-        if member is None or member.name in self._links.all or not self._mesh.is_far(seat):
+        now, member = self._agenda.now, self._members.directory.get(seat)
+        if member is None or member.name in self._links.all or not self._members.is_far(seat):
             return
         room = len(self._links.endpoint.dialling) < _DIALS and not self._agenda.behind
         if room and now >= self._dialled_at.get(member.address, -inf) + _REDIAL_S:
@@ -97,11 +97,11 @@ class Ways:
         """Looks at a few zones, and dials a keeper of the one that it has fewest links toward."""
         fewest, wanted = _LINKS_A_ZONE, -1
         for zone in self._random.choices(zones, k=_LOOKED_AT):
-            seats = [seat for seat in self._keepers.listed(zone) if self._mesh.is_present(seat)]
+            seats = [seat for seat in self._keepers.listed(zone) if self._members.is_present(seat)]
             unlinked = [seat for seat in seats if self.link_to(seat) is None]
-            if unlinked and len(seats) - len(unlinked) < fewest and self._mesh.seat not in seats:
+            if unlinked and len(seats) - len(unlinked) < fewest and self._members.seat not in seats:
                 fewest = len(seats) - len(unlinked)
-                wanted = min(unlinked, key=partial(self._liking, zone, self._mesh.seat))
+                wanted = min(unlinked, key=partial(self._liking, zone, self._members.seat))
         self.want_direct(wanted)
 
     def dialled_direct(self, link: Neighbour) -> bool:
@@ -118,7 +118,7 @@ class Ways:
 
     def post(self, to: int, letter: Letter) -> None:
         """It may be lost."""
-        own = self._mesh.seat
+        own = self._members.seat
         if to == own:
             gap_s = SOONEST_S if isinstance(letter, Store) else 0.0  # or one turn would file many
             self._agenda.at(self._agenda.now + gap_s, partial(self.deliver, own, letter))
@@ -131,28 +131,28 @@ class Ways:
         """By the way that word of that hub came. Among many hubs, a blocked link is doubted only
         after seconds, but heartbeats get round it at once.
         """
-        self._forward(Post(to, [self._mesh.seat], letter, [] if first is None else [first.seat]))
+        self._forward(Post(to, [self._members.seat], letter, [] if first is None else [first.seat]))
 
     def on_post(self, link: Neighbour, post: Post) -> None:
         if link.foreign:
             return
-        if post.to == self._mesh.seat:
+        if post.to == self._members.seat:
             if post.way is not None and isinstance(post.body, Store):
                 self._way_back[post.seats[0]] = post.seats, self._agenda.now
             self.deliver(post.seats[0], post.body)
         elif len(post.seats) < MAX_POST_HOPS:
-            post.seats.append(self._mesh.seat)
+            post.seats.append(self._members.seat)
             self._forward(post)
 
     def _forward(self, post: Post) -> None:
         link = self.link_to(post.way.pop()) if post.way else None
         if link is None and post.way is not None:
             link = self._source(post.to, post.seats)
-        own = self._mesh.linking.by_seat.get(post.to) or self.direct.get(post.to)
+        own = self._members.any_link_to(post.to) or self.direct.get(post.to)
         is_heard = own is not None and self._agenda.now < own.answered_at + PRESENT_S
-        if is_heard and self._mesh.is_strained:
+        if is_heard and self._members.is_strained:
             link = link or own  # it is probably only slow, and a detour would double the work
-        link = link or self.step(post.to, post.seats) or self._mesh.linking.by_seat.get(post.to)
+        link = link or self.step(post.to, post.seats) or self._members.any_link_to(post.to)
         if link is None:
             return
         # A sender waits only for its own link to the receiver, so repeats would fill any other.
@@ -171,30 +171,30 @@ class Ways:
         at one keeper's repeats. On a long one each likes the same hubs for all their zones, and so
         needs fewer direct links.
         """
-        key = zone if self._mesh.directory.seating.count <= FULL_MESH else entry
+        key = zone if self._members.seating.count <= FULL_MESH else entry
         return (crc32(b"%d %d" % (seat, key)) * 2654435761 % 65521) / 65521
 
     def keepers_for(self, zone: int, visited: list[int]) -> list[int]:
         """Those that are present, the most promising first. The list gives a first estimate, and
         replies teach the rest: silence, delay, load and labels.
         """
-        mesh, listed = self._mesh, self._keepers.listed(zone)
+        members, listed = self._members, self._keepers.listed(zone)
         costs = [
             (self._cost(seat, zone) + (0.0 if seat in listed else _STAND_IN), seat)
             for seat in self._keepers.of(zone)
-            if seat not in visited and mesh.is_present(seat)
+            if seat not in visited and members.is_present(seat)
         ]
         return [seat for _, seat in sorted(costs)]
 
     def _cost(self, seat: int, zone: int) -> float:
         now, link = self._agenda.now, self.link_to(seat)
-        cost = _AFFINITY * self._liking(zone, self._mesh.seat, seat)
+        cost = _AFFINITY * self._liking(zone, self._members.seat, seat)
         unsure = now < self._unsure_until.get(seat, -inf)
-        cost += _LABELS * (unsure + self._mesh.is_young(seat) + self._mesh.is_flapping(seat))
-        if self._mesh.is_late(seat):
+        cost += _LABELS * (unsure + self._members.is_young(seat) + self._members.is_flapping(seat))
+        if self._members.is_late(seat):
             cost += _SILENT
         if link is None:  # a link that has failed more often means a death than a block
-            failed = seat in self.direct or seat in self._mesh.linking.by_seat
+            failed = seat in self.direct or self._members.any_link_to(seat) is not None
             return cost + (_SILENT if failed else _DETOUR)
         if self._random.random() * (FULL - FILLING) < load_of(link, now) - FILLING:
             cost += _FULL
@@ -203,7 +203,7 @@ class Ways:
     def may_vouch(self, seat: int) -> bool:
         """False for a hub that is young, or has been away."""
         now, hearing = self._agenda.now, self._hearing
-        if seat == self._mesh.seat:
+        if seat == self._members.seat:
             return hearing.is_steady(now)
         return hearing.has_been_with(seat, now)
 
@@ -219,7 +219,7 @@ class Ways:
         was_with = self.was_just_with
         if claim is None or not claim.attempt.number or was_with(seat):
             return False
-        entry = self._mesh.directory.seating.seat_of.get(claim.attempt.first_entry, -1)
+        entry = self._members.seating.seat_of.get(claim.attempt.first_entry, -1)
         return was_with(entry) and any(map(was_with, self.keepers_for(claim.zone, [])))
 
     def was_unsure(self, seat: int) -> None:

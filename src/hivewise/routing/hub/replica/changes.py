@@ -67,15 +67,15 @@ class Filing:
         disk = self._disk
         if disk.unread and disk.is_dated and (data := disk.pop_unread(record)) is not None:
             self._read(saved.key_of(saved.RECORD, record.zone, record.node), data)
-        old = table.held.get(record.node)
+        old = table.held(record.node)
         figures = [] if old is None else old.record.items
         held = self._file(table, record, left_s, checked_by, lease_s, doubt_s)
         if held is None:
             return old
-        if old is None and checked_by != self.seals.checked_by and len(table.held) > 1:
+        if old is None and checked_by != self.seals.checked_by and table.record_count > 1:
             self._wait_for_revocations(checked_by, table, record.node)
         self._shelve(table, held, bool(figures) and figures != held.record.items)
-        if table.redated:
+        if table.has_redated:
             self.slices.start(self._redate(table))
         return held
 
@@ -83,7 +83,7 @@ class Filing:
         """A wiped phone's new deposit must not be pooled with its old key's."""
         now = self._agenda.now
         if now < self._ahead.setdefault(checked_by, now + _SPREAD_S):
-            table.waiting.add(node)
+            table.keep_waiting(node)
             self._waiting.append((checked_by, table, node))
 
     def _end_waiting(self) -> None:
@@ -96,16 +96,15 @@ class Filing:
                 self._unchecked[table] = None
         for table in [one for one in self._unchecked if not self.seals.is_checking(one.zone)]:
             del self._unchecked[table]
-            table.waiting.clear()
-            table.next_generation()
+            table.end_waiting()
         for _, table, node in self._waiting:
-            table.waiting.add(node)
+            table.keep_waiting(node)
         if len(self._ahead) > 2 * _RUN:
             self._ahead = dict(list(self._ahead.items())[-_RUN:])
 
     def _redate(self, table: Table) -> Iterator[int]:
-        while table.redated:
-            held = table.redated.popitem()[1]
+        while table.has_redated:
+            held = table.pop_redated()
             if not held.is_as_read:
                 self._shelve(table, held)
             yield 1 if held.is_as_read else size_of(held.record)
@@ -114,7 +113,7 @@ class Filing:
         self, table: Table, record: Record, left_s: float, checked_by: int, lease_s: float | None,
         doubt_s: float,
     ) -> Held | None:  # fmt: skip
-        old, now, record = table.held.get(record.node), self._agenda.now, self.seals.shown(record)
+        old, now, record = table.held(record.node), self._agenda.now, self.seals.shown(record)
         if not self.wants(old, record.number, is_cut(record) or not record.items):
             return None
         if self.seals.is_revoked(record, checked_by):
@@ -142,7 +141,7 @@ class Filing:
         held.lease_s, held.doubt_s = lease_s, doubt_s
         self.log.add(held)
         if old is None and checked_by != self.seals.checksum and self.seals.is_checking(table.zone):
-            table.waiting.add(record.node)
+            table.keep_waiting(record.node)
             self._unchecked[table] = None
         self._past.note_record()
         if record.items or is_cut(record):  # a withdrawal may be only a guess at a lost past
@@ -177,7 +176,7 @@ class Filing:
         self._disk.put(table.for_disk(held) if self._disk.is_dated else held.record, held, erases)
 
     def dropping(self, table: Table, drops: Callable[[Held], bool]) -> Iterator[int]:
-        for held in list(table.held.values()):
+        for held in table.all_held():
             work = 1
             if held.logged and drops(held):
                 work = size_of(held.record)
@@ -185,7 +184,7 @@ class Filing:
             yield work
 
     def cutting_down(self, table: Table, cuts: Callable[[Record], bool]) -> Iterator[int]:
-        for held in list(table.held.values()):
+        for held in table.all_held():
             work = size_of(held.record)
             if held.record.items and cuts(held.record):
                 self._cut(table, held)
@@ -195,7 +194,7 @@ class Filing:
         """The deposits that came from disks may be so much older than it took them to be. It also
         takes back any needless doubt.
         """
-        for held in list(table.held.values()):
+        for held in table.all_held():
             work = size_of(held.record)
             if held.record.items and held.told_at == -inf and (older_s or held.doubt_s):
                 self._file_again(table, held, held.record, held.lease_s + older_s)
@@ -237,7 +236,7 @@ class Filing:
                 withdrawal = Record(table.zone, old.node, old.seal, old.number)
                 self.take(table, withdrawal, held.until - now, self.seals.checked_by)
             table.note_lapse(old, lapses_at)
-        elif held.cut_at <= now and held.doubt_s and old.node not in table.doubted:
+        elif held.cut_at <= now and held.doubt_s and not table.is_doubted(old.node):
             table.doubt(held, now + self._past.deposit_s)
         elif held.cut_at <= now:
             self._cut(table, held)
@@ -279,7 +278,7 @@ class Filing:
             for zone, node in [(held.record.zone, held.record.node) for held in run]:
                 key = saved.key_of(saved.RECORD, zone, node)
                 work = self._read(key, disk.unread.pop(key)) if key in disk.unread else 1
-                if (held := self._tables[zone].held.get(node)) is not None:
+                if (held := self._tables[zone].held(node)) is not None:
                     self._shelve(self._tables[zone], held, True)
                     work += size_of(held.record)
                 yield work
@@ -301,10 +300,10 @@ class Filing:
             held = self._file(table, record, left_s, checked_by, lease_s, doubt_s)
         if held is not None:
             held.is_as_read = True
-        if table.redated:
+        if table.has_redated:
             self.slices.start(self._redate(table))
         if held is not None and (doubt_s or held.record is not record):
             self._disk.put(held.record, held, not held.record.items)
-        elif record.node not in table.held:
+        elif table.held(record.node) is None:
             self._disk.delete(record)
         return size_of(record)

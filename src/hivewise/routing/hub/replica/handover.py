@@ -7,7 +7,7 @@ their pulls tell how far they have got.
 from math import inf
 from typing import Final
 
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.interface import Host
@@ -21,8 +21,8 @@ _LIVE_S: Final = 4.0
 
 
 class Handover:
-    def __init__(self, host: Host, mesh: Mesh, keepers: Keepers) -> None:
-        self._host, self._mesh, self._keepers = host, mesh, keepers
+    def __init__(self, host: Host, members: Membership, keepers: Keepers) -> None:
+        self._host, self._members, self._keepers = host, members, keepers
         self._ends: dict[int, int] = {}
         """For each such zone, a place in this hub's log that is after all that it has to give."""
         self._taken: dict[int, tuple[float, int, set[int]]] = {}
@@ -37,20 +37,20 @@ class Handover:
 
     def pulled(self, seat: int, cursor: int, unsure: list[int], by: tuple[int, int] | None) -> None:
         self._taken.pop(seat, None)
-        if self._ends and by == (self._mesh.directory.seating.number, revision_of(self._host.city)):
+        if self._ends and by == (self._members.seating.number, revision_of(self._host.city)):
             self._taken[seat] = self._host.agenda.now, cursor, set(unsure)
 
     def _heirs_of(self, table: Table) -> list[int]:
         """A stand-in needs only one, which passes its records on. There are none while the zone is
         not on this hub's map.
         """
-        mesh, zone = self._mesh, table.zone
-        seats = self._keepers.of(zone) if zone in mesh.ring.place_of else []
-        present = [seat for seat in seats if mesh.is_present(seat)]
-        return present if table.owed else sorted(present, key=lambda s: (s < mesh.seat, s))[:1]
+        members, zone = self._members, table.zone
+        seats = self._keepers.of(zone) if zone in members.ring.place_of else []
+        present = [seat for seat in seats if members.is_present(seat)]
+        return present if table.owed else sorted(present, key=lambda s: (s < members.seat, s))[:1]
 
     def _lacking(self, zone: int, heirs: list[int]) -> list[int]:
-        number, known = self._mesh.directory.seating.number, self._heirs.get(zone)
+        number, known = self._members.seating.number, self._heirs.get(zone)
         if known is None or known[1] != number or known[2] != heirs:
             known = self._heirs[zone] = self._host.agenda.now, number, heirs
         end, taken = self._ends.get(zone, inf), self._taken
@@ -62,7 +62,7 @@ class Handover:
     def is_done(self, table: Table, lease_s: float) -> bool:
         """Even an empty table tells new keepers that they lack nothing."""
         now, zone = self._host.agenda.now, table.zone
-        if not table.held and (not table.owed or now > table.left_at + lease_s):
+        if not table.record_count and (not table.owed or now > table.left_at + lease_s):
             return True
         if now > table.left_at + _LIVE_S and not _matters(table):
             return True
@@ -85,4 +85,4 @@ class Handover:
 
 
 def _matters(table: Table) -> bool:
-    return table.owed or not all(held.record.homes for held in table.held.values())
+    return table.owed or not all(held.record.homes for held in table.all_held())

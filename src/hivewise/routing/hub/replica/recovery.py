@@ -18,7 +18,8 @@ from msgspec.structs import replace
 from hivewise.pki.hublist import Entry
 from hivewise.routing import saved
 from hivewise.routing.greetings import encode
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.remarks import Remarks
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Annals, Met
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.storage.disk import Disk, keepers_rows
@@ -78,15 +79,15 @@ def _recall(host: Host, shelved: dict[bytes, bytes], disk: Disk) -> Annals:
 
 class Past:
     def __init__(
-        self, host: Host, mesh: Mesh, keepers: Keepers, hearing: Hearing, disk: Disk,
-        shelved: dict[bytes, bytes],
+        self, host: Host, members: Membership, remarks: Remarks, keepers: Keepers, hearing: Hearing,
+        disk: Disk, shelved: dict[bytes, bytes],
     ) -> None:  # fmt: skip
-        self._host, self._agenda, self._mesh, self._keepers = host, host.agenda, mesh, keepers
+        self._host, self._agenda, self._members, self._keepers = host, host.agenda, members, keepers
         self._hearing, self._disk, self._started_at = hearing, disk, host.agenda.now
         self.deposit_s = host.settings.deposit_s if host.settings.kind == "fog" else 0.0
         annals = self.annals = _recall(host, shelved, disk)
         self._on_disk = Annals([], False, 0)
-        self._list_number, self._seating = -1, mesh.directory.seating
+        self._list_number, self._seating = -1, members.seating
         self._lost_at: dict[int | None, int] = {}
         if annals.loss is None:
             losses = self._losses().values()
@@ -94,8 +95,9 @@ class Past:
         annals.disk = annals.disk or host.random.getrandbits(48) + 1
         hearing.lists.hear(annals.succession)
         has_lost_disk = not (annals.first_list or annals.quorum_list)
-        mesh.begin_with(annals.first_list, has_lost_disk and host.settings.kind == "fog")
-        self._where = Whereabouts(self._started_at, mesh.forgetful)
+        self._remarks, remarks.first_list = remarks, annals.first_list
+        remarks.forgetful = has_lost_disk and host.settings.kind == "fog"
+        self._where = Whereabouts(self._started_at, remarks.forgetful)
         self._quorum_in: Spell | None = None
         """The spell in which it had a quorum under `quorum_list`."""
         self._writes: dict[int, tuple[int, int]] = {}
@@ -112,22 +114,22 @@ class Past:
     def save(self) -> None:
         annals = self.annals
         self._follow_list()
-        annals.succession, self._mesh.first_list = self._hearing.lists.told(), annals.first_list
-        self._mesh.forgetful &= not self._hearing.spell.lasts(self._agenda.now)
+        annals.succession, self._remarks.first_list = self._hearing.lists.told(), annals.first_list
+        self._remarks.forgetful &= not self._hearing.spell.lasts(self._agenda.now)
         annals.saw_init |= self._hearing.born_at >= self._started_at
         if annals != self._on_disk:
             self._on_disk = replace(annals)
             self._disk.writing.put(saved.ANNALS, encode(annals))
 
     def _follow_list(self) -> None:
-        now, hearing, seating = self._agenda.now, self._hearing, self._mesh.directory.seating
+        now, hearing, seating = self._agenda.now, self._hearing, self._members.seating
         if seating.number > self._seating.number:
-            hearing.take_list(self._mesh.present, self._seating, seating, now)
+            hearing.take_list(self._members.present, self._seating, seating, now)
         self._seating = seating
-        hearing.is_needed = has_a_third(1 << self._mesh.seat, hearing.lists.held(seating))
+        hearing.is_needed = has_a_third(1 << self._members.seat, hearing.lists.held(seating))
         holds_up = partial(hearing.lists.is_held_up_by, seating=seating)
-        if hearing.lists.settled < seating.number and holds_up(self._mesh.present):
-            hearing.hold_up(self._mesh.presence.heard_at(holds_up), now)
+        if hearing.lists.settled < seating.number and holds_up(self._members.present):
+            hearing.hold_up(self._members.heard_at(holds_up), now)
 
     def is_lost(self) -> bool:
         """Whether it has lately lost its disk, and so labels what it asks, as any device does."""
@@ -151,7 +153,7 @@ class Past:
         return (self.annals.lapsed_by or -inf) > self.reading()
 
     def note_record(self) -> None:
-        self.annals.first_list = min(self.annals.first_list, self._mesh.directory.seating.number)
+        self.annals.first_list = min(self.annals.first_list, self._members.seating.number)
 
     def note_deposit(self, left_s: float) -> None:
         """With some to spare, so that the annals are seldom written."""
@@ -187,7 +189,7 @@ class Past:
     @property
     def intact_from(self) -> int | None:
         """Another box may have had its seat before."""
-        entry = self._entry(self._mesh.seat)
+        entry = self._entry(self._members.seat)
         return max(self.annals.intact_from, entry.added) if entry and self.annals.intact else None
 
     def _entry(self, seat: int) -> Entry | None:
@@ -271,7 +273,7 @@ class Past:
 
     def review(self, unsure: list[Table], has_caught_up: bool) -> set[int]:
         """Call once the disk has been read. Returns the former keepers that it needs to merge."""
-        annals, number = self.annals, self._mesh.directory.seating.number
+        annals, number = self.annals, self._members.seating.number
         if not self.has_quorum():
             return set()
         if not annals.intact:
@@ -281,7 +283,7 @@ class Past:
         if has_caught_up:  # if it lost its disk, it cannot say when records began
             annals.first_list = annals.first_list or 1
         # A quorum includes a hub of any two thirds that gave a receipt.
-        heard = [e.first_list for e in self._mesh.presence.since(self._agenda.now - PRESENT_S)]
+        heard = [e.first_list for e in self._members.epochs_since(self._agenda.now - PRESENT_S)]
         if annals.first_list:
             annals.first_list = min([annals.first_list, *[first for first in heard if first]])
         remembered = bool(annals.first_list) and all(heard)
@@ -294,13 +296,13 @@ class Past:
 
     def _first_forgotten_list(self) -> int:
         """Boxes that have left a list are needed for no quorum, but may be all who remember it."""
-        listed, contents = self._mesh.directory.seating.listed, self._host.hubs.current.contents
+        listed, contents = self._members.seating.listed, self._host.hubs.current.contents
         struck = [one for one in contents.formers if one.flips]
         for at, members in self._keepers.history(contents.told_from):
             if at >= self.annals.first_list:
                 break
             reused = sum({1 << one.seat + FIRST_LISTED for one in struck if one.until > at})
-            same = self._mesh.present & ~reused
+            same = self._members.present & ~reused
             if members & (reused | ~listed) and not has_a_third(same, [members]):
                 return at
         return _NO_RECORD
@@ -313,9 +315,9 @@ class Past:
             zone, standing = table.zone, table.standing
             if own is not None and self.is_blank(table):
                 standing.merged_blank(
-                    hearing, self._agenda.now, self._mesh.seat, own, self.annals.fresh_from
+                    hearing, self._agenda.now, self._members.seat, own, self.annals.fresh_from
                 )
-            standing.merged_former(hearing, self._mesh.seat, standing.sound_until)
+            standing.merged_former(hearing, self._members.seat, standing.sound_until)
             if standing.has_heard_most(self._keepers.listed(zone)):
                 beginning = 0 if first_list is None else max(first_list, self._loss_in(zone))
                 handed = self._lists_since(zone, table.whole_list)
@@ -389,6 +391,6 @@ class Past:
             kept = self._keepers.has_kept(zone, number)
             table.standing.sound |= kept
             table.count_from(number, 0)
-            stands_in = self._mesh.seat not in self._keepers.listed(zone)
+            stands_in = self._members.seat not in self._keepers.listed(zone)
             if self._hearing.spell is self._quorum_in and (kept or stands_in):
                 table.standing.make_whole(self._hearing)

@@ -12,11 +12,10 @@ from hivewise.routing.hub.storage.table import size_of
 def releasing(tables: Tables) -> Iterator[int]:
     """Its disk stays as it is. Freeing an answer is a small part of the work of filing one."""
     for table in list(tables.all.values()):
-        table.next_generation()
-        while table.rows:
-            yield 1 + len(table.rows.popitem()[1].offers) // 8
-        while table.held:
-            _, held = table.held.popitem()
+        for held in table.freeing():
+            if isinstance(held, int):
+                yield 1 + held // 8
+                continue
             if held.logged:
                 tables.filing.log.remove(held)
             yield 1 + size_of(held.record) // 8

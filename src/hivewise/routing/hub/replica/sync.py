@@ -8,7 +8,7 @@ from typing import Final
 from hivewise.links.stream import WINDOW
 from hivewise.routing.clock import OWN
 from hivewise.routing.greetings import in_ms
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Changes, ClockReading, Fetch, Fetched, Pull
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
@@ -76,9 +76,15 @@ class Fellow:
 
 class Merging:
     def __init__(
-        self, host: Host, mesh: Mesh, keepers: Keepers, hearing: Hearing, tables: Tables, ways: Ways
+        self,
+        host: Host,
+        members: Membership,
+        keepers: Keepers,
+        hearing: Hearing,
+        tables: Tables,
+        ways: Ways,
     ) -> None:
-        self._host, self._agenda, self._mesh, self._keepers = host, host.agenda, mesh, keepers
+        self._host, self._agenda, self._members, self._keepers = host, host.agenda, members, keepers
         self._hearing, self._tables, self._ways = hearing, tables, ways
         self._run = host.random.getrandbits(48) + 1
         self._fellows: dict[int, Fellow] = {}
@@ -111,7 +117,7 @@ class Merging:
         elif self._agenda.lag_s > _LAGGING_S:
             gap_s = 2 * _PULL_S
         guests = [seat for seat, fellow in self._fellows.items() if now < fellow.guest_until]
-        seats = {*tables.fellows, *tables.others, *guests} - {self._mesh.seat}
+        seats = {*tables.fellows, *tables.others, *guests} - {self._members.seat}
         room = 1 if self._agenda.behind else _STRANGERS
         for seat in sorted(seats, key=lambda seat: self._fellow(seat).pulled_at):
             fellow = self._fellow(seat)
@@ -120,7 +126,7 @@ class Merging:
                 wait_s = max(wait_s, _UNSURE_PULL_S if fellow.tries else _PULL_S)
             if gap_s:  # a page that it could not use would only come again
                 wait_s = max(wait_s, min(2.0 ** (min(fellow.tries, 8) - 2), _MOST_WAIT_S))
-            if not self._mesh.is_present(seat):
+            if not self._members.is_present(seat):
                 fellow.tries = 0
             elif now >= fellow.pulled_at + wait_s and (room > 0 or seat in tables.fellows):
                 room -= seat not in tables.fellows
@@ -129,7 +135,7 @@ class Merging:
     def _find_clock(self) -> None:
         """Wall clocks count only if no neighbour has kept running, be it a fellow or not."""
         now, tables, hearing = self._agenda.now, self._tables, self._hearing
-        peers = [link for link in self._mesh.peers if link.usable]
+        peers = [link for link in self._members.peers if link.usable]
         steady = [link for link in peers if link.steady]
         has_say = tables.range != NOTHING or bool(tables.fellows)  # or it would be a majority alone
         for link in [one for one in (steady if has_say else peers) if one.seat >= FIRST_LISTED][:2]:
@@ -147,7 +153,7 @@ class Merging:
 
     def _most_keepers(self) -> int:
         everyone = len(self._tables.fellows) + 1
-        return min(keepers_among(self._mesh.directory.seating.count) or everyone, everyone)
+        return min(keepers_among(self._members.seating.count) or everyone, everyone)
 
     def _pull(self, seat: int, fellow: Fellow) -> None:
         now, tables = self._agenda.now, self._tables
@@ -160,7 +166,7 @@ class Merging:
         if fellow.has_more and len(tables.all) <= _FEW_ZONES and tables.is_loaded:
             pull.zones = list(tables.all)
         if tables.is_loaded and tables.saving and not (tables.writing.stuck or fellow.is_apart):
-            pull.saves_by = self._mesh.directory.seating.number, revision_of(self._host.city)
+            pull.saves_by = self._members.seating.number, revision_of(self._host.city)
         self._ways.post(seat, pull)
 
     def _clock(self) -> ClockReading:
@@ -245,7 +251,7 @@ class Merging:
         now, tables = self._agenda.now, self._tables
         if now < self._started_at + SETTLE_S:
             return  # a fellow may yet tell it that its disk has gone back
-        changes.list_number = self._mesh.directory.seating.number
+        changes.list_number = self._members.seating.number
         changes.watermark_ms = in_ms(now - self._hearing.spell.heard_at)
         held = [tables.all[zone] for zone in zones if zone in tables.all]
         changes.sound = [(t.zone, t.keepers, t.whole_list) for t in held if tables.is_sound(t)]
@@ -283,7 +289,7 @@ class Merging:
             return
         for zone, node, number, has_no_figures in changes.heads:
             table = self._table_for(zone, node)
-            held = None if table is None else table.held.get(node)
+            held = None if table is None else table.held(node)
             is_proved = held is not None and bool(held.record.items)  # so a later one is too
             is_doubted = (zone in foreign or (is_apart and not is_proved)) and not has_no_figures
             if table and not is_doubted and tables.filing.wants(held, number, has_no_figures):
@@ -319,7 +325,9 @@ class Merging:
     def _table_for(self, zone: int, node: str) -> Table | None:
         """One that it is handing over takes only what replaces a record there."""
         table = self._tables.all.get(zone)
-        return table if table and (self._tables.kept(zone) or node in table.held) else None
+        return (
+            table if table and (self._tables.kept(zone) or table.held(node) is not None) else None
+        )
 
     def on_fetch(self, seat: int, fetch: Fetch) -> None:
         now, link = self._agenda.now, self._ways.link_to(seat)
@@ -328,7 +336,7 @@ class Merging:
         fetched = Fetched(fetch.stamp, self._run, [], self._tables.checked_by)
         for zone, node in fetch.wanted:
             table = self._tables.all.get(zone)
-            held = None if table is None else table.held.get(node)
+            held = None if table is None else table.held(node)
             if held is not None and held.until > now:
                 fetched.records.append((held.record, in_ms(held.until - now)))
                 fetched.leases.append((_length(held.lease_s), _length(held.doubt_s)))
@@ -369,7 +377,7 @@ class Merging:
         for table in filter(None, map(kept, changes.whole)):
             watermark = asked_at - changes.watermark_ms / 1000
             table.standing.merged(hearing, asked_at, watermark, 0, table.keepers)
-        if changes.list_number != self._mesh.directory.seating.number:
+        if changes.list_number != self._members.seating.number:
             return
         for zone, keepers, whole_list in changes.sound:
             if (sound := kept(zone)) is not None and seat in self._keepers.listed(zone):

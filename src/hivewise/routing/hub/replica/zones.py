@@ -15,7 +15,8 @@ from hivewise.model.context import Context
 from hivewise.routing import saved
 from hivewise.routing.clock import AGREED_S
 from hivewise.routing.greetings import Range, encode
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.remarks import Remarks
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.replica.changes import Filing
 from hivewise.routing.hub.replica.handover import Handover
@@ -40,10 +41,11 @@ _CALM_S: Final = 5.0
 
 class Tables:
     def __init__(
-        self, host: Host, mesh: Mesh, keepers: Keepers, hearing: Hearing,
+        self, host: Host, members: Membership, remarks: Remarks, keepers: Keepers, hearing: Hearing,
         shelved: dict[bytes, bytes],
     ) -> None:  # fmt: skip
-        self._host, self._agenda, self._mesh = host, host.agenda, mesh
+        self._host, self._agenda, self._members = host, host.agenda, members
+        self._remarks = remarks
         self._keepers, self._hearing = keepers, hearing
         self.all: dict[int, Table] = {}
         self.unsure: list[Table] = []
@@ -61,12 +63,12 @@ class Tables:
         """What it asked for before then may be what it has given up since."""
         self.on_gain: Callable[[], None] = lambda: None
         self._disk = disk = Disk(host, shelved)
-        self.past = Past(host, mesh, keepers, hearing, disk, shelved)
+        self.past = Past(host, members, remarks, keepers, hearing, disk, shelved)
         self.filing = Filing(host, disk, self.past, self.all, self._table_for)
         self.origins = Origins(
             host.agenda, hearing, disk.clock, self.past, self.filing, self._pull_anew
         )
-        self.handover = Handover(host, mesh, keepers)
+        self.handover = Handover(host, members, keepers)
         self.writing, self.clock, self.seals = disk.writing, disk.clock, self.filing.seals
         self.is_loaded = False
         self._settled = disk.clock.settled
@@ -74,7 +76,7 @@ class Tables:
         self._announced, self._today = (0, False), host.today()
         self._go_over_at, self._maps_agreed_at = -inf, host.agenda.now
         self._calm_in: Spell | None = None
-        self._list_number = mesh.directory.seating.number
+        self._list_number = members.seating.number
 
     def _pull_anew(self) -> None:
         self.on_gain()
@@ -84,11 +86,11 @@ class Tables:
     def place(self) -> None:
         """After a change in the list, the map, or who is present."""
         keepers, zones = self._keepers, self._keepers.own_zones()
-        number, own = self._mesh.directory.seating.number, set(zones)
+        number, own = self._members.seating.number, set(zones)
         for zone, table in self.all.items():
             if table.left_at == inf and (zone not in own or number != self._list_number):
                 self._leave_unless_kept(table, zone in own)
-        self.fellows = {seat for zone in zones for seat in keepers.of(zone)} - {self._mesh.seat}
+        self.fellows = {seat for zone in zones for seat in keepers.of(zone)} - {self._members.seat}
         gained = [zone for zone in zones if self.kept(zone) is None]
         for zone in gained if number == self._list_number else zones:
             self._take_on(zone)
@@ -129,11 +131,11 @@ class Tables:
             self._dropping.discard(table)
             self.handover.end(zone)
         table.keepers = max(table.keepers, len(listed))
-        table.owed |= self._mesh.seat in listed
+        table.owed |= self._members.seat in listed
 
     def _announce(self) -> None:
         """For the lab. A hub with no quorum may have a list that was replaced long ago."""
-        observer, seating = self._host.observer, self._mesh.directory.seating
+        observer, seating = self._host.observer, self._members.seating
         state = seating.number, self._hearing.lists.settled >= seating.number
         if observer and state != self._announced and self._hearing.spell.lasts(self._agenda.now):
             self._announced = state
@@ -143,7 +145,7 @@ class Tables:
                     observer.keeps(zone, [seating.names[s] for s in self._keepers.listed(zone)])
 
     def _is_listed(self, table: Table) -> bool:
-        return table.left_at == inf and self._mesh.seat in self._keepers.listed(table.zone)
+        return table.left_at == inf and self._members.seat in self._keepers.listed(table.zone)
 
     def kept(self, zone: int) -> Table | None:
         table = self.all.get(zone)
@@ -227,7 +229,7 @@ class Tables:
         self.writing.flush()
 
     def _go_over(self) -> None:
-        now, hearing, own, past = self._agenda.now, self._hearing, self._mesh.seat, self.past
+        now, hearing, own, past = self._agenda.now, self._hearing, self._members.seat, self.past
         lease_s, self.unsure, self.leaving = past.lease_s, [], []
         for zone, table in list(self.all.items()):
             standing = table.standing
@@ -300,7 +302,7 @@ class Tables:
     def _drop(self, table: Table) -> Iterator[int]:
         """It ends early if the zone comes back."""
         yield from self.filing.dropping(table, lambda held: table in self._dropping)
-        if table in self._dropping and not table.held:
+        if table in self._dropping and not table.record_count:
             del self.all[table.zone]
             self.handover.end(table.zone)
         self._dropping.discard(table)
@@ -308,11 +310,11 @@ class Tables:
     def _follow_maps(self) -> None:
         """An entry drops the records of a zone that its map lacks."""
         now, own = self._agenda.now, revision_of(self._host.city)
-        peers = [link.hello for link in self._mesh.peers if link.usable and not link.foreign]
+        peers = [link.hello for link in self._members.peers if link.usable and not link.foreign]
         revisions = [own, *[hello.map.revision for hello in peers if hello is not None]]
         self.past.hear_of_map(max(revisions))
-        self._mesh.revision = own
-        epochs = self._mesh.presence.since(now - PRESENT_S)
+        self._remarks.revision = own
+        epochs = self._members.epochs_since(now - PRESENT_S)
         oldest = min([own, *[epoch.oldest_map for epoch in epochs]])
         if oldest == own:
             self._maps_agreed_at = now
@@ -351,14 +353,14 @@ class Tables:
         since = max(spell.began_at, self.filled_at)
         stuck = [t.zone for t in self.unsure if now > max(since, t.standing.kept_at) + _STUCK_S]
         # Keepers with another map or protocol have their disks, and `ca lost` would give those up.
-        waits = self._mesh.listening.shut or (self._disk.is_dated and not self.is_loaded)
+        waits = self._members.is_shut or (self._disk.is_dated and not self.is_loaded)
         if stuck and spell.lasts(now) and self.past.lease_s > LIVE_S and not waits:
             found.append(
                 f"answers in {len(stuck)} of this box's zones are labelled, since half of their "
                 "keepers' disks are missing. Start those boxes. If the disks are lost, wait a "
                 f"lease or run `hivewise ca lost CA {' '.join([str(z) for z in sorted(stuck)])}`"
             )
-        seating, present = self._mesh.directory.seating, self._mesh.present
+        seating, present = self._members.seating, self._members.present
         gone = [seating.holders[seat] for seat in seating.retired if not present >> seat & 1]
         is_held_up = gone and not self._hearing.lists.has_most(present, seating)
         if is_held_up and has_two_thirds(present, [seating.listed]):
@@ -367,21 +369,21 @@ class Tables:
                 "list. Start them, or if they are off for good run `hivewise ca retire CA "
                 f"--switched-off {' '.join(gone)}`"
             )
-        if self._mesh.seat in seating.retired:
+        if self._members.seat in seating.retired:
             found.append("this box is retired, but is still handing over deposits. Keep it running")
         return found
 
     def report_holdings(self) -> None:
         if (observer := self._host.observer) is not None:
             for zone, table in self.all.items():
-                own = table.held.get(self._host.settings.name)
-                alone = [c for c in own.contexts if len(table.rows[c].offers) == 1] if own else []
-                observer.holds(zone, len(table.rows) - len(alone))
+                own = table.held(self._host.settings.name)
+                alone = [c for c in own.contexts if table.offer_count(c) == 1] if own else []
+                observer.holds(zone, table.context_count - len(alone))
 
     def leaders(self) -> dict[Context, str]:
         now, first = self._agenda.now, dict[Context, str]()
         for table in self.all.values():
-            for context in table.rows:
+            for context in table.contexts():
                 if ranking := table.ranking(context, now):
                     first[context] = ranking[0].node
         return first

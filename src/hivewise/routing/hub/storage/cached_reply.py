@@ -1,19 +1,15 @@
 """A reply that a keeper has made, kept with all that it was made from."""
 
-from typing import TYPE_CHECKING
-
 from hivewise.model.context import Context
+from hivewise.routing.hub.storage.row import Offer
 from hivewise.routing.interface import Answer
 from hivewise.routing.messages import Reply
-
-if TYPE_CHECKING:
-    from hivewise.routing.hub.storage.table import Offer
 
 
 class LiveExpert:
     """How a live expert stood when the reply was made."""
 
-    def __init__(self, offer: "Offer", fresh: bool, stands: bool) -> None:
+    def __init__(self, offer: Offer, fresh: bool, stands: bool) -> None:
         self.offer, self.answer, self.fresh, self.stands = offer, offer.answer, fresh, stands
 
 

@@ -205,7 +205,7 @@ class Seals:
             jobs[zone] = min(first, jobs.get(zone, first))
 
     def _filled(self) -> list[int]:
-        return [zone for zone, table in self._tables.items() if table.held]
+        return [zone for zone, table in self._tables.items() if table.record_count]
 
     def _sweep(self) -> None:
         steps = 0
@@ -219,7 +219,7 @@ class Seals:
 
     def _clear(self, table: Table, first: int) -> int:
         """Returns the steps that it took."""
-        helds, steps = list(table.held.values()), _HASH * len(table.held)
+        helds, steps = table.all_held(), _HASH * table.record_count
         is_shut_out = self.is_shut_out
         if len(self._in_order) - first > AT_ONCE and not is_shut_out:
             helds = [held for held in helds if _offers(held.record)]

@@ -5,8 +5,10 @@ A deposit that may not be served is *cut down* to its confidences, which still c
 
 import ctypes
 import gc
+from collections.abc import Collection, Iterator
 from heapq import heappop, heappush
 from math import inf
+from typing import Final
 
 from msgspec.structs import replace
 
@@ -15,6 +17,7 @@ from hivewise.model.choosing import outline
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import SLOTS, Context, context_of, split
 from hivewise.model.estimate import MOST_TURNS
+from hivewise.model.news import Verdict
 from hivewise.model.recency import blurred
 from hivewise.routing.clock import AGREED_S
 from hivewise.routing.hub.storage.cached_reply import Made
@@ -27,6 +30,11 @@ from hivewise.routing.origin import Origin
 from hivewise.routing.params import TRUST_S
 from hivewise.routing.records import confidence_of, is_sound
 from hivewise.routing.rule import Standing
+
+_MOST_VERDICTS: Final = 16
+"""A row remembers its verdicts for so many. An asker may name any road as its exit."""
+_SPARE_REPLIES: Final = 1024
+"""A zone has replies for up to twice its rows and so many more, since refusals are kept too."""
 
 
 class Table:
@@ -47,11 +55,11 @@ class Table:
         """Whether some list has made this hub a keeper, so that receipts may rest on the table."""
         self.revision = 0
         """Of the map that brought the zone, if this hub saw it come."""
-        self.held: dict[str, Held] = {}
-        self.rows: dict[Context, Row] = {}
+        self._held: dict[str, Held] = {}
+        self._rows: dict[Context, Row] = {}
         self.generation = 0
         """It rises whenever a record's answers come, go or change."""
-        self.ready: dict[Context, Made] = {}
+        self._ready: dict[Context, Made] = {}
         """The replies that have been made in this generation."""
         self._city: CityMap | None = None
         self._due: list[tuple[float, str]] = []
@@ -59,14 +67,36 @@ class Table:
         """When to look at each device again. The heap may have later entries too."""
         self._lapsed: dict[str, tuple[float, list[Offered]]] = {}
         """An asker may just have been given these deposits, so they count for labels until then."""
-        self.redated: dict[str, Held] = {}
+        self._redated: dict[str, Held] = {}
         """Records whose exact days have come to matter since they were saved."""
-        self.waiting: set[str] = set()
+        self._waiting: set[str] = set()
         """New aliases that are not yet served, since they may replace a key that is revoked."""
-        self.doubted: set[str] = set()
+        self._doubted: set[str] = set()
         """Deposits that are not served, but keep their figures, since only some clocks end them."""
         self.today = 0
         self._calendar: Calendar | None = None
+
+    # The records
+
+    def held(self, node: str) -> Held | None:
+        return self._held.get(node)
+
+    def all_held(self) -> list[Held]:
+        return list(self._held.values())
+
+    @property
+    def record_count(self) -> int:
+        return len(self._held)
+
+    def keep_waiting(self, node: str) -> None:
+        self._waiting.add(node)
+
+    def end_waiting(self) -> None:
+        self._waiting.clear()
+        self.next_generation()
+
+    def is_doubted(self, node: str) -> bool:
+        return node in self._doubted
 
     def count_from(self, whole_list: int, keepers: int) -> None:
         self.keepers = max(self.keepers, keepers)
@@ -75,10 +105,10 @@ class Table:
     def put(self, record: Record, until: float, cut_at: float = inf) -> Held:
         """In place of that device's earlier record. A mere renewal disturbs no row."""
         self._forget_lapsed(record.node)
-        if record.node in self.doubted:
-            self.doubted.remove(record.node)
+        if record.node in self._doubted:
+            self._doubted.remove(record.node)
             self.next_generation()
-        held = self.held.get(record.node)
+        held = self._held.get(record.node)
         if held is not None and held.until > until + AGREED_S:
             record, until = _outlasting(record, round(1000 * (held.until - until))), held.until
         if held is not None and self._says_the_same(held.record, record):
@@ -88,7 +118,7 @@ class Table:
             _hide(held)
         else:
             left = [] if held is None else self._take_out(held)
-            held = self.held[record.node] = Held(record, until)
+            held = self._held[record.node] = Held(record, until)
             self._index(held)
             self._prune(left)
         held.cut_at = cut_at
@@ -97,13 +127,13 @@ class Table:
 
     def next_generation(self) -> None:
         self.generation += 1
-        self.ready.clear()
+        self._ready.clear()
 
     def serve_by(self, city: CityMap) -> None:
         """A reply names its edition, and weighs the answers by the road that this describes."""
         if city is not self._city:
             self._city = city
-            self.ready.clear()
+            self._ready.clear()
 
     def judge_on(self, today: int) -> None:
         """Which of two experts is the newer may depend on the date."""
@@ -140,9 +170,9 @@ class Table:
         return Offer(held, confidence_of(answer), item.day, item.estimate, answer)
 
     def _row(self, context: Context) -> Row:
-        if context not in self.rows:
-            self.rows[context] = Row()
-        return self.rows[context]
+        if context not in self._rows:
+            self._rows[context] = Row()
+        return self._rows[context]
 
     def _add(self, one: Item | Offered, offer: Offer) -> None:
         context = _context(one)
@@ -153,7 +183,7 @@ class Table:
     def _enter(self, row: Row, offer: Offer) -> None:
         if row.add(offer):
             exact = [o for o in row.offers.values() if o.deposited and o.day != blurred(o.day)]
-            self.redated.update({o.node: o.held for o in exact if o is not offer})
+            self._redated.update({o.node: o.held for o in exact if o is not offer})
         if offer.deposited and gc.is_tracked(offer):  # only if uncompiled
             _untrack(offer, row, row.offers)
 
@@ -166,23 +196,23 @@ class Table:
         """Returns the rows that it has left, which the caller fills again or prunes."""
         left, held.contexts = held.contexts, []
         for context in left:
-            self.rows[context].remove(held.record.node)
+            self._rows[context].remove(held.record.node)
         self.next_generation()
         return left + self._withhold(held.record.offers, -1) if is_cut(held.record) else left
 
     def _prune(self, contexts: list[Context]) -> None:
         for context in contexts:
-            row = self.rows.get(context)
+            row = self._rows.get(context)
             if row is not None and not (row.offers or row.withheld):
-                del self.rows[context]
+                del self._rows[context]
 
     def remove(self, held: Held) -> None:
         self._prune(self._take_out(held))
 
     def _take_out(self, held: Held) -> list[Context]:
-        del self.held[held.record.node]
-        self.redated.pop(held.record.node, None)
-        self.doubted.discard(held.record.node)
+        del self._held[held.record.node]
+        self._redated.pop(held.record.node, None)
+        self._doubted.discard(held.record.node)
         left = self._unindex(held)
         # Others may point to it for a while yet, and must not keep withdrawn figures.
         held.logged, held.record = 0, Record(self.zone, held.record.node, b"", 0)
@@ -221,7 +251,7 @@ class Table:
             self._look_again(node, self._lapsed[node][0])
         else:
             self._forget_lapsed(node)
-        held = self.held.get(node)
+        held = self._held.get(node)
         if held is not None and held.due_at > now:
             self._look_again(node, held.due_at)
             return None
@@ -240,7 +270,7 @@ class Table:
         self._look_again(record.node, held.due_at)
 
     def doubt(self, held: Held, cut_at: float) -> None:
-        self.doubted.add(held.record.node)
+        self._doubted.add(held.record.node)
         held.cut_at = cut_at
         self._look_again(held.record.node, held.due_at)
         self.next_generation()
@@ -274,7 +304,22 @@ class Table:
                 self._enter(row, newer)
         return ended
 
+    def freeing(self) -> Iterator[Held | int]:
+        """Empties it in steps. Each gives the number of offers that it freed, or a record."""
+        self.next_generation()
+        while self._rows:
+            yield len(self._rows.popitem()[1].offers)
+        while self._held:
+            yield self._held.popitem()[1]
+
     # The disk
+
+    @property
+    def has_redated(self) -> bool:
+        return bool(self._redated)
+
+    def pop_redated(self) -> Held:
+        return self._redated.popitem()[1]
 
     def for_disk(self, held: Held) -> Record:
         """Exact days would help a thief to join aliases, so only contested rows keep them."""
@@ -286,29 +331,73 @@ class Table:
         items = list(items)
         for place, item in enumerate(items):
             if (day := blurred(item.day)) != item.day:
-                row = self.rows.get(_context(item))
+                row = self._rows.get(_context(item))
                 items[place] = replace(item, day=day if row is None else row.on_disk(item.day))
         return items
 
+    # The contexts
+
+    def has(self, context: Context) -> bool:
+        return context in self._rows
+
+    def contexts(self) -> Collection[Context]:
+        return self._rows
+
+    @property
+    def context_count(self) -> int:
+        return len(self._rows)
+
+    def offer_count(self, context: Context) -> int:
+        return len(self._rows[context].offers)
+
+    def offer_by(self, node: str, context: Context) -> Offer | None:
+        row = self._rows.get(context)
+        return None if row is None else row.offers.get(node)
+
     # Questions
+
+    def panel(self, context: Context, exit: int | None) -> list[Offer]:
+        """The live offers whose opinions a question needs. Call it after `ranking`."""
+        return self._rows[context].panel(exit)
+
+    def verdicts(self, context: Context, answers: list[Answer]) -> dict[int | None, Verdict]:
+        """What has been judged of just these answers today, by exit. The caller may add to it."""
+        if (row := self._rows.get(context)) is None:
+            return {}
+        if len(row.verdicts) > _MOST_VERDICTS:
+            row.changed()
+        if row.weighed != answers or row.judged_on != self.today:
+            row.weighed, row.verdicts, row.judged_on = answers, {}, self.today
+        return row.verdicts
+
+    def reply_for(self, context: Context) -> Made | None:
+        return self._ready.get(context)
+
+    def keep_reply(self, context: Context, made: Made) -> Made | None:
+        """Until the next generation. Returns the reply that it replaces."""
+        if len(self._ready) > 2 * len(self._rows) + _SPARE_REPLIES:
+            self._ready.clear()
+        other = self._ready.get(context)
+        self._ready[context] = made
+        return other
 
     def best_withheld(self, context: Context) -> int:
         """Call it after `ranking`."""
-        row = self.rows.get(context)
+        row = self._rows.get(context)
         if row is None or not (row.withheld or row.unserved):
             return 0
         return max([*row.withheld, row.best_ended])
 
     def ranking(self, context: Context, now: float) -> list[Offer]:
         """The offers that may be used. A live one is checked by asking, so any will do."""
-        row, serves = self.rows.get(context), self.standing.serves
+        row, serves = self._rows.get(context), self.standing.serves
         if row is None:
             return []
         unserved = self._hurry(row, context, now) if self.is_due(now) else []
-        if self.waiting:
-            unserved += [row.offers[node] for node in sorted(self.waiting) if node in row.offers]
-        if self.doubted:
-            unserved += [offer for node, offer in row.offers.items() if node in self.doubted]
+        if self._waiting:
+            unserved += [row.offers[node] for node in sorted(self._waiting) if node in row.offers]
+        if self._doubted:
+            unserved += [offer for node, offer in row.offers.items() if node in self._doubted]
         row.best_ended = max([offer.confidence for offer in unserved]) if unserved else 0
         if not serves(-inf, now):
             offers = row.offers.values()
