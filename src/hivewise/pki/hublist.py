@@ -76,6 +76,10 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
     """The members and sectors of every list from this number on can be worked out."""
     held_from: int | None = None
     """As `oldest`, for boxes, if they may still hold a list that no phone does."""
+    wide_from: int = 0
+    """The first list by which zones have eight keepers from 20 hubs on. A network that was
+    founded before 0.9.0 has 0, and six keepers, until its operator says that all its boxes know.
+    """
 
     @property
     def oldest_held(self) -> int:
@@ -95,7 +99,11 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
                 seats[free.pop()] = Entry(name, number)
             else:
                 seats.append(Entry(name, number))
-        return replace(self, number=number, seats=tuple(seats))
+        wide_from = self.wide_from if self.number else number
+        return replace(self, number=number, seats=tuple(seats), wide_from=wide_from)
+
+    def widening(self, number: int) -> "Contents":
+        return replace(self, number=number, wide_from=self.wide_from or number)
 
     def placing(self, sectors: Mapping[str, str], number: int = 0) -> "Contents":
         """Puts these boxes in these sectors, from the list with that number, or the next."""
@@ -205,7 +213,8 @@ class HubList:
             return []
         versions = _versions([*self._flips, *[(one.seat, one.flips) for one in formers]], number)
         found, members = [], 0
-        for at in sorted({*versions, *[one.until for one in formers if one.until > number]}):
+        moves = self.contents.wide_from, *[one.until for one in formers]
+        for at in sorted({*versions, *[move for move in moves if move > number]}):
             if members := versions.get(at, members):
                 found.append((at, members))
         return found
