@@ -42,10 +42,10 @@ def test_a_rate_counts_only_if_every_lower_one_held():
     assert highest_rate([rung("a", 1, 0.9)]) is None
 
 
-def test_the_floor_is_four_crossings_of_a_phones_link():
-    mean_ms = 4 * (10 + 10 * 1.197 + 2)  # a log-normal's mean is exp(0.6² / 2) of its median
+def test_the_floor_is_two_crossings_of_a_phones_link():
+    mean_ms = 2 * (10 + 10 * 1.197 + 2)  # a log-normal's mean is exp(0.6² / 2) of its median
     p50_ms, p99_ms = floor_ms(20_000)
-    assert 4 * 22 < p50_ms < mean_ms < p99_ms
+    assert 2 * 22 < p50_ms < mean_ms < p99_ms
 
 
 @pytest.mark.long
