@@ -189,9 +189,7 @@ def main() -> None:
             *phases(first_s, kinds), *machines(usage, kinds, rate), *questions(run, world), sep="\n"
         )
     broken = {name: count for name, count in report["violations"].items() if count}
-    print(
-        f"Cores: {report['run']['extra']['cpu_cores']}. Misses: {dict(list(report['misses'].items())[:3])}"
-    )
+    print("Cores:", report["run"]["extra"]["cpu_cores"], "Misses:", report["misses"])
     print(
         f"good {100 * report['good_share']:.2f}%, worst 5 s {report['fleet_share_worst_5s']:.1%},"
         f" labelled {report['labelled_share']:.2%}, broken: {broken or 'none'}"

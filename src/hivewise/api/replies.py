@@ -8,9 +8,9 @@ import msgspec
 from hivewise.model.context import Days, Weather
 from hivewise.routing import interface as routing
 
-Reason: TypeAlias = Literal[routing.Reason, "invalid", "not_admitted", "retired", "stale"]
+Reason: TypeAlias = Literal[routing.Reason, "invalid", "not_admitted", "retired"]
 WORTH_A_RETRY: Final[frozenset[Reason]] = frozenset(
-    ("busy", "timeout", "no_route", "expert_lost", "catching_up", "stale", "unavailable")
+    ("busy", "timeout", "no_route", "expert_lost", "catching_up", "unavailable")
 )
 
 
