@@ -24,7 +24,9 @@ from tests.sim.town import any_seed
 
 pytestmark = pytest.mark.source
 CITY = grid_city(32)
-any_size = pytest.mark.parametrize("boxes", [1, 2, 4, 5, 15, 16, 40, FULL_MESH, FULL_MESH + 1, 700])
+any_size = pytest.mark.parametrize(
+    "boxes", [1, 2, 4, 5, 15, 16, 24, 40, FULL_MESH, FULL_MESH + 1, 700]
+)
 
 
 def listing(boxes, retired=(), sectors=()):
@@ -124,7 +126,30 @@ def test_boxes_keep_even_shares(boxes):
     assert 0.7 * fair <= min(kept.values()) and max(kept.values()) <= 1.3 * fair
 
 
-@pytest.mark.parametrize("boxes", [15, 40, 120])
+@pytest.mark.parametrize("boxes", [20, 24, 30, 39])
+def test_eight_keepers_share_a_busy_district_with_the_other_boxes(boxes):
+    """Nearly all offers lie in a third of the city, and the sectors are unlucky for some box."""
+    seating, zones = listing(boxes, sectors=Random(1).choices("abcdef", k=boxes)), CITY.zones
+    keepers = keepers_of(seating, seating.listed)
+    assert {len(seats) for seats in keepers.values()} == {8}
+    for first in range(0, len(zones), 16):
+        district = (zones + zones)[first : first + len(zones) // 3]
+        held = Counter(seat for zone in district for seat in keepers[zone])
+        assert max(held.values()) - 1 <= len(district) / 2
+
+
+@pytest.mark.parametrize(("boxes", "side"), [(30, 4), (118, 8), (121, 10), (172, 12)])
+@any_seed
+def test_stand_ins_on_a_small_side_keep_within_the_cap(seed, boxes, side):
+    seating, random = listing(boxes), Random(seed)
+    for _ in range(10):
+        present = sum(1 << seat for seat in random.sample(sorted(seating.names), side))
+        kept = [[s for s in of if present >> s & 1] for of in keepers_of(seating, present).values()]
+        held = Counter(seat for seats in kept for seat in seats)
+        assert all(kept) and max(held.values()) <= min(0.5, 20 / boxes) * len(kept)
+
+
+@pytest.mark.parametrize("boxes", [15, 24, 40, 120])
 def test_a_box_that_is_added_takes_zones_and_hands_none_to_another(boxes):
     old, new = listing(boxes), listing(boxes + 1)
     before, after = keepers_of(old, old.listed), keepers_of(new, new.listed)

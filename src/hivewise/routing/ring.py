@@ -1,7 +1,8 @@
 """Which hubs keep each zone, and which link to each other: pure functions of the list and the map.
 
 Zones and hubs lie on one ring. A zone falls to the nearest listed hubs, present or not, so a death
-moves nothing. They are of different sectors where that can be done nearby.
+moves nothing. They are of different sectors where that can be done nearby. Among few hubs the city
+is wound round the ring several times, so that no hub keeps all of a busy district.
 
 A set of hubs is an integer with a bit for each *seat*. The first seats are for volunteers.
 """
@@ -23,9 +24,13 @@ FIRST_LISTED: Final = 32
 NOTHING: Final[Range] = (0, 0)
 EVERYTHING: Final[Range] = (0, ZONES)
 _SHORT_LIST: Final = 19
-"""With six keepers, a hub of so few could hold half of the city's offers."""
+"""With eight keepers, a hub of so few would hold nearly half of the city's offers."""
 _INDEXED: Final = 15
-"""From so many hubs on, none may hold over half of them."""
+_COPIES: Final = 20
+"""From 15 hubs on, none may hold over half of the offers, nor over 20 in N of them."""
+_TURNS: Final = 13
+"""How often a city is wound round a ring of 20 to 39 hubs. With fewer turns some hub holds over
+half of the offers. With more, a route's legs are split among more keepers."""
 _GOLDEN: Final = 0x9E3779B9
 
 
@@ -70,8 +75,14 @@ def holds(zones: Range, zone: int) -> bool:
     return first <= zone < end if first <= end else zone >= first or zone < end
 
 
-def keepers_among(hubs: int) -> int:
-    return min(hubs, 4 if hubs <= _SHORT_LIST else 6 if hubs <= FULL_MESH else 8)
+def keepers_among(hubs: int, wide: bool = True) -> int:
+    """`wide` is false for a list from before `Contents.wide_from`."""
+    return min(hubs, 4 if hubs <= _SHORT_LIST else 8 if wide or hubs > FULL_MESH else 6)
+
+
+def most_share(hubs: int) -> float:
+    """Of the offers, the most that one hub may hold."""
+    return min(0.5, _COPIES / hubs) if hubs >= _INDEXED else 1.0
 
 
 def live_keepers(hubs: int, present: int) -> int:
@@ -85,7 +96,7 @@ def candidates_among(hubs: int) -> int:
     """A zone's keepers are among so many nearest hubs. With more they would lie in more sectors,
     but a hub that has no neighbour of its own sector could become a central index.
     """
-    return max(keepers_among(hubs), min(2 * keepers_among(hubs), 2 * hubs // 5))
+    return max(keepers_among(hubs), min(2 * keepers_among(hubs, False), 2 * hubs // 5))
 
 
 class Seating:
@@ -96,6 +107,9 @@ class Seating:
         self.listed = hubs.members << FIRST_LISTED
         self._hubs = hubs
         self.lists = self.lists_since(self.oldest)
+        self._wide_from = hubs.contents.wide_from
+        self.keepers_a_zone = keepers_among(self.count, self._is_wide(self.number))
+        self.turns = self._turns(self.count, self.number)
         self.names = {seat + FIRST_LISTED: name for seat, name in hubs.names.items()}
         self.seat_of = {name: seat for seat, name in self.names.items()}
         self.order = sorted(self.names, key=place_of)
@@ -114,6 +128,20 @@ class Seating:
         for one in hubs.contents.formers:
             self._formers.setdefault(one.seat + FIRST_LISTED, []).append(one)
         self._circle = sorted({*self.holders, *self._formers}, key=place_of)
+
+    def _is_wide(self, number: int) -> bool:
+        return 0 < self._wide_from <= number
+
+    def _turns(self, hubs: int, number: int) -> int:
+        return _TURNS if _SHORT_LIST < hubs < 2 * _COPIES and self._is_wide(number) else 1
+
+    def on_ring(self, place: int) -> int:
+        """Where the zone at that place on the city's line lies among the hubs of this list."""
+        return place * self.turns % LINE
+
+    def order_from(self, place: int) -> list[int]:
+        """Zones for which this is the same have had the same keepers by every list."""
+        return [*self.nearest(place, -1), *self.nearest(place * _TURNS % LINE, -1)]
 
     def sector_at(self, seat: int, number: int) -> str:
         """By the list with that number."""
@@ -140,12 +168,18 @@ class Seating:
         """Of the zone at that place, by the list with these members: the nearest hub of each
         sector, and then the next of each. An earlier list has its `number`.
         """
+        hubs, at = members.bit_count(), self.number if number is None else number
+        return self.keepers_at(place * self._turns(hubs, at) % LINE, members, number)
+
+    def keepers_at(self, spot: int, members: int, number: int | None = None) -> list[int]:
+        """The same for a place on the ring."""
         hubs, ranked, sectors = members.bit_count(), [], list[str]()
-        for rank, seat in enumerate(islice(self.nearest(place, members), candidates_among(hubs))):
+        count = keepers_among(hubs, self._is_wide(self.number if number is None else number))
+        for rank, seat in enumerate(islice(self.nearest(spot, members), candidates_among(hubs))):
             sector = self.sector_of[seat] if number is None else self.sector_at(seat, number)
             ranked.append((sectors.count(sector) if sector else 0, rank, seat))
             sectors.append(sector)
-        return [seat for _, _, seat in sorted(ranked)[: keepers_among(hubs)]]
+        return [seat for _, _, seat in sorted(ranked)[:count]]
 
     def lists_since(self, number: int) -> list[int]:
         """The members of that list and of each later one. The newest is first."""

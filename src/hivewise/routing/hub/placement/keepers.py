@@ -10,6 +10,7 @@ from typing import Final
 
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.membership.volunteers import volunteers_for
+from hivewise.routing.hub.placement import stand_ins
 from hivewise.routing.interface import Host
 from hivewise.routing.params import FULL_MESH
 from hivewise.routing.ring import VOLUNTEERS, candidates_among, live_keepers, place_of
@@ -46,9 +47,17 @@ class Keepers:
         lacking -= len([seat for seat in listed if present >> seat & 1])
         if lacking <= 0:
             return listed
-        nearest = islice(ring.seating.nearest(ring.place_of[zone], ring.seating.listed), FULL_MESH)
-        stand_ins = [s for s in nearest if present >> s & 1 and s not in listed]
-        return [*listed, *stand_ins[:lacking]]
+        seating = ring.seating
+        spot = seating.on_ring(ring.place_of[zone])
+        if self._is_small_side():
+            return [*listed, *stand_ins.stand_in(seating, present, spot)]
+        nearest = islice(seating.nearest(spot, seating.listed), FULL_MESH)
+        return [*listed, *[s for s in nearest if present >> s & 1 and s not in listed][:lacking]]
+
+    def _is_small_side(self) -> bool:
+        ring = self._members.ring
+        count = ring.seating.count
+        return count <= stand_ins.MOST_HUBS and live_keepers(count, ring.present.bit_count()) == 1
 
     def own_zones(self) -> list[int]:
         return [
@@ -56,13 +65,15 @@ class Keepers:
         ]
 
     def own_run(self) -> list[int]:
-        """Those of its zones that lie together. Sectors may give it others beyond."""
+        """One run of its zones that lie together. It may have others beyond."""
         return self._around(lambda zone: self._members.seat in self.of(zone))
 
     def _may_keep(self, zone: int) -> bool:
         ring, own = self._members.ring, self._members.seat
         if ring.present & VOLUNTEERS and not self._members.has_boxes:
             return True  # they spare it some zones, so the rest need not lie together
+        if ring.seating.turns > 1 or self._is_small_side():
+            return True  # its zones lie in several runs
         nearest = ring.seating.nearest(ring.place_of[zone], ring.seating.listed)
         return own in self.of(zone) or own in islice(nearest, candidates_among(ring.seating.count))
 
@@ -70,7 +81,8 @@ class Keepers:
         """The zones on both sides of this hub's place, as far as that holds, in order."""
         city = self._host.city
         zones, found = city.zones, list[int]()
-        start = bisect_left(zones, city.zone_from(place_of(self._members.seat)))
+        place = place_of(self._members.seat) // self._members.ring.seating.turns
+        start = bisect_left(zones, city.zone_from(place))
         for index, step in (start, 1), (start - 1, -1):
             while len(found) < len(zones) and holds(zone := zones[index % len(zones)]):
                 found.append(zone)
@@ -97,7 +109,7 @@ class Keepers:
         if zone not in ring.place_of:
             return found
         place, history = ring.place_of[zone], self.history(number)
-        order = list(ring.seating.nearest(place, -1)) if len(history) > _FEW_LISTS else [zone]
+        order = ring.seating.order_from(place) if len(history) > _FEW_LISTS else [zone]
         if self._last[:3] == (ring.seating, number, order):
             return self._last[3]
         self._last = ring.seating, number, order, found

@@ -19,7 +19,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.origin import Origin
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.revisions import revision_of
-from hivewise.routing.ring import FIRST_LISTED, NOTHING, keepers_among
+from hivewise.routing.ring import FIRST_LISTED, NOTHING
 from hivewise.routing.rpc.neighbours import FOG_WINDOW
 from hivewise.routing.rule import SETTLE_S, Hearing
 
@@ -153,7 +153,7 @@ class Merging:
 
     def _most_keepers(self) -> int:
         everyone = len(self._tables.fellows) + 1
-        return min(keepers_among(self._members.seating.count) or everyone, everyone)
+        return min(self._members.seating.keepers_a_zone or everyone, everyone)
 
     def _pull(self, seat: int, fellow: Fellow) -> None:
         now, tables = self._agenda.now, self._tables
