@@ -23,7 +23,7 @@ JSON
 
 call /v1/observations --data @- <<JSON
 [{"id": "example", "segment": $segment, "time": "2027-01-04T08:10:00", "weather": "rain", "seconds": 61,
-  "mode": "bus", "source": "curl-example"}]
+  "mode": "bus", "ongoing": false, "source": "curl-example"}]
 JSON
 
 call /v1/erase --data '{"sources": ["curl-example"]}'

@@ -23,7 +23,7 @@ async def main(config: str, segment: int) -> None:
             for minute, seconds in ((5, 61.0), (20, 58.5), (40, 66.0))
         }
         await node.observe(
-            hivewise.Observation(segment, time, "snow", seconds, id, mode="car")
+            hivewise.Observation(segment, time, "snow", seconds, id, mode="car", ongoing=False)
             for id, (time, seconds) in trips.items()
         )
 

@@ -75,9 +75,22 @@ old. No rule is right for both cases: a trip that did end then is due on offer i
 | **That, and 5 minutes if the rider has always driven on from its last road** | Safe on known routes, which are the only ones that can take a step | In time, unless it stopped short |
 
 An app whose own clock is behind, as after a mistake over summer time, makes a live trip look old. Only the pace tells the two apart:
-live legs stay equally old on arrival, and an upload's grow younger. So a held trip keeps how old its first leg seemed. If that is over 5 minutes,
-and a later leg seems as old to within a quarter of the time since, and a minute at most, the trip waits from that arrival.
-A relay that delays every leg by the same 5 minutes or more is taken for such an app, and its trips come out that much later.
+live legs stay equally old on arrival, and an upload's grow younger. Up to 0.8.0 each held trip kept how old its first leg seemed. That missed whole trips, and
+legs too old to be held at all. The store now keeps that age for each source. If it is over 5 minutes, and a later call's seems the same to within a quarter
+of the time since, and a minute at most, the clock is taken to be so far behind. A younger leg refutes that, and an older one is only late.
+A relay that delays every leg alike is taken for such an app, and so is a nightly import whose last trip ends in the same minute twice. Their latest trips then wait as fresh ones.
+
+## Journeys with no mark
+
+A slow road looks like an end, so a journey goes on until its app says otherwise ([47](bugs/47-jam-and-midnight.md)).
+
+| Choice | Why not the other way |
+| --- | --- |
+| It is taken as over after 100 minutes, and the usual wait follows. | Treated as `ongoing`, it would wait up to 140 minutes, and the contract allows 120. |
+| A stop of 5 minutes still ends it. | `ongoing` legs join across 2 hours, so a rider who went out each hour would publish nothing all day. |
+| After legs marked `ongoing`, one with no mark ends it. | That is how the manual of 0.8.0 had apps end a journey, and they need not wait longer. |
+| An import marks each trip after which the log goes on, and the last only with `--closed`. | A log does not grow during a jam, so neither its content nor its age shows that it is closed. |
+| The lab marks its own legs as over. | With a time-lapse excused in the node, the lab would run a rule that no rider has. Its checker still allows only 20 minutes. |
 
 ## What is stored
 

@@ -15,8 +15,9 @@ one trip apart time that trip within 2% in 13.1% of cases, against 5.8% from one
 rider's pace and steadiness are alike in every zone. Rounding hides most of one trip's effect on an answer, and
 not all.
 
-**Fix.** None exists within the contract, which has every road over 1,000 m from a trip's ends on offer within
-20 minutes.
+**Fix.** None exists within today's contract, and what follows is the proof. The contract has every road over 1,000 m from a trip's ends on offer within
+2 hours at most. It lets a phone hide either the legs or the whole roads within that distance, and the proof holds for both. Only a contract that allows
+coarser answers could change that.
 
 For homes, take a junction from which three one-way roads of over 1,000 m lead out, with many other junctions
 near it that lead to none of them. A rider who lives there drives on from each, and is the only one who does.

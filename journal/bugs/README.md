@@ -62,7 +62,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [45](45-opinions-outlive-a-restart.md) | Erased opinions shaped replies for up to 47 s after a quick restart | fixed |
 | [46](46-new-ids-publish-one-trip.md) | A map with new ids published the one trip that was waiting | fixed |
 | [46](46-walks-make-up-steps.md) | Two walks let one drive move an answer, and walks swelled `count` | fixed |
-| [47](47-jam-and-midnight.md) | A jam showed a trip under way, and midnight placed one | partly fixed |
+| [47](47-jam-and-midnight.md) | A jam showed a trip under way, and midnight placed one | fixed |
 | [48](48-suspend-waits.md) | `--suspend` waited behind another control | fixed |
 | [49](49-signs-of-a-proxy.md) | A proxy was known by only two headers | fixed |
 | [50](50-revoke-after-recover.md) | After a restore, `ca revoke NAME` said "Revoked" and revoked nothing | fixed |
@@ -787,3 +787,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1505](1505-replaced-answers-after-cuts.md) | Replaced answers are used for over 10 s in four schedules | open |
 | [1506](1506-judge-and-a-wiped-box-s-record.md) | `lab check` takes a wiped box's earlier record for a leak | open |
 | [1507](1507-blocked-phones-and-an-added-box.md) | A label is missing when phones are blocked from one of two boxes, and the other was added in a cut | open |
+| [1740](1740-first-call-of-a-slow-clock.md) | The first call from a slow clock, or a jam of hours, can show a trip | limit |

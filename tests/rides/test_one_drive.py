@@ -54,6 +54,7 @@ class Drive(NamedTuple):
         for block, after_s in zip(blocks, accumulate([0, *took_s[:-1]]), strict=True):
             at = self.leaves + dt.timedelta(seconds=after_s)
             leg = Observation(ROADS[block], at, "rain", self.block_s, str(block), journey=journey)
+            leg = replace(leg, ongoing=False)
             if block != self.stop or stop_as == "gap":
                 yield leg
             elif stop_as == "paused":

@@ -10,7 +10,8 @@ STREET = CityMap(Segment(n, n, n + 1, 200.0 * n + 100, 0.0, 200.0, 30.0) for n i
 
 def drive(segments, leaves, leg_s=30):
     times = (leaves + timedelta(seconds=n * leg_s) for n in range(999))
-    return [Observation(s, time, "rain", leg_s) for s, time in zip(segments, times, strict=False)]
+    legs = zip(segments, times, strict=False)
+    return [Observation(s, time, "rain", leg_s, ongoing=False) for s, time in legs]
 
 
 def roads_of(store):

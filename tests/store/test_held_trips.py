@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from hivewise.model.calendar import Calendar
 from hivewise.node.store.learn.freshness import Freshness
-from tests.known.issues import should, unless_spared
 from tests.store.commutes import STREET, drive, roads_of
 from tests.store.trips import MORNING, OTHER_ROAD, ROAD, TODAY, add, erase, files_of, shown, trip
 
@@ -218,18 +217,22 @@ def under_way(legs):
     return [replace(leg, ongoing=True) for leg in legs]
 
 
-@unless_spared("a jam shows a trip whose legs come as they end, without `ongoing` (47)")
-def test_a_jam_on_a_daily_route_shows_nothing_until_the_trip_is_over(start, set_clock, struck):
+def unmarked(legs):
+    return [replace(leg, ongoing=None) for leg in legs]
+
+
+@pytest.mark.parametrize("sent", [unmarked, under_way])
+def test_a_jam_on_a_daily_route_shows_nothing_until_the_trip_is_over(start, set_clock, sent):
     set_clock(jammed := MORNING.replace(tzinfo=UTC).timestamp() + 450)
     store = start(city=STREET, freshness=Freshness(UTC))
     store.add([drive(range(10, 40), MORNING - timedelta(7 * n)) for n in range(1, 6)])
     before = shown(store)
     legs = drive(range(10, 25), MORNING, 31)
-    store.add([legs if struck else under_way(legs)])
+    store.add([sent(legs)])
     set_clock(jammed + 3000)
     store.tend(TODAY)
-    should(shown(store) == before, "the roads before the jam are withdrawn")
-    store.add([under_way(drive([25], MORNING + timedelta(seconds=465), 2985))])
+    assert shown(store) == before and store.held_back == 15
+    store.add([sent(drive([25], MORNING + timedelta(seconds=465), 2985))])
     set_clock(jammed + 3450)
     store.add([drive(range(26, 40), MORNING + timedelta(seconds=3450))])
     set_clock(jammed + 3450 + 1200)
@@ -245,7 +248,7 @@ def test_an_ongoing_journey_outlasts_a_restart_and_comes_out_once_it_ends(start,
     start(city=STREET, freshness=Freshness(UTC)).add([under_way(legs)])
     set_clock(now := now + (1800 if ended else 7200))
     store = start(city=STREET, freshness=Freshness(UTC))
-    store.add([legs[-1:] * ended])
+    store.add([unmarked(legs[-1:]) * ended])
     for later_s, held in ((299, 15), (1200, 0)):
         set_clock(now + later_s)
         store.tend(TODAY)

@@ -127,19 +127,6 @@ def marked(trip, mark):
     return [*(replace(leg, **{mark: True}) for leg in trip[:-1]), trip[-1]]
 
 
-@pytest.mark.parametrize(
-    ("mark", "behind_s"),
-    [("ongoing", 600), ("ongoing", 3600), ("ongoing", 43_200), ("goes_on", 600), ("goes_on", 7200)],
-)
-def test_legs_that_come_at_their_own_pace_wait_though_the_apps_clock_is_behind(mark, behind_s):
-    random = Random(1)
-    for _ in range(20):
-        trip = marked(commute(random), mark)
-        arrivals = [(leg.ends_at + behind_s + random.random(), [leg]) for leg in trip]
-        out = play(HoldBack(random.randbytes(32)), arrivals)
-        assert all(300 <= out[leg.key] - arrivals[-1][0] < 1200 for leg in trip)
-
-
 @pytest.mark.parametrize("apart_s", [0.1, 1, 10])
 def test_an_old_trip_that_is_uploaded_in_pieces_is_not_taken_for_one(apart_s):
     trip = marked(commute(Random(1)), "ongoing")

@@ -13,7 +13,8 @@ TODAY = MORNING.date()
 
 
 def trip(seconds, segment=1, time=MORNING, id=None):
-    return Observation(segment, time, "rain", seconds, id or f"trip-{segment}-{seconds}")
+    id = id or f"trip-{segment}-{seconds}"
+    return Observation(segment, time, "rain", seconds, id, ongoing=False)
 
 
 def add(store, *seconds, **where):

@@ -36,6 +36,7 @@ from hivewise.files.observations import (
     parse_mode,
     read_rows,
     toward_time_order,
+    with_ends_marked,
 )
 from hivewise.files.table import FileError, column_name
 from hivewise.maps.mapfile import MapFile
@@ -140,6 +141,9 @@ def observe(
         list[str] | None,
         typer.Option(metavar="NAME", help="One, such as mode, that means something else here."),
     ] = None,
+    closed: Annotated[
+        bool, typer.Option("--closed", help="The files' last journeys are over, so need not wait.")
+    ] = False,
     with_erased: WithErasedOption = False,
     as_json: JsonOption = False,
     config: ConfigOption = None,
@@ -180,7 +184,10 @@ def observe(
 
         def batches_of(path: Path, tally: Tally) -> Iterator[list[_Entry]]:
             ordered = in_time_order if status.kind == "phone" else toward_time_order
-            entries = _entries(ordered(read(path, own, zone, tally.reject)), tally)
+            rows = ordered(read(path, own, zone, tally.reject))
+            if status.kind == "phone":
+                rows = with_ends_marked(rows, is_closed=closed)
+            entries = _entries(rows, tally)
             if with_erased:
                 entries = (e._replace(row=replace(e.row, if_erased="store")) for e in entries)
             if own and to_apps_id:

@@ -13,12 +13,14 @@ from pathlib import Path
 from typing import Any, Final, Literal, TypeAlias
 
 import msgspec
+from msgspec.structs import replace
 
 from hivewise.files.numbers import MAX_EXACT, DecimalMark, integer, number, with_decimal_point
 from hivewise.files.table import FileError, column_name, open_lines, read_table, stop
 from hivewise.files.times import city_time
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import MODES, WEATHERS, Mode, Weather
+from hivewise.model.holdback import STOP_S
 from hivewise.model.observation import Observation
 from hivewise.model.plausibility import check_possible
 
@@ -27,7 +29,7 @@ OPTIONAL: Final = ("id", "mode", "source", "journey", "paused", "ongoing", "next
 
 Row: TypeAlias = tuple[int, Observation]
 """With the line on which it begins."""
-_Told: TypeAlias = tuple[Mode | None, str | None, str | None, bool, bool, int | None]
+_Told: TypeAlias = tuple[Mode | None, str | None, str | None, bool, bool | None, int | None]
 """The optional columns after `id`."""
 
 _KEYS: Final = (*COLUMNS, *OPTIONAL)
@@ -55,7 +57,7 @@ class _Documented(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     source: str = ""
     journey: str = ""
     paused: bool = False
-    ongoing: bool = False
+    ongoing: bool | None = None
     next_segment: int | str = ""
     map_told: bool = False
     if_erased: Literal["store"] | None = None
@@ -204,6 +206,30 @@ def in_time_order(rows: Iterable[Row]) -> Iterator[Row]:
         raise fault
 
 
+def with_ends_marked(rows: Iterable[Row], *, is_closed: bool) -> Iterator[Row]:
+    """Of rows in time order. A trip is over if the log goes on after a stop, or `is_closed`.
+
+    So only the last trip of a log that may still be growing is left for a phone to wait for.
+    """
+    trip: list[Row] = []
+    ends_s = -inf
+
+    def over() -> Iterator[Row]:
+        return ((n, replace(o, ongoing=False) if o.ongoing is None else o) for n, o in trip)
+
+    try:
+        for line, o in rows:
+            if (starts_s := (o.wall_time - datetime.min).total_seconds()) >= ends_s + STOP_S:
+                yield from over()
+                trip = []
+            trip.append((line, o))
+            ends_s = max(ends_s, starts_s + o.seconds)
+    except FileError:
+        yield from trip
+        raise
+    yield from over() if is_closed else trip
+
+
 def parse_observation(fields: Mapping[str, object], zone: tzinfo) -> Observation:
     """From a decoded JSON object. Raises ValueError, naming the cause."""
     try:  # most come exactly as documented, which is several times quicker to read
@@ -252,7 +278,7 @@ def _told(cells: Sequence[str], mode: Mode | None = None, source: str | None = N
         source or own_source or None,
         journey or None,
         _flag(paused, "paused") if paused else False,
-        _flag(ongoing, "ongoing") if ongoing else False,
+        _flag(ongoing, "ongoing") if ongoing else None,
         integer(next_segment, "next_segment") if next_segment else None,
     )
 

@@ -5,7 +5,8 @@ the order and spacing of steps say nothing about any leg. Most of the wait is dr
 whole trip: separate draws could be averaged. The rest is drawn for each zone, so that two of a
 phone's aliases do not move at the same moment.
 
-A journey that the app says is going on waits apart, for its own last leg. No other can end it.
+A journey goes on until its app says that it is over, since its next road may be a slow one. Until
+then it waits apart, for its own last leg. No other can end it.
 
 There are two clocks, both in seconds. Legs carry the app's times, which only say what belongs
 together and how old it was on arrival. Waits run on `now`, a clock that nobody can set.
@@ -34,6 +35,8 @@ FRESH_S: Final = LATEST_S + LONGEST_TRIP_S
 """No more is expected of a trip that ended longer ago, unless the app says so."""
 ONGOING_S: Final = 7200.0
 """A journey that was to go on is over if no leg begins for this long. Its app may have died."""
+UNMARKED_S: Final = 7200.0 - LATEST_S
+"""The same for one of which the app has said nothing. That is due on offer within 2 hours."""
 LONGEST_JOURNEY_S: Final = 86_400.0
 """In place of `LONGEST_TRIP_S`, while the app says that the journey goes on."""
 NEXT_PIECE_S: Final = 1.25
@@ -41,10 +44,8 @@ NEXT_PIECE_S: Final = 1.25
 FEWEST_LEGS: Final = 3
 """Of a trip that has ends to hide, and a shift."""
 HOUR_S: Final = 3600.0
-_PACE_SHOWS_S: Final = 10.0
-"""The pieces of an old trip may come at its own pace for a moment, by chance."""
-_MOST_DRIFT_S: Final = 60.0
-"""An app may give its times in whole minutes."""
+_SEVERAL: Final = 0
+"""The name of unmarked journeys that wait together. The end of one does not end the others."""
 
 
 class Leg(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -60,10 +61,12 @@ class Leg(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How far it is moved before its hour is chosen, if it is part of a trip."""
     goes_on: bool = False
     """Whether the rider has always driven on from its road, so that more is likely to come."""
-    ongoing: bool = False
-    """Whether the app says that more of the journey follows."""
+    ongoing: bool | None = False
+    """Whether the app says that more of the journey follows. None if it does not say."""
     journey: int | None = None
     """The caller's name for that journey. Release 0.7.0 stored none, so any may go on from it."""
+    behind_s: float = 0
+    """How far its app's clock is behind the present."""
 
 
 class HeldTrip(msgspec.Struct, frozen=True, array_like=True):
@@ -80,8 +83,6 @@ class HeldTrip(msgspec.Struct, frozen=True, array_like=True):
     has_ended: bool = False
     """Whether the wait is over for some of it."""
     held_since: float = 0
-    lag_s: float = 0
-    """How old it seemed then, by the app's times."""
 
 
 class Released(NamedTuple):
@@ -119,8 +120,7 @@ class HoldBack:
         arrived = [_arrived(leg, now, app_now) for leg in legs]
         trips, old, new = [], set[int](), set(_keys(arrived))
         held = (_with_a_name(trip, arrived) for trip in self._on_clock(now))
-        for joined in _in_trips([*held, *arrived], now):
-            trip = _by_its_pace(joined, now, app_now) if joined.last.key in new else joined
+        for trip in _in_trips([*held, *arrived], now):
             is_long_over = trip.waits_from < now - FRESH_S and not trip.last.ongoing
             if is_long_over and new.issuperset(keys := _keys([trip])):
                 old.update(keys)
@@ -137,16 +137,20 @@ class HoldBack:
         return old
 
     def is_ongoing(self) -> bool:
-        return any(trip.last.ongoing for trip in self.trips)
+        return any(trip.last.ongoing is not False for trip in self.trips)
 
-    def end(self, last_starts: Mapping[int, float], now: float) -> None:
-        """The app now says that these journeys have no leg that began after these times."""
+    def end(self, last_starts: Mapping[int, float], now: float, mark: bool | None = True) -> None:
+        """The app now says that these journeys have no leg that began after these times.
+
+        It ends those whose last leg has that `mark`.
+        """
         until = dict([(None, max(last_starts.values(), default=-inf)), *last_starts.items()])
         self.trips = tuple(
-            replace(trip, last=replace(trip.last, ongoing=False), waits_from=now)
-            if trip.last.ongoing and trip.last.starts_at <= until.get(trip.last.journey, -inf)
+            replace(trip, last=replace(last, ongoing=False), waits_from=min(now, over_at))
+            if last.ongoing is mark and last.starts_at <= until.get(last.journey, -inf)
             else trip
             for trip in self.trips
+            for last, over_at in [(trip.last, _taken_as_over_at(trip))]
         )
 
     def wait_together(self) -> None:
@@ -191,7 +195,7 @@ class HoldBack:
         """With no erased leg's times or zone, and due when it was."""
         last = trip.last
         span = last.starts_at // STOP_S * STOP_S, -(-last.ends_at // STOP_S) * STOP_S
-        journey = last.journey if last.ongoing else None
+        journey = None if last.ongoing is False else last.journey
         last = Leg(-1, -1, *span, None, 0, last.goes_on, last.ongoing, journey)
         blurred = replace(
             trip,
@@ -205,7 +209,7 @@ class HoldBack:
 
     def _over_at(self, trip: HeldTrip) -> float:
         share = secret_share(self._secret, b"trip", trip.starts_at)
-        return trip.waits_from + ONGOING_S * trip.last.ongoing + SOONEST_S + _wait_s(trip, share)
+        return _taken_as_over_at(trip) + SOONEST_S + _wait_s(trip, share)
 
     def _due_at(self, trip: HeldTrip) -> dict[int, float]:
         secret, name, at = self._secret, trip.starts_at, self._over_at(trip)
@@ -225,19 +229,17 @@ class HoldBack:
 
 
 def _arrived(leg: Leg, now: float, app_now: float | None) -> HeldTrip:
-    age_s = 0 if app_now is None else max(app_now - leg.ends_at, 0)
+    age_s = 0 if app_now is None else max(app_now - leg.behind_s - leg.ends_at, 0)
     patience_s = 0.0 if age_s > FRESH_S else STOP_S if leg.goes_on else NEXT_PIECE_S
     not_before = now + (STOP_S if leg.ongoing else patience_s)
     keys = {leg.zone: [leg.key]}
-    return HeldTrip(keys, 1, leg.starts_at, leg, now - age_s, not_before, False, now, age_s)
+    return HeldTrip(keys, 1, leg.starts_at, leg, now - age_s, not_before, False, now)
 
 
-def _by_its_pace(trip: HeldTrip, now: float, app_now: float | None) -> HeldTrip:
-    """Legs that look old, but keep coming as fast as they were driven, are from a slow clock."""
-    if app_now is None or trip.lag_s < STOP_S or (held_s := now - trip.held_since) < _PACE_SHOWS_S:
-        return trip
-    drift_s = abs(app_now - trip.last.ends_at - trip.lag_s)
-    return replace(trip, waits_from=now) if drift_s <= min(held_s / 4, _MOST_DRIFT_S) else trip
+def _taken_as_over_at(trip: HeldTrip) -> float:
+    """Unless more of it comes, or word of its end."""
+    mark = trip.last.ongoing
+    return trip.waits_from + (UNMARKED_S if mark is None else ONGOING_S * mark)
 
 
 def _with_a_name(trip: HeldTrip, arrived: list[HeldTrip]) -> HeldTrip:
@@ -266,13 +268,15 @@ def _wait_s(trip: HeldTrip, share: float) -> float:
 
 
 def _in_trips(parts: list[HeldTrip], now: float) -> list[HeldTrip]:
-    """First each journey by itself. Those that are over then join whatever their names."""
+    """First each journey by itself. Unless ongoing, like ones then join whatever their names."""
     by_journey: defaultdict[int | None, list[HeldTrip]] = defaultdict(list)
     for part in parts:
         by_journey[part.last.journey].append(part)
     journeys = [one for some in by_journey.values() for one in _chained(some, now)]
-    over = [one for one in journeys if not one.last.ongoing]
-    return [*_chained(over, now), *(one for one in journeys if one.last.ongoing)]
+    over, unmarked, ongoing = (
+        [one for one in journeys if one.last.ongoing is mark] for mark in (False, None, True)
+    )
+    return [*_chained(over, now), *_chained(unmarked, now), *ongoing]
 
 
 def _chained(parts: list[HeldTrip], now: float) -> Iterator[HeldTrip]:
@@ -290,7 +294,8 @@ class _Chain:
     """The parts of one trip, which are added in the order in which they began."""
 
     def __init__(self, first: HeldTrip) -> None:
-        self._parts, self._final = [first], first
+        self._parts, self._final, self._is_mixed = [first], first, False
+        self._has_marks = bool(first.last.ongoing)
         self._ends_at, self._held_since = first.last.ends_at, first.held_since
 
     def leads_to(self, part: HeldTrip, now: float) -> bool:
@@ -303,6 +308,11 @@ class _Chain:
         return has_room and part.starts_at < self._ends_at + stop_s
 
     def add(self, part: HeldTrip) -> None:
+        if part.last.ongoing is None:
+            if self._has_marks:  # an app that marks its legs may end a journey by leaving it off
+                part = replace(part, last=replace(part.last, ongoing=False))
+            self._is_mixed |= part.last.journey != self._final.last.journey
+        self._has_marks |= bool(part.last.ongoing)
         self._parts.append(part)
         self._final = max(self._final, part, key=_lateness)
         self._ends_at = max(self._ends_at, part.last.ends_at)
@@ -315,18 +325,19 @@ class _Chain:
         for part in parts:
             for zone, some in part.keys.items():
                 keys[zone] += some
+        journey = _SEVERAL if self._is_mixed else self._final.last.journey
         return HeldTrip(
             dict(keys),
             sum(part.size for part in parts),
             parts[0].starts_at,
-            replace(self._final.last, ends_at=self._ends_at),
+            replace(self._final.last, ends_at=self._ends_at, journey=journey),
             max(part.waits_from for part in parts),
             self._final.not_before,
             held_since=self._held_since,
-            lag_s=min((part.held_since, part.lag_s) for part in parts)[1],
         )
 
 
-def _lateness(part: HeldTrip) -> tuple[float, bool, bool, float]:
+def _lateness(part: HeldTrip) -> tuple[float, int, bool, float]:
     """Of legs that carry the same minute, or the time of departure, the last leads nowhere."""
-    return part.last.starts_at, not part.last.ongoing, not part.last.goes_on, part.not_before
+    mark = (True, None, False).index(part.last.ongoing)
+    return part.last.starts_at, mark, not part.last.goes_on, part.not_before

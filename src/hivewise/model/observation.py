@@ -42,8 +42,9 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """The same for all the legs of one journey, however many calls bring them."""
     paused: bool = False
     """The rider chose to stop on this leg, so it is stored but not counted."""
-    ongoing: bool = False
-    """More legs of its journey will follow, so a phone goes on holding the journey back."""
+    ongoing: bool | None = None
+    """Whether more legs of its journey will follow. Give False on the last, or a phone holds a
+    fresh journey back for up to 2 hours, in case the next road is only slow."""
     next_segment: int | None = None
     """The road that the rider turned into. With none, that of the journey's next leg."""
     map_told: bool = False

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import msgpack
 from msgspec.structs import asdict, replace
 
+from hivewise.model.app_clock import Lags
 from hivewise.model.confidence import NO_PRIOR, Prior
 from hivewise.model.context import Mode
 from hivewise.model.holdback import HeldTrip
@@ -51,6 +52,8 @@ class State(msgspec.Struct, frozen=True):
     shifts: int = 0
     """The digest of the `Ends` that gave the learned trips their hours."""
     held: tuple[HeldTrip, ...] = msgspec.field(default=(), name="holding")
+    lags: Lags = ()
+    """Of the apps whose last legs seemed old."""
     scrub_due: bool = False
     cut_loose: tuple[int, ...] = ()
     """The numbers of legs that stay withheld as a trip's end, though an erase has cut the trip."""

@@ -17,6 +17,7 @@ from typing import Final
 
 import numpy as np
 import uvloop
+from msgspec.structs import replace
 
 from hivewise.api.errors import HivewiseError
 from hivewise.api.questions import DEADLINE_MS
@@ -133,7 +134,8 @@ class Apps:
             batches: dict[int, list[Observation]] = {}
             due, ids = live[first:end], [f"row-{row}" for row in self.rows[first:end]]
             for device, observation in zip(due.device.tolist(), due.records(ids), strict=True):
-                batches.setdefault(device, []).append(observation)
+                # A world cannot say that a trip goes on, so `lab check` allows no longer wait.
+                batches.setdefault(device, []).append(replace(observation, ongoing=False))
             for device, batch in batches.items():
                 calls.add(call := asyncio.create_task(_send(clients[device], batch)))
                 call.add_done_callback(calls.discard)

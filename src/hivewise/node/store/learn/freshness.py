@@ -10,6 +10,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from hivewise.model.app_clock import Lags, after_calls
 from hivewise.model.citymap import CityMap
 from hivewise.model.ends import driven
 from hivewise.model.holdback import FEWEST_LEGS, FRESH_S, LATEST_S, HoldBack, Leg
@@ -30,6 +31,7 @@ _LARGE_STEP_S: Final = 60.0
 class Ridden(Observation, frozen=True, gc=False):
     """A leg of a ride. The ride may have gone on long after the last leg that could be timed."""
 
+    ongoing: bool | None = False
     to_last_fix_s: float = 0
 
 
@@ -72,8 +74,25 @@ class Freshness:
         recent = [ahead_s, *(earlier_s for earlier_s, _ in settings)]
         return min(recent), max(recent)
 
+    def lags_after(self, new: Sequence[Numbered], lags: Lags) -> Lags:
+        """What these show of their apps' clocks."""
+        if self._time_lapse:
+            return lags
+        latest: dict[str | None, Observation] = {}
+        for _, o in new:
+            if o.wall_time >= latest.setdefault(app := _app(o), o).wall_time:
+                latest[app] = o
+        now = time.time()
+        ages_s = {
+            journey_of(app, ""): now - span[1]
+            for app, o in latest.items()
+            for seconds in [o.to_last_fix_s if isinstance(o, Ridden) else o.seconds]
+            if (span := self._span(o.time, seconds, now))
+        }
+        return after_calls(lags, ages_s, now)
+
     def hold(
-        self, new: Sequence[Numbered], held: HoldBack, city: CityMap, ends: TripEnds
+        self, new: Sequence[Numbered], held: HoldBack, city: CityMap, ends: TripEnds, lags: Lags
     ) -> list[Numbered]:
         """Returns those whose journeys are plainly old, and gives the others to `held`."""
         least_s, most_s = self.watch_clock()
@@ -81,8 +100,10 @@ class Freshness:
         # The app may have timed the trip before the clock was set forward.
         app_now, latest_now = now + least_s, now + most_s
         # Most of an import is far older than this, which spares it the slower test.
-        recent = datetime.fromtimestamp(app_now - MAX_SECONDS - _DAY_S, self.zone)
-        recent = recent.replace(tzinfo=None)
+        behind_s = {lag.app: lag.behind_s for lag in lags}
+        since = app_now - max(behind_s.values(), default=0) - MAX_SECONDS - _DAY_S
+        recent = datetime.fromtimestamp(max(since, 0), self.zone).replace(tzinfo=None)
+        recent = recent if since > 0 else datetime.min
         late = [
             (number, o)
             for number, o in new
@@ -92,7 +113,8 @@ class Freshness:
         for number, o in late:
             seconds = o.to_last_fix_s if isinstance(o, Ridden) else lasts_s.get(driven(o))
             if span := self._span(o.time, seconds or o.seconds, latest_now):
-                legs[number] = self._leg(number, o, span, city, ends)
+                leg = self._leg(number, o, span, city, ends)
+                legs[number] = replace(leg, behind_s=behind_s.get(journey_of(_app(o), ""), 0))
         legs |= _until_the_next(legs[n] for n, o in late if o.journey and n in legs)
         old = set[int]()
         if legs:
@@ -115,14 +137,19 @@ class Freshness:
     def end_journeys(self, sent: Iterable[Observation], held: HoldBack) -> None:
         """An app ends a journey after the fact by sending its last leg again, as not ongoing.
 
+        If its legs were marked as ongoing, it is enough to leave the mark off.
         If the clock was set back on the way, the last leg may seem to begin before the others.
         """
         if held.is_ongoing():
             set_back_s = self.watch_clock()[1] - self._settings[-1][0]
-            starts = (
-                (_journey(o), self._readings(o.time)[1] + set_back_s) for o in sent if not o.ongoing
-            )
-            held.end(dict(sorted(starts)), uptime_s())
+            starts = [
+                (_journey(o), self._readings(o.time)[1] + set_back_s, o.ongoing is False)
+                for o in sent
+                if not o.ongoing
+            ]
+            starts.sort()
+            held.end({name: at for name, at, _ in starts}, now := uptime_s())
+            held.end({name: at for name, at, is_told in starts if is_told}, now, None)
 
     def _readings(self, time: datetime) -> list[float]:
         """In Unix seconds. The two differ in the hour that autumn repeats."""
@@ -140,6 +167,11 @@ class Freshness:
         ends_at = (second if second <= latest_now + LATEST_S else first) + seconds
         replayed = self._fixed_today is not None and first > latest_now + _DAY_S
         return None if replayed else (first, ends_at)
+
+
+def _app(o: Observation) -> str | None:
+    """A ride's source only counts its stops, and no other can be empty."""
+    return "" if isinstance(o, Ridden) else o.source
 
 
 def _journey(o: Observation) -> int:

@@ -17,6 +17,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from hivewise.model.app_clock import without_times
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.confidence import NO_PRIOR
@@ -168,7 +169,7 @@ class StoredModel:
         with suppress(StoreUnwritable):  # it needs far more room than the batches do
             self.table.tidy()
         batches = [with_exits(batch, ids.map if ids else self.city) for batch in batches]
-        held, ends = self._held(), self.ends
+        held, ends, lags = self._held(), self.ends, self.state.lags
         try:
             with self.roads.on_trial(), self._database.transaction(wait_s=_COPY_WAIT_S):
                 receipts, arrivals, retold = self.table.admit(batches, ids, self.erased_rows)
@@ -184,7 +185,8 @@ class StoredModel:
                     )
                 if self._freshness is not None:
                     told = [(one.trip.number, _as_mapped(one)) for one in arrivals]
-                    old = dict(self._freshness.hold(told, held, self.city, ends))
+                    lags = self._freshness.lags_after(told, lags)
+                    old = dict(self._freshness.hold(told, held, self.city, ends, lags))
                     taken = compress(batches, (not (r.conflict or r.ambiguous) for r in receipts))
                     self._freshness.end_journeys(chain(*taken), held)
                     free, ended = held.release(uptime_s())
@@ -198,7 +200,7 @@ class StoredModel:
                     return receipts, self.model.learn((), self.model.version)
                 self._cache.revise(self.roads.filed_under(retold), withdraw=False)
                 state = _recounted(self.state, self.state.count + len(arrivals))
-                state = replace(state, added_under=state.wishes.serial, held=held.trips)
+                state = replace(state, added_under=state.wishes.serial, held=held.trips, lags=lags)
                 # A later batch of the same commit may have told one of them its mode.
                 sent = {
                     a.trip.number: o for a in arrivals if (o := a.observation).mode == a.trip.mode
@@ -485,6 +487,7 @@ class StoredModel:
         owes_prior = state.owes_prior or state.prior != NO_PRIOR
         state = replace(state, set_backs=set_backs, owes_prior=owes_prior, cut_loose=())
         if self._freshness is not None:
+            state = replace(state, lags=without_times(state.lags))
             left = TripEnds(self._secret, self.roads, self.table.zone).plus(self.table.scan())
             state = replace(state, cut_loose=whole.cut_loose(left, self.table.scan()))
         self._take_ends(self._find_ends(state))
@@ -521,6 +524,7 @@ class StoredModel:
         self.roads.forget_all()
         self.ends = TripEnds(self._secret, self.roads, self.table.zone, (), self._in_areas)
         self.state = replace(self.state, count=0, log=LogEnd(), held=(), cut_loose=(), set_backs=())
+        self.state = replace(self.state, lags=())
         self._publish()
         self.renew_prior()
 
