@@ -5,7 +5,9 @@ from pathlib import Path
 
 from compile import hot_modules, sources
 
-SAME_WHEN_COMPILED = {"cache", "classmethod", "lru_cache", "mypyc_attr", "property", "setter"}
+SAME_WHEN_COMPILED = {
+    "cache", "classmethod", "dataclass", "lru_cache", "mypyc_attr", "property", "setter",
+}  # fmt: skip
 """Not `cached_property`, which keeps nothing. Try another in that build before adding it."""
 
 

@@ -25,7 +25,7 @@ def fog(network, authority):
     return network.add(Device(authority, "fog").credentials())
 
 
-@pytest.fixture(params=[RealRig, SimRig])
+@pytest.fixture(params=[RealRig, pytest.param(SimRig, marks=pytest.mark.source)])
 def rig(request, authority):
     """A phone and a hub that have met, on each wire in turn."""
     rig = request.param(authority)

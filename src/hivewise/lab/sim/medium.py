@@ -94,7 +94,7 @@ class Medium:
         self.now = now
         self.queue: list[tuple[Any, ...]] = []
         """A heap that the event loop shares: packets, and its own entries."""
-        self.drops: Callable[[Station, Station, Any], bool] | None = None
+        self.drops: Callable[[Station, Station, Any], object] | None = None
         """Given sender, receiver and payload, says whether to lose that packet."""
         self.on_send: Callable[[Station, Station, int], None] | None = None
         """Is told each packet's sender, receiver and size."""
