@@ -292,7 +292,6 @@ class BlockingClient:
     trip = _blocking(Client.trip)
     observe = _blocking(Client.observe)
     ride = _blocking(Client.ride)
-    _import_ride = _blocking(Client._import_ride)
     _observe_itemized = _blocking(Client._observe_itemized)
     _exchange = _blocking(Client._exchange)
     status = _blocking(Client.status)

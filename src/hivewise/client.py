@@ -42,7 +42,7 @@ from hivewise.api.questions import (
     segment_id,
 )
 from hivewise.api.replies import Trip
-from hivewise.api.rides import Fix, ImportedRide, Ride
+from hivewise.api.rides import Fix, Ride
 from hivewise.api.speeds import Speeds, SpeedsWanted
 from hivewise.api.stream import HELD_HEADER
 from hivewise.api.target import Target
@@ -161,10 +161,12 @@ class Client(AskingClient[CallLine]):
         weather: Weather = "clear",
         *,
         id: str | None = None,
+        with_erased: bool = False,
     ) -> Ride:
         """Matches one journey's fixes (time, lat, lon) on this device, and stores its legs.
 
         Returns once they are on the disk. No fix is kept, and a retry is harmless.
+        Legs that the rider has erased are left out, unless `with_erased`.
         """
         if isinstance(fixes, str | Path):
             raise BadRequest(
@@ -172,19 +174,8 @@ class Client(AskingClient[CallLine]):
             )
         if len(rows := list(islice(fixes, MAX_FIXES + 1))) > MAX_FIXES:
             raise BadRequest(TOO_MANY)
-        data = await _ride_body(rows, mode, weather, id)
+        data = await _ride_body(rows, mode, weather, id, with_erased)
         return await self._send("POST", "rides", Ride, data, _WHOLE_STORE_S)
-
-    async def _import_ride(
-        self, fixes: list[Fix], mode: Mode | None, weather: Weather, with_erased: bool
-    ) -> ImportedRide:
-        data, asks = (
-            await _ride_body(fixes, mode, weather),
-            {} if with_erased else {ITEMIZE_HEADER: "1"},
-        )
-        return await self._send(
-            "POST", "rides", ImportedRide, data, _WHOLE_STORE_S, more_headers=asks
-        )
 
     async def _observe_itemized(self, rows: list[Observation]) -> Itemized:
         data, asks = await encode_rows(rows), {ITEMIZE_HEADER: "1"}
@@ -350,9 +341,10 @@ class Client(AskingClient[CallLine]):
 
 
 async def _ride_body(
-    fixes: Iterable[Any], mode: Mode | None, weather: Weather, id: str | None = None
+    fixes: Iterable[Any], mode: Mode | None, weather: Weather, id: str | None, with_erased: bool
 ) -> bytes:
-    rest = encode_request({"mode": mode, "weather": weather, "id": id})
+    more = {"with_erased": True} if with_erased else {}  # a node of 0.8.0 refuses that field
+    rest = encode_request({"mode": mode, "weather": weather, "id": id, **more})
     return b'{"fixes":%b,%b' % (await encode_rows(map(_named_fix, fixes)), rest[1:])
 
 

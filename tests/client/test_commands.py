@@ -88,7 +88,7 @@ async def test_a_trip_counts_once_however_it_is_sent_and_an_id_names_one_trip(to
         "bare": [row],
         "named": [f"{row}t1", "7;2027-01-04 08:10;rain;16;t1"],
     }.items():
-        (town.folder / f"{name}.csv").write_text(header + "\n".join(rows))
+        (town.folder / f"{name}.csv").write_text(header + "\n".join([*rows, ""]))
 
     async def observe(arguments, expected, stored):
         assert expected in (await hivewise_command(f"observe {arguments}")).output

@@ -60,6 +60,7 @@ async def test_the_receipt_of_an_app_has_only_the_counts(box):
         "stored": 1,
         "duplicates": 1,
         "unknown_segments": [],
+        "erased": 0,
     }
     assert await client._call("POST", "observations", dict, rows) == {"stored": 1, "duplicates": 2}
 

@@ -158,7 +158,7 @@ def test_a_bad_row_is_named_by_line_and_cause_and_costs_no_other(read, row, caus
         ("a.csv", "seconds," + PLAIN, "two columns are named seconds"),
         ("a.csv", PLAIN.encode("utf-16"), "not UTF-8"),
         ("a.csv", f'note,{HEADER}"oops,{ROW},{ROW}', "line 2: .*quote"),
-        ("a.csv", "segment;time;weather;seconds\n8812;2027-01-04T08:10;rain;1.250", "ambiguous"),
+        ("a.csv", "segment;time;weather;seconds\n8812;2027-01-04T08:10;rain;1.250\n", "ambiguous"),
         ("a.csv.gz", gzip.compress(PLAIN.encode(), mtime=0)[:-12], "not a complete gzip file"),
         ("a.jsonl", "", "empty"),
         ("a.json", "[\n{}\n]", "one object on each line"),
@@ -307,11 +307,13 @@ def test_two_ditto_marks_do_not_swallow_the_rows_between_them(read, place, betwe
         (["184,", "185,", "18"], False),
         (["61.25,"] * 30 + ["61.2"], False),
         (["120,", "130.5,", "95"], False),
-        (["60,r-9", "60,r-10", "60,r-11"], True),
-        (["184,", "185,", "18,"], True),
+        (["60,r-9", "60,r-10", "60,r-11"], False),
+        (["60,r-9", "60,r-10", '60,"r-11"'], True),
+        (["184,", "185,", "18,"], False),
+        (["184,", "185,", "18,\n"], True),
     ],
 )
-def test_a_last_line_needs_no_line_break_but_all_of_its_cells(read, ends, is_whole):
+def test_a_last_line_that_may_be_half_written_is_named(read, ends, is_whole):
     rows, errors = [f"8812,2027-01-04T08:10,rain,{end}" for end in ends], []
     found = read("\n".join([f"{HEADER[:-1]},id", *rows]), on_error=errors.append)
     assert len(found) == len(ends) - (not is_whole)

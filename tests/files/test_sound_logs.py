@@ -71,14 +71,6 @@ def test_a_first_row_that_lacks_its_seconds_is_known_by_the_rows_below(tmp_path)
     assert (len(found), [error.line for error in errors]) == (30, [2])
 
 
-@pytest.mark.parametrize(("size", "is_cut"), [(4096, True), (4095, False), (8192, True)])
-def test_a_last_line_that_ends_with_a_block_of_the_disk_is_named(tmp_path, size, is_cut):
-    (path := tmp_path / "log.csv").write_text("\n".join([HEAD, *ROWS]).rjust(size))
-    errors = []
-    assert len(list(read_rows(path, None, UTC, errors.append))) == len(ROWS) - is_cut
-    assert ["half written" in error.cause for error in errors] == [True] * is_cut
-
-
 @pytest.mark.parametrize(
     ("lines", "cause"),
     [
@@ -352,29 +344,15 @@ def test_a_random_id_may_start_with_such_a_mark(tmp_path, id):
     assert ([o.id for o in found], errors) == (ids, [])
 
 
-@pytest.mark.parametrize(
-    ("end", "is_read"), [("18", False), ("186", True), ("18\n", True), ("30", True)]
-)
-def test_a_last_time_that_seems_to_have_lost_a_digit_is_named(tmp_path, end, is_read):
-    (path := tmp_path / "log.csv").write_text(f"{HEAD}\n1,2027-01-04T08:10,clear,{end}")
-    city, errors = CityMap([Segment(1, 1, 2, 0, 0, 500, 36)]), []
-    assert len(list(read_rows(path, city, UTC, errors.append))) == is_read
-    assert ["half written" in error.cause for error in errors] == [True] * (not is_read)
-
-
-@pytest.mark.parametrize(("road", "above", "rows"), [(1, 17, 2), (1, 170, 1), (2, 17, 1)])
-def test_but_not_if_that_road_was_as_quick_before(tmp_path, road, above, rows):
-    lines = HEAD, f"{road},2027-01-03T08:10,clear,{above}", "1,2027-01-04T08:10,clear,18"
-    (path := tmp_path / "log.csv").write_text("\n".join(lines))
-    city = CityMap([Segment(1, 1, 2, 0, 0, 500, 36)])
-    assert len(list(read_rows(path, city, UTC, lambda _: None))) == rows
-
-
-@known_issue("a time that is cut, but still likely, has the bytes of a finished file (108)")
-def test_a_jams_time_that_has_lost_a_digit_is_not_stored(tmp_path):
-    (path := tmp_path / "log.csv").write_text(f"{HEAD}\n1,2027-01-04T08:10,clear,486"[:-1])
-    city = CityMap([Segment(1, 1, 2, 0, 0, 500, 36)])
-    should(not list(read_rows(path, city, UTC, lambda _: None)), "48 s is stored for 486")
+def test_a_log_that_is_cut_anywhere_gives_only_rows_that_it_has_when_whole(tmp_path):
+    text = f"{HEAD}\n1,2027-01-04T08:10,clear,61.5\n1,2027-01-04T08:20,clear,486\n"
+    city, whole = CityMap([Segment(1, 1, 2, 0, 0, 500, 36)]), [61.5, 486]
+    for size in range(len(HEAD) + 1, len(text) + 1):
+        (path := tmp_path / "log.csv").write_text(part := text[:size])
+        errors = []
+        found = [o.seconds for _, o in read_rows(path, city, UTC, errors.append)]
+        assert found == whole[: part.count("\n") - 1]
+        assert len(errors) == (part[-1] != "\n")
 
 
 @pytest.mark.parametrize("size", [8, 12, 16, 20, 24, 32, 64])

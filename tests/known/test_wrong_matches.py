@@ -1,10 +1,7 @@
 """Legs that get the wrong road or time."""
 
-from msgspec.structs import replace
-
 from hivewise.maps.osm import read_extract
 from hivewise.matching.roads import Roads
-from hivewise.model.citymap import CityMap
 from tests.known.issues import known_issue, should, unless_spared
 from tests.maps.extracts import way, xml_of
 from tests.rides.grid import drive, segment
@@ -18,7 +15,7 @@ from tests.rides.test_matching import (
     with_a_ferry,
 )
 from tests.store.conftest import data, start, stop
-from tests.store.test_logs_and_new_ids import REFUSED, SIXTH, city, observe
+from tests.store.test_logs_and_new_ids import city, observe
 
 __all__ = ["city", "data", "observe", "start", "stop"]
 
@@ -45,15 +42,6 @@ def test_a_stop_whose_few_fixes_are_far_out_is_always_found():
     missed = [seed for seed in range(60) if not is_a_poor_stop_found(30, seed)]
     assert len(missed) < 6
     should(not missed, missed)
-
-
-@unless_spared("a device keeps only a sample of the roads on which it has no trips (950)")
-def test_an_old_log_goes_to_no_other_road_where_few_ids_changed(start, city, observe, struck):
-    observe(start(), [] if struck else SIXTH)
-    ids = {5: 6, 6: 5}
-    swapped = CityMap(replace(road, segment=ids.get(n, n)) for n, road in city.segments.items())
-    old_log = [(road, minute - 1440, seconds) for road, minute, seconds in SIXTH]
-    should(observe(start(city=swapped), old_log) == REFUSED, "the fifth road has it")
 
 
 @unless_spared("a car parked at the quay has the fixes of one in the queue (1063)")

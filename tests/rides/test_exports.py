@@ -23,7 +23,9 @@ async def test_another_export_is_refused_until_the_first_is_erased(town, city_ma
             await phone.ride(fixes, id=id)
     assert (await phone.ride(SHORT)).duplicates == first.stored == 6
     assert await phone.erase(journeys=[first.journey]) == 6
-    assert (await phone.ride(WHOLE)).stored == 8
+    again = await phone.ride(SHORT)
+    assert (again.stored, again.duplicates, again.erased) == (0, 0, 6)
+    assert (await phone.ride(WHOLE, with_erased=True)).stored == 8
     assert (await phone.ride(drive(ZIGZAG[::-1], start=WHOLE[-1].time))).stored == 8
 
 

@@ -152,6 +152,7 @@ class Machine:
             labels = {"id": f"<{n}>"} if is_named else {"repeat": 1}
             journey = random.choice([None, "to work", "to town"])
             row = Observation(road.segment, time, "clear", seconds, source=source, journey=journey)
+            row = replace(row, map_told=True, if_erased="store")
             rows.append(replace(row, **labels))
             if not is_named and random.random() < 0.1:
                 rows.append(replace(row, repeat=2))

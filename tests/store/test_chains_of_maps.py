@@ -118,7 +118,11 @@ def test_each_trip_stays_with_its_road_or_is_set_aside(start, monkeypatch, seed)
 
     for _ in range(14):
         new = random.sample(sorted(set(town.open()) - driven), 3)
-        store.add([town.log(n) for n in new + counted()])
+        known = counted()
+        store.add(
+            [[replace(o, if_erased="store", map_told=True) for o in town.log(n)] for n in new]
+        )
+        store.add([town.log(n) for n in known])
         driven |= set(new)
         must_count |= town.one_way & set(new)
         town.change()

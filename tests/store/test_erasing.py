@@ -70,7 +70,8 @@ def test_trips_are_stored_during_a_large_erase_and_outlast_it(
 def test_a_trip_that_is_sent_again_after_its_erase_was_confirmed_stays(store, data):
     with full_disk():
         assert erase(store, segments=[1]).erased == 35
-    assert store.add([[trip(84, time=MORNING - timedelta(7))]])[0][0].stored == 1
+    again = replace(trip(84, time=MORNING - timedelta(7)), if_erased="store")
+    assert store.add([[again]])[0][0].stored == 1
     assert settled(store).count == 4 and "trip-1-84" in stored_ids(data)
 
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from hivewise.files.observations import read_rows
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.observation import Observation
+from hivewise.model.revising import revise
 from hivewise.node.store.sqlite.database import FILE_NAME
 from tests.store import repeated_logs as logs
 from tests.store.trips import MORNING, erase, replace_store
@@ -246,7 +247,7 @@ def test_an_old_log_that_was_never_imported_goes_to_no_other_road(start, city, o
 
     observe(start(), on(-9), "van")
     start(city=raised(city, 1), today=MORNING.date() - timedelta(3))
-    store = start(city=CityMap(list(raised(city, 1).segments.values())[:-1]))
+    store = start(city=revise(raised(city, 1), list(raised(city, 1).segments.values())[:-1]))
     assert observe(store, on(-4), source) == REFUSED
     assert observe(store, up(on(-4)), source, told=True) == (30, 0)
     assert observe(store, on(-2), source) == (30, 0)
@@ -265,23 +266,30 @@ def test_nor_one_of_the_day_of_the_change(start, city, observe, monkeypatch, is_
         observe(store, SIXTH)
     store.set_map(new) if is_running else start(city=new)
     changed_at += 3600
-    store = start(city=CityMap(list(new.segments.values())[:-1]))
+    store = start(city=revise(new, list(new.segments.values())[:-1]))
     assert observe(store, later(60)) == REFUSED
     assert observe(store, up(later(60)), told=True) == (30, 0)
     assert observe(store, up(later(60)) + later(100)) == (30, 30)
 
 
-@pytest.mark.parametrize(
-    "change",
-    [
-        lambda road: replace(road, segment=road.segment + 100),
-        lambda road: replace(road, from_node=road.from_node + 7, to_node=road.to_node + 7),
-        lambda road: replace(road, x=road.x + 5000),
-        lambda road: replace(road, x=road.x - 50, to_node=road.to_node + 100, length_m=100.0),
-    ],
-    ids=["unused ids", "junctions", "origin", "shortened"],
-)
-def test_an_old_log_needs_no_map_if_no_id_went_to_another_road(start, city, observe, change):
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_nor_one_where_only_two_ids_changed_places(start, city, has_ids):
     start()
-    store = start(city=CityMap(map(change, city.segments.values())))
-    assert observe(store, [(6, n - 9000, 40) for n in range(30)]) == (30, 0)
+    ids = {5: 6, 6: 5}
+    swapped = CityMap(replace(road, segment=ids.get(n, n)) for n, road in city.segments.items())
+    one = Observation(6, MORNING - timedelta(1), "rain", 40, "a" if has_ids else None, not has_ids)
+    store = start(city=swapped)
+    assert store.add([[replace(one, if_erased="skip")]])[0][0].ambiguous == [0]
+    assert store.add([[replace(one, repeat=0)]])[0][0].stored == 1  # an app's own
+
+
+@pytest.mark.parametrize("is_built_after", [False, True])
+def test_an_old_log_needs_no_map_if_the_new_one_was_built_after_the_last(
+    start, city, observe, is_built_after
+):
+    start()
+    moved = CityMap(replace(road, x=road.x + 5000) for road in city.segments.values())
+    store = start(city=revise(city, moved.segments.values()) if is_built_after else moved)
+    old_log = [(6, n - 9000, 40) for n in range(30)]
+    assert observe(store, old_log) == ((30, 0) if is_built_after else REFUSED)
+    assert observe(store, [(6, n, 40) for n in range(30)]) == (30, 0)

@@ -16,6 +16,7 @@ from hivewise.node.store.sqlite.database import FILE_NAME, Database, StoreUnwrit
 from tests.store.trips import (
     MORNING,
     add,
+    add_again,
     erase,
     files_limited_to,
     refusing_commits,
@@ -32,7 +33,7 @@ def times(store):
 
 def drive(store, segment, minutes, day=0):
     seconds = [60 * minutes + n for n in (-1, 0, 1)]
-    add(store, *seconds, segment=segment, time=MORNING - timedelta(7 * day))
+    add_again(store, *seconds, segment=segment, time=MORNING - timedelta(7 * day))
 
 
 def edited(city, *roads, without=()):

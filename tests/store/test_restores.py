@@ -26,6 +26,7 @@ from tests.store.trips import (
     OTHER_ROAD,
     ROAD,
     add,
+    add_again,
     erase,
     files_limited_to,
     files_of,
@@ -265,7 +266,7 @@ def test_an_erase_that_a_store_missed_spares_the_trips_that_it_gets_later(phone,
     phone.back_up("monday")
     replace_store(data)
     erase(phone.start(), segments=[1])
-    add(phone.put_back_store("monday"), 55, 60, 65)
+    add_again(phone.put_back_store("monday"), 55, 60, 65)
     phone.back_up("tuesday")
     replace_store(data)
     erase(phone.start(), segments=[2])

@@ -26,6 +26,7 @@ from tests.store.trips import (
     ROAD,
     TODAY,
     add,
+    add_again,
     erase,
     files_limited_to,
     files_of,
@@ -368,7 +369,7 @@ def test_a_new_folder_shares_only_if_the_last_one_withheld_nothing(store, start,
 
 def test_a_trip_imported_again_after_its_erasure_stays(store, start):
     erase(store, segments=[1])
-    add(store, 55, 60, 65)
+    add_again(store, 55, 60, 65)
     assert start().count == 6
 
 

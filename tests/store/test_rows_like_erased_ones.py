@@ -9,14 +9,16 @@ from zoneinfo import ZoneInfo
 import pytest
 from msgspec.structs import replace
 
-from hivewise.model.citymap import CityMap
+from hivewise.model.carrying import Carry
+from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.observation import Observation
+from hivewise.model.revising import revise
 from hivewise.node.store.rows.ride_legs import leg_id
 from hivewise.node.store.store import Receipt
-from tests.known.issues import should, unless_spared
 from tests.store.trips import MORNING, erase, files_of
 
 UTC, BERLIN = ZoneInfo("UTC"), ZoneInfo("Europe/Berlin")
+MOVED = Carry(shift=4321 - 2160.5j)
 STORED = [Receipt(1, 0)]
 
 
@@ -32,9 +34,9 @@ def row(segment=3, time=MORNING, source=None, repeat=1):
         (row(), row(repeat=2)),
         (replace(row(), mode="car"), replace(row(), mode="bus")),
         (replace(row(), id="a"), replace(row(), id="a", seconds=41.0)),
-        (row(), replace(row(), if_erased=None)),
+        (row(), replace(row(), if_erased="store")),
     ],
-    ids=["source", "id", "repeat", "mode", "corrected", "sent by an app"],
+    ids=["source", "id", "repeat", "mode", "corrected", "asked for"],
 )
 def test_an_equal_row_is_another_trip(start, erased, other):
     start().add([[erased]])
@@ -194,7 +196,7 @@ def test_what_is_left_of_a_row_has_no_label_and_differs_from_device_to_device(st
         erase(start(folder))
         assert not (folder / "erased-rows").exists()
     one, other = ({marks[n : n + 8] for n in range(0, len(marks), 8)} for marks in left)
-    assert len(one) == 8 and one.isdisjoint(other)
+    assert len(one) == 12 and one.isdisjoint(other)
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -218,15 +220,55 @@ def test_a_counters_growing_logs_add_just_the_rows_that_are_new(start, city, see
             store = start(city=CityMap(roads))
 
 
-@unless_spared("1504, an erased row is known only by its road's id or by its junctions' ids")
-def test_an_erased_row_is_known_after_roads_and_junctions_are_renumbered(start, city, struck):
-    start().add([[row(3), row(4)]])
-    erase(start(), segments=[3])
-    by = 1000 * struck
-    roads = (
-        replace(road, segment=n + 100, from_node=road.from_node + by, to_node=road.to_node + by)
-        for n, road in city.segments.items()
-    )
-    store = start(city=CityMap(roads))
-    assert store.add([[row(104)]])[0] != STORED
-    should(store.add([[row(103)]])[0] != STORED, "it is stored again")
+def two_way_grid(ids=0, junctions=0, east=0.0, size=4):
+    """All its roads are alike, and each shares its midpoint with its other direction."""
+    roads = []
+    for x, y, (dx, dy) in product(range(size), range(size), [(1, 0), (0, 1)]):
+        a, b = (junctions + 100 * (x + n * dx) + y + n * dy for n in (0, 1))
+        for back, ends in enumerate([(a, b), (b, a)]):
+            middle = 100 * x + 50 * dx + east, 100 * y + 50 * dy - east / 2
+            roads.append(Segment(ids + 1000 * x + 10 * y + 2 * dx + back, *ends, *middle, 100, 10))
+    return CityMap(roads)
+
+
+@pytest.mark.parametrize(
+    "maps",
+    [
+        [(50_000, 7000, 0)],
+        [(50_000, 7000, 0, 5)],
+        [(50_000, 7000, 4321)],
+        [(0, 7000, 4321)],
+        [(0, 0, 4321, 5), (50_000, 7000, 4321, 6)],
+    ],
+    ids=["renumbered", "and grown", "and moved", "moved with new junctions", "step by step"],
+)
+def test_an_erased_row_is_known_after_roads_and_junctions_are_renumbered(start, maps):
+    """A counter's log has the same row for every road, and only the erased one is left out."""
+    start(city=(city := two_way_grid())).add([[row(1012)]])
+    erase(start(city=city), segments=[1012])
+    for changes in maps:
+        new = two_way_grid(*changes)
+        city = new if changes[0] else revise(city, new.segments.values(), carry=MOVED)
+        store = start(city=city)
+    ids = sorted(city.segments)
+    [receipt], _ = store.add([[replace(row(id), map_told=True) for id in ids]])
+    assert [ids[place] for place in receipt.erased] == [maps[-1][0] + 1012]
+    assert receipt.stored == len(ids) - 1
+
+
+@pytest.mark.parametrize("filters", [{"segments": [3]}, {"sources": ["app"]}], ids=str)
+@pytest.mark.parametrize("id", [None, "trip-1"])
+def test_an_erased_trip_that_an_app_sends_again_is_left_out(start, id, filters):
+    trip = Observation(3, MORNING, "rain", 40.0, id, source="app")
+    start().add([[trip]])
+    assert erase(start(), **filters).erased == 1
+    store = start()
+    assert [store.add([[trip]])[0] for _ in range(2)] == [[Receipt(0, 1, erased=[0])]] * 2
+    assert store.add([[replace(trip, if_erased="store")]])[0] == STORED
+    assert store.add([[replace(trip, seconds=41.0, id=id and "trip-2")]])[0] == STORED
+
+
+def test_a_log_with_ids_that_is_erased_whole_begins_anew_too(start):
+    start().add([[one := replace(row(source="van", repeat=0), id="a")]])
+    erase(store := start(), sources=["van"])
+    assert store.add([[one]])[0] == STORED

@@ -131,7 +131,8 @@ def test_equal_rows_an_hour_apart_on_the_night_that_autumn_repeats_count_once(
 
 def test_so_do_they_if_one_was_erased_between_two_corrections(start, tmp_path):
     def observe(zone):
-        (store := start(zone=zone)).add([[o for _, o in read_rows(path, None, zone)]])
+        log = [replace(o, if_erased="store") for _, o in read_rows(path, None, zone)]
+        (store := start(zone=zone)).add([log])
         return store
 
     rows = (f"1,2026-10-25T0{hour}:20:00Z,rain,60\n" for hour in (0, 1))

@@ -3,6 +3,8 @@ from contextlib import contextmanager, suppress
 from datetime import datetime
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from hivewise.api.device import Erasure, Switches
 from hivewise.model.calendar import USUAL
 from hivewise.model.observation import Observation
@@ -92,3 +94,8 @@ def refusing_commits(monkeypatch):
 
 
 ROAD, OTHER_ROAD = (trip(60, segment).context_in(USUAL) for segment in (1, 2))
+
+
+def add_again(store, *seconds, **where):
+    """Stores them even if they were erased."""
+    store.add([[replace(trip(s, **where), if_erased="store", map_told=True) for s in seconds]])

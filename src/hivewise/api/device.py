@@ -92,11 +92,16 @@ class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
     duplicates: int
     unknown_segments: list[int] = []
     """Those that this device's map lacks. Their trips count once a map has them."""
+    erased: int = 0
+    """How many of the duplicates are not on the disk, since the rider has erased them."""
 
 
-class Itemized(Stored, frozen=True, omit_defaults=True):
+class Itemized(msgspec.Struct, frozen=True, omit_defaults=True):
     """For `hivewise observe`, which sends several files in one call and counts each apart."""
 
+    stored: int
+    duplicates: int
+    unknown_segments: list[int] = []
     known: list[int] = []
     """The places of the duplicates in the call. Empty if nothing was new."""
     bad: dict[int, str] = {}

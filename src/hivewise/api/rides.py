@@ -27,6 +27,8 @@ class Trace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     mode: Mode | None = None
     weather: Weather = "clear"
     id: str | None = None
+    with_erased: bool = False
+    """Also stores the legs that the rider has erased."""
 
 
 class RideLeg(msgspec.Struct, frozen=True, gc=False):
@@ -45,12 +47,8 @@ class Ride(msgspec.Struct, frozen=True):
     journey: str
     """By which it can be erased."""
     legs: list[RideLeg]
-
-
-class ImportedRide(Ride, frozen=True):
-    """For `hivewise ride`, which leaves out the legs that were erased. They have no `seconds`."""
-
     erased: int = 0
+    """How many legs were left out, since the rider has erased them. They have no `seconds`."""
 
 
 def read_trace(path: str | Path) -> list[Fix]:

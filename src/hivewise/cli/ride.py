@@ -88,7 +88,7 @@ def _sent(
     client: "BlockingClient", path: Path, mode: Mode | None, weather: Weather, with_erased: bool
 ) -> Tally:
     try:
-        done = client._import_ride(read_trace(path), mode, weather, with_erased)
+        done = client.ride(read_trace(path), mode, weather, with_erased=with_erased)
     except FileError as error:
         return Tally(path_text(path), error=str(error))
     except BadRequest as error:

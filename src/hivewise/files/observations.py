@@ -97,7 +97,7 @@ def read_rows(
         on_error(_with_remedy(error))
 
     def is_unlikely(column: str, cells: list[str]) -> bool:
-        """A whole number that has lost a digit is at most a tenth of itself."""
+        """Of a row that lacks a cell: whether its `seconds` may be another column's number."""
         with suppress(ValueError):
             if column == "seconds" and city and (road := city.segments.get(integer(cells[0], ""))):
                 return int(cells[3]) < _RARELY_FASTER * min(road.free_flow_s, last_s[road.segment])

@@ -23,7 +23,6 @@ from hivewise.files.rows import Rows, looks_whole
 _DELIMITERS: Final = ",;\t|"
 _MAX_TITLE_LINES: Final = 50
 _MAX_LINE_CHARS: Final = 1 << 20
-_BLOCK: Final = 4096
 _MARK: Final = re.compile(r'[\s"\ufeff]*((?:[^\w\s"\ufeff]|_)*)')
 """Any punctuation at the start of a line may comment it out."""
 _OTHER_MARKS: Final = ("//", "--", "/*", "%", ";")
@@ -109,7 +108,7 @@ def read_table(
     An absent optional column reads as empty. A row of the wrong shape goes to `on_error`.
     `measures` names the columns that may hold fractions, which is all of them by default.
     `may_be_cut` names those that would still be valid if a running writer had left them short.
-    `is_unlikely` judges that column's cell where it may have been cut short, or be another's.
+    `is_unlikely` judges that column's cell where it may be another's.
     `ragged` is the user's word that a row of another width differs only in its empty last cells.
     Without `hash_rows`, a whole row that starts as a comment does is refused.
     """
@@ -153,14 +152,12 @@ def read_table(
                 cause = "a further header starts within this line; break it there"
                 raise FileError(path, line, cause)
             try:
-                if rows.is_unended and _ends_with_a_block(path):
+                if rows.is_unended:
                     header.check_uncut(row, may_be_cut)
                 if not (hash_rows or rows.starts_quoted):
                     header.check_unmarked(row)
                 whole = [*(row if fits else header.padded(row, ragged)), ""]
                 cells = [whole[column].strip() for column in header.columns]
-                if rows.is_unended and fits and is_unlikely(header.names[-1], cells):
-                    header.check_uncut(row, may_be_cut)
                 if not fits and is_unlikely(header.names[header.needed - 1], cells):
                     header.check_unshifted(row)
                 for index in unsettled:
@@ -260,11 +257,6 @@ def _ends_in_a_header(row: list[str], required: Sequence[str]) -> bool:
     """As where a file with no last line break was joined to another. One name is then spoilt."""
     names = {column_name(cell[:64]) for cell in row if not cell[:1].isdigit()}
     return len(names.intersection(required)) >= max(len(required) - 1, 2)
-
-
-def _ends_with_a_block(path: Path) -> bool:
-    """A writer's buffer, a full disk and a power cut all leave whole blocks."""
-    return path.is_file() and path.suffix.lower() != ".gz" and not path.stat().st_size % _BLOCK
 
 
 def _checked(path: Path, rows: Rows) -> Iterator[list[str]]:

@@ -50,7 +50,7 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     map_told: bool = False
     """For a file's row: its user has said which map's ids it has, so they are never in doubt."""
     if_erased: Literal["skip", "store"] | None = None
-    """For a file's row. What an app sends is stored anew."""
+    """One that the rider has erased is left out, unless this is `store`. A file's has `skip`."""
 
     def __post_init__(self) -> None:
         if not -(2**63) <= self.segment < 2**63:

@@ -14,7 +14,7 @@ from typing import Final, NamedTuple
 from msgspec.structs import replace
 
 from hivewise.api.errors import BadRequest, Conflict
-from hivewise.api.rides import ImportedRide, Ride, RideLeg
+from hivewise.api.rides import Ride, RideLeg
 from hivewise.matching.course import Steps
 from hivewise.matching.rides import Timed, in_order, match_ride, off_the_map
 from hivewise.matching.roads import Roads
@@ -28,7 +28,7 @@ from hivewise.node.store.learn.freshness import Ridden
 from hivewise.node.store.rows.ride_legs import StoredLeg, leg_id
 from hivewise.node.threads import in_thread
 
-_THEN: Final = " (`hivewise ride` then needs --with-erased)"
+_THEN: Final = ", and then give with_erased (--with-erased)"
 _REDRAWN_S: Final = 3.0
 """By so much a redrawn junction may move the time at which a rider passed it."""
 
@@ -40,7 +40,7 @@ class Recording(NamedTuple):
     mode: Mode | None
     weather: Weather
     id: str | None
-    skips_erased: bool = False
+    with_erased: bool = False
 
 
 class _Timeline:
@@ -97,8 +97,9 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
             others = await archive.call(partial(store.legs_of_rides_around, *period))
             await in_thread(_refuse_overlap, new, others, zone)
         added, erased = 0, set[dt.datetime]()
-        if ride.skips_erased:
-            new = [replace(leg, if_erased="skip") for leg in new]
+        if ride.with_erased:
+            new = [replace(leg, if_erased="store", map_told=True) for leg in new]
+        else:
             trace = [*digests.keyed, digests.journeys[-1]], ride.weather, ride.mode
             if not stored and await archive.call(partial(store.was_erased, *trace)):
                 new, erased = [], {leg.time for leg in new}
@@ -109,7 +110,7 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
     legs = [replace(leg, seconds=None) if leg.time in erased else leg for leg in legs]
     listed = await in_thread(_as_stored, legs, known) if stored else legs
     done = added, sum(leg.seconds is not None for leg in listed) - added, journey, listed
-    return ImportedRide(*done, len(erased)) if ride.skips_erased else Ride(*done)
+    return Ride(*done, len(erased))
 
 
 def _names_another(journey: str) -> Conflict:

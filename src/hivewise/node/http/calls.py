@@ -105,7 +105,7 @@ async def trip(device: Device, route: Route, arrived: float, by_rider: bool = Fa
     return await plan(device.desk, route, arrived, by_rider)
 
 
-async def observe(device: Device, upload: Upload) -> Stored:
+async def observe(device: Device, upload: Upload) -> Stored | Itemized:
     """Store observations: all of them, durably, or none."""
     if upload.bad:
         return Itemized(0, 0, bad=upload.bad)
@@ -119,11 +119,9 @@ async def observe(device: Device, upload: Upload) -> Stored:
         cause = f"id {receipt.conflict!r} names a different observation; nothing was stored"
         raise Conflict(cause, receipt.conflicts)
     counts = receipt.stored, receipt.duplicates, upload.unknown
-    return (
-        Itemized(*counts, receipt.known, erased=receipt.erased)
-        if upload.itemize
-        else Stored(*counts)
-    )
+    if upload.itemize:
+        return Itemized(*counts, receipt.known, erased=receipt.erased)
+    return Stored(*counts, len(receipt.erased))
 
 
 async def ride(device: Device, recording: Recording) -> Ride:

@@ -117,7 +117,7 @@ async def from_body(
     if call.takes is Upload:
         return await read_upload(pieces, device, itemize=itemize)
     if call.takes is Recording:
-        return (await read_recording(pieces, device.zone))._replace(skips_erased=itemize)
+        return await read_recording(pieces, device.zone)
     try:
         body = b"".join([piece async for piece in pieces]).removeprefix(codecs.BOM_UTF8)
         if call.method == "GET":

@@ -25,6 +25,7 @@ class _Sent(msgspec.Struct, forbid_unknown_fields=True):
     mode: str | None = None
     weather: str | None = None
     id: str | int | None = None
+    with_erased: bool = False
 
 
 class _SentFix(msgspec.Struct, gc=False):
@@ -51,7 +52,8 @@ async def read_recording(body: AsyncIterator[bytes], zone: dt.tzinfo) -> Recordi
         weather = parse_weather(sent.weather or "clear")
         if len((id := "" if sent.id is None else str(sent.id).strip()).encode()) > MAX_ID_BYTES:
             raise ValueError(f"id may be at most {MAX_ID_BYTES} bytes long")
-        return Recording(*await _fixes(memoryview(sent.fixes), zone), mode, weather, id or None)
+        fixes = await _fixes(memoryview(sent.fixes), zone)
+        return Recording(*fixes, mode, weather, id or None, sent.with_erased)
     except (ValueError, RecursionError) as error:
         raise BadRequest(f"{error}; nothing was stored") from None
 

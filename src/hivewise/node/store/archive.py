@@ -35,8 +35,8 @@ NIGHTS_AHEAD: Final = 3
 """As many as a deposit can last."""
 
 _IN_DOUBT: Final = (
-    "on an earlier map its segment's id named another road; say which map's ids the file has, with"
-    " `hivewise observe --map FILE`"
+    "it is from the time of an earlier map, on which its segment's id may have named another road;"
+    " say which map's ids the file has, with `hivewise observe --map FILE`"
 )
 
 Result = TypeVar("Result")

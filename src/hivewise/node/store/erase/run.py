@@ -85,7 +85,7 @@ def _has_only_a_place(e: Pinned) -> bool:
 
 
 def _is_of_whole_logs(e: Pinned) -> bool:
-    """Such a log begins anew, as when it is to be corrected."""
+    """Such a log may be imported anew, as when it is to be corrected."""
     filters = e.ids, e.segments, e.area, e.since, e.until, e.journeys
     return all(value is None for value in filters)
 
@@ -357,8 +357,7 @@ class Eraser:
                     for t in trips
                 ]
                 keep(erased, names)
-                if not _is_of_whole_logs(erasure):
-                    self._stored.erased_rows.keep(trips, roads, is_gone)
+                self._stored.erased_rows.keep(trips, roads, is_gone, _is_of_whole_logs(erasure))
             elif turning:
                 keep(erased + len(found), list(map(_turn_of, turning)))
             return erased + len(found) + len(turning)

@@ -36,7 +36,7 @@ class Receipt(msgspec.Struct, frozen=True):
     ambiguous: list[int] = []
     """The places of rows whose id may mean either of two roads. None of the batch was stored."""
     erased: list[int] = []
-    """The places of a file's rows that were erased. They count among the duplicates."""
+    """The places of those that were erased. They count among the duplicates."""
 
 
 class Arrival(msgspec.Struct, gc=False):
@@ -132,11 +132,11 @@ class Admission:
         }
         named = {n: (a.observation, a.former_forms) for n, a in early.items() if a.observation.id}
         retries = {place for place, (o, former) in named.items() if self._labelled(o, former)}
-        # A log that had no ids may have been exported again with them.
+        # A log that had no ids may have been sent again with them.
         unnamed = (e.with_room(o) for o, former in named.values() for e in self._equals(former))
         is_old_log = retries or any(trip and (trip.repeat or trip.nth) for trip in unnamed)
-        in_files = {place for place, one in early.items() if one.observation.repeat} - named.keys()
-        return sorted(in_files.union(named.keys() - retries if is_old_log else ()))
+        in_files = {place for place, one in early.items() if is_of_file(one.observation)}
+        return sorted(in_files.union(named if is_old_log else ()) - retries)
 
     def _is_stored_anew(self, arrival: Arrival) -> bool:
         o, trip = arrival.observation, arrival.trip
@@ -153,7 +153,7 @@ class Admission:
                     self.relabelled.setdefault(same.number, before)
                 return False
             trip.copy = max((equal.trips[-1].copy + 1 for equal in equals), default=0)
-        if o.if_erased == "skip" and self._is_erased(arrival):
+        if o.if_erased != "store" and self._is_erased(arrival):
             self._erased.add(id(arrival))
             return False
         trip.number = next(self._numbers)
@@ -216,6 +216,10 @@ class Admission:
             trip.source, trip.sent = o.source or trip.source, 1
         if self._indexed and (equal := self._indexed.get(trip.form())):
             equal.index(trip)
+
+
+def is_of_file(o: Observation) -> bool:
+    return bool(o.repeat or o.if_erased)
 
 
 def hashed_id(id: str) -> str:

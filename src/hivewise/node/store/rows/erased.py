@@ -1,9 +1,10 @@
-"""Knows the rows of a log that were erased, so that a longer export does not bring them back.
+"""Knows the rows that were erased, so that neither a longer export nor a retry brings them back.
 
 Each leaves a keyed hash of all that makes it one row: its road, time, weather, seconds, mode and
 label. So nothing can be read back, and only a guess at the whole of a row can be confirmed.
 A road counts by its junctions and rough length, which outlast new ids, and again by its id and
-rough place, which outlast new junctions.
+rough place, which outlast new junctions. For a map that keeps neither, it also counts by its
+place, length and heading in the store's own frame.
 
 Another map cuts a ride into other legs. So an erased leg also leaves a hash of its journey's name
 with each few seconds that it took. That name changes if the trace has grown, so it needs both.
@@ -14,19 +15,22 @@ import os
 from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import lru_cache
 from hashlib import blake2b
 from itertools import product
-from math import log
+from math import floor, log
 from pathlib import Path
 from typing import Final, TypeAlias
 
 from msgspec.structs import replace
 
-from hivewise.model.citymap import junctions
+from hivewise.model.citymap import Segment, junctions
 from hivewise.model.context import MODES, Mode, Weather
+from hivewise.model.history import day_of
 from hivewise.model.observation import Observation
-from hivewise.node.store.rows.duplicates import Arrival, whole_id
-from hivewise.node.store.rows.new_map import Road
+from hivewise.node.store.rows.duplicates import Arrival, is_of_file, whole_id
+from hivewise.node.store.rows.frame import Frame
+from hivewise.node.store.rows.new_map import LastMap, Road, Sighting, unpacked
 from hivewise.node.store.rows.observation import Form, Trip, name_of
 from hivewise.node.store.rows.ride_legs import is_of_ride, stored_leg
 from hivewise.node.store.rows.roads import Roads
@@ -40,6 +44,10 @@ _ANY_ID: Final = 1
 """The two label a row that a log with no source, or one with ids, has yet to list."""
 _CELL: Final = 200
 """In a map's units, which are about metres."""
+_SPOT: Final = 20
+"""A road that has all new ids must lie within one or two of these, or it is another."""
+_APPS_ONLY: Final = 1
+"""Flipped in the marks of a source that was erased whole. Its files may then be imported anew."""
 _MOMENT_US: Final = 4_000_000
 _HEAD_BYTES: Final = 4
 """These leave out the label, so that one look passes nearly every other row."""
@@ -56,20 +64,26 @@ class ErasedRows:
         self._marks: _Marks | None = None
         """Once an import has needed them."""
 
-    def keep(self, trips: Iterable[Trip], roads: Roads, is_gone: Callable[[str], bool]) -> None:
+    def keep(
+        self, trips: Iterable[Trip], roads: Roads, is_gone: Callable[[str], bool], apps_only: bool
+    ) -> None:
         """Before their deletion is committed. `is_gone` tells of a ride. Raises StoreError."""
         marks, starts, ends, rides = list[int](), set[int](), set[int](), dict[str, Trip]()
         for trip in filter(Trip.content, trips):
+            if apps_only and not (trip.sent or trip.id):
+                continue
             if is_of_ride(trip):
                 moments = range(_moment(trip, 0) + 1, _moment(trip, 1))
                 marks += [self._of_ride(trip, n, trip.mode) for n in {*moments, _moment(trip, 0.5)}]
                 starts.add(self._of_ride(trip, _moment(trip, 0), trip.mode))
                 ends.add(self._of_ride(trip, _moment(trip, 1), trip.mode))
                 rides[trip.journey or ""] = trip
-            labels, form = _labels(trip), trip.form()
-            for place, rough in _places(trip, roads.row(trip.road)):
+            labels, form, row = _labels(trip), trip.form(), roads.row(trip.road)
+            flip = _APPS_ONLY * (apps_only and not is_of_ride(trip))
+            for place, rough in _places(trip, row) + _spots(row, roads.last.frame, (0,)):
                 head, what = self._head(form, place)
-                marks += [head | self._tail(what, rough, trip.mode, label) for label in labels]
+                tails = (self._tail(what, rough, trip.mode, label) for label in labels)
+                marks += [head | tail ^ flip for tail in tails]
         marks += starts & ends
         for journey, trip in rides.items():
             if is_gone(journey) and (leg := stored_leg(trip)):
@@ -90,7 +104,9 @@ class ErasedRows:
             _add(known, content)
             self._marks = known
 
-    def has(self, arrival: Arrival, row: Road, forms: Iterable[Form], taken: Counter[int]) -> bool:
+    def has(
+        self, arrival: Arrival, row: Road, last: LastMap, forms: Iterable[Form], taken: Counter[int]
+    ) -> bool:
         """Whether it is an erased row in one of these forms, by the rules of `duplicates.py`.
 
         As a stored row does, an erased one takes only one arrival with a label that it lacked.
@@ -106,6 +122,9 @@ class ErasedRows:
                 return True
             labels, room = [_OF_A_RIDE], []
         places = dict.fromkeys([*_places(arrival.trip, row), (o.segment, (0,))])
+        if day_of(o.time) < last.changed_on + 1:  # or it cannot have been erased on an earlier map
+            places |= dict.fromkeys(_spots(row, last.frame, (0, -1, 1)))
+        flips = (0,) if is_of_file(o) else (0, _APPS_ONLY)
         near = [
             (head, what, size)
             for form in forms
@@ -116,7 +135,7 @@ class ErasedRows:
         ]
         for label in *labels, *room:
             tries = (h | self._tail(w, size, m, label) for h, w, size in near for m in modes)
-            if found := [mark for mark in tries if _count(marks, mark)]:
+            if found := [m ^ flip for m in tries for flip in flips if _count(marks, m ^ flip)]:
                 if label in labels:
                     return True
                 if taken[found[0]] < _count(marks, found[0]):
@@ -190,11 +209,32 @@ def _places(trip: Trip, row: Road | None) -> list[tuple[object, tuple[int, ...]]
     if row is None or row.described is None:
         return [(trip.sent_as, (0,))]
     road = row.described.seen.road
-    length = round(20 * log(max(road.length_m, 1)))
     return [
-        (junctions(road), (length,)),
+        (junctions(road), (_length(road),)),
         (road.segment, (int(road.x // _CELL), int(road.y // _CELL))),
     ]
+
+
+def _spots(
+    row: Road | None, frame: Frame, steps: tuple[int, ...]
+) -> list[tuple[object, tuple[int, ...]]]:
+    """The squares so many `steps` from its own, each with its length and rough heading."""
+    if row is None or row.described is None:
+        return []
+    x, y, *rough = _spot(row.described.seen, frame)
+    return [(("at", x + east, y + north), tuple(rough)) for east in steps for north in steps]
+
+
+@lru_cache(maxsize=4096)
+def _spot(seen: Sighting, frame: Frame) -> tuple[int, ...]:
+    """The two directions of a street differ by 2 in one of the last two numbers."""
+    at = frame.place(seen.road) / _SPOT
+    way = 1.4 * frame.heading(seen.road, unpacked(seen.witnesses))
+    return floor(at.real), floor(at.imag), _length(seen.road), round(way.real), round(way.imag)
+
+
+def _length(road: Segment) -> int:
+    return round(20 * log(max(road.length_m, 1)))
 
 
 def _labels(trip: Trip) -> set[object]:
@@ -220,7 +260,8 @@ def _sought(o: Observation) -> tuple[list[object], list[object]]:
     """The labels that name it, and those of rows that had room for it."""
     sources = dict.fromkeys((o.source, None))
     if not o.id:
-        return [(source, o.repeat) for source in sources], [] if o.source else [_NO_SOURCE]
+        nth = o.repeat or 1  # a send with no id is known only by what it says
+        return [(source, nth) for source in sources], [] if o.source else [_NO_SOURCE]
     names: list[object] = [whole_id(name_of(source, o.id)) for source in sources]
     names += [] if o.source else [(_NO_SOURCE, whole_id(o.id))]
     return names, [(_ANY_ID, source) for source in sources]

@@ -8,27 +8,26 @@ import zlib
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from hashlib import blake2s
-from math import hypot
 from typing import Final, Protocol
 
 import msgspec
 from msgspec import msgpack
 from msgspec.structs import astuple, replace
 
-from hivewise.model.carrying import ROUNDING_M, UNKNOWN, Carry, as_long, with_its_junctions
+from hivewise.model.carrying import ROUNDING_M, STAYS, UNKNOWN, Carry, as_long, with_its_junctions
 from hivewise.model.citymap import CityMap, Segment, Successor, junctions
-from hivewise.model.comparing import Comparison, compare, witnesses
+from hivewise.model.comparing import Comparison, Same, compare, witnesses
 from hivewise.model.lines import Line
+from hivewise.node.store.rows.frame import Frame
 from hivewise.node.store.rows.observation import RoadKey
 
 SET_ASIDE: Final = 2**63
 """No segment has an id from here on, so the model's cache files set-aside roads under those."""
-RULES: Final = 1
+RULES: Final = 2
 """Raise it when rows would be placed otherwise, so that a start places them again."""
 _ALL: Final = 0.999
 _MOST_IDS: Final = 8
 _LANDMARKS: Final = 32
-_RENUMBERED: Final = 0.25
 
 
 class AppIds(Protocol):
@@ -122,30 +121,35 @@ class LastMap(msgspec.Struct, frozen=True):
     landmarks: Sighting | None = None
     """Roads from all over it. A store may have too few of its own to show how the next differs."""
     rules: int = 0
-    apps_roads: bytes = b""
-    """A sample of the apps' map, packed."""
     renumbered_on: float = 0
-    """When many of the apps' ids last went to other roads, whether or not those had trips here."""
+    """When the apps last took a map that was not built after their last. Any id may then have gone
+    to another road, and the store has too little of the last map to tell which."""
+    changed_on: float = 0
+    frame: Frame = Frame()
 
     def then(self, city: CityMap, ids: AppIds | None, now: float) -> "LastMap":
-        own, marks = ids.map if ids else city, city.sample(_LANDMARKS)
-        before = _unpacked(self.apps_roads) if self.apps_roads else []
-        reused = sum(_is_another(road, own.segments.get(road.segment, road)) for road in before)
-        renumbered_on = now if reused > _RENUMBERED * len(before) else self.renumbered_on
-        seen = (
+        own, marks, was = ids.map if ids else city, city.sample(_LANDMARKS), self.landmarks
+        if self.apps_map or was is None:
+            keeps_ids = self.apps_map in ("", *own.lineage)
+        else:  # a converted store knows only the network's map
+            keeps_ids = was.map in city.lineage
+        carry: Carry | None = STAYS
+        if was is not None and was.map != name_of_frame(city):
+            roads = dict.fromkeys([was.road, *unpacked(was.witnesses)])
+            same: Same | None = "ids" if city.shares_ids_with(self.lineage) else None
+            carry = compare(roads, city, geographic=was.geographic, same=same).carry
+        return LastMap(
+            city.lineage,
+            own.digest,
+            len(city.segments),
             Sighting(name_of_frame(city), city.geographic, marks[0], packed(marks))
             if marks
-            else None
+            else None,
+            RULES,
+            self.renumbered_on if keeps_ids else now,
+            self.changed_on if was is None or self.lineage[-1:] == (city.digest,) else now,
+            self.frame.on(city, carry),
         )
-        sample = packed(own.sample(_LANDMARKS))
-        size = len(city.segments)
-        return LastMap(city.lineage, own.digest, size, seen, RULES, sample, renumbered_on)
-
-
-def _is_another(was: Segment, now: Segment) -> bool:
-    """A new export may number its junctions anew, or move its origin, and keep its roads' ids."""
-    has_moved = hypot(was.x - now.x, was.y - now.y) > ROUNDING_M
-    return has_moved and was.from_node != now.from_node and was.to_node != now.to_node
 
 
 def is_part(heir: Successor) -> bool:
@@ -188,7 +192,7 @@ def packed(roads: Sequence[Segment]) -> bytes:
     return zlib.compress(msgpack.encode([astuple(road)[:7] for road in roads]), wbits=-9)
 
 
-def _unpacked(roads: bytes) -> list[Segment]:
+def unpacked(roads: bytes) -> list[Segment]:
     return [Segment(*road) for road in msgpack.decode(zlib.decompress(roads, wbits=-9))]
 
 
@@ -254,7 +258,7 @@ def _compared(roads: list[Sighting], city: CityMap) -> dict[tuple[str, bool], Co
     maps: defaultdict[tuple[str, bool], dict[int, Segment]] = defaultdict(dict)
     for seen in roads:
         (known := maps[seen.map, seen.geographic])[seen.road.segment] = seen.road
-        for other in _unpacked(seen.witnesses):
+        for other in unpacked(seen.witnesses):
             known.setdefault(other.segment, other)
     return {name: compare(known.values(), city, geographic=name[1]) for name, known in maps.items()}
 
@@ -272,7 +276,7 @@ def _kept(row: Described, result: Comparison, last: LastMap, city: CityMap) -> i
     was = result.carry(was) if result.carry and row.is_placed else was
     is_named = row.is_placed and was.segment == id
     is_there = is_named or city.distance_m(now, was.x, was.y) <= ROUNDING_M
-    kept = (road for road in (was, *_unpacked(row.seen.witnesses)) if road.segment in result.kept)
+    kept = (road for road in (was, *unpacked(row.seen.witnesses)) if road.segment in result.kept)
     has_junctions = row.has_junctions and all(
         junctions(road) == junctions(city.segments.get(result.kept[road.segment]) or road)
         for road in kept
@@ -314,7 +318,7 @@ def _carried(row: Described, carry: Carry | None, city: CityMap) -> Described:
 def _moved(row: Described, carry: Carry | None, city: CityMap) -> Described:
     if carry is None or (road := carry(row.seen.road)) == row.seen.road:
         return replace(row, is_placed=carry is not None)
-    others = packed([carry(other) for other in _unpacked(row.seen.witnesses)])
+    others = packed([carry(other) for other in unpacked(row.seen.witnesses)])
     seen = Sighting(f"{row.seen.map}/{city.frame}", city.geographic, road, others, row.seen.line)
     return replace(row, seen=seen, is_placed=True)
 

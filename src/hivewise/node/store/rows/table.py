@@ -94,7 +94,7 @@ class TripTable:
         def is_erased(one: Arrival) -> bool:
             o, trip = one.observation, one.trip
             both = (form for has in (False, True) for form in self._forms(o, trip, trip.road, has))
-            return erased.has(one, meant[trip.sent_as].row, both, taken)
+            return erased.has(one, meant[trip.sent_as].row, self.roads.last, both, taken)
 
         admission = Admission(stored.values(), last, is_erased)
         receipts = [admission.add(some) for some in arrivals]
