@@ -6,10 +6,10 @@ import pytest
 from msgspec import msgpack
 
 from hivewise import HivewiseError
-from hivewise.node import originals
 from hivewise.node.runtime import rowfile
 from hivewise.node.store.rider import controls
 from hivewise.node.store.sqlite import database
+from hivewise.pki import stamps
 from hivewise.routing import saved
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import answered, confirmed, eventually, trips
@@ -149,7 +149,7 @@ def test_nor_is_a_record_that_release_0_7_0_sent_without_saving(went_back, start
 @contextmanager
 def rolled_back(street, monkeypatch):  # noqa: F811
     """Undoes what the block does to Ann's disk. An image keeps each file's inode and birth time."""
-    monkeypatch.setattr(originals, "_is_the_one_written", lambda path, note: True)
+    monkeypatch.setattr(stamps, "_is_the_one_written", lambda path, note: True)
     home = street.town.folder / "ann"
     image = {path: path.read_bytes() for path in home.rglob("*") if path.is_file()}
     yield

@@ -12,10 +12,9 @@ import pytest
 from msgspec import msgpack
 
 from hivewise.model.estimate import Estimate
-from hivewise.node import originals
 from hivewise.node.runtime import rowfile, shelving
-from hivewise.node.runtime.folders import may_have_gone_back
 from hivewise.node.runtime.rowfile import RowFile
+from hivewise.pki import stamps
 from hivewise.pki.births import born_ns
 from hivewise.routing import saved
 from hivewise.routing.messages import Item, Record
@@ -240,10 +239,10 @@ def test_a_kill_as_the_sorted_file_takes_its_name_is_no_restore(path, monkeypatc
             real(draft, target)
         found.append(loaded(path))
         (note,) = path.parent.glob("*.original*")
-        os.utime(note, ns=(1, note.stat().st_mtime_ns - 1))  # as `cp -a` leaves a copy
+        note.write_bytes(note.read_bytes())  # as `cp -a` over the same files leaves a copy
         found.append(loaded(path))
 
-    monkeypatch.setattr(originals, "born_ns", lambda _: 0)
+    monkeypatch.setattr(stamps, "born_ns", lambda _: 0)
     (file, _), found = loaded(path), []
     file.write({b"r1": b"kept"})
     monkeypatch.setattr(os, "replace", replace)
@@ -255,15 +254,15 @@ def test_a_folder_shows_that_it_was_once_put_back_from_a_backup(path, tmp_path):
     (token := path.with_name("token")).touch()
     if not born_ns(token):
         pytest.skip("this file system has no birth times")
-    assert not may_have_gone_back(path.parent)
+    assert not stamps.was_ever_copied(token)
     os.utime(token, (1e9, 1e9))
-    assert may_have_gone_back(shutil.copytree(path.parent, tmp_path / "restored"))
+    assert stamps.was_ever_copied(shutil.copytree(path.parent, tmp_path / "restored") / "token")
 
 
 def test_a_write_that_fails_after_its_note_and_then_again_spoils_nothing(path, monkeypatch):
     file, _ = loaded(path)
     file.write({b"r1": b"kept"})
-    for module, name in (originals, "sync_folder"), (os, "fsync"):
+    for module, name in (stamps, "sync_folder"), (os, "fsync"):
         monkeypatch.setattr(module, name, no_room)
         with pytest.raises(OSError, match="No space"):
             file.write({b"r2": b"never acknowledged"})

@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from hivewise.node.runtime.folders import take_up_folder
+from hivewise.node.runtime.kept import take_up_folder
 
 
 @pytest.mark.parametrize("seed", range(20))

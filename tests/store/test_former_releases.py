@@ -22,13 +22,13 @@ from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import split
 from hivewise.model.revising import revise
-from hivewise.node.originals import note_original
 from hivewise.node.store.learn.freshness import Freshness
 from hivewise.node.store.rows.table import Trip
 from hivewise.node.store.sqlite.database import FILE_NAME, Database, StoreDamaged
 from hivewise.node.store.sqlite.spare_journal import SpareJournal
 from hivewise.node.store.store import Receipt, StoreUnwritable
 from hivewise.node.store.upgrade import conversion
+from hivewise.pki.stamps import note_original
 from tests.known.issues import known_issue, should
 from tests.maps.towns import streets
 from tests.store.make_former import MAP, log, trips

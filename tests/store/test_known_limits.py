@@ -1,8 +1,8 @@
 """What a store has no record of."""
 
 from hivewise.model.citymap import CityMap
-from hivewise.node.originals import note_original
 from hivewise.node.store.learn.cache import Cache
+from hivewise.pki.stamps import note_original
 from tests.known.issues import should, unless_spared
 from tests.store.trips import ROAD, add, erase, shown
 

@@ -9,15 +9,23 @@ from pathlib import Path
 
 import pytest
 
-from hivewise.node import originals
-from hivewise.node.originals import is_original, note_original
 from hivewise.node.store.sqlite.database import FILE_NAME
+from hivewise.pki import stamps
+from hivewise.pki.authority import Authority
+from hivewise.pki.stamps import is_original, note_original
 from tests.store.trips import ROAD, add, erase, replace_store, sharing, shown
 
 
 def write(path, content):
     path.write_bytes(content)
     note_original(path)
+
+
+@pytest.fixture(params=["birth times", "reserved room"])
+def file_system(request, monkeypatch):
+    """Android's f2fs has no birth times."""
+    if request.param != "birth times":
+        monkeypatch.setattr(stamps, "born_ns", lambda _: 0)
 
 
 @pytest.fixture
@@ -62,8 +70,13 @@ def test_the_note_of_an_earlier_release_is_read_and_replaced(file):
     assert is_original(file) and not former.exists()
 
 
-def test_where_files_have_no_birth_time_a_copy_is_still_told(file, tmp_path, monkeypatch):
-    monkeypatch.setattr(originals, "born_ns", lambda _: 0)
+@pytest.mark.parametrize("can_reserve", [False, True])
+def test_where_files_have_no_birth_time_a_copy_is_still_told(
+    file, tmp_path, monkeypatch, can_reserve
+):
+    monkeypatch.setattr(stamps, "born_ns", lambda _: 0)
+    if not can_reserve:
+        monkeypatch.setattr(stamps, "_FALLOCATE", None)
     write(file, b"new")
     backup, written_ns = shutil.copytree(file.parent, tmp_path / "backup"), file.stat().st_ctime_ns
     assert is_original(file)
@@ -72,19 +85,24 @@ def test_where_files_have_no_birth_time_a_copy_is_still_told(file, tmp_path, mon
     assert not is_original(file)
 
 
-def test_where_files_have_no_birth_time_a_write_cut_short_is_no_copy(file, tmp_path, monkeypatch):
-    monkeypatch.setattr(originals, "born_ns", lambda _: 0)
+@pytest.mark.parametrize("can_reserve", [False, True])
+def test_where_files_have_no_birth_time_a_write_cut_short_is_no_copy(
+    file, tmp_path, monkeypatch, can_reserve
+):
+    monkeypatch.setattr(stamps, "born_ns", lambda _: 0)
+    if not can_reserve:
+        monkeypatch.setattr(stamps, "_FALLOCATE", None)
     note_original(file, "first")
     backup, written_ns = shutil.copytree(file.parent, tmp_path / "backup"), file.stat().st_ctime_ns
     while file.stat().st_ctime_ns == written_ns:
         file.write_bytes(b"old, and more that has no note")
-    assert originals.noted_label(file) == "first"
+    assert stamps.noted_label(file) == "first"
     shutil.copytree(backup, file.parent, copy_function=shutil.copyfile, dirs_exist_ok=True)
-    assert originals.noted_label(file) is None
+    assert stamps.noted_label(file) is None
 
 
 def test_a_folder_that_is_numbered_anew_is_the_same_folder(file, monkeypatch):
-    monkeypatch.setattr(originals, "born_ns", lambda _: 1)
+    monkeypatch.setattr(stamps, "born_ns", lambda _: 1)
     write(file, b"new")
     (note,) = file.parent.glob("*.original.*")
     inode, born_ns, folder, folder_ns = struct.unpack("<QqQq", note.read_bytes())
@@ -104,7 +122,7 @@ if hasattr(os, "setxattr"):
 
 
 @pytest.fixture
-def app(start, stop, tmp_path):
+def app(file_system, start, stop, tmp_path):
     """The folder of a stopped phone that shares one road."""
     (app := tmp_path / "app").mkdir()
     add(start(app / "data", stamp=app / "stamp"), 55, 60, 65)
@@ -122,6 +140,39 @@ def test_what_changes_no_byte_is_no_restore(app, start, tmp_path, touch):
     assert is_original(app / "data/memory")
     erase(store, segments=[1])
     assert not list(app.glob("data/erasure.*")), "only a restored device keeps an erase's filter"
+
+
+@pytest.mark.parametrize("gains_births", [False, True])
+def test_an_upgrade_with_no_birth_times_is_no_restore_and_nor_is_a_new_label_after_it(
+    start, stop, tmp_path, monkeypatch, gains_births
+):
+    """With no means to reserve room, it writes the very notes that 0.8.0 wrote."""
+    (app := tmp_path / "app").mkdir()
+    phone = partial(start, app / "data", stamp=app / "stamp")
+    with monkeypatch.context() as no_births:
+        no_births.setattr(stamps, "born_ns", lambda _: 0)
+        with monkeypatch.context() as earlier:
+            earlier.setattr(stamps, "_FALLOCATE", None)
+            add(phone(), 55, 60, 65)
+            stop()
+        assert list(shown(phone())) == [ROAD]
+        stop()
+        for path in [*app.rglob("*"), app]:
+            TOUCHES["chmod"](path, tmp_path)
+        if gains_births:
+            no_births.undo()
+        assert list(shown(store := phone())) == [ROAD] and not store.warnings
+
+
+@pytest.mark.parametrize("touch", TOUCHES)
+def test_the_authoritys_ledger_has_the_same_test(file_system, tmp_path, touch):
+    Authority.create(folder := tmp_path / "ca").list_hubs(["box"])
+    for path in [*folder.iterdir(), folder]:
+        TOUCHES[touch](path, tmp_path)
+    assert not Authority(folder).warnings()
+    backup = shutil.copytree(folder, tmp_path / "backup")
+    restore("rm -r, cp -a", backup, folder)
+    assert "ca recover" in Authority(folder).warnings()[0]
 
 
 def over_differing(backup, app, copy):

@@ -35,7 +35,7 @@ from hivewise.pki.identity import (
     read_identities,
 )
 from hivewise.pki.roles import ROLES, Role
-from hivewise.pki.stamps import birth_of, looks_original, new_stamp, remove_stamp, stamp_of
+from hivewise.pki.stamps import identities, looks_original, new_stamp, remove_stamp, stamp_of
 from hivewise.pki.warrants import service_mark
 
 LEDGER_FILE: Final = "issued.db"
@@ -127,9 +127,8 @@ class Ledger:
         elif version == 2:
             self.restored = self._get("stamp") != stamp_of(self._file)
         elif version == _FORMAT:
-            stamp_file = self._get("stamp_file")
-            stamps = (read(folder / stamp_file) for read in (birth_of, stamp_of))  # 0.6.0's is last
-            self.restored = not stamp_file or self._get("stamp") not in stamps
+            name = self._get("stamp_file")
+            self.restored = not name or self._get("stamp") not in identities(folder / name)
         else:
             raise CertificateError(
                 f"{folder / LEDGER_FILE} has format {version}, not 1 to {_FORMAT}"
@@ -553,7 +552,7 @@ class Ledger:
             return None
         old: str = self._get("stamp_file")
         name = new_stamp(self._folder, keep=old)
-        self._set(stamp_file=name, stamp=birth_of(self._folder / name))
+        self._set(stamp_file=name, stamp=identities(self._folder / name)[0])
         return old
 
     @property

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import logging
+import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -11,18 +12,19 @@ from typing import Final
 
 import msgspec
 
-from hivewise.node.originals import is_original, note_original
 from hivewise.node.threads import in_thread
 from hivewise.pki.bulletin import Bulletin, RevocationList, verify_hubs
 from hivewise.pki.certs import Credentials
 from hivewise.pki.disk import sync_folder, write_new, write_over
 from hivewise.pki.identity import BACKDATE_S, DAY_S, CertificateError, Roots
+from hivewise.pki.stamps import is_original, note_original, remove_notes
 
 WRITE_EVERY_S: Final = 0.5
 RETRY_S: Final = 2.0
 HAS_RUN_FILE: Final = "has-run"
 HUBS_FILE: Final = "hubs"
 REVOCATIONS_FILE: Final = "revocations"
+_FOLDER_FILE: Final = "data-folder"
 _DIGEST_BYTES: Final = 8
 
 _log = logging.getLogger(__name__)
@@ -174,6 +176,37 @@ async def claim_first_run(folder: Path, credentials: Credentials) -> bool:
     except OSError:
         return False
     return True
+
+
+def take_up_folder(data: Path, credentials: Path, key: int, kept: list[Path]) -> bool:
+    """Whether the node has run on another data folder, under this `key`, since it ran on this one.
+
+    That happens when a volume is not mounted at one boot. This folder is then as far behind as a
+    backup, so its `kept` files count as copies. Each folder has a name, and the credentials note
+    the last one's. A copy takes a new name, since its original may yet come back.
+    """
+    name, note = _read(named := data / f"{_FOLDER_FILE}.name"), _read(credentials / _FOLDER_FILE)
+    last, _, last_key = note.partition(b" ")
+    if not name and last_key != b"%d" % key:  # a new key in a new folder has no past
+        last = b""
+    # A note that cannot be brought up to date would say so at every start.
+    is_behind = last not in (b"", name) and os.access(credentials, os.W_OK)
+    with suppress(OSError):  # either folder may be full
+        for path in kept if is_behind else ():
+            remove_notes(path)
+        if is_new := not is_original(named):
+            write_over(named, name := os.urandom(8).hex().encode())
+        if note != (new := b"%s %d" % (name, key)):
+            write_over(credentials / _FOLDER_FILE, new)
+        if is_new:
+            note_original(named)
+    return is_behind
+
+
+def _read(path: Path) -> bytes:
+    with suppress(OSError):
+        return path.read_bytes()
+    return b""
 
 
 def is_first_of_name(credentials: Credentials) -> bool:

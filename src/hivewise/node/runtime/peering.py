@@ -31,7 +31,6 @@ from hivewise.node.fleet.reporting import Reporting
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.addresses import Names
 from hivewise.node.runtime.desk import Desk
-from hivewise.node.runtime.folders import may_have_gone_back, take_up_folder
 from hivewise.node.runtime.kept import (
     HUBS_FILE,
     REVOCATIONS_FILE,
@@ -39,6 +38,7 @@ from hivewise.node.runtime.kept import (
     MemoryFile,
     claim_first_run,
     is_first_of_name,
+    take_up_folder,
 )
 from hivewise.node.runtime.reactor import clock
 from hivewise.node.runtime.shelving import DiskShelf
@@ -49,6 +49,7 @@ from hivewise.pki.identity import BACKDATE_S, KEY_FILE, CertificateError, date_t
 from hivewise.pki.keys import is_new_key
 from hivewise.pki.known_hubs import KnownHubs
 from hivewise.pki.revocations import KnownRevocations
+from hivewise.pki.stamps import was_ever_copied
 from hivewise.routing import interface as routing
 from hivewise.routing.depositor import outstanding as ledger
 
@@ -480,7 +481,8 @@ class Peering:
         """
         is_doubted = bool(self._memory) and self._memory_file.restored
         if self._config.kind == "fog" and self._memory:
-            is_doubted |= may_have_gone_back(self._config.data)
+            # A backup from before there were deposits may have replaced a folder with some.
+            is_doubted |= was_ever_copied(self._config.data / "token")
         is_doubted &= not self._shelf.has_others
         return self._shelf.restored or self._was_elsewhere or is_doubted
 

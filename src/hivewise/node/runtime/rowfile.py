@@ -20,14 +20,13 @@ from zlib import crc32
 
 from msgspec import msgpack
 
-from hivewise.node.originals import (
+from hivewise.pki.disk import replacing, sync_file, sync_folder
+from hivewise.pki.stamps import (
     has_note,
     note_original,
-    note_replacement,
     noted_label,
     remove_notes,
 )
-from hivewise.pki.disk import replacing, sync_file, sync_folder
 
 Changes: TypeAlias = dict[bytes, bytes | None]
 _Entry: TypeAlias = tuple[bytes, int | None, int]
@@ -237,7 +236,6 @@ class RowFile:
                         changed = {key for key, _ in first.items() ^ self._places.items()}
                         later = {key: self._places.get(key) for key in sorted(changed)}
                         frames.append((yield from _copying(old, new, self._label, later, inf)))
-                    note_replacement(self.path)
             finally:  # it can fail before the new file takes the name, or after
                 if not os.path.samestat(os.fstat(old.fileno()), self.path.stat()):
                     self._places = {}

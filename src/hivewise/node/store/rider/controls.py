@@ -23,7 +23,13 @@ from msgspec.structs import replace
 
 from hivewise.model.areas import Landmarks
 from hivewise.node.folder import Folder
-from hivewise.node.originals import (
+from hivewise.node.store.rider.sealed_erasures import SealedErasures
+from hivewise.node.store.rider.settings import Key, Pinned, Stamp, Wishes
+from hivewise.node.store.sqlite.database import StoreError, explained, sealed, unsealed
+from hivewise.node.store.startup import Action, Evidence, decide
+from hivewise.node.store.store_state import State
+from hivewise.pki.disk import make_folder, sync_file, sync_folder
+from hivewise.pki.stamps import (
     has_note,
     is_as_written,
     is_original,
@@ -31,12 +37,6 @@ from hivewise.node.originals import (
     note_original,
     noted_label,
 )
-from hivewise.node.store.rider.sealed_erasures import SealedErasures
-from hivewise.node.store.rider.settings import Key, Pinned, Stamp, Wishes
-from hivewise.node.store.sqlite.database import StoreError, explained, sealed, unsealed
-from hivewise.node.store.startup import Action, Evidence, decide
-from hivewise.node.store.store_state import State
-from hivewise.pki.disk import make_folder, sync_file, sync_folder
 
 FINGERPRINT_BYTES: Final = 5
 """Enough to recognise an erased trip, and too few to list the trips from their fingerprints."""

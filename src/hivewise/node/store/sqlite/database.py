@@ -22,7 +22,6 @@ from zlib import crc32
 
 import msgspec
 
-from hivewise.node.originals import is_as_written
 from hivewise.node.store.sqlite import journal
 from hivewise.node.store.sqlite.locking import readers_kept_out
 from hivewise.node.store.sqlite.schema import FORMAT, NAME, SCHEMA
@@ -30,6 +29,7 @@ from hivewise.node.store.sqlite.schema import KEY_TABLES as KEY_TABLES
 from hivewise.node.store.sqlite.scrub import Progress, scrub, written_free_pages
 from hivewise.node.store.sqlite.spare_journal import SpareJournal, format_in
 from hivewise.pki.disk import sync_folder as sync  # it serves for a file as well
+from hivewise.pki.stamps import is_as_written
 
 FILE_NAME: Final = "observations.db"
 READINGS: Final = 3

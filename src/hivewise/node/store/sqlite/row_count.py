@@ -12,9 +12,9 @@ from math import inf
 from pathlib import Path
 from typing import Final
 
-from hivewise.node.originals import has_note, is_as_written, note_original, noted_label
 from hivewise.node.store.sqlite.database import sealed, unsealed
 from hivewise.pki.disk import sync_folder as sync  # it serves for a file as well
+from hivewise.pki.stamps import has_note, is_as_written, note_original, noted_label
 
 WARNING_S: Final = 7 * 86_400
 """A phone restarts often, so a warning that ended at the next start might never be read."""
