@@ -39,10 +39,11 @@ KEEPER, RELAY, ASKER = map(witnesses, ("keeper", "relay", "asker"))
 FEW_RESET, MOST_RESET = {"keepers": 3, "reset": 1}, {"keepers": 3, "reset": 2}
 
 HURRIED = FEW_RESET | {"hurried": True}
-NEW = pasts("012", begins="new", faults=("wipe", "reinstall"))
-GROWN, EDITION = pasts("0", "01", "12", begins="new"), pasts("012", begins="edition")
+NEW = pasts("012", faults=("wipe", "reinstall"))
+GROWN, EDITION = pasts("0", "0", "01", "12", begins="new"), pasts("012", begins="edition")
 MOVED, LOST = pasts("01", "12", "23"), pasts("012", "012")
 REINSTALLED = pasts("01", "02", faults=("reinstall",))
+NAMED = pasts("01", "01", begins="new", faults=("wipe", "restore", "reinstall any"))
 RESTORED = {"boxes": 4, "changes": 1, "restores": True}
 DEAF = {"deaf": True}
 
@@ -60,7 +61,7 @@ SIZES: dict[type, list[Size]] = {
         RESTORED,
     ],
     Tables: [TWO, THREE, SWAPPED, LEASE],
-    Pasts: [GROWN, NEW, EDITION, MOVED, LOST, REINSTALLED],
+    Pasts: [GROWN, NEW, EDITION, MOVED, LOST, REINSTALLED, NAMED],
     Origins: [{}],
     Races: [{}, DEAF],
     Foundings: [{}],

@@ -13,6 +13,7 @@ from spec.checks import (
     LOST,
     MOST_RESET,
     MOVED,
+    NAMED,
     NEW,
     REINSTALLED,
     RELAY,
@@ -104,12 +105,17 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
         Races, Without("self.kept_at) + SETTLE_S", "self.kept_at)"), {},
     ),
     "and so does a disk": (Races, Without("if asked_at >= since:", "if True:"), {}),
-    "blank disks must be over half": (Pasts, Without("> len(keepers) // 2", "> 0"), NEW),
-    "they do not add up with sound ones": (Pasts, Without(step="two kinds"), NEW),
-    "a wiped disk is not blank": (Pasts, Without(step="wipe"), GROWN),
+    "blank disks must be over half": (Pasts, Without("> len(keepers) // 2", "> 0"), LOST),
+    "they add up with sound ones only with one to spare": (
+        Pasts, Without("count - 1 > len", "count > len"), NEW,
+    ),
+    "a wiped disk is not blank": (Pasts, Without(step="wipe"), MOVED),
     "it is only for later lists": (Pasts, Without("if intact_from <= number", ""), GROWN),
-    "every list since a beginning counts": (
-        Pasts, Without("for at, keepers in lists)", "for at, keepers in lists[-1:])"), MOVED,
+    "every list since a loss counts": (
+        Pasts, Without("for at, keepers in lists)", "for at, keepers in lists[-1:])"), GROWN,
+    ),
+    "only named disks are blank by a loss": (
+        Pasts, Without("max(intact_from, number + 1)", "intact_from"), NAMED,
     ),
     "a former keeper holds its table": (Pasts, Without(step="hold"), MOVED),
     "a handover needs over half of the former keepers": (
@@ -121,7 +127,7 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     ),
     "a box that is installed again is told so": (Pasts, Without(step="met"), REINSTALLED),
     "a zone is not new for being new to a wiped disk": (Pasts, Without(step="edition"), EDITION),
-    "a loss does not cover later wipes": (Pasts, Without(step="earlier quorum"), LOST),
+    "a loss makes only named disks sound": (Pasts, Without(step="named"), LOST),
     "a loss drops the deposits that may be withdrawn": (Pasts, Without(step="unproved"), LOST),
     "tables with other origins do not merge": (Origins, Without("later.is_fixed", "False"), {}),
     "an origin that is taken over stays fixed": (Origins, Without(" or other.is_fixed", ""), {}),

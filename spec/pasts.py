@@ -17,8 +17,8 @@ class Pasts:
     or installed again, lists move the zone, and the operator gives its disks up. A phone erases.
 
     The zone begins `whole` at its keepers, or in a `new` network with no `init`, or comes with an
-    `edition`. The claim: no whole table lacks an erase that had a receipt. After a loss it may, but
-    it then does not have the deposit.
+    `edition`. A loss names the disks that are there when it is signed. The claim: no whole table
+    lacks an erase that had a receipt. After a loss it may, but it then does not have the deposit.
     """
 
     modules = (RULE,)
@@ -31,6 +31,7 @@ class Pasts:
         on_list: int = 1
         """The last under which it had a quorum, or 0."""
         given_up: bool = False
+        named: bool = False
         mapped: bool = False
         """Whether it was whole while no hub had the zone, which it still lacks."""
         knew_the_last: bool = False
@@ -74,17 +75,25 @@ class Pasts:
                 yield f"{group} give a receipt", s._replace(disks=disks, receipt=s.number)
         if (number := s.number + 1) in self.lists:
             loss = number if self.lists[number] == listed else s.loss
-            yield "a new list", s._replace(number=number, loss=loss)
+            disks = tuple(d._replace(named=d.named or loss == number) for d in s.disks)
+            yield "a new list", s._replace(disks=disks, number=number, loss=loss)
         takes = self.rule.takes
         wiped = self.Disk(
             intact_from=_UNKNOWN * takes("wipe"), on_list=0, mapped=not takes("edition")
         )
         for n in range(len(s.disks)) if "wipe" in self.faults else ():
             yield f"{n} is wiped", s._replace(disks=(*s.disks[:n], wiped, *s.disks[n + 1 :]))
+        # A box that is restored to the first list, and has a quorum on that, claims too much.
+        stale = self.Disk(intact_from=2)
+        for n in range(len(s.disks)) if "restore" in self.faults and s.loss else ():
+            yield f"{n} is restored", s._replace(disks=(*s.disks[:n], stale, *s.disks[n + 1 :]))
         # See assumption 8.
         is_known = all(d.knew_the_last for d in s.disks[:last] if d.sound or d.sound_until)
         has_past = 2 * sum([d.sound for d in s.disks[:last]]) >= len(listed)
         may_be = has_past and (is_known or s.number == 1)
+        for n in range(len(s.disks)) if "reinstall any" in self.faults else ():
+            disks = (*s.disks[:n], self.Disk(on_list=0), *s.disks[n + 1 :])
+            yield f"{n} is installed again", s._replace(disks=disks)
         if "reinstall" in self.faults and may_be and not s.reinstalled:
             disks = (*s.disks[:last], self.Disk(on_list=0))
             yield f"{last} is installed again", s._replace(disks=disks, reinstalled=True)
@@ -99,7 +108,7 @@ class Pasts:
         if disk.on_list < s.loss:
             holds = NOTHING if disk.holds == DEPOSIT and takes("unproved") else disk.holds
             kept = all(n in self.lists[at] for at in range(s.loss, s.number + 1))
-            sound = disk.sound or (kept and (disk.on_list > 0 or not takes("earlier quorum")))
+            sound = disk.sound or (kept and (disk.named or not takes("named")))
             disk = disk._replace(holds=holds, sound=sound, given_up=True)
         return disk._replace(on_list=s.number, intact_from=min(disk.intact_from, s.number + 1))
 
@@ -129,11 +138,13 @@ class Pasts:
         for n, disk in disks.items():
             box.merge(inf, (disk.sound and n in listed) << n, len(listed))
             standing.merged_former(hearing, n, disk.sound_until)
-            if disk.given_up or not disk.sound or not self.rule.takes("two kinds"):
-                standing.merged_blank(hearing, box.now, n, disk.intact_from)
+            if disk.given_up or not disk.sound:
+                standing.merged_blank(
+                    hearing, box.now, n, disk.intact_from, 0, (s.loss, disk.named)
+                )
         lists = list(self.lists.items())[: s.number]
         standing.inherit(hearing, [one for one in lists if one[1] != self.lists.get(one[0] - 1)])
-        standing.begin(hearing, lists[max(s.loss - 1, 0) :])
+        standing.begin(hearing, lists[s.loss - 1 :] if s.loss else [])
         return box.is_whole()
 
     def broken(self, s: State) -> bool:

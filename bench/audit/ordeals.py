@@ -1,7 +1,6 @@
 """What a drill does to its network. Each ordeal ends with every device back, or out for good."""
 
 import asyncio
-import re
 import time
 from contextlib import suppress
 from itertools import product
@@ -20,7 +19,9 @@ async def come_back(network: Network, device: Device, disk: str, down_s: float) 
     if disk in ("empty", "new"):
         device.wipe()
     if disk == "new":
-        await network.ca("revoke", device.name, *["--keep-seat"] * (device in network.boxes))
+        await network.ca("revoke", device.name)
+        if device in network.boxes:
+            await network.ca("retire", device.name, "--switched-off")
         await network.enrol(device.name)
         network.backups.pop(device, None)
     if disk == "old" and device in network.backups:
@@ -112,10 +113,12 @@ async def lost_disks(network: Network) -> None:
 async def declare_lost(network: Network) -> None:
     """It runs the commands that the boxes' warnings give."""
     statuses = await asyncio.gather(*(box.client.status() for box in network.boxes))
-    told = re.findall(r"ca lost CA ([\d ]+)", str([status.warnings for status in statuses]))
-    if zones := {zone for some in told for zone in some.split()}:
-        network.record.count("zones declared lost", len(zones))
-        await network.ca("lost", *zones)
+    if told := [status for status in statuses if "ca lost" in str(status.warnings)]:
+        network.record.count("boxes with zones declared lost", len(told))
+        asked = "fleet", "--json", "--config", network.random.choice(network.boxes).config
+        fleet = network.authority.parent / "fleet.json"
+        fleet.write_text(await asyncio.to_thread(hivewise, *asked), encoding="utf-8")
+        await network.ca("lost", "--fleet", fleet)
         network.record.losses_s.append(time.monotonic())
         await network.publish(network.random.choice(network.boxes))
     await asyncio.sleep(15)

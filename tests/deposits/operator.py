@@ -7,6 +7,7 @@ from msgspec import structs
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOT_BITS
 from hivewise.model.revising import revise
+from hivewise.routing.hub.role import Hub
 from hivewise.routing.ring import seating_of
 from tests.deposits.town import ROAD
 
@@ -47,14 +48,20 @@ def sign(town, via, change):
     town.hand_list(via)
 
 
+def epochs(town):
+    """Of the running boxes' disks, as `hivewise fleet` shows them."""
+    roles = [one.router.role for one in town.devices.values() if one.state != "down"]
+    return [role.tables.past.annals.disk for role in roles if isinstance(role, Hub)]
+
+
 def declare_lost(town, via, *zones):
-    sign(town, via, lambda contents, number: contents.losing(zones, number))
+    sign(town, via, lambda contents, number: contents.losing(zones, number, epochs(town)))
 
 
 def declare_lost_by_clock(town, via, ahead_s=0):
     """With the time for its number, as a real authority whose clock is so far ahead."""
     number = int(town.devices[via].wire.wall() + ahead_s)
-    sign(town, via, lambda contents, _: contents.losing((), number))
+    sign(town, via, lambda contents, _: contents.losing((), number, epochs(town)))
 
 
 def put_in_sector(town, via, boxes, sector):

@@ -23,11 +23,15 @@ from tests.deposits.town import ROAD, SPARE, Town
 
 
 def forget(town, boxes, how):
-    """They lose their disks, and come to take their tables for whole."""
+    """They lose their disks, and the operator wrongly tells them that their network is new."""
     for box in boxes:
         set_lease(town, box, 100 if how == "shorter lease" else town.lease_s)
         town.wipe(box) if how == "shorter lease" else reinstall(town, box)
-    town.run(270 if how == "shorter lease" else 15)
+    town.run(5)
+    town.network.call(town.devices[boxes[0]], lambda router: router.init())
+    for box in boxes:  # as if no fellow had met their old disks, and could tell them better
+        town.devices[box].router.role.tables.past.annals.is_first = False
+    town.run(265 if how == "shorter lease" else 15)
 
 
 @pytest.mark.parametrize("how", ["reinstall", "shorter lease"])

@@ -10,18 +10,27 @@ from hivewise.pki.identity import key_mark
 from hivewise.routing.hub.storage import revoked as seals
 from hivewise.routing.messages import Deposit
 from hivewise.routing.peer import Peer
-from tests.deposits.operator import LABELS_S, declare_lost, declare_lost_by_clock, roll_out_lease
+from hivewise.routing.records import LIVE_S
+from tests.deposits.operator import (
+    LABELS_S,
+    declare_lost,
+    declare_lost_by_clock,
+    epochs,
+    roll_out_lease,
+    sign,
+)
 from tests.deposits.town import LEASE_S, ROAD, Town
 from tests.sim.town import listen
 
 
 def stuck_zones(town, box):
-    return [int(z) for one in town.status(box).warnings for z in one.split("`")[1].split()[4:]]
+    return town.devices[box].router.role.tables.stuck()
 
 
-@pytest.mark.parametrize(("one_by_one", "within_s"), [(False, LABELS_S), (True, 260)])
+@pytest.mark.parametrize("one_by_one", [False, True])
+@pytest.mark.parametrize("word", ["init", "lost"])
 @pytest.mark.long
-def test_a_new_network_vouches_though_init_is_never_called(one_by_one, within_s):
+def test_a_new_network_labels_until_the_operator_speaks_however_late(one_by_one, word):
     story, boxes = Story(Peer), [f"f{n}" for n in range(8)]
     for box in boxes:
         story.fog(box, late=one_by_one)
@@ -29,30 +38,42 @@ def test_a_new_network_vouches_though_init_is_never_called(one_by_one, within_s)
     story.phone("ann", {ROAD: 0.8}, dialable=False)
     story.run(5)
     story.pause("ann")
-    story.run(within_s - 10)
+    story.run(260)
+    assert not any(story.ask(box, ROAD).vouched for box in boxes)
+    assert all("hivewise init" in story.status(box).warnings[0] for box in boxes)
+    story.init() if word == "init" else declare_lost(story, "f0")
+    story.run(5)
+    story.resume("ann")
+    story.run(5)
     assert all(story.ask(box, ROAD).vouched for box in boxes)
     assert not any(story.status(box).gauges["zones_catching_up"] for box in boxes)
 
 
-def test_boxes_that_come_from_a_release_without_deposits_vouch_though_they_restart_again():
+def test_boxes_that_come_from_a_release_without_deposits_keep_their_epochs_over_a_restart():
     town = Town()
     town.kill(*town.devices)
     for device in town.devices.values():
         device.shelf, device.memory = {}, b"what another release remembered"
-    for name in [*town.devices, *town.all_boxes]:
+    for name in town.devices:
         town.start(name)
+    town.run(2)
+    seen = epochs(town)
+    for box in town.all_boxes:
+        town.start(box)
         town.run(0.2)
+    sign(town, "f0", lambda contents, number: contents.losing((), number, seen))
     town.run(LABELS_S)
     assert town.says("f0") == ("ann", None)
 
 
 @pytest.mark.parametrize(("lease_s", "reason"), [(0, None), (LEASE_S, "catching_up")])
+@pytest.mark.long
 def test_a_new_register_is_a_loss_unless_there_were_no_deposits(lease_s, reason):
     town = Town(4, lease_s)
     town.run(10)
     for name in town.devices:
         town.remap(name, grid_city(17))
-    town.run(LABELS_S)
+    town.run(LIVE_S + 10)
     assert town.says("f0") == ("ann", reason)
     declare_lost(town, "f0")
     town.run(5)

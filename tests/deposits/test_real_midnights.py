@@ -13,7 +13,7 @@ from tests.client.town import confirmed, eventually, trips
 async def test_a_brief_run_deposits_what_midnight_will_bring(town, contexts):  # noqa: F811
     box, client = await town.start("box", today=None)
     config = town.configure(
-        "ann", seeds=((await client.status()).advertised,), today=None, hide_ends=False
+        "ann", seeds=((await client.init()).advertised,), today=None, hide_ends=False
     )
     slots = [(hour, sky) for hour in range(24) for sky in ("rain", "clear", "snow", "fog")]
     some = [trips(road, 60, *slot, count=6) for road in range(1, 101) for slot in slots]

@@ -204,7 +204,7 @@ def test_a_map_that_forks_from_the_last_serves_none_of_its_deposits_and_labels()
     assert "ca lost" in town.status("f0").warnings[0]
 
 
-def test_an_upgraded_network_that_grew_box_by_box_vouches_as_soon_as_any():
+def test_an_upgraded_network_that_grew_box_by_box_vouches_once_the_operator_has_spoken():
     town = Town(1)
     town.all_boxes.append(town.add_box("f1").name)
     town.run(10)
@@ -212,7 +212,9 @@ def test_an_upgraded_network_that_grew_box_by_box_vouches_as_soon_as_any():
     for name, device in town.devices.items():
         device.shelf, device.memory = {}, b"what another release remembered"
         town.start(name)
-    town.run(LABELS_S)
+    town.run(5)
+    declare_lost(town, "f0")
+    town.run(LABELS_S - 5)
     assert town.says("f0") == ("ann", None)
 
 

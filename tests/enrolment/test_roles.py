@@ -17,7 +17,6 @@ from hivewise.pki.revocations import KnownRevocations
 from hivewise.pki.warrants import service_mark
 from tests.enrolment.keeper import Keeper
 from tests.enrolment.machine import Install
-from tests.known.issues import known_issue, should
 
 
 async def test_a_phone_becomes_a_box_only_with_a_new_key(city):
@@ -91,13 +90,13 @@ async def test_a_revoked_box_counts_as_missing_though_its_name_has_a_new_key(cit
     assert "other" in hubs.seat_of and not any(one >> old_seat & 1 for one in hubs.in_use)
 
 
-@known_issue("a box that is cut off goes on vouching once its name has a new key (bug 726)")
 async def test_a_new_key_does_not_count_in_quorums_as_the_old_box_which_may_still_run(city):
     city.sign(Install("other", new_key()), city.ca, "--role", "fog")
     old_seat = Authority(city.ca).hubs().seat_of["other"]
-    city.run("revoke", city.ca, "other", "--keep-seat")
+    assert "--keep-seat" not in city.run("revoke", "--help")
+    city.run("revoke", city.ca, "other")
     city.sign(Install("other", new_key()), city.ca, "--role", "fog")
-    should(Authority(city.ca).hubs().seat_of["other"] != old_seat, "both sides count that seat")
+    assert Authority(city.ca).hubs().seat_of["other"] != old_seat
 
 
 @pytest.mark.parametrize("role", ["relay", "fog"])

@@ -8,90 +8,23 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from hivewise.pki.hublist import IN_USE_S, Contents, HubList
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.messages import PROTOCOL, Annals
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import Seating, seating_of
-from hivewise.routing.rule import Succession
 from hivewise.routing.saved import ANNALS, read
 from tests.deposits.operator import (
     LABELS_S,
     declare_lost,
     edition,
     listed_keepers,
-    reinstall,
-    set_lease,
     sign,
     zone_of,
 )
 from tests.deposits.test_disks_of_0_7_0 import SAMPLE, stopped_town
 from tests.deposits.test_pacing import city
-from tests.deposits.town import LEASE_S, ROAD, Town
+from tests.deposits.town import ROAD, Town
 from tests.known.issues import known_issue, should, unless_spared
-
-
-@unless_spared("801, reinstalled boxes pass for a new network")
-@pytest.mark.long
-def test_a_sleepers_deposit_counts_after_all_boxes_are_installed_again_on_their_first_day(struck):
-    town = Town(2)
-    town.run(10)
-    town.kill(*town.devices)
-    for box in town.all_boxes:
-        reinstall(town, box) if struck else town.wipe(box)
-    town.run(LABELS_S)
-    should(town.says("f0")[1] != "unknown", "its road is vouched for as unknown")
-
-
-@unless_spared("802, wiped boxes wait out only their own shorter lease")
-@pytest.mark.long
-def test_a_sleepers_deposit_counts_after_all_boxes_are_wiped_and_given_a_shorter_lease(struck):
-    town = Town(2)
-    town.run(10)
-    town.kill(*town.devices)
-    for box in town.all_boxes:
-        set_lease(town, box, 100 if struck else LEASE_S)
-        town.wipe(box)
-    town.run(270)
-    should(town.says("f0")[1] != "unknown", "its road is vouched for as unknown")
-
-
-@unless_spared("939, restored boxes can make two thirds of an older list")
-@pytest.mark.long
-def test_restored_boxes_do_not_vouch_by_a_list_that_has_been_replaced(struck):
-    town = Town(2, lease_s=0)
-    town.run(10)
-    backups = {box: town.backup(box) for box in town.all_boxes}
-    for n in range(2, 8):
-        town.add_box(f"f{n}")
-    town.run(40)
-    town.partition("f0", "f1", "ann")
-    for box in town.all_boxes:
-        town.restore(box, backups[box] if struck else town.backup(box))
-    town.publish("f7", {ROAD: 0.95})
-    town.run(2 * LABELS_S)
-    assert town.status("f7").shared_s is None
-    should(town.says("f0") != ("ann", None), "the poorer answer has no label")
-
-
-@unless_spared("939, boxes that are cut off for a month look like ones that are gone")
-def test_boxes_that_never_heard_of_their_retirement_go_on_counting(struck):
-    contents = Contents().adding("ab", 1).adding("cd", 2).retiring("a", 2).retiring("b", 2)
-    seating = seating_of(HubList(contents).aged(IN_USE_S + 2 * struck))
-    should(not Succession().has_most(seating.listed, seating), "the others give receipts")
-
-
-@unless_spared("618, a second upgrade looks like the first")
-def test_a_sleepers_deposit_counts_after_its_boxes_went_back_to_a_release_with_none(struck):
-    town = Town(2)
-    town.run(10)
-    town.kill(*town.devices)
-    for box in town.all_boxes:
-        if struck:
-            town.devices[box].shelf, town.devices[box].memory = {}, b"another release's"
-        town.start(box)
-    town.run(LABELS_S)
-    should(town.says("f0")[1] != "unknown", "its road is vouched for as unknown")
 
 
 @unless_spared("766, no box vouches until all have one protocol")
@@ -169,37 +102,6 @@ def test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_r
     advised = any("--switched-off f0 f1`" in line for line in town.status("f3").warnings)
     assert advised == struck
     should(town.status("f3").shared_s is None, "no receipt")
-
-
-@unless_spared("1211, a loss counts only on disks that have had a quorum before it")
-def test_a_loss_that_is_declared_as_soon_as_the_boxes_run_ends_their_labels(struck):
-    town = Town(4)
-    town.run(10)
-    for box in town.all_boxes:
-        town.wipe(box)
-    town.run(1 if struck else 15)
-    declare_lost(town, "f0")
-    town.run(30)
-    should(not town.status("f0").gauges["zones_catching_up"], "its zones are not whole")
-
-
-@unless_spared("1401, an old loss that comes late looks like a new one")
-@pytest.mark.long
-def test_boxes_that_go_back_to_before_a_loss_do_not_take_it_for_word_of_that(struck):
-    town = Town(2)
-    town.run(10)
-    backups = {box: town.backup(box) for box in town.all_boxes}
-    declare_lost(town, "f0")
-    town.run(5)
-    town.publish("bob", {ROAD: 0.95})
-    town.until_receipt("bob")
-    town.pause("bob")
-    for box in town.all_boxes:
-        town.restore(box, backups[box])
-    town.run(15 * struck)
-    town.hand_list("f0")
-    town.run(LABELS_S)
-    should(town.says("f0") != ("ann", None), "the poorer answer has no label")
 
 
 @unless_spared("1404, an heir that has never been whole counts only with a disk to spare")

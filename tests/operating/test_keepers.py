@@ -6,15 +6,20 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from hivewise import Client, Unavailable
+from hivewise.api.fleet import MOST_STUCK, Box, Fleet
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.options import Options
+from hivewise.model.citymap import LINE
 from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
+from hivewise.pki.hublist import IN_USE_S
 from hivewise.pki.identity import key_mark
 from hivewise.pki.revocations import KnownRevocations
+from hivewise.routing.ring import Seating
 from tests.client.town import eventually
 from tests.cluster.launch import hivewise, small_world
 from tests.secure.harness import ca
@@ -24,7 +29,8 @@ WITHIN_S = 180
 
 def test_a_box_s_sector_is_on_its_list_and_outlasts_a_new_key(tmp_path, monkeypatch):
     def sectors():
-        return {row["name"]: row.get("sector") for row in json.loads(ca("hubs ca --json"))["seats"]}
+        rows = json.loads(ca("hubs ca --json"))["seats"]
+        return {row["name"]: row.get("sector") for row in rows if row["state"] == "hub"}
 
     monkeypatch.chdir(tmp_path)
     ca("create ca")
@@ -33,7 +39,7 @@ def test_a_box_s_sector_is_on_its_list_and_outlasts_a_new_key(tmp_path, monkeypa
     ca("enrol ca a/device.csr a --role fog --sector North")
     ca("enrol ca b/device.csr b --role fog")
     assert Credentials.load(Path("b")).hubs.contents.seats[0].sector == "north"
-    ca("revoke ca a --keep-seat")
+    ca("revoke ca a")
     ca("enrol ca again/device.csr again --role fog")
     assert sectors() == {"a": "north", "b": None}
     ca("sector ca south a b")
@@ -48,13 +54,77 @@ def test_a_box_s_sector_is_on_its_list_and_outlasts_a_new_key(tmp_path, monkeypa
 def test_lost_wants_either_zones_or_all(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     authority = Authority.create(Path("ca"))
-    assert "no hub is listed" in ca("lost ca --all", status=1)
+    assert "no hub is listed" in ca("lost ca --all --epoch 5", status=1)
     before = authority.list_hubs(["a"]).number
     for words in "", "7 --all":
-        assert "either the zones" in ca(f"lost ca {words}", status=1)
-    assert "zones 9 7" in ca("lost ca 9 7")
+        assert "either the zones" in ca(f"lost ca {words} --epoch 5", status=1)
+    assert "name the disks" in ca("lost ca --all", status=1)
+    assert "zones 9 7" in ca("lost ca 9 7 --epoch 6 --epoch 5")
     (loss,) = authority.hubs().contents.losses
     assert loss.zones == (7, 9) and loss.number == authority.hubs().number > before
+    assert loss.epochs == (5, 6)
+
+
+def save_fleet(*stuck, encoding="utf-8", **more):
+    """A whole box, a dead one, and one that lacks each of these lists of zones."""
+    boxes = [Box("whole", True, "", None, epoch=99, zones_catching_up=0), Box("x", False, "", None)]
+    for n, zones in enumerate(stuck, 1):
+        boxes.append(Box(f"b{n}", True, "", None, epoch=n, zones_catching_up=1, stuck_zones=zones))
+    text = msgspec.json.encode(Fleet("whole", boxes, [], {}, **more)).decode()
+    Path("fleet.json").write_text(text, encoding)
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_lost_takes_its_zones_and_disks_from_the_fleet(tmp_path, monkeypatch, encoding):
+    def latest():
+        return (loss := authority.hubs().contents.losses[-1]).zones, loss.epochs
+
+    monkeypatch.chdir(tmp_path)
+    (authority := Authority.create(Path("ca"))).list_hubs(["a"])
+    for stuck, why in ([], "nothing to give up"), ([[]], "still be catching up"):
+        save_fleet(*stuck, encoding=encoding)
+        assert why in ca("lost ca --fleet fleet.json", status=1)
+    assert "not the output" in ca("lost ca --fleet ca/revoked.pem", status=1)
+    assert not authority.hubs().contents.losses
+    save_fleet([7, 9], [9, 3], [], encoding=encoding)
+    ca("lost ca --fleet fleet.json")
+    assert latest() == ((3, 7, 9), (1, 2, 3))
+    save_fleet(list(range(MOST_STUCK)), encoding=encoding)
+    ca("lost ca --fleet fleet.json")
+    assert latest() == ((), (1,))
+
+
+def test_a_retired_box_keeps_its_seat_until_the_fleet_shows_its_list_settled(tmp_path, monkeypatch):
+    def seats():
+        later.revoke()
+        return {entry.name for entry in later.hubs().contents.seats if entry}
+
+    monkeypatch.chdir(tmp_path)
+    (authority := Authority.create(Path("ca"))).list_hubs("abcd")
+    authority.provision("phone", Path("phone"))
+    number = authority.retire("d").number
+    later = Authority(Path("ca"), lambda: time.time() + 2 * IN_USE_S)
+    assert seats() == set("abcd") and "--fleet" in str(later.warnings())
+    save_fleet(settled_list=number - 1000)
+    assert "no record" in ca("publish ca --fleet fleet.json", status=1)
+    save_fleet(settled_list=number)
+    ca("publish ca --fleet fleet.json")
+    assert seats() == set("abc") and "--fleet" not in str(later.warnings())
+
+
+@pytest.mark.parametrize("boxes", [8, 40, 300])
+def test_retire_refuses_a_step_that_leaves_a_zone_none_of_its_keepers(tmp_path, monkeypatch, boxes):
+    monkeypatch.chdir(tmp_path)
+    names = [f"b{n}" for n in range(boxes)]
+    before = (authority := Authority.create(Path("ca"))).list_hubs(names)
+    refusal = ca(f"retire ca {' '.join(names[1:])}", status=1)
+    assert authority.hubs().number == before.number
+    later = refusal.split("Leave out ")[1].split(",")[0].split()
+    ca(f"retire ca {' '.join(set(names[1:]) - set(later))}")
+    old, new = Seating(before), Seating(authority.hubs())
+    for place in range(0, LINE, LINE // 9973):
+        assert {*old.keepers(place, old.listed)} & {*new.keepers(place, new.listed)}
+    assert len(later) <= boxes // 3
 
 
 def test_a_phone_that_is_enrolled_again_tells_a_box_of_its_old_key(tmp_path):
@@ -87,7 +157,7 @@ async def test_lost_makes_the_tables_of_wiped_boxes_whole_on_real_processes(tmp_
 
     async def commands():
         told = [one for box in boxes for one in (await status_of(box)).warnings]
-        return [one.split("`")[1].split()[1:] for one in told if "ca lost" in one]
+        return [one for one in told if "ca lost CA --fleet FILE" in one]
 
     async def both_warn():
         with suppress(Unavailable):  # they are still starting
@@ -101,9 +171,11 @@ async def test_lost_makes_the_tables_of_wiped_boxes_whole_on_real_processes(tmp_
         await cluster.until(0)
         await cluster.apply("kill", boxes)
         await cluster.apply("wipe", boxes)
-        command, _ = await eventually(both_warn, WITHIN_S)
+        await eventually(both_warn, WITHIN_S)
         authority, box = cluster.site.authority, cluster.nodes[boxes[0]]
-        assert not hivewise(*[authority if word == "CA" else word for word in command]).returncode
+        fleet = hivewise("fleet", "--json", "--config", box.config).stdout
+        (tmp_path / "fleet.json").write_text(fleet)
+        assert not hivewise("ca", "lost", authority, "--fleet", tmp_path / "fleet.json").returncode
         shutil.copy(authority / "revoked.pem", box.credentials)
         assert not hivewise("reload", "--config", box.config).returncode
         await eventually(are_whole, WITHIN_S)

@@ -109,9 +109,12 @@ def test_a_listed_phone_that_becomes_a_box_keeps_its_seat(authority):
 def test_old_lists_are_forgotten_at_once_until_there_is_a_phone_and_then_after_31_days(authority):
     boxes(authority, "a b c")
     assert authority.retire("c").in_use == [0b011]
+    assert authority.hubs().since(0) == [0b111, 0b011], "for boxes it may only be cut off"
+    authority.retire("c", switched_off=True)
     Device(authority, "phone", role="phone")
     boxes(authority, "d")
     assert authority.retire("a").in_use == [0b011, 0b111, 0b110]
+    authority.note_settled(authority.hubs().number)
     for days, in_use, seat in [(30, [0b011, 0b111, 0b110], 3), (32, [0b0110, 0b1110], 0)]:
         later(authority, days).revoke()
         assert authority.hubs().in_use == in_use

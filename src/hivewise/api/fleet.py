@@ -1,6 +1,10 @@
 """What `hivewise fleet` reports."""
 
+from typing import Final
+
 import msgspec
+
+MOST_STUCK: Final = 32
 
 
 class Box(msgspec.Struct, frozen=True):
@@ -15,6 +19,12 @@ class Box(msgspec.Struct, frozen=True):
     load_percent: int | None = None
     vouching: bool | None = None
     certificate_expires: str | None = None
+    epoch: int | None = None
+    """A random name for its disk, which changes whenever that may have lost something."""
+    zones_catching_up: int | None = None
+    zones_handing_over: int | None = None
+    stuck_zones: list[int] | None = None
+    """Up to 32 of those that wait for missing disks."""
 
 
 class ShortZone(msgspec.Struct, frozen=True):
@@ -36,3 +46,8 @@ class Fleet(msgspec.Struct, frozen=True):
     boxes: list[Box]
     short_zones: list[ShortZone]
     phones: dict[str, int]
+    retiring: list[Box] = []
+    """Retired boxes that are still handing zones over, and must keep running."""
+    list_number: int = 0
+    settled_list: int = 0
+    """The latest list that two thirds of the boxes before it are known to have heard of."""

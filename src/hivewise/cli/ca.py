@@ -14,6 +14,7 @@ import typer
 from hivewise.api.errors import BadRequest, HivewiseError, Unavailable
 from hivewise.cli.batches import Plan, plan_new_map, plan_restart
 from hivewise.cli.calendars import read_calendar
+from hivewise.cli.list_changes import epochs_to_name, must_stay, read_fleet, stuck_zones
 from hivewise.cli.local import find_config
 from hivewise.enrolment.orders import Orders
 from hivewise.enrolment.register import Register
@@ -65,6 +66,9 @@ MapDecimal = Annotated[
 ]
 Ragged = Annotated[
     bool, typer.Option("--ragged", help="The map's rows may omit or add empty last cells.")
+]
+FleetFile = Annotated[
+    Path | None, typer.Option("--fleet", help="A file with the output of `hivewise fleet --json`.")
 ]
 Days = Annotated[int, typer.Option(min=1, max=ca.MAX_DAYS, help="How long it stays valid.")]
 
@@ -268,13 +272,6 @@ def revoke(
     ban: Annotated[
         bool, typer.Option("--ban", help="Shut out the names for good, whatever their keys.")
     ] = False,
-    keep_seat: Annotated[
-        bool,
-        typer.Option(
-            "--keep-seat",
-            help="For a box that will get a new key. It must be off, or in reach of the others.",
-        ),
-    ] = False,
     no_successor: Annotated[
         bool,
         typer.Option(
@@ -288,14 +285,9 @@ def revoke(
         if not names and not key:
             raise BadRequest("name a device, or give its --key")
         keys, unchecked = [file.read_bytes() for file in key], signer.unchecked(*names)
-        signer.revoke(*names, keys=keys, ban=ban, keep_seat=keep_seat, no_successor=no_successor)
+        signer.revoke(*names, keys=keys, ban=ban, no_successor=no_successor)
     if checked := [*[name for name in names if name not in unchecked], *map(str, key)]:
         typer.echo(f"Revoked {' '.join(checked)}.")
-    if keep_seat:
-        typer.echo(
-            "Before its new key runs, see that the old box is off, or says that it is revoked. "
-            "One that is only cut off would go on vouching for answers that are erased."
-        )
     if unchecked:
         typer.echo(
             f"Revoked {' '.join(unchecked)}, if the service has such a phone when it gets that "
@@ -312,12 +304,19 @@ def retire(
         bool,
         typer.Option(
             "--switched-off",
-            help="They will never run again, so they need not count as missing for 31 days.",
+            help="You have seen that they are off, and they will never run again. Boxes that are "
+            "only cut off could go on vouching for erased answers.",
         ),
     ] = False,
 ) -> None:
     """Take boxes off the list of hubs. Their certificates stay valid."""
     with _authority(authority) as signer:
+        if not switched_off and (later := must_stay(signer.hubs(), names)):
+            raise BadRequest(
+                "that would replace every keeper of some zones at once, so nothing was retired. "
+                f"Leave out {' '.join(later)}, and retire those once `hivewise fleet` shows that "
+                "the handover has ended"
+            )
         left = len(signer.retire(*names, switched_off=switched_off).names)
     typer.echo(f"Retired {' '.join(names)}. Hubs left on the list: {left}.")
     _say_how_to_spread(authority)
@@ -341,22 +340,33 @@ def lost(
     authority: AuthorityFolder,
     zones: Annotated[
         list[int] | None,
-        typer.Argument(min=0, max=ZONES - 1, help="As `hivewise status` names them on a box."),
+        typer.Argument(min=0, max=ZONES - 1, help="By default, those that the file shows stuck."),
     ] = None,
     every_zone: Annotated[bool, typer.Option("--all", help="Say it of every zone.")] = False,
+    fleet: FleetFile = None,
+    epoch: Annotated[
+        list[int] | None,
+        typer.Option(min=1, max=1 << 48, help="A keeper's disk, from `hivewise status`. Repeat."),
+    ] = None,
 ) -> None:
     """End the labels of zones whose keepers' disks are lost. A zone that cannot be made whole
     drops its sleepers' deposits, until each phone next runs."""
     with _authority(authority) as signer:
-        if bool(zones) == every_zone:
-            raise BadRequest("give either the zones that `hivewise status` names, or --all")
-        signer.declare_lost(*zones or ())
+        if not (fleet or epoch):
+            raise BadRequest(
+                "name the disks that are to begin again: run `hivewise fleet --json > FILE` on "
+                "any box, and give --fleet FILE"
+            )
+        if (zones and every_zone) or not (zones or every_zone or fleet):
+            raise BadRequest("give either the zones or --all")
+        epochs = set(epoch or ())
+        if fleet:
+            epochs.update(epochs_to_name(found := read_fleet(fleet)))
+            zones = zones if zones or every_zone else stuck_zones(found)
+        signer.declare_lost(*zones or (), epochs=sorted(epochs))
     which = f"zone{'s' * (len(zones) > 1)} {' '.join(map(str, zones))}" if zones else "every zone"
-    typer.echo(f"Gave up the lost deposits of {which}.")
+    typer.echo(f"Gave up the lost deposits of {which}. Disks that begin again: {len(epochs):,}.")
     _say_how_to_spread(authority)
-    typer.echo(
-        "If `hivewise status` names such zones a minute after the boxes have it, run this again."
-    )
 
 
 @app.command()
@@ -413,7 +423,7 @@ def _advice(plan: Plan) -> str:
             "This map changes the zones, and every answer is labelled while hubs differ on those. "
             f"So copy it to all {hubs} hubs first, and then reload them together. Labels end "
             f"{plan.wait_s:.0f} s after the last has it, when `hivewise wait` returns. But if "
-            "phones have deposited, labels last for a lease, or until `hivewise ca lost --all`."
+            "phones have deposited, labels last for a lease, or until `hivewise ca lost`."
         )
     advice = f"Restart a batch. Then {wait}. In all: {count * plan.wait_s / 60:.0f} min."
     if not plan.vouches:
@@ -445,10 +455,16 @@ def publish(
             help="Every phone has been online since the list of hubs last changed.",
         ),
     ] = False,
+    fleet: FleetFile = None,
 ) -> None:
     """Sign a new edition of the city's map or calendar, if one is given. In any case sign
-    revoked.pem anew, without expired certificates and old lists of hubs."""
+    revoked.pem anew, without expired certificates and old lists of hubs. With --fleet it records
+    that the boxes have heard of the latest changes to the list."""
     with _authority(authority) as signer, TemporaryDirectory() as folder:
+        if fleet:
+            settled = read_fleet(fleet).settled_list
+            signer.note_settled(settled)
+            typer.echo(f"Recorded that the boxes have heard of list {settled}.")
         if map or calendar:
             days = read_calendar(calendar) if calendar else None
             city = import_map(map, Path(folder, "map"), map_decimal, ragged) if map else None
@@ -458,8 +474,8 @@ def publish(
             if new_register:
                 typer.echo(
                     "Any deposits of a map with other ids are dropped. Answers are then labelled "
-                    "for a lease. To end that sooner, run `hivewise ca lost CA --all` once every "
-                    "box has this edition.\n"
+                    "for a lease. To end that sooner, run `hivewise ca lost CA --fleet FILE` once "
+                    "every box has this edition.\n"
                     "Nodes with no `map` setting keep the old ids, but any that enrols later has "
                     "the new ones. So set `map` on every node to the one that its apps use."
                 )

@@ -13,7 +13,9 @@ from hivewise.cli.show import printable
 
 ROWS_SHOWN: Final = 40
 _STATES: Final = ("down", "no report", "not vouching", "up")
-_HEADINGS: Final = ("box", "state", "address", "version", "edition", "load", "certificate ends")
+_HEADINGS: Final = (
+    "box", "state", "address", "version", "edition", "load", "certificate ends", "disk's epoch"
+)  # fmt: skip
 
 
 def fleet(
@@ -56,10 +58,26 @@ def describe(found: Fleet, most: int | None) -> Iterator[str]:
     if first := min(told, key=lambda box: box.certificate_expires or "", default=None):
         yield f"first certificate to end: {first.name}, {first.certificate_expires}"
     yield f"phones' links by version: {_counts(found.phones)}"
+    yield from _handover(found, most)
     yield f"zones with under half of their keepers: {len(found.short_zones):,}"
     for zone in sorted(found.short_zones, key=lambda z: z.keepers - len(z.down))[:most]:
         down = " ".join(zone.down)
         yield f"  zone {zone.zone}: {len(zone.down)} of {zone.keepers} are down: {down}"
+
+
+def _handover(found: Fleet, most: int | None) -> Iterator[str]:
+    giving = [box for box in found.boxes if box.zones_handing_over] + found.retiring
+    taking = [box for box in found.boxes if box.zones_catching_up]
+    if found.settled_list < found.list_number:
+        yield f"list {found.list_number}: not yet heard of by two thirds of the boxes before it"
+    if giving or taking:
+        yield f"handover: boxes handing zones over ({len(giving):,}), catching up ({len(taking):,})"
+    else:
+        yield "handover: none is under way"
+    for box in found.retiring[:most]:
+        yield f"  {box.name} is retired, but is still handing over. Keep it running"
+    if stuck := [box for box in found.boxes if box.stuck_zones]:
+        yield f"boxes with zones that wait for missing disks: {len(stuck):,}, as {stuck[0].name}"
 
 
 def _state(box: Box) -> str:
@@ -70,7 +88,7 @@ def _state(box: Box) -> str:
 
 def _row(box: Box) -> tuple[str, ...]:
     load = None if box.load_percent is None else f"{box.load_percent}%"
-    cells = box.address, box.version, box.edition, load, box.certificate_expires
+    cells = box.address, box.version, box.edition, load, box.certificate_expires, box.epoch
     return box.name, _state(box), *("-" if cell is None else str(cell) for cell in cells)
 
 

@@ -214,7 +214,8 @@ class Authority:
             is_new_key = not ledger.knows_key(public_bytes(key))
             certificate = self._issue(ledger, name, key, days, role)
             if is_new_key and role == "fog":
-                Seating(ledger).vacate(name)
+                held = Seating(ledger).vacate(name)
+                sector = held if sector is None else sector
             Seating(ledger).admit(name, role)
             if sector is not None:
                 Seating(ledger).place({name: sector})
@@ -277,7 +278,7 @@ class Authority:
 
         For a device that the ledger has lost, put its request or certificate in `keys`. With
         neither to hand, `ban` shuts out the names themselves, for good and whatever their keys.
-        `keep_seat` is for a box that is off or in reach, and is about to get a new key.
+        `keep_seat` is for the lab, which has itself killed the box that it gives a new key.
         With no device at all it only signs anew, without what has expired.
 
         An authority that is replacing this one revokes them too. With `no_successor` it is
@@ -384,6 +385,12 @@ class Authority:
         with self._open() as ledger:
             Seating(ledger).forget_earlier()
 
+    def note_settled(self, number: int) -> None:
+        """Take it from a box: two thirds of the boxes before this list have heard of it. Boxes then
+        need not remember that, and the seats of those that it retired can be freed."""
+        with self._open() as ledger:
+            Seating(ledger).note_settled(number)
+
     def revocations(self, role: Role = "fog", name: str | None = None) -> bytes:
         """What a device of this role keeps as `revoked.pem`: see `bulletin`. With a phone's `name`
         it also revokes that phone's earlier keys, so that the phone can take their deposits back.
@@ -420,11 +427,11 @@ class Authority:
         with self._open() as ledger:
             Seating(ledger).place(dict.fromkeys(names, sector))
 
-    def declare_lost(self, *zones: int) -> None:
+    def declare_lost(self, *zones: int, epochs: Sequence[int]) -> None:
         """Give up the deposits that these zones' keepers lack, so that their labels end. With no
-        zone it is said of all."""
+        zone it is said of all. Only the disks with these `epochs` begin the zones again."""
         with self._open() as ledger:
-            Seating(ledger).declare_lost(zones)
+            Seating(ledger).declare_lost(zones, epochs)
 
     def recover(self, *bulletins: Bulletin) -> None:
         """After a restore: take up what hubs hold. With nothing, the folder was only moved."""

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 MAX_SEATS: Final = 32_768
 _DAY_S: Final = 86_400
 IN_USE_S: Final = 31 * _DAY_S
-"""How long a node may go on with a list that has been replaced."""
+"""How long a phone may go on with a list that has been replaced."""
 SERVED_DAYS: Final = 32
 Served: TypeAlias = tuple[tuple[int, int], ...]
 """Days on which a hub last served a phone by a list that has since been replaced, each with the
@@ -43,6 +43,8 @@ class Loss(msgspec.Struct, frozen=True, array_like=True):
     number: int
     zones: tuple[int, ...]
     """With none, it is of every zone."""
+    epochs: tuple[int, ...] = ()
+    """Those of the disks that the operator had seen. No other may take it for word of itself."""
 
 
 class Former(msgspec.Struct, frozen=True, array_like=True):
@@ -80,6 +82,8 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
     """The first list by which zones have eight keepers from 20 hubs on. A network that was
     founded before 0.9.0 has 0, and six keepers, until its operator says that all its boxes know.
     """
+    settled: int = 0
+    """A list that boxes have reported as settled. See `Succession` in routing/rule.py."""
 
     @property
     def oldest_held(self) -> int:
@@ -114,14 +118,15 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
                 formers.append(Former(number or self.number + 1, seat, entry.sector))
         return self._with(seats, formers)
 
-    def losing(self, zones: Iterable[int], number: int) -> "Contents":
+    def losing(self, zones: Iterable[int], number: int, epochs: Iterable[int] = ()) -> "Contents":
         """Each zone stays in its latest loss, since a phone may sleep through any number."""
         lost, losses = set(zones), []
         for loss in self.losses if lost else ():
             rest = tuple(zone for zone in loss.zones if zone not in lost)
             if rest or not loss.zones:
-                losses.append(Loss(loss.number, rest))
-        return replace(self, number=number, losses=(*losses, Loss(number, tuple(sorted(lost)))))
+                losses.append(replace(loss, zones=rest))
+        latest = Loss(number, tuple(sorted(lost)), tuple(sorted(epochs)))
+        return replace(self, number=number, losses=(*losses, latest))
 
     def retiring(self, name: str, number: int, switched_off: bool = False) -> "Contents":
         """A box that may still run, cut off with an old list, must count as missing from those
@@ -165,7 +170,7 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
         return replace(self, seats=tuple(seats), formers=kept, told_from=told_from)
 
     def oldest_at(self, unix_s: float) -> int:
-        """What `oldest_held` is by then. A number is no earlier than the time of its signing."""
+        """What `oldest` is by then. A number is no earlier than the time of its signing."""
         changes = (at for e in self.seats if e for at in (e.added, *e.gaps, e.removed))
         return max([self.oldest_held, *(at for at in changes if at <= unix_s - IN_USE_S)])
 
@@ -220,12 +225,14 @@ class HubList:
         return found
 
     def aged(self, unix_s: float, served: Served = ()) -> "HubList":
-        """Without the lists that have gone out of use since it was signed."""
+        """Without the lists that phones have left since it was signed. Time ends none for boxes,
+        since one that has been away for long may only be cut off.
+        """
         lately = (number for day, number in served if day * _DAY_S > unix_s - IN_USE_S)
         oldest = min([self.contents.oldest_at(unix_s), *lately])
-        if oldest <= self.contents.oldest_held:
+        if oldest <= self.contents.oldest:
             return self
-        return HubList(self.contents.forgetting(oldest), self.signed)
+        return HubList(self.contents.closing(oldest), self.signed)
 
 
 NO_HUBS: Final = HubList(Contents())

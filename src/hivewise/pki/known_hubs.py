@@ -46,7 +46,7 @@ class KnownHubs(KnownList):
     def age(self) -> None:
         """Earlier lists go out of use by time alone, since the authority may sign no other."""
         aged = self._aged()
-        if aged.contents.oldest_held != self.current.contents.oldest_held:
+        if aged.contents.oldest != self.current.contents.oldest:
             self.current = aged
             self.on_change()
 

@@ -56,10 +56,22 @@ class Seating:
         self._number = max(self._number, contents.number + 1)
         self._sign(how(contents, contents.oldest_at(inf)))
 
-    def vacate(self, name: str) -> None:
-        """For a new key. The box that was retired may still run, cut off, and vouch in its seat."""
-        if (contents := self._ledger.hubs.vacating(name)) != self._ledger.hubs:
+    def note_settled(self, number: int) -> None:
+        contents = self._ledger.hubs
+        if not self._ledger.has_signed(number):
+            raise CertificateError(f"this authority has no record of signing list {number}")
+        # A list that only records this needs no record in turn.
+        if contents.settled < min(number, contents.oldest_at(inf)):
+            self._sign(replace(contents, settled=number), anyway=True)
+
+    def vacate(self, name: str) -> str | None:
+        """For a new key. The box that was retired may still run, cut off, and vouch in its seat.
+        Returns its sector, if it had one.
+        """
+        before = self._ledger.hubs
+        if (contents := before.vacating(name)) != before:
             self._sign(contents)
+        return next((e.sector for e in before.seats if e and e.name == name and e.sector), None)
 
     def admit(self, name: str, role: Role) -> None:
         if role == "fog":
@@ -89,10 +101,10 @@ class Seating:
             raise CertificateError(str(error)) from None
         self._sign(self._ledger.hubs.placing(named, self._number))
 
-    def declare_lost(self, zones: Sequence[int]) -> None:
+    def declare_lost(self, zones: Sequence[int], epochs: Sequence[int]) -> None:
         if not _members(self._ledger.hubs):
             raise CertificateError("no hub is listed, so no zone has keepers")
-        self._sign(self._ledger.hubs.losing(zones, self._number), anyway=True)
+        self._sign(self._ledger.hubs.losing(zones, self._number, epochs), anyway=True)
 
     def check_role(self, name: str, role: Role) -> None:
         """A hub may have got its role since the backup, so that only the list tells of it."""
@@ -160,7 +172,16 @@ class Seating:
         hubs = HubList(self._ledger.hubs).aged(self._ledger.now)
         if hubs.number and not hubs.members:
             return ["no hub is left on the list; enrol a box with `--role fog`"]
-        return self._warn_of_retired(hubs) or self._warn_of_growth(hubs)
+        found = self._warn_of_retired(hubs) or self._warn_of_growth(hubs)
+        contents = hubs.contents
+        old = self._ledger.newest_by(self._ledger.now - IN_USE_S)
+        if any(e and contents.settled < e.removed <= old for e in contents.seats):
+            found.append(
+                "retired boxes keep their seats until the authority knows that the others have "
+                "heard of that. Give the output of `hivewise fleet --json` to "
+                "`hivewise ca publish CA --fleet FILE`"
+            )
+        return found
 
     def _warn_of_growth(self, hubs: HubList) -> list[str]:
         """If the loss of one hub or a third, which should cost nothing, could label all."""
@@ -192,8 +213,8 @@ class Seating:
         return [
             f"{effect}, since only {least:.0%} of a recent list are still hubs, and the rest may "
             "be serving phones that are cut off. Once they are off for good, run "
-            f"`hivewise ca retire CA --switched-off {names}`. Otherwise it ends "
-            f"{IN_USE_S // DAY_S} days after they were retired"
+            f"`hivewise ca retire CA --switched-off {names}`. If two thirds of that list hear "
+            f"of the new one, it also ends {IN_USE_S // DAY_S} days after they were retired"
         ]
 
     def _relays(self, promoted: Sequence[str] = ()) -> set[str]:
@@ -210,7 +231,12 @@ class Seating:
         # Only hubs know how long a list was really in use, so no more goes than frees seats.
         old = ledger.newest_by(ledger.now - IN_USE_S)
         freed = max([0, *(e.removed for e in contents.seats if e and e.removed <= old)])
-        contents = contents.forgetting(freed if ledger.has_phones else self._number)
+        has_retired = any(e and e.removed for e in contents.seats)
+        if not (ledger.has_phones or has_retired):
+            contents = contents.forgetting(self._number)
+        else:  # a box that has been away for long may only be cut off
+            contents = contents.closing(freed if ledger.has_phones else self._number)
+            contents = contents.forgetting(min(freed, contents.settled))
         same = (contents.seats, contents.of_relays) == (before.seats, before.of_relays)
         if same and not anyway and HubList(contents).in_use == HubList(before).in_use:
             return

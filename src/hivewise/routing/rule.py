@@ -9,8 +9,10 @@ A keeper that is heard, and yet takes nothing in, is *passed over*: word of that
 Sides that only a phone joins count as one, if each speaks of the same moment.
 
 **Only a table that has been whole is *sound*,** and counts as such a disk. Any other is at most
-*blank*: its disk has all that it ever confirmed. Blank tables make one whole if they are over half
-of the keepers by each list since a *beginning*, before which no receipt counts. A box that is
+*blank*: its disk has all that it ever confirmed. No disk can tell by itself that a zone has no
+past, so only the operator *begins* one: with `init`, or with a *loss*, a list before which no
+receipt counts. That list names the disks that are older than it, and only those are blank by it.
+Blank tables make one whole if they are over half of the keepers by each list since. A box that is
 installed again cannot tell that it is not new. So the two kinds add up only with one to spare, or
 if they are all of the keepers, or if over half of an earlier list's keepers were sound to its end.
 
@@ -324,14 +326,23 @@ class Standing:
             self.make_whole(hearing)
 
     def merged_blank(
-        self, hearing: Hearing, asked_at: float, seat: int, intact_from: int, fresh_from: int = 0
-    ) -> None:
+        self, hearing: Hearing, asked_at: float, seat: int, intact_from: int, fresh_from: int = 0,
+        loss: tuple[int, bool] = (0, False),
+    ) -> None:  # fmt: skip
         """The same of a hub that has all that it confirmed under lists from `intact_from` on. It
         merely knows of no other disk from `fresh_from` on, which counts only in a handover: the
-        former keepers would have told it of one.
+        former keepers would have told it of one. `loss` is the number of the zone's latest, and
+        whether that names this disk. Outside a handover, it outweighs the disk's own word.
         """
+        (number, is_named), as_heir = loss, min(fresh_from or intact_from, intact_from)
+        if number:
+            intact_from = min(intact_from, number) if is_named else max(intact_from, number + 1)
         if self._count_since(hearing) <= asked_at:
-            self._blanks[seat] = intact_from, min(fresh_from or intact_from, intact_from)
+            self._blanks[seat] = intact_from, min(as_heir, intact_from)
+
+    def forget_blanks(self) -> None:
+        """There is a later loss."""
+        self._blanks = {}
 
     def merged_former(self, hearing: Hearing, seat: int, sound_until: int) -> None:
         """The same of a former keeper. It has confirmed nothing under its lists since."""
@@ -346,7 +357,7 @@ class Standing:
         return {seat for seat, intact_from in claims if intact_from <= number}
 
     def begin(self, hearing: Hearing, lists: list[tuple[int, list[int]]]) -> None:
-        """`lists` has the number and the keepers of each list since a beginning."""
+        """`lists` has the number and the keepers of each list since the zone's latest loss."""
         self._count_since(hearing)
         if lists and all(_are_most(self._blank_by(at), keepers) for at, keepers in lists):
             self.make_whole(hearing)
@@ -368,11 +379,13 @@ class Standing:
         if sound and (count == len(keepers) or count - 1 > len(keepers) / 2):
             self.make_whole(hearing)
 
-    def review(self, hearing: Hearing, lease_s: float, now: float) -> None:
-        """A table needs no fellow if every earlier receipt has lapsed, or there never was one."""
+    def review(self, hearing: Hearing, lease_s: float, now: float, may_wait: bool = True) -> None:
+        """A table needs no fellow if every earlier receipt has lapsed, or there never was one.
+        A disk that has never had a whole table may not wait: its lease and its list may be stale.
+        """
         since = self._count_since(hearing)
         lease_s = self._lease_s = max(self._lease_s, lease_s)
-        if now >= since + lease_s or since <= hearing.born_at + SETTLE_S + EPOCH_S:
+        if (may_wait and now >= since + lease_s) or since <= hearing.born_at + SETTLE_S + EPOCH_S:
             self.make_whole(hearing)
 
     def _count_since(self, hearing: Hearing) -> float:

@@ -5,6 +5,7 @@ from typing import Annotated, Final, TypeAlias
 import msgspec
 from msgspec import Meta
 
+from hivewise.api.fleet import MOST_STUCK
 from hivewise.node.editions.messages import Count, Message
 from hivewise.routing.greetings import SEATS, Percent, Seat
 
@@ -22,6 +23,11 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     vouching: bool
     expires_at: Annotated[int, Meta(ge=0, le=1 << 37)]
     phones: Annotated[dict[Version, Count], Meta(max_length=MAX_VERSIONS)]
+    epoch: Count = 0
+    catching_up: Count = 0
+    handing_over: Count = 0
+    stuck: Annotated[list[Count], Meta(max_length=MOST_STUCK)] = []
+    settled: Count = 0
 
 
 class Release(Message, frozen=True, tag=115):

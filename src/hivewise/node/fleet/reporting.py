@@ -4,7 +4,10 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from msgspec.structs import replace
+
 import hivewise
+from hivewise.api.fleet import MOST_STUCK
 from hivewise.links.agenda import Agenda
 from hivewise.links.link import Link
 from hivewise.node.editions.following import Following
@@ -64,7 +67,7 @@ class Reporting:
         return hub.tables.is_steady()
 
     def _report(self, members: Membership) -> Report:
-        return Report(
+        report = Report(
             members.seat,
             hivewise.__version__,
             self._editions.held.signed.edition.number,
@@ -72,4 +75,15 @@ class Reporting:
             self._vouches(),
             int(self._expires_at()),
             dict(Counter(self._versions.values()).most_common(MAX_VERSIONS)),
+        )
+        if (hub := self._hub()) is None:
+            return report
+        tables = hub.tables
+        return replace(
+            report,
+            epoch=tables.past.annals.disk,
+            catching_up=len(tables.unsure),
+            handing_over=len(tables.leaving),
+            stuck=sorted(tables.stuck())[:MOST_STUCK],
+            settled=hub.hearing.lists.settled,
         )

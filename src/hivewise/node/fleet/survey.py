@@ -3,6 +3,8 @@
 import asyncio
 from collections import Counter
 
+from msgspec.structs import replace
+
 from hivewise.api.errors import BadRequest, Unavailable
 from hivewise.api.fleet import Box, Fleet, ShortZone
 from hivewise.model.citymap import CityMap
@@ -23,7 +25,7 @@ async def fleet(device: Device, _: None) -> Fleet:
         if census is None or (members := census.members()) is None:
             raise BadRequest("this node is no hub; ask a fog box that is on the list")
         seating = members.seating
-        seats = seats_in(members.present & seating.listed)
+        seats = seats_in(members.present & seating.counted)
         census.gather(members, seats, MAX_WAIT_MS, gathered.put_nowait)
     try:
         reports = await asyncio.wait_for(gathered.get(), 3 * MAX_WAIT_MS / 1000)
@@ -41,19 +43,36 @@ def _describe(
 ) -> Fleet:  # fmt: skip
     by_seat = {report.seat: report for report in reports}
     up = {*seats_in(present), *by_seat}
-    boxes, short, phones = [], [], Counter[str]()
-    for name, seat in sorted(seating.seat_of.items()):
+    boxes, retiring, short, phones = list[Box](), list[Box](), [], Counter[str]()
+    for seat, name in sorted(seating.holders.items(), key=lambda held: held[1]):
         address = join_address(*members[seat].address) if seat in members else None
-        listed = name, seat in up, seating.sector_of[seat], address
-        if (told := by_seat.get(seat)) is None:
-            boxes.append(Box(*listed))
-            continue
-        ends = date_text(told.expires_at)
-        boxes.append(Box(*listed, told.version, told.edition, told.load, told.vouching, ends))
-        phones.update(told.phones)
+        box = Box(name, seat in up, seating.sector_of[seat], address)
+        if (told := by_seat.get(seat)) is not None:
+            box = _with_report(box, told)
+            phones.update(told.phones)
+        if seat not in seating.retired:
+            boxes.append(box)
+        elif box.up:  # it ceases to be a hub when it has handed over
+            retiring.append(box)
     for zone in city.zones if seating.names.keys() - up else ():
         keepers = seating.keepers(city.place_of[zone], seating.listed)
         down = sorted(seating.names[seat] for seat in keepers if seat not in up)
         if 2 * len(down) > len(keepers):
             short.append(ShortZone(zone, len(keepers), down))
-    return Fleet(own, boxes, short, dict(phones.most_common()))
+    settled = max([0, *[report.settled for report in reports]])
+    return Fleet(own, boxes, short, dict(phones.most_common()), retiring, seating.number, settled)
+
+
+def _with_report(box: Box, told: Report) -> Box:
+    return replace(
+        box,
+        version=told.version,
+        edition=told.edition,
+        load_percent=told.load,
+        vouching=told.vouching,
+        certificate_expires=date_text(told.expires_at),
+        epoch=told.epoch,
+        zones_catching_up=told.catching_up,
+        zones_handing_over=told.handing_over,
+        stuck_zones=told.stuck,
+    )

@@ -143,7 +143,6 @@ class Filing:
         if old is None and checked_by != self.seals.checksum and self.seals.is_checking(table.zone):
             table.keep_waiting(record.node)
             self._unchecked[table] = None
-        self._past.note_record()
         if record.items or is_cut(record):  # a withdrawal may be only a guess at a lost past
             self._past.note_deposit(left_s)
         return held

@@ -1,10 +1,9 @@
 """What a keeper's disk remembers of the network's past, and what follows for a table that no whole
 fellow can fill. "I know of no receipt" never counts as "there was none".
 
-| A table's beginning is          | If                                                           |
-| ------------------------------- | ------------------------------------------------------------ |
-| the network's first record      | a quorum remembers under which list that came                |
-| the operator's word of a loss   | it has dropped the deposits whose withdrawal may be lost     |
+Each disk has a random name, its *epoch*, which is drawn anew whenever it may have lost something.
+The operator's word of a loss lists the epochs that had been seen by then. So it holds for those
+disks whenever it arrives, and never for one that was wiped or restored since.
 
 A zone that an edition adds starts sound on a disk that was whole while no hub had that edition.
 """
@@ -31,8 +30,8 @@ from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rule import SETTLE_S, Hearing, Spell, Whereabouts, has_a_third
 
-_NO_RECORD: Final = 1 << 40
-"""Later than any list."""
+_LOST, _CAUGHT_UP, _NEW = 0, 1, 1 << 40
+"""What a disk knows of the network's past. Releases up to 0.8.0 wrote any list's number for 1."""
 _PROVING_S: Final = 10.0
 """A table is given up as lost only once it has had this long to become whole."""
 _DISKS: Final = 4
@@ -47,7 +46,7 @@ def _upgrade(annals: Annals, last_list: int) -> None:
     last_list = max(last_list, annals.quorum_list)
     if annals.intact:
         annals.mapped_list = annals.quorum_list
-        annals.intact_from = 0 if annals.first_list == _NO_RECORD else last_list
+        annals.intact_from = 0 if annals.first_list == _NEW else last_list
     elif annals.quorum_list:
         annals.intact, annals.intact_from = True, last_list + 1
 
@@ -59,21 +58,17 @@ def _recall(host: Host, shelved: dict[bytes, bytes], disk: Disk) -> Annals:
         if not annals.disk:
             _upgrade(annals, disk.header.list_number)
         return annals
-    # What an earlier release wrote cannot be read. It took no deposits, so none is lost.
-    upgraded = bool(host.memory) and saved.read(host.memory, saved.Memory) is None
     if annals is None:
-        is_new = (settings.newcomer or upgraded) and not (
-            settings.restored or keepers_rows(shelved)
-        )
-    elif annals.lapsed_by is None:
-        is_new = annals.first_list == _NO_RECORD
-    else:  # the other map's deposits are lost, if there were any
-        is_new = annals.first_list > 0 and not annals.lapsed_by
-    fresh = Annals([], is_new and settings.kind == "fog", _NO_RECORD if is_new else 0)
+        is_new = settings.newcomer and not (settings.restored or keepers_rows(shelved))
+        fresh = Annals([], is_new and settings.kind == "fog", _NEW if is_new else _LOST)
+    else:  # the other map's deposits are lost, but it still knows the list and the lease
+        fresh = Annals([], False, annals.first_list)
     fresh.lapsed_by = 0 if annals is None else annals.lapsed_by or 0
     if not (settings.restored or keepers_rows(shelved)):
         fresh.fresh_from = settings.fresh_from * (settings.kind == "fog")
-    fresh.deposit_s = 0.0 if upgraded else None
+    # A release whose memory cannot be read kept no deposits, so phones must send theirs again.
+    if host.memory and saved.read(host.memory, saved.Memory) is None:
+        fresh.deposit_s = 0.0
     return fresh
 
 
@@ -88,11 +83,11 @@ class Past:
         annals = self.annals = _recall(host, shelved, disk)
         self._on_disk = Annals([], False, 0)
         self._list_number, self._seating = -1, members.seating
-        self._lost_at: dict[int | None, int] = {}
+        self._lost: dict[int | None, tuple[int, frozenset[int]]] = {}
         if annals.loss is None:
-            losses = self._losses().values()
+            losses = [number for number, _ in self._losses().values()]
             annals.loss = max([0, *[at for at in losses if at <= (annals.quorum_list or at)]])
-        annals.disk = annals.disk or host.random.getrandbits(48) + 1
+        annals.disk = annals.disk or self._new_epoch()
         hearing.lists.hear(annals.succession)
         has_lost_disk = not (annals.first_list or annals.quorum_list)
         self._remarks, remarks.first_list = remarks, annals.first_list
@@ -125,6 +120,8 @@ class Past:
         now, hearing, seating = self._agenda.now, self._hearing, self._members.seating
         if seating.number > self._seating.number:
             hearing.take_list(self._members.present, self._seating, seating, now)
+        if (settled := self._host.hubs.current.contents.settled) > hearing.lists.settled:
+            hearing.lists.hear((settled, {}))
         self._seating = seating
         hearing.is_needed = has_a_third(1 << self._members.seat, hearing.lists.held(seating))
         holds_up = partial(hearing.lists.is_held_up_by, seating=seating)
@@ -152,8 +149,12 @@ class Past:
         """Whether any that it has heard of may still last."""
         return (self.annals.lapsed_by or -inf) > self.reading()
 
-    def note_record(self) -> None:
-        self.annals.first_list = min(self.annals.first_list, self._members.seating.number)
+    @property
+    def may_wait(self) -> bool:
+        """Whether it may take a table for whole once the lease has passed. Phones that are hubs
+        take no deposits, and only they can end their network's labels.
+        """
+        return self.annals.first_list not in (_LOST, _NEW) or self._host.settings.kind != "fog"
 
     def note_deposit(self, left_s: float) -> None:
         """With some to spare, so that the annals are seldom written."""
@@ -184,7 +185,12 @@ class Past:
 
     def note_damage(self) -> None:
         """The disk has lost records that it had confirmed."""
-        self.annals.intact, self.annals.fresh_from = False, 0
+        annals = self.annals
+        annals.intact, annals.fresh_from = False, 0
+        annals.disk, annals.is_first = self._new_epoch(), False
+
+    def _new_epoch(self) -> int:
+        return self._host.random.getrandbits(48) + 1
 
     @property
     def intact_from(self) -> int | None:
@@ -223,13 +229,13 @@ class Past:
 
     def hear_of_own_disk(self, met: Met, own_run: int) -> bool:
         """Returns whether its tables count for nothing: its disk image has been rolled back,
-        another has run in its place, or an `init` came too late.
+        another has run in its place, or an `init` came too late. Then call `note_damage`.
         """
         annals, (disks, run, writes) = self.annals, met
         had = self._disk.writing.count if run == own_run else self._writes_at_start
         if annals.disk in disks and (annals.disk != disks[-1] or writes > had):
-            annals.disk, annals.is_first = self._host.random.getrandbits(48) + 1, False
             annals.first_list = annals.mapped_list = annals.quorum_list = 0
+            self._host.rolled_back()  # its own store has gone back too, perhaps past an erase
             return True
         if not disks or disks[0] == annals.disk or not annals.is_first:
             return False
@@ -276,50 +282,32 @@ class Past:
         annals, number = self.annals, self._members.seating.number
         if not self.has_quorum():
             return set()
-        if not annals.intact:
+        if has_caught_up:
+            annals.first_list = _CAUGHT_UP
+        # Until a lost disk has caught up, an earlier one may have confirmed under a later list.
+        if not annals.intact or (annals.first_list == _LOST and annals.intact_from):
             annals.intact, annals.intact_from = True, number + 1
-        if self.has_news_of_loss():
-            return self._begin(unsure, None)
-        if has_caught_up:  # if it lost its disk, it cannot say when records began
-            annals.first_list = annals.first_list or 1
-        # A quorum includes a hub of any two thirds that gave a receipt.
-        heard = [e.first_list for e in self._members.epochs_since(self._agenda.now - PRESENT_S)]
-        if annals.first_list:
-            annals.first_list = min([annals.first_list, *[first for first in heard if first]])
-        remembered = bool(annals.first_list) and all(heard)
-        if remembered and has_caught_up and annals.newest_map <= revision_of(self._host.city):
-            annals.mapped_list, self._mapped_at = number, self._agenda.now
-        annals.quorum_list, self._quorum_in = number, self._hearing.spell
-        if not (remembered and unsure):
-            return self._begin(unsure, 1)
-        return self._begin(unsure, min(annals.first_list, number, self._first_forgotten_list()))
+        if not self.has_news_of_loss():
+            # A quorum includes a hub of any two thirds that gave a receipt under a newer map.
+            epochs = self._members.epochs_since(self._agenda.now - PRESENT_S)
+            remembered = has_caught_up and all(epoch.first_list for epoch in epochs)
+            if remembered and annals.newest_map <= revision_of(self._host.city):
+                annals.mapped_list, self._mapped_at = number, self._agenda.now
+            annals.quorum_list, self._quorum_in = number, self._hearing.spell
+        return self._begin(unsure)
 
-    def _first_forgotten_list(self) -> int:
-        """Boxes that have left a list are needed for no quorum, but may be all who remember it."""
-        listed, contents = self._members.seating.listed, self._host.hubs.current.contents
-        struck = [one for one in contents.formers if one.flips]
-        for at, members in self._keepers.history(contents.told_from):
-            if at >= self.annals.first_list:
-                break
-            reused = sum({1 << one.seat + FIRST_LISTED for one in struck if one.until > at})
-            same = self._members.present & ~reused
-            if members & (reused | ~listed) and not has_a_third(same, [members]):
-                return at
-        return _NO_RECORD
-
-    def _begin(self, unsure: list[Table], first_list: int | None) -> set[int]:
-        """With no `first_list`, tables can only be inherited."""
+    def _begin(self, unsure: list[Table]) -> set[int]:
+        has_news, seat = self.has_news_of_loss(), self._members.seat
         wanted, own, hearing = set[int](), self.intact_from, self._hearing
         self._room = _LOOKED_UP
         for table in unsure:
             zone, standing = table.zone, table.standing
             if own is not None and self.is_blank(table):
-                standing.merged_blank(
-                    hearing, self._agenda.now, self._members.seat, own, self.annals.fresh_from
-                )
-            standing.merged_former(hearing, self._members.seat, standing.sound_until)
+                loss, now = self.loss_for(zone, self.annals.disk), self._agenda.now
+                standing.merged_blank(hearing, now, seat, own, self.annals.fresh_from, loss)
+            standing.merged_former(hearing, seat, standing.sound_until)
             if standing.has_heard_most(self._keepers.listed(zone)):
-                beginning = 0 if first_list is None else max(first_list, self._loss_in(zone))
+                beginning = 0 if has_news else self._loss_in(zone)
                 handed = self._lists_since(zone, table.whole_list)
                 if handed:
                     standing.inherit(hearing, handed)
@@ -336,18 +324,29 @@ class Past:
 
     # The operator's word
 
-    def _losses(self) -> dict[int | None, int]:
-        """The number of each zone's latest loss. None stands for every zone."""
+    def _losses(self) -> dict[int | None, tuple[int, frozenset[int]]]:
+        """The number and the disks of each zone's latest loss. None stands for every zone."""
         hubs = self._host.hubs.current
         if hubs.number != self._list_number:
-            self._list_number, self._lost_at, self._lists = hubs.number, {}, {}
+            self._list_number, self._lost, self._lists = hubs.number, {}, {}
             for loss in hubs.contents.losses:
-                self._lost_at |= dict.fromkeys(loss.zones or [None], loss.number)
-        return self._lost_at
+                named = loss.number, frozenset(loss.epochs)
+                self._lost |= dict.fromkeys(loss.zones or [None], named)
+        return self._lost
+
+    def _latest_loss(self, zone: int) -> tuple[int, frozenset[int]]:
+        losses = self._losses()
+        return losses.get(zone) or losses.get(None) or (0, frozenset())
 
     def _loss_in(self, zone: int) -> int:
-        losses = self._losses()
-        return max(losses.get(zone, 0), losses.get(None, 0))
+        return self._latest_loss(zone)[0]
+
+    def loss_for(self, zone: int, epoch: int) -> tuple[int, bool]:
+        """The zone's latest loss, or 0 until this box has come through it, and whether that names
+        the disk with this epoch.
+        """
+        number, named = self._latest_loss(zone)
+        return number if number <= (self.annals.loss or 0) else 0, epoch in named
 
     @property
     def come_through(self) -> int:
@@ -382,12 +381,13 @@ class Past:
         return lost
 
     def give_up(self, table: Table) -> None:
-        """If it had a quorum before the operator spoke, its disk is older than every receipt that
-        still holds. If that spell goes on, each of those has waited for it.
+        """If the operator has named its disk, that is older than every receipt that still holds.
+        If a spell from before the word goes on, each of those has waited for it.
         """
-        zone, number = table.zone, self._loss_in(table.zone)
+        zone, (number, named) = table.zone, self._latest_loss(table.zone)
         self._given_up.add(zone)
-        if table.left_at == inf and number > self.annals.quorum_list > 0:
+        table.standing.forget_blanks()
+        if table.left_at == inf and self.annals.disk in named:
             kept = self._keepers.has_kept(zone, number)
             table.standing.sound |= kept
             table.count_from(number, 0)

@@ -388,6 +388,7 @@ class Merging:
                 heir.count_from(whole_list, 0)
                 heir.standing.merged_former(hearing, seat, until)
         for table in filter(None, map(kept, changes.blank)):
+            loss = self._tables.past.loss_for(table.zone, changes.disk)
             table.standing.merged_blank(
-                hearing, asked_at, seat, changes.intact_from, changes.fresh_from
+                hearing, asked_at, seat, changes.intact_from, changes.fresh_from, loss
             )

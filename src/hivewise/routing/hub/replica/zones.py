@@ -248,7 +248,7 @@ class Tables:
                 disk = 1 << own if self.is_sound(table) else 0
                 standing.merged(hearing, now, -inf, disk, table.keepers)
                 if not standing.is_whole(now):
-                    standing.review(hearing, lease_s, now)
+                    standing.review(hearing, lease_s, now, past.may_wait)
                     if standing.is_whole(now) and now >= hearing.spell.began_at + lease_s:
                         self.origins.begin(table, lease_s)
         self.heirs = {seat for table in self.leaving for seat in self.handover.to_pull_from(table)}
@@ -348,17 +348,24 @@ class Tables:
     def is_empty(self) -> bool:
         return not (self.all or self._disk.unread) and (self.is_loaded or not self._disk.is_dated)
 
-    def warnings(self) -> list[str]:
-        now, spell, found = self._agenda.now, self._hearing.spell, []
-        since = max(spell.began_at, self.filled_at)
-        stuck = [t.zone for t in self.unsure if now > max(since, t.standing.kept_at) + _STUCK_S]
+    def stuck(self) -> list[int]:
+        """The zones that wait for missing disks, or for the operator's word."""
+        now, spell, past = self._agenda.now, self._hearing.spell, self.past
         # Keepers with another map or protocol have their disks, and `ca lost` would give those up.
         waits = self._members.is_shut or (self._disk.is_dated and not self.is_loaded)
-        if stuck and spell.lasts(now) and self.past.lease_s > LIVE_S and not waits:
+        if waits or not spell.lasts(now) or (past.may_wait and past.lease_s <= LIVE_S):
+            return []
+        since = max(spell.began_at, self.filled_at)
+        return [t.zone for t in self.unsure if now > max(since, t.standing.kept_at) + _STUCK_S]
+
+    def warnings(self) -> list[str]:
+        found = []
+        if stuck := self.stuck():
             found.append(
                 f"answers in {len(stuck)} of this box's zones are labelled, since half of their "
-                "keepers' disks are missing. Start those boxes. If the disks are lost, wait a "
-                f"lease or run `hivewise ca lost CA {' '.join([str(z) for z in sorted(stuck)])}`"
+                "keepers' disks are missing. Start those boxes. If the disks are lost, give the "
+                "output of `hivewise fleet --json` to `hivewise ca lost CA --fleet FILE`. If the "
+                "network is new, run `hivewise init`"
             )
         seating, present = self._members.seating, self._members.present
         gone = [seating.holders[seat] for seat in seating.retired if not present >> seat & 1]
