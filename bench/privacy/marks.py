@@ -7,7 +7,7 @@ the map and that rider's offers, with the aliases already joined:
 
 - the first names as the home the junction that best fits a circle through where the routes begin;
 - the second names as a stop the middle of the hole in a route;
-- the third sees roads go from a daily route, and names the far edge or the middle as a trip's end;
+- the third looks for a hole in a daily route, and names the far edge or the middle as a trip's end;
 - the fourth knows when the rain began, and takes the first wet road for the rider's place then.
 """
 
@@ -122,7 +122,8 @@ def first_stop(guess: Callable[[Sequence[int]], float], random: Random) -> Read:
     legs += drive(way[: last + 1], MORNINGS[3])
     shown = sorted(way.index(id) for id, _ in offers(random, legs))
     before, after = max(pairwise(shown), key=lambda pair: pair[1] - pair[0])
-    return Read(guess(range(before + 1, after)) == last, len(shown) / len(way))
+    hole = range(before + 1, after)
+    return Read(bool(hole) and guess(hole) == last, len(shown) / len(way))
 
 
 def trip_in_a_shower(random: Random) -> Read:

@@ -1,28 +1,10 @@
-"""What keepers' disks, withdrawals and a box's `now` still give away."""
+"""What a box's `now` still gives away."""
 
-from datetime import UTC, timedelta
 from math import log
 from statistics import fmean
 
-from hivewise.node.store.learn.freshness import Freshness
 from tests.known.issues import known_issue, should
 from tests.now.test_levels import said
-from tests.store.commutes import STREET, drive, roads_of
-from tests.store.conftest import city, data, start, stop
-from tests.store.test_trip_ends import COMMUTES, MORNING
-
-__all__ = ["city", "data", "start", "stop"]
-
-
-@known_issue("roads that were on offer are withdrawn when a trip first ends there (958)")
-def test_withdrawals_do_not_point_to_a_first_stop_on_a_daily_route(start):
-    store = start(city=STREET, freshness=Freshness(UTC))
-    store.add([COMMUTES])
-    before = roads_of(store)
-    assert 25 in before
-    store.add([drive(range(10, 26), MORNING + timedelta(1))])
-    gone = before - roads_of(store)
-    should(not gone or abs(max(gone) - 25) > 5, f"roads {sorted(gone)} go, for a stop on 25")
 
 
 @known_issue("the noise in a box's `now` hides only part of a vehicle's time (959)")

@@ -184,7 +184,7 @@ def test_the_ends_of_a_fresh_trip_are_withdrawn_no_sooner_than_it_comes_out(
     commuter, set_clock, start
 ):
     store = commuter(ARRIVED)
-    store.add([drive(range(LEGS), MORNING - timedelta(21), LEG_S)])
+    store.add([drive([19], MORNING - timedelta(21), LEG_S)])
     before = roads_of(store)
     store.add([drive(range(20), MORNING + timedelta(minutes=20), LEG_S)])
     assert roads_of(store) == before and 19 in before

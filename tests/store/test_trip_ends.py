@@ -250,10 +250,11 @@ def test_stored_trips_are_given_their_shift_when_the_defences_come_on(phone, sta
 
 
 def test_ends_go_with_the_trips_that_are_erased_and_come_with_what_is_left(phone):
-    (store := phone()).add([COMMUTES, drive(range(20, 26), MORNING.replace(hour=13))])
-    assert not {20, 25} & roads_of(store)
+    lone = [leg for road in (45, 50) for leg in 3 * drive([road], MORNING - timedelta(road))]
+    (store := phone()).add([COMMUTES, lone, drive(range(45, 51), MORNING.replace(hour=13))])
+    assert not {45, 50} & roads_of(store)
     erase(store, since=MORNING.replace(hour=12))
-    assert {20, 25} <= roads_of(store)
+    assert {45, 50} <= roads_of(store)
     erase(store, segments=list(range(10, 20)))
     assert 20 not in roads_of(store) and 25 in roads_of(store)
     erase(store)
@@ -270,7 +271,7 @@ def test_erasing_where_trips_went_keeps_where_they_began_until_that_is_erased_to
     store = phone()
     assert 10 not in roads_of(store)
     erase(store, segments=[10])
-    store.add([[leg for leg in COMMUTES if leg.segment == 10]])
+    store.add([[replace(leg, if_erased="store") for leg in COMMUTES if leg.segment == 10]])
     assert 10 in roads_of(store)
 
 

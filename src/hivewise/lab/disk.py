@@ -3,7 +3,9 @@
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
+from itertools import compress
 from math import inf
+from operator import not_
 from typing import Self
 
 import numpy as np
@@ -27,13 +29,19 @@ class _Defences:
     live: Mapping[int, Observation]
     ends: Ends
     held: HoldBack
+    at_ends: list[Observation] = field(default_factory=list)
 
     @classmethod
     def blank(cls, city: CityMap, live: Mapping[int, Observation], secret: bytes) -> Self:
         return cls(city, live, Ends(secret, city), HoldBack(secret))
 
     def take_in(self, ended: Iterable[Observation], free: Iterable[Observation]) -> list[Sample]:
+        """It cannot learn a road again, so it learns no leg while that is at an end."""
         self.ends = self.ends.plus(map(driven, ended))
+        legs = [*self.at_ends, *free]
+        are_at_ends = self.ends.is_at_an_end(list(map(driven, legs)))
+        self.at_ends = list(compress(legs, are_at_ends))
+        free = compress(legs, map(not_, are_at_ends))
         return [(self.ends.shifted(o).context, o.time.toordinal(), o.seconds) for o in free]
 
 

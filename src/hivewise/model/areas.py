@@ -2,16 +2,22 @@
 
 from collections.abc import Collection
 from heapq import nsmallest
-from math import inf, isfinite
+from math import cos, inf, isfinite, radians
 from typing import Final, Self
 
 import msgspec
 
 from hivewise.model.carrying import apart_m, reach_of, with_its_id, with_its_junctions
-from hivewise.model.citymap import CityMap, Segment, distance_m, project, unproject
+from hivewise.model.citymap import MAX_LATITUDE, CityMap, Segment, distance_m, project, unproject
 from hivewise.model.lines import Line
 
 _LANDMARKS: Final = 5
+SQUARE_M: Final = 500.0
+"""A private area shows only in which square of this side its centre lies. A larger square hides
+the centre better, and withholds more roads: see journal/private-areas.md."""
+_TO_A_CORNER: Final = 0.72
+"""Of a side, from the middle, with a little to spare for the curve of the Earth."""
+_DEGREE_M: Final = 111_195.0
 
 
 class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -30,6 +36,19 @@ class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
     def __str__(self) -> str:
         centre = f"lon {self.lon}, lat {self.lat}" if self.x is None else f"x {self.x}, y {self.y}"
         return f"within {self.radius_m} m of {centre}"
+
+    def blurred(self) -> "Area":
+        """A wider circle that holds this one, round the middle of its centre's square.
+
+        The grid is the same for everyone. A secret offset would be drawn anew for another area or
+        on another phone, and the holes together would show more than one.
+        """
+        radius_m = self.radius_m + _TO_A_CORNER * SQUARE_M
+        if self.lon is None or self.lat is None:
+            x, y = (_middle(value, SQUARE_M, inf) for value in self.centre())
+            return Area(x, y, radius_m)
+        lat = _middle(self.lat, side := SQUARE_M / _DEGREE_M, MAX_LATITUDE)
+        return Area(None, None, radius_m, _middle(self.lon, side / cos(radians(lat)), 180), lat)
 
     def fits(self, city: CityMap) -> bool:
         return city.geographic == (self.x is None)
@@ -83,6 +102,10 @@ class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
             case None, None, lon, lat if lon is not None and lat is not None:
                 return project(lon, lat)
         raise ValueError("an area needs either x and y, or lon and lat")
+
+
+def _middle(value: float, side: float, most: float) -> float:
+    return min(max(value - value % side + side / 2, -most), most)
 
 
 def _axes(city: CityMap) -> str:

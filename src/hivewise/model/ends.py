@@ -4,8 +4,10 @@ From each end of a trip, roads are hidden until a secret draw stops it. Each roa
 trips that share their first roads stop at the same one, and driving it often shows no more. The
 hidden roads have no shape from which a centre could be worked out, as a circle's would. A stop is
 likelier further out, where more junctions could be the end. A private area is a circle, so each
-place where a trip crosses its edge is hidden as an end is. Another route that goes on from an
-end's road is hidden up to a draw too, or it would come into view at the very junction.
+place where a trip crosses its edge is hidden as an end is.
+
+A road that other trips pass along stays on offer, since a hole in their route would point to the
+end. Only the end's own legs are left out there, so the road answers as if they were never driven.
 
 A trip that changes its hour on some road was there at the top of the hour. So its times are moved
 by a secret shift before their hours are chosen. Anyone may know when the rain began, too, so a leg
@@ -35,8 +37,8 @@ from hivewise.model.holdback import FEWEST_LEGS, HOUR_S, secret_share
 from hivewise.model.journeys import UNNAMED, find_journeys, journey_of, met_a_change_of_weather
 from hivewise.model.loose_legs import Given, LooseLegs, Streets, away_m
 from hivewise.model.observation import Observation
+from hivewise.model.passes import Homes, LegName, Passes, listed
 from hivewise.model.pieces import Driven, Piece, find_pieces
-from hivewise.model.taken import Taken
 
 HOME_REACH_M: Final = 1000.0
 """The furthest that is hidden from a place that the rider leaves before noon, or reaches after."""
@@ -51,6 +53,7 @@ _SHIFT_CHANGES_S: Final = 1800.0
 _DAY_S: Final = 86_400
 _LEG: Final = struct.Struct("<dqdqB?")
 _SECOND: Final = timedelta(seconds=1)
+_NONE: Final = frozenset[LegName]()
 _LAST_DAY: Final = (datetime.max - datetime.min).days
 
 
@@ -66,8 +69,6 @@ class _End(NamedTuple):
     hidden_at_home: tuple[Driven, ...]
     is_further_on: bool = False
     """A ride ends within a road, which it leaves untimed."""
-    road: int | None = None
-    """That of the outermost leg."""
 
     def on_any_day(self) -> "_End":
         """Without its times, so that the ends of a daily trip are equal."""
@@ -75,9 +76,7 @@ class _End(NamedTuple):
             tuple(_any_leg_on(leg[1]) for leg in legs)
             for legs in (self.hidden, self.hidden_at_home)
         )
-        return _End(
-            self.junction, self.may_be_home, anywhere, at_home, self.is_further_on, self.road
-        )
+        return _End(self.junction, self.may_be_home, anywhere, at_home, self.is_further_on)
 
 
 def driven(o: Observation, zone: tzinfo = UTC) -> Driven:
@@ -107,26 +106,35 @@ class Ends:
         city: Streets,
         zone: tzinfo = UTC,
         is_private: Callable[[int], bool] | None = None,
+        hides: bool = True,
     ) -> None:
-        """`is_private` tells the segments in private areas, if there are any."""
+        """`is_private` tells the segments in private areas, if there are any.
+
+        Unless the caller `hides` ends, no leg is left out.
+        """
         self.hours: frozenset[int] = frozenset()
         """Each hour, from the year 1, in which a leg of a trip began at a time of its own."""
         self.hidden: frozenset[int] = frozenset()
         """The segments to withhold."""
+        self.passed: frozenset[int] = frozenset()
+        """Those that would be withheld, but that other trips pass along."""
         self.roads: frozenset[int] = frozenset()
         """The segments that trips have used."""
         self.digest = 0
-        """Equal for two that shift the same observations alike, and 0 for one that shifts none."""
+        """Equal for two that shift and leave out the same legs, and 0 if there are none."""
         self._secret, self._city, self.zone = secret, city, zone
         self._is_private, self._every_road = is_private, frozenset[int]()
         self._weathers: dict[int, _Weathers] = {}
         self._legs: dict[int, bytes] = {}
         self._ends: dict[int, set[_End]] = {}
         self._hours_with = Counter[_End]()
-        self._taken = Taken()
+        self._hides, self._passes = hides, Passes()
+        self._homes: Homes = frozenset()
+        self._left_out: dict[int, frozenset[LegName]] = {}
 
     def with_areas(self, is_private: Callable[[int], bool] | None) -> "Ends":
-        return Ends(self._secret, self._city, self.zone, is_private).plus(self._legs_in(self._legs))
+        blank = Ends(self._secret, self._city, self.zone, is_private, self._hides)
+        return blank.plus(self._legs_in(self._legs))
 
     def plus(self, legs: Iterable[Driven]) -> Self:
         """A leg that it has already changes nothing. A set that stays equal stays the same one."""
@@ -154,36 +162,36 @@ class Ends:
         if weathers != {h: self._weathers[h] for h in changed & self._weathers.keys()}:
             kept = {h: some for h, some in self._weathers.items() if h not in changed}
             after._weathers = kept | weathers
-        if after.hours is not self.hours or after._weathers is not self._weathers:
-            after.digest = after._digest()
-        ends = {hour: set[_End]() for hour in changed}
-        for hour, end in chain(self._ends_of(pieces), self._edges_of(trips)):
+        ends, found = {hour: set[_End]() for hour in changed}, list(self._ends_of(pieces))
+        for hour, end in chain(found, self._edges_of(trips)):
             if hour in changed:
                 ends[hour].add(end.on_any_day())
         ends = {h: some for h, some in ends.items() if some != self._ends.get(h, set())}
-        after._taken = self._taken.with_hours(self._turns_of(trips, changed))
+        after._passes = self._passes.with_hours(_by_hour(trips, (e for _, e in found), changed))
         if (
             (ends and after._replace_ends(ends))
             or after._every_road is not self._every_road
-            or after._taken.next_to is not self._taken.next_to
+            or after._passes.edition != self._passes.edition
         ):
-            hidden = after._hidden_roads()
-            after.hidden = self.hidden if hidden == self.hidden else hidden
+            after._choose_roads()
+        is_alike = after.passed is self.passed and after._homes == self._homes
+        if self._hides and (self.passed or after.passed):
+            after._leave_out(changed if is_alike else after._legs)
+        if (
+            after.hours is not self.hours
+            or after._weathers is not self._weathers
+            or after._left_out is not self._left_out
+        ):
+            after.digest = after._digest()
         return after
 
-    def _turns_of(self, trips: Iterable[Piece], hours: set[int]) -> dict[int, set[tuple[int, int]]]:
-        turns, roads = {hour: set[tuple[int, int]]() for hour in hours}, self._city.segments
-        for leg, later in chain.from_iterable(pairwise(trip.legs) for trip in trips):
-            (a, b), onward = junctions(roads[leg[1]]), junctions(roads[later[1]])
-            if (a in onward or b in onward) and (hour := _hour(leg)) in hours:
-                turns[hour].add((leg[1], later[1]))
-        return turns
-
     def _digest(self) -> int:
-        listed = array("q", sorted(self.hours)).tobytes()
+        content = array("q", sorted(self.hours)).tobytes()
         if weathers := sorted(one for some in self._weathers.values() for one in some.items()):
-            listed += repr(weathers).encode()
-        return crc32(self._secret + listed) if listed else 0
+            content += repr(weathers).encode()
+        if left_out := sorted((hour, _checksum(legs)) for hour, legs in self._left_out.items()):
+            content += repr(left_out).encode()
+        return crc32(self._secret + content) if content else 0
 
     def _replace_ends(self, ends: dict[int, set[_End]]) -> bool:
         """Returns whether any has come or gone, other than on one more day or one fewer."""
@@ -195,7 +203,7 @@ class Ends:
         self._ends, self._hours_with = self._ends | ends, counts
         return bool(gone) or any(end not in was for end in new)
 
-    def _hidden_roads(self) -> frozenset[int]:
+    def _choose_roads(self) -> None:
         """The road of a stop may have no leg. Other trips would show it alone among hidden ones."""
         ends = self._hours_with
         at = {end.junction for end in ends}
@@ -206,21 +214,22 @@ class Ends:
             if (road := self._city.segments.get(id)) and road.length_m / 2 <= HOME_REACH_M
             if at.issuperset(junctions(road)) or not beside.isdisjoint(junctions(road))
         )
-        withheld, homes = {leg[1] for leg in _withheld(ends)}, _homes(ends)
-        onward = (self._beyond(end, end.junction in homes, withheld) for end in ends)
-        return frozenset(chain(stopped_on, withheld, *onward))
+        withheld = _withheld([end for end in ends if end.junction is not None])
+        near = {*stopped_on, *(leg[1] for leg in withheld)}
+        roads, self._homes = self._city.segments, _homes(ends)
+        # A road that was driven under several maps has several ids, but one `segment`.
+        names = {id: roads[id].segment for id in self._every_road if id in roads}
+        along = self._passes.along(self._homes, names)
+        edges = {leg[1] for end in ends if end.junction is None for leg in end.hidden}
+        passed = frozenset(id for id in near if names.get(id) in along)
+        hidden = frozenset((near - passed) | edges)
+        self.hidden = self.hidden if hidden == self.hidden else hidden
+        self.passed = self.passed if passed == self.passed else passed
 
-    def _beyond(self, end: _End, is_home: bool, withheld: set[int]) -> Iterator[int]:
-        """A route that goes on from an end's road is hidden as if it began there."""
-        if end.road is None:
-            return
-        for first in self._taken.next_to.get(end.road, set()) - withheld:
-            road = self._city.segments[first]
-            if end.junction in junctions(road) and road.length_m / 2 <= HOME_REACH_M:
-                legs = list(map(_any_leg_on, self._taken.up_to_a_fork(end.road, first)))
-                yield from (
-                    leg[1] for leg in self._hidden(legs, HOME_REACH_M if is_home else REACH_M)
-                )
+    def _leave_out(self, hours: Iterable[int]) -> None:
+        found = {hour: self._passes.at_ends(hour, self._homes, self.passed) for hour in hours}
+        if any(legs != self._left_out.get(hour, _NONE) for hour, legs in found.items()):
+            self._left_out = {h: legs for h, legs in (self._left_out | found).items() if legs}
 
     def withheld_legs(self) -> set[Driven]:
         """Those for whose sake the roads are hidden."""
@@ -236,7 +245,7 @@ class Ends:
         return self._shift_s((o.wall_time - datetime.min) / _SECOND)
 
     def moved(self, after: Self) -> set[int]:
-        """The segments of those of its legs to which another gives a different hour or weather."""
+        """The segments of those of its legs that another shifts or leaves out otherwise."""
         moved = {
             leg[1]
             for leg in self._legs_in(() if after.hours is self.hours else self.hours ^ after.hours)
@@ -247,7 +256,21 @@ class Ends:
             for leg in self._legs_in(self._weathers.keys() | after._weathers.keys()):
                 if self._weather(leg) != after._weather(leg):
                     moved.add(leg[1])
+        if after._left_out is not self._left_out:
+            for hour in self._left_out.keys() | after._left_out.keys():
+                if other := self._left_out.get(hour, _NONE) ^ after._left_out.get(hour, _NONE):
+                    moved.update(leg[1] for leg in self._legs_in([hour]) if leg[:2] in other)
         return moved
+
+    def leaves_out(self, starts_s: float, road: int) -> bool:
+        """Whether that leg is at an end, on a road that is on offer for other trips' sake."""
+        return (starts_s, road) in self._left_out.get(int(starts_s // HOUR_S), _NONE)
+
+    def is_at_an_end(self, legs: Sequence[Driven]) -> list[bool]:
+        """On whatever road."""
+        hours, roads = set(map(_hour, legs)), self._every_road
+        found = _NONE.union(*(self._passes.at_ends(hour, self._homes, roads) for hour in hours))
+        return [leg[:2] in found for leg in legs]
 
     def shifted(self, o: Observation) -> Observation:
         """As the model should learn it. One from an hour with no trip is as it was."""
@@ -296,7 +319,7 @@ class Ends:
             for leg in piece.legs if len(piece.legs) < FEWEST_LEGS else ():
                 if (is_ride := leg[3] < UNNAMED) or piece.is_part:  # so short a one is all ends
                     for junction in piece.origin, piece.destination:
-                        yield _hour(leg), _End(junction, False, (leg,), (leg,), is_ride, leg[1])
+                        yield _hour(leg), _End(junction, False, (leg,), (leg,), is_ride)
         if not (joined := [piece for piece in pieces if len(piece.legs) > 1]):
             return
         short = (piece for piece in pieces if len(piece.legs) < FEWEST_LEGS)
@@ -332,7 +355,7 @@ class Ends:
     ) -> _End:
         """The legs lead away from the end."""
         anywhere, at_home = ((*cut_off, *self._hidden(legs, m)) for m in (REACH_M, HOME_REACH_M))
-        return _End(junction, may_be_home, anywhere, at_home, legs[0][3] < UNNAMED, legs[0][1])
+        return _End(junction, may_be_home, anywhere, at_home, legs[0][3] < UNNAMED)
 
     def _hidden(self, legs: Sequence[Driven], reach_m: float) -> Iterator[Driven]:
         """The first leg, and those up to a stop that is spread evenly over a disc."""
@@ -361,6 +384,25 @@ class Ends:
                 return
             yield leg
             covered = max(covered, share)
+
+
+def _by_hour(trips: Iterable[Piece], ends: Iterable[_End], hours: set[int]) -> dict[int, bytes]:
+    """The legs of those hours, for `Passes`."""
+    on_trips = {hour: set[Driven]() for hour in hours}
+    at_ends = {hour: defaultdict[Driven, set[int | None]](set) for hour in hours}
+    for leg in (leg for trip in trips for leg in trip.legs if not leg[5]):
+        if (hour := _hour(leg)) in hours:
+            on_trips[hour].add(leg)
+    for end in ends:
+        for junction, legs in (None, end.hidden), (end.junction, end.hidden_at_home):
+            for leg in legs:
+                if (hour := _hour(leg)) in hours:
+                    at_ends[hour][leg].add(junction)
+    return {hour: listed(on_trips[hour], at_ends[hour]) for hour in hours}
+
+
+def _checksum(legs: frozenset[LegName]) -> int:
+    return crc32(repr(sorted(legs)).encode())
 
 
 def _any_leg_on(road: int) -> Driven:

@@ -16,6 +16,7 @@ from hivewise.lab.check.offers import Offers, read_statements
 from hivewise.lab.check.run import Run
 from hivewise.lab.world import Floats, Ints, Observations
 from hivewise.model.context import SLOTS
+from hivewise.model.posterior import STEP
 
 FURTHEST_M: Final = 1000.0
 MOST_SHIFT_S: Final = 600
@@ -48,7 +49,8 @@ class TripEnds:
         self._join(run.timeline.disk(self._device, self._due_s))
         self._in_turn = self._one_after_another()
         self._skips = self._skipped_links()
-        self.shiftable, self.shifted = self._in_other_contexts(rows)
+        self._moved = self._in_other_contexts()
+        self.shiftable, self.shifted = rows[self._moved[0]], self._moved[1]
         """The world's rows that may count for another hour or weather, once for each, and the
         same in that context."""
 
@@ -100,7 +102,7 @@ class TripEnds:
         skips[0, late[is_link]] = skips[1, early[is_link]] = True
         return skips
 
-    def _in_other_contexts(self, rows: Ints) -> tuple[Ints, Observations]:
+    def _in_other_contexts(self) -> tuple[Ints, Observations]:
         legs, starts_s = self._legs, self._legs.time.astype(np.int64)
         hour, past_s = np.divmod(starts_s, _HOUR_S)
         key = hour * len(self._run.names) + self._device
@@ -112,7 +114,7 @@ class TripEnds:
         moved = legs[leg]
         moved.weather[:] = np.concatenate((weather, weather[near[wet]], legs.weather[near]))
         moved.time[len(wet) :] += over_s[leg[len(wet) :]].astype("timedelta64[s]")
-        return rows[leg], moved
+        return leg, moved
 
     def _other_weathers(self, on_a_trip: Bools) -> tuple[Ints, Ints]:
         """The legs within a shift of a change of weather, each with the weather across it."""
@@ -155,7 +157,8 @@ class TripEnds:
 
     def leaks(self, offers: Offers, erased: pl.DataFrame) -> Findings:
         """A device's ends may go with the trips that it has `erased`, so are judged until then."""
-        run, ends = self._run, self._sure_ends()
+        run, (ends, outer) = self._run, self._sure_ends()
+        passed, known = self._passed(outer)
         first = erased.group_by("device").agg(erased_s=pl.col("at_s").min() - OFFER_WITHIN_S)
         ends = ends.join(first, on="device", how="left", maintain_order="left")
         ends = ends.with_columns(pl.col("erased_s").fill_null(np.inf))
@@ -166,7 +169,7 @@ class TripEnds:
         columns = {"device": offers.device, "road": offers.context // SLOTS}
         disk = offers.holding % run.timeline.most_disks
         shown = pl.DataFrame({**columns, "disk": disk, "until_s": offers.until_s})
-        shown = shown.with_columns(from_s=offers.at_s)
+        shown = shown.with_columns(from_s=offers.at_s, context=offers.context.astype(np.int64))
         shown = shown.with_row_index("offer").filter(offers.confidence > 0)
 
         def on_offer(road: str) -> pl.DataFrame:
@@ -187,9 +190,28 @@ class TripEnds:
         beside = close.join(on_offer("next"), on=["device", "end"], how="semi")
         is_narrow = len(close) >= _ENOUGH_ENDS and len(beside) > _MOSTLY * len(close)
         narrow = [f"the next road is on offer at {len(beside)} of {len(close)} ends"] * is_narrow
-        leaked = np.isin(np.arange(len(offers.at_s)), on_offer("end")["offer"].to_numpy())
+        at_ends = on_offer("end").join(known, on=["device", "context"], how="anti")
+        leaked = np.isin(np.arange(len(offers.at_s)), at_ends["offer"].to_numpy())
         findings = {"end_shown": found(leaked, describe), "end_barely_hidden": listed(narrow)}
+        ends = ends.join(passed, on=["device", "end"], how="anti", maintain_order="left")
         return findings | {"turn_into_an_end": self._turns_into(ends)}
+
+    def _passed(self, outer: Ints) -> tuple[pl.DataFrame, pl.DataFrame]:
+        """The roads that enough of a device's trips may pass along, and those of their contexts
+        that have enough legs for an answer without the `outer` ones."""
+        legs, (moved, shifted) = self._legs, self._moved
+        may_pass = np.asarray((self._has_links() | self._skips | self._crowded).all(axis=0))
+        counts = np.ones(len(legs), bool)
+        may_pass[outer] = counts[outer] = False
+        roads = pl.DataFrame({"device": self._device, "end": self._road})
+        passed = (
+            roads.filter(may_pass).group_by("device", "end").len().filter(pl.col("len") >= STEP)
+        )
+        leg = np.concatenate((np.arange(len(legs)), moved))
+        slots = np.concatenate((legs.slots(), shifted.slots())).astype(np.int64)
+        known = roads[leg].with_columns(context=self._road[leg] * SLOTS + slots).filter(counts[leg])
+        known = known.join(passed, on=["device", "end"], how="semi")
+        return passed, known.group_by("device", "context").len().filter(pl.col("len") >= STEP)
 
     def _turns_into(self, ends: pl.DataFrame) -> Finding:
         """An exit shows a road as surely as an answer for it does."""
@@ -202,8 +224,11 @@ class TripEnds:
         rows = named.select("device", "context", "at_s").unique(maintain_order=True).rows()
         return listed([run.describe(*row) for row in rows])
 
-    def _sure_ends(self) -> pl.DataFrame:
-        """The outer leg of three, with no other near it, and by when its device must hide it."""
+    def _sure_ends(self) -> tuple[pl.DataFrame, Ints]:
+        """The outer leg of three, with no other near it, and by when its device must hide it.
+
+        Also returns the places of those legs.
+        """
         outer, inner, third = [], [], []
         for outward, inward in ((0, 1), (1, 0)):
             second = self._links[inward]
@@ -231,7 +256,8 @@ class TripEnds:
         ends["disk"] = run.timeline.disk(device, self._due_s[legs[0]])
         ends["is_close"] = self._apart_m(end, following) <= _CLOSE_M
         is_judged = (stored_s == -np.inf) | (had_time & (hidden_s < run.end_s))
-        return pl.DataFrame(ends).filter(is_judged).group_by(list(ends)).len("trips")
+        judged = pl.DataFrame(ends).filter(is_judged).group_by(list(ends)).len("trips")
+        return judged, legs[0]
 
     def _apart_m(self, one: Ints, other: Ints) -> Floats:
         return np.asarray(np.hypot(self._x[one] - self._x[other], self._y[one] - self._y[other]))

@@ -127,7 +127,7 @@ class Store:
         state = state or State(today, wishes, wishes.emptied, wishes.erased, revision=REVISION)
         if rows != state.count:
             state = self._recounted(state, rows)
-        self._private = private = PrivateRoads(ids, wishes)
+        self._private = private = self._private_roads(ids)
         state = replace(startup.obeying(state, wishes), line=state.line or new_line())
         state = state.with_pause(private.shares).with_rides_key()
         self._stored = stored = StoredModel(
@@ -436,9 +436,7 @@ class Store:
     def set_map(self, city: CityMap, ids: AppIds | None = None) -> None:
         """If it raises, the last map is still in force."""
         ids = ids or AppIds(city, city)
-        self._stored.follow(
-            city, self._withholding(ids), ids, PrivateRoads(ids, self.wishes).inside
-        )
+        self._stored.follow(city, self._withholding(ids), ids, self._private_roads(ids).inside)
         self.ids = ids
         self._review(self.today)
         self._stored.save()
@@ -543,8 +541,11 @@ class Store:
         found = cache(partial(self._withhold, ids))
         return lambda s: (doomed := found()[1]) is None or s in doomed or found()[0](s)
 
+    def _private_roads(self, ids: AppIds) -> PrivateRoads:
+        return PrivateRoads(ids, self.wishes, has_rider=self._freshness is not None)
+
     def _withhold(self, ids: AppIds) -> tuple[PrivateRoads, set[int] | None]:
-        private = PrivateRoads(ids, self.wishes)
+        private = self._private_roads(ids)
         private.cover_successors(self._stored.roads)
         self._private, self._to_erase = private, self._eraser.doomed()
         return private, self._to_erase

@@ -37,9 +37,9 @@ def samples_of(
 ) -> Samples:
     """One for each segment that an observation's road counts for. A paused leg gives none.
 
-    Nor does a time that is impossible for the road, which a store may hold from before a map had
-    it. A relearning wants `only` one segment's. `as_sent` spares an import the work of reading its
-    own rows back. `mode` is for those that have none.
+    Nor does one that `ends` leaves out, or a time that is impossible for the road, which a store
+    may hold from before a map had it. A relearning wants `only` one segment's. `as_sent` spares an
+    import the work of reading its own rows back. `mode` is for those that have none.
     """
     found: Samples = []
     shifted = ends.found.shifted
@@ -77,7 +77,7 @@ def samples_of(
         if not (trip.number in as_sent or trip.content()) or (row := roads.row(trip.road)) is None:
             _log.warning("stored trip %d is damaged, and does not count", trip.number)
             continue
-        if trip.paused:
+        if trip.paused or ends.leaves_out(trip):
             continue
         if not row.heirs and only in (None, row.aside):
             take(trip, row.aside, None, trip.observation())

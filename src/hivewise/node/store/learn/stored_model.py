@@ -10,7 +10,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from datetime import date, datetime, timedelta
+from datetime import date, datetime, timedelta, tzinfo
 from itertools import chain, compress
 from math import inf
 from typing import Final
@@ -352,15 +352,19 @@ class StoredModel:
     def _find_ends(self, state: State, calendar: Calendar | None = None) -> TripEnds:
         """A journey that is held back has none yet, or hiding them would show where it is."""
         zone = calendar.clock if calendar else self.table.zone
-        ends = TripEnds(self._secret, self.roads, zone, state.cut_loose, self._in_areas)
+        ends = self._no_ends(zone, state.cut_loose)
         if self._freshness is None:
             return ends
         unended = HoldBack(self._secret, state.held).unended()
         found = self.table.by_clock(zone).scan()
         return ends.plus([t for t in some if t.number not in unended] for some in found)
 
+    def _no_ends(self, zone: tzinfo, kept: Collection[int] = ()) -> TripEnds:
+        hides = self._freshness is not None and self._freshness.hide_ends
+        return TripEnds(self._secret, self.roads, zone, kept, self._in_areas, hides)
+
     def _take_ends(self, ends: TripEnds) -> None:
-        """Some legs may now be shifted into another hour."""
+        """Some legs may now be shifted into another hour, or left out."""
         moved, self.ends = self.ends.moved(ends), ends
         self._cache.revise(moved, withdraw=True)
 
@@ -522,7 +526,7 @@ class StoredModel:
         self.timing = Timing(self.roads.row, self.roads.exit_of)
         self._cache.drop_all()
         self.roads.forget_all()
-        self.ends = TripEnds(self._secret, self.roads, self.table.zone, (), self._in_areas)
+        self.ends = self._no_ends(self.table.zone)
         self.state = replace(self.state, count=0, log=LogEnd(), held=(), cut_loose=(), set_backs=())
         self.state = replace(self.state, lags=())
         self._publish()

@@ -51,7 +51,7 @@ class _AsDriven:
                     self.segments[id] = road = replace(row.road, segment=name)
                     self._in_degrees |= {road} if row.geographic else set()
         for id, trip in sound:
-            starts_s = winter_s(time_of(trip.time, trip.clock, trip.zone), self._zone)
+            starts_s = _starts_s(trip, self._zone)
             journey = journey_of(trip.source or None, trip.journey or None, is_of_ride(trip))
             yield (
                 trip.number,
@@ -76,6 +76,7 @@ class TripEnds:
         zone: tzinfo,
         kept: Collection[int] = (),
         private: frozenset[int] = frozenset(),
+        hides: bool = True,
     ) -> None:
         """`kept` are the numbers of legs that were at an end until an erase cut their trip.
 
@@ -83,7 +84,7 @@ class TripEnds:
         """
         self._streets, self._kept = _AsDriven(roads, zone), frozenset(kept)
         self._kept_roads, self._private = frozenset[int](), private
-        self.found = Ends(secret, self._streets, zone, self._streets.among(private))
+        self.found = Ends(secret, self._streets, zone, self._streets.among(private), hides)
         self.hidden = frozenset[int]()
         """The segments to withhold."""
 
@@ -100,7 +101,7 @@ class TripEnds:
         if (found := self.found.plus(legs())) is self.found:
             return self
         after = copy(self)
-        if found.roads is not self.found.roads:
+        if found.roads is not self.found.roads or found.passed is not self.found.passed:
             vars(after).pop("_used", None)
         after.found, after._kept_roads = found, self._kept_roads | kept
         if kept or found.hidden is not self.found.hidden:
@@ -120,8 +121,15 @@ class TripEnds:
         """Whether trips have used this road, and it is not among those at their ends."""
         return segment in self._used and segment not in self.hidden
 
+    def leaves_out(self, trip: Trip) -> bool:
+        """Whether it is at an end, on a road that is on offer for other trips' sake."""
+        found = self.found
+        if not found.passed or (id := _id(trip.road)) not in found.passed:
+            return False
+        return found.leaves_out(_starts_s(trip, found.zone), id)
+
     def moved(self, after: Self) -> frozenset[int]:
-        """The segments of those of its legs to which another gives a different hour or weather."""
+        """The segments of those of its legs that another shifts or leaves out otherwise."""
         return self._streets.on_map(self.found.moved(after.found))
 
     def cut_loose(self, after: Self, left: Iterable[Iterable[Trip]]) -> tuple[int, ...]:
@@ -137,7 +145,11 @@ class TripEnds:
 
     @cached_property
     def _used(self) -> frozenset[int]:
-        return self._streets.on_map(self.found.roads)
+        return self._streets.on_map(self.found.roads) - self._streets.on_map(self.found.passed)
+
+
+def _starts_s(trip: Trip, zone: tzinfo) -> float:
+    return winter_s(time_of(trip.time, trip.clock, trip.zone), zone)
 
 
 def _id(key: RoadKey) -> int:

@@ -14,8 +14,11 @@ from hivewise.node.store.rows.roads import Roads
 
 
 class PrivateRoads:
-    def __init__(self, ids: AppIds, wishes: Wishes) -> None:
-        """Nothing is shared while the map may put an area over other roads than were meant."""
+    def __init__(self, ids: AppIds, wishes: Wishes, has_rider: bool) -> None:
+        """Nothing is shared while the map may put an area over other roads than were meant.
+
+        If the device `has_rider`, an area's centre is a secret too.
+        """
         self._on_map, self.shares = ids.city.segments, wishes.share
         self._areas, self._inside = list[Circle](), set[int]()
         self.warnings: list[str] = []
@@ -28,9 +31,10 @@ class PrivateRoads:
                     " roads have moved or gone. Remove it, and add it as this map places them"
                 )
                 continue
-            self._areas.append((place := PlacedArea(area, ids)).circle)
-            self._inside |= (inside := place.roads_to_hide())
-            if not (inside or area.segments(ids.drawn_on)):
+            place = PlacedArea(area.blurred() if has_rider else area, ids)
+            self._areas.append(place.circle)
+            self._inside |= place.roads_to_hide()
+            if not (area.segments(ids.drawn_on) or PlacedArea(area, ids).roads_to_hide()):
                 self.warnings.append(
                     f"the private area {area} hides no road; remove it, and add it as the map"
                     " places roads"
