@@ -26,7 +26,7 @@ from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.traffic import with_surge
 from hivewise.lab.world import World, write_world
 from hivewise.lab.world.generate import generate
-from hivewise.routing.interface import DEFAULT_CAPACITY
+from hivewise.routing.interface import BOX_RATING
 
 AT_S: Final = 15
 """When the trigger comes."""
@@ -143,7 +143,7 @@ def calm_busy(size: Size, seed: int) -> float:
 
 def struck(world: World, trigger: Trigger, speed: float, seed: int) -> World:
     """The world with the trigger in it, and with capacities that suit the processors."""
-    capacity = max(1, round(DEFAULT_CAPACITY["fog"] * speed))
+    capacity = max(1, round(BOX_RATING * speed))
     devices = [d._replace(capacity=capacity) if d.kind == "fog" else d for d in world.devices]
     fault = trigger.fault(Random(seed), devices, AT_S)
     world = replace(world, devices=devices, events=list(fault.events()))

@@ -31,7 +31,7 @@ class Rival:
     def __init__(self, host: Host, bounded: bool = True) -> None:
         self.host, self.agenda, self.name = host, host.agenda, host.settings.name
         self.observer = host.observer or Observer()
-        self.bounded = bounded
+        self.bounded = bounded and host.settings.capacity > 0
         self._booked_until = 0.0
 
     def own_answer(self, context: Context) -> Answer | None:
@@ -43,7 +43,7 @@ class Rival:
         now = self.agenda.now
         if self.bounded and self._booked_until > now + BURST_S:
             return False
-        self._booked_until = max(self._booked_until, now) + 1 / self.host.settings.capacity
+        self._booked_until = max(self._booked_until, now) + 1 / self.host.settings.rating
         return True
 
     def ask_many(self, *route: Any) -> None:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hivewise.api.lag import Lag
+from hivewise.api.lag import BEHIND_S, Lag
 from hivewise.api.throttle import LIMITED_S, Throttle
 from hivewise.routing.interface import Outcome
 from hivewise.routing.peer import Peer
@@ -20,6 +20,11 @@ def admitted_each_second(lags_s, seconds, slow=lambda number: True):
     return admitted
 
 
+def behind(first, end, lag_s):
+    """Reports with every fifth reply. Only the first is long enough to cut the rate."""
+    return dict.fromkeys(range(first, end, 5), BEHIND_S) | {first: lag_s}
+
+
 @pytest.mark.parametrize(
     "slow",
     [lambda n: False, lambda n: n == 50, lambda n: 50 <= n < 55, lambda n: n % 10 == 0],
@@ -33,8 +38,11 @@ def test_cutting_goes_on_while_the_node_is_behind_though_replies_are_in_time_aga
     def slow(number):
         return number < 100
 
-    once = admitted_each_second({99: 0.06}, 3, slow)
-    assert admitted_each_second({99: 0.06, 199: 0.06}, 3, slow)[2] < 0.7 * once[2]
+    once = admitted_each_second(behind(99, 300, 0.06), 3, slow)
+    twice = admitted_each_second(
+        behind(99, 199, 0.06) | behind(219, 300, 0.06) | behind(199, 219, BEHIND_S), 3, slow
+    )
+    assert twice[2] < 0.7 * once[2]
 
 
 def test_the_slow_replies_of_an_outage_long_ago_are_forgotten():
@@ -46,13 +54,25 @@ def test_the_slow_replies_of_an_outage_long_ago_are_forgotten():
 
 
 def test_a_long_wait_among_slow_replies_cuts_the_rate_which_then_recovers():
-    admitted = admitted_each_second({300: 0.06}, 7)
+    admitted = admitted_each_second(behind(300, 400, 0.06), 7)
     assert 45 < admitted[3] < 65 < admitted[4] <= 100 == admitted[5] == admitted[2]
 
 
 def test_the_longer_the_wait_the_deeper_the_cut_up_to_a_limit():
-    after = [admitted_each_second({300: wait_s}, 4)[3] for wait_s in (0.04, 0.06, 0.1, 0.9)]
+    after = [
+        admitted_each_second(behind(300, 400, wait_s), 4)[3] for wait_s in (0.04, 0.06, 0.1, 0.9)
+    ]
     assert after[0] > after[1] > after[2] == after[3] > 25
+
+
+def test_the_limit_ends_when_the_lag_does():
+    admitted = admitted_each_second(dict.fromkeys(range(100, 200), 0.2), 4, lambda n: n < 200)
+    assert admitted[1] < 30 and admitted[2] > 85 and admitted[3] == 100
+
+
+def test_lag_that_keeps_coming_back_is_held_off_for_longer_each_time():
+    admitted = admitted_each_second(dict.fromkeys(range(100, 900, 90), 0.1), 9)
+    assert admitted[1] > 70 and admitted[-1] < 10
 
 
 def test_a_node_that_stays_starved_is_sent_a_trickle():

@@ -1,6 +1,8 @@
 """The kernel drops a surge of new questions and callers, and nothing else."""
 
+import socket
 import sys
+from functools import partial
 
 import pytest
 
@@ -8,9 +10,9 @@ from hivewise.links import handshake
 from hivewise.links.cipher import HEADER
 from hivewise.links.session import SHEDDABLE
 from hivewise.node.hooks import Hooks
-from hivewise.node.runtime.datagrams import open_socket
+from hivewise.node.runtime.datagrams import RECEIVE_BUFFER_BYTES, open_socket
 from hivewise.node.runtime.driver import Driver
-from hivewise.node.runtime.shortbuffer import FIRST_FLIGHTS, MOST_PLACES, places_for
+from hivewise.node.runtime.shortbuffer import FIRST_FLIGHTS, MOST_PLACES, places_for, room_for
 from tests.client.test_sockets import Spy
 from tests.client.town import eventually
 
@@ -88,3 +90,37 @@ async def test_a_second_node_still_finds_the_port_taken():
 
 def test_a_slower_box_has_a_shorter_buffer():
     assert [places_for(cost_s) for cost_s in (1e-5, 1e-3, 1.0)] == [MOST_PLACES, 20, 4]
+
+
+@on_linux
+async def test_the_callers_keep_their_room_once_questions_have_come():
+    driver = Driver(sock := open_socket(("127.0.0.1", 0)), Hooks())
+    driver.open_short_buffer()
+    read, resumption = [], handshake.packet(handshake.Kind.RESUME, bytes(8), bytes(275))
+    driver.attach(None, driver.agenda, lambda data, _: read.append(data))
+    granted = sock.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // room_for(len(resumption))
+    callers = min(1000, granted - 1)
+
+    async def has_read(count):
+        return len(read) + driver.agenda.shed >= count
+
+    with open_socket(("127.0.0.1", 0)) as phone:
+        phone.sendto(QUESTION, sock.getsockname())
+        await eventually(partial(has_read, 1))
+        for _ in range(callers):
+            phone.sendto(resumption, sock.getsockname())
+        await eventually(partial(has_read, 1 + callers))
+    driver.close()
+    assert read.count(resumption) == callers
+
+
+@on_linux
+@pytest.mark.parametrize("granted", [RECEIVE_BUFFER_BYTES, 212_992])
+async def test_a_box_says_if_its_buffer_is_smaller_than_it_asked_for(granted, caplog):
+    sock = open_socket(("127.0.0.1", 0))
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, granted)
+    is_short = sock.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < 2 * RECEIVE_BUFFER_BYTES
+    driver = Driver(sock, Hooks())
+    driver.open_short_buffer()
+    driver.close()
+    assert ("net.core.rmem_max" in caplog.text) == is_short

@@ -4,6 +4,7 @@ The story itself fails a leg that visits a node twice, passes its hop limit or g
 """
 
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
@@ -138,3 +139,34 @@ def test_a_phone_that_is_cut_off_refuses_each_leg_itself():
     for _ in range(3):
         assert set(said(ask(town))) <= {(None, "timeout"), (None, "no_route")}
         town.run(10)
+
+
+def legs_refused(capacity, routes):
+    """Of so many routes within a second, at one box whose replies are ready."""
+    town = town_with_route(1, links="none")
+    town.devices["f0"].settings = replace(town.devices["f0"].settings, capacity=capacity)
+    town.start("f0")
+    town.run(140)
+    ask(town)
+    town.run(1.1)
+    legs = []
+    for _ in range(routes):
+        legs += town.send_route("cat", ROUTE)
+        town.run(0.9 / routes)
+    town.run(0.4)
+    return sum(leg.outcome.reason == "busy" for leg in legs) / len(legs)
+
+
+def test_a_leg_counts_as_an_eighth_of_a_question_against_a_capacity():
+    capacity = 2 * len(ROUTE)
+    assert legs_refused(capacity, 8) == 0
+    assert 0.5 <= legs_refused(capacity, 32) < 0.75
+
+
+def test_a_box_with_no_capacity_refuses_nothing_that_it_has_the_time_for():
+    town = town_with_route(1, links="none")
+    town.devices["f0"].settings = replace(town.devices["f0"].settings, capacity=0)
+    town.start("f0")
+    town.run(10)
+    route = [Town.context(road, hour) for road in range(256) for hour in range(24)]
+    assert "busy" not in {leg.outcome.reason for leg in ask(town, route=route)}

@@ -3,7 +3,9 @@
 import pytest
 
 from hivewise.lab.sim import processor as prices
+from hivewise.lab.sim.processor import Processor
 from hivewise.lab.sim.story import Story
+from hivewise.links.handshake import Kind
 from tests.sim.test_network import Probe
 
 SPEED = 0.01
@@ -105,3 +107,17 @@ def test_a_restart_empties_the_buffer(pair):
     story.run(0.1)
     story.start("slow")
     assert not slow.processor.inbox and slow.processor.free_at == pytest.approx(2.1, abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("kind", "size", "kept"),
+    [(Kind.KNOCK, 28, 1575), (Kind.RESUME, 287, 1024), (Kind.HELLO, 1200, 568)],
+)
+def test_callers_are_charged_by_their_size(kind, size, kept):
+    processor = Processor(short=True)
+    for _ in range(2000):
+        processor.queue((0, 0, 0, b"", -kind, 0, 0, 0, size))
+    assert len(processor.callers) == kept == 2000 - processor.shed
+    while processor.callers:
+        list(processor.batch())
+    assert processor.short_bytes == [0, 0]

@@ -33,7 +33,7 @@ def folder_with(path, **changes):
 
 
 def assert_is_the_example(world):
-    assert world.devices == [Device("box", "fog", 5000, True), Device("a,b", "phone", 200, True)]
+    assert world.devices == [Device("box", "fog", 0, True), Device("a,b", "phone", 200, True)]
     assert [segment.segment for segment in world.segments] == [BIG, 7]
     assert world.observations.segment.tolist() == [7, BIG]
     assert world.observations.is_history.tolist() == [False, True]
@@ -53,7 +53,7 @@ def test_a_world_written_by_hand_is_read_exactly(tmp_path):
 
 
 def test_a_spreadsheets_numbers_and_capitals_change_nothing(tmp_path):
-    devices = 'device,kind,capacity,dialable\nbox,Fog,5000.0,1.0\n"a,b",PHONE,,TRUE\n'
+    devices = 'device,kind,capacity,dialable\nbox,Fog,,1.0\n"a,b",PHONE,200.0,TRUE\n'
     questions = FILES["questions"].replace(f"{BIG},", f"{BIG}.0,").replace("rain", "RAIN")
     assert_is_the_example(read_world(folder_with(tmp_path, devices=devices, questions=questions)))
 

@@ -81,7 +81,7 @@ class Overlay:
         settings = relay.host.settings
         centre, hub = _centre(relay.host), settings.kind == "fog"
         address = settings.address if hub or settings.relay else None  # others answer no handshake
-        self.card = Card(settings.name, address, settings.capacity, 0, centre, hub)
+        self.card = Card(settings.name, address, settings.rating, 0, centre, hub)
         self.peers: dict[str, Neighbour] = {}
         """One for each link, whether or not it is part of the overlay."""
         self.neighbours: dict[str, Neighbour] = {}

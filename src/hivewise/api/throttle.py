@@ -5,6 +5,9 @@ load cheaply. A node that is behind reports its lag. If many replies have also b
 slowly, the client reacts as TCP does. It limits its rate, by as much as the lag is too long, and
 then lets the limit grow, slowly at first and ever faster.
 
+The limit holds only while the node is behind, and a moment longer. Each time that the lag comes
+back the moment doubles, so a lasting overload is not let in again and again.
+
 Either sign alone holds nothing back. A brief shortage passes before it costs any replies, and after
 a network fault the next question may go another way.
 
@@ -23,6 +26,7 @@ TOO_SLOW: Final = 0.25
 _REPLIES: Final = 20
 LIMITED_S: Final = 2.5
 """A limit ends this long after it was last cut."""
+_MOMENT_S: Final = 0.125
 _GROWTH: Final = 0.5
 _DEEPEST_CUT: Final = 0.3
 _CUT_EVERY_S: Final = 0.4
@@ -37,6 +41,7 @@ class Throttle:
         self._replied_at = -inf
         self._too_slow_at = -inf
         self._cut_at = -LIMITED_S
+        self._behind_at, self._moment_s = -inf, _MOMENT_S
         self._limit = 0.0
         """Questions a second, as of the cut."""
         self._tokens = 0.0
@@ -53,6 +58,11 @@ class Throttle:
     def node_is_behind(self, now: float, lag_s: float) -> None:
         """Once begun, cutting outlasts the slow replies. Only a deep cut ends an overload."""
         limited = now < self._cut_at + LIMITED_S
+        if now > self._cut_at + 2 * LIMITED_S:
+            self._moment_s = _MOMENT_S
+        elif now >= self._behind_at + self._moment_s:
+            self._moment_s = min(2 * self._moment_s, LIMITED_S)
+        self._behind_at = now
         too_slow = now < self._too_slow_at + (LIMITED_S if limited else _CUT_EVERY_S)
         if too_slow and now >= self._cut_at + _CUT_EVERY_S:
             rate = self._limit_at(now) if limited else self._rate
@@ -63,7 +73,7 @@ class Throttle:
     def admits(self, now: float) -> bool:
         passed_s, self._asked_at = now - self._asked_at, now
         self._rate *= exp(-passed_s / _CUT_EVERY_S)
-        if now < self._cut_at + LIMITED_S:
+        if now < min(self._cut_at + LIMITED_S, self._behind_at + self._moment_s):
             limit = self._limit_at(now)
             self._tokens = min(self._tokens + limit * passed_s, _BURST + limit / 10)
             if self._tokens < 1:

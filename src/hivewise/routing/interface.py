@@ -19,7 +19,10 @@ from hivewise.model.now import Now
 from hivewise.pki.hublist import KnownList
 
 Kind: TypeAlias = Literal["phone", "fog"]
-DEFAULT_CAPACITY: Final[dict[Kind, int]] = {"phone": 200, "fog": 5000}
+DEFAULT_CAPACITY: Final[dict[Kind, int]] = {"phone": 200, "fog": 0}
+"""A box has none. It serves as much as its processor can."""
+BOX_RATING: Final = 5000
+"""What a box with no capacity counts as, where work is shared out by capacity."""
 MAX_DEADLINE_S: Final = 5.0
 MAX_HOP_LIMIT: Final = 12
 NO_QUERY: Final = -1
@@ -52,6 +55,7 @@ class Settings:
     name: str
     kind: Kind
     capacity: int
+    """The most queries a second that it serves for others, or 0 for no such limit."""
     address: Address | None
     """Where others can dial this node. None if it only dials out."""
     seeds: Sequence[Address]
@@ -75,6 +79,10 @@ class Settings:
     """Whether a phone's key is so new that keepers would still know of any earlier run under it."""
     fresh_from: int = 0
     """Of a box whose credentials show no earlier run: the first list that they can have had."""
+
+    @property
+    def rating(self) -> int:
+        return self.capacity or BOX_RATING
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True, gc=False):

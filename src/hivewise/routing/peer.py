@@ -144,7 +144,7 @@ class Peer:
         key = b"" if settings.kind == "fog" else settings.alias_key
         terms = [one.term for one in memory.members if one.seat == seat and is_sane(one)]
         term = 0 if seat >= FIRST_LISTED else max(terms, default=0) + 1
-        own = Member(seat, term, settings.name, 0, settings.address, settings.capacity, key)
+        own = Member(seat, term, settings.name, 0, settings.address, settings.rating, key)
         shelved, self._shelved = self._shelved, {}
         hub = Hub(self.parts, own, memory, shelved, strangers, self._step_down)
         self._become(hub)

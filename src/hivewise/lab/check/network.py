@@ -31,7 +31,7 @@ def load(run: Run, rows: pl.DataFrame) -> Section:
         for name in ("device", "second", "served", "busy")
     )
     capacity = np.array([device.capacity for device in run.world.devices])
-    ratio = served / capacity[devices]
+    ratio = served / np.where(capacity, capacity, np.inf)[devices]
     highest = np.zeros(int(second.max(initial=-1)) + 1)
     np.maximum.at(highest, second[second >= 0], ratio[second >= 0])
 

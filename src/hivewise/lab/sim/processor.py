@@ -14,10 +14,11 @@ from hivewise.links.session import SHEDDABLE
 from hivewise.node.runtime.driver import BATCH
 from hivewise.node.runtime.shortbuffer import (
     CALLER_BATCH,
-    CALLERS_A_PLACE,
     FIRST_FLIGHTS,
     QUESTION_BATCH,
     places_for,
+    room_for,
+    sizes_for,
 )
 
 # Seconds of one server core, which is a speed of 1.
@@ -44,9 +45,6 @@ FLIGHT_S: Final = {
 
 BUFFER_BYTES: Final = 8 << 20
 """Linux doubles the 4 MiB that a node asks for. With its default `rmem_max` it gives 416 KiB."""
-_SMALL_BYTES: Final = 550
-_ROOM_BYTES: Final = 832, 2304
-"""What the kernel counts against a socket's buffer for a small packet, and for a large one."""
 _COLD_S: Final = 0.001
 _QUESTION_S: Final = PACKET_IN_S + 90 * BYTE_IN_S + PACKET_OUT_S + 160 * BYTE_OUT_S
 """A real box measures this, to size its short buffer."""
@@ -55,7 +53,7 @@ _QUESTION_S: Final = PACKET_IN_S + 90 * BYTE_IN_S + PACKET_OUT_S + 160 * BYTE_OU
 class Processor:
     __slots__ = (
         "buffer_bytes", "busy_s", "callers", "free_at", "held_bytes", "inbox", "lag", "lost",
-        "questions", "shed", "shed_callers", "short", "speed",
+        "questions", "shed", "shed_callers", "short", "short_bytes", "speed",
     )  # fmt: skip
 
     def __init__(self, speed: float = 1.0, short: bool = False) -> None:
@@ -77,6 +75,8 @@ class Processor:
         self.held_bytes = 0
         self.questions: deque[Any] = deque()
         self.callers: deque[Any] = deque()
+        self.short_bytes = [0, 0]
+        """What each of those two holds."""
         self.shed, self.shed_callers = 0, False
         self.lag = Lag()
 
@@ -98,20 +98,18 @@ class Processor:
         return max(self.free_at, now)
 
     def queue(self, packet: Any) -> None:
-        if self.short and packet[4] >= SHEDDABLE:
-            if len(self.questions) < places_for(_QUESTION_S / self.speed):
-                self.questions.append(packet)
+        has_cookie = packet[4] == -Kind.HELLO and packet[3]
+        is_call = -packet[4] in FIRST_FLIGHTS and not has_cookie
+        if self.short and (is_call or packet[4] >= SHEDDABLE):
+            held_bytes = self.short_bytes[is_call] + room_for(packet[8])
+            if held_bytes <= sizes_for(places_for(_QUESTION_S / self.speed))[is_call]:
+                self.short_bytes[is_call] = held_bytes
+                (self.callers if is_call else self.questions).append(packet)
             else:
                 self.shed += 1
+                self.shed_callers |= is_call
             return
-        has_cookie = packet[4] == -Kind.HELLO and packet[3]
-        if self.short and -packet[4] in FIRST_FLIGHTS and not has_cookie:
-            if len(self.callers) < CALLERS_A_PLACE * places_for(_QUESTION_S / self.speed):
-                self.callers.append(packet)
-            else:
-                self.shed, self.shed_callers = self.shed + 1, True
-            return
-        held_bytes = self.held_bytes + _ROOM_BYTES[packet[8] > _SMALL_BYTES]
+        held_bytes = self.held_bytes + room_for(packet[8])
         if held_bytes > self.buffer_bytes:
             self.lost += 1
         else:
@@ -122,11 +120,13 @@ class Processor:
         """One turn's packets, in the order in which a real node reads them."""
         count = min(len(self.inbox), BATCH)
         for _ in range(count):
-            self.held_bytes -= _ROOM_BYTES[self.inbox[0][8] > _SMALL_BYTES]
+            self.held_bytes -= room_for(self.inbox[0][8])
             yield self._read(self.inbox.popleft())
         if count < BATCH:
-            for queue, most in (self.questions, QUESTION_BATCH), (self.callers, CALLER_BATCH):
+            short = (self.questions, QUESTION_BATCH), (self.callers, CALLER_BATCH)
+            for which, (queue, most) in enumerate(short):
                 for _ in range(min(len(queue), most)):
+                    self.short_bytes[which] -= room_for(queue[0][8])
                     yield self._read(queue.popleft())
 
     def waiting(self) -> deque[Any]:

@@ -35,6 +35,7 @@ from hivewise.model.citymap import ZONE_M, CityMap, Segment
 from hivewise.model.context import SLOT_BITS, Context, Weather, context_of, slot_of
 from hivewise.model.estimate import Estimate, Published
 from hivewise.routing.interface import (
+    BOX_RATING,
     DEFAULT_CAPACITY,
     LONGEST_LEASE_S,
     NO_QUERY,
@@ -194,7 +195,8 @@ class Story:
         if seeds is None:
             seeds = [seed.name for seed in self._seeds()]
         addresses = [self.devices[seed].address for seed in seeds]
-        capacity = capacity or DEFAULT_CAPACITY[kind]
+        if capacity is None:  # a story's box has a limit unless it is given 0
+            capacity = DEFAULT_CAPACITY[kind] or BOX_RATING
         deposit_s = self.deposit_s if deposit_s is None else deposit_s
         settings = Settings(
             name, kind, capacity, None, addresses, relay, lease_s, deposit_s=deposit_s, live=live

@@ -60,6 +60,7 @@ class Device(NamedTuple):
     name: str
     kind: Kind
     capacity: int
+    """0 for a box that has none."""
     dialable: bool = True
     live: bool = False
     """Whether a phone chooses to be asked live."""
@@ -372,7 +373,18 @@ def write_world(world: World, folder: Path) -> None:
     tables: dict[str, tuple[str, Iterable[Iterable[object]]]] = {
         "devices": (
             "device,kind,capacity,dialable,live,clock_s,sector",
-            ((*d[:3], int(d.dialable), int(d.live), d.clock_s, d.sector) for d in world.devices),
+            (
+                (
+                    d.name,
+                    d.kind,
+                    d.capacity or "",
+                    int(d.dialable),
+                    int(d.live),
+                    d.clock_s,
+                    d.sector,
+                )
+                for d in world.devices
+            ),
         ),
         "observations": (
             "at_s,device,segment,time,weather,seconds",

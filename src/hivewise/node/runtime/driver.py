@@ -18,10 +18,22 @@ from hivewise.links.agenda import Agenda
 from hivewise.links.session import AnyAddress
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime import reactor
-from hivewise.node.runtime.datagrams import Datagrams, Incoming, arrival_of, reopen_socket
+from hivewise.node.runtime.datagrams import (
+    RECEIVE_BUFFER_BYTES,
+    Datagrams,
+    Incoming,
+    arrival_of,
+    reopen_socket,
+)
 from hivewise.node.runtime.reactor import TICK_S
 from hivewise.node.runtime.reactor import clock as clock
-from hivewise.node.runtime.shortbuffer import CALLER_BATCH, QUESTION_BATCH, ShortBuffer, open_beside
+from hivewise.node.runtime.shortbuffer import (
+    CALLER_BATCH,
+    QUESTION_BATCH,
+    ShortBuffer,
+    open_beside,
+    sizes_for,
+)
 from hivewise.routing.interface import Router
 
 BATCH: Final = 128
@@ -74,6 +86,14 @@ class Driver:
         """For a fog box. Without it, a surge leaves the box no time to answer."""
         if sys.platform != "linux":
             return
+        got = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // 2  # Linux doubles it
+        if got < RECEIVE_BUFFER_BYTES:
+            _log.warning(
+                "Linux gave this box a receive buffer of %d bytes, so it will drop bursts. "
+                "Set the sysctl net.core.rmem_max to %d, and restart it",
+                got,
+                RECEIVE_BUFFER_BYTES,
+            )
         try:
             self._short = open_beside(self._socket)
         except OSError as error:
@@ -230,7 +250,9 @@ class Driver:
             self._take(asked, QUESTION_BATCH)
             if asked:
                 cost_s = (time.thread_time() - began_s) / len(asked)
-                callers.resize(questions.fit(cost_s, bool(shed)))
+                sizes = sizes_for(questions.fit(cost_s, bool(shed)))
+                questions.resize(sizes[0])
+                callers.resize(sizes[1])
         calls = self._datagrams.receive(CALLER_BATCH, callers.handle)
         if calls and self._uncork is not None and self._cork is not None:
             # A phone that has waited calls again. That ends its link, and the replies held on it.

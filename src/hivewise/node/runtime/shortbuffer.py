@@ -28,8 +28,9 @@ FIRST_FLIGHTS: Final = Kind.KNOCK, Kind.HELLO, Kind.RESUME
 QUESTION_BATCH: Final = 16
 CALLER_BATCH: Final = 2
 """Read in one turn. Each leads to more packets, which are to be read before the next."""
-_PACKET_BYTES: Final = 832
-"""What Linux counts against a buffer for a small packet."""
+_QUESTION_BYTES: Final = 90
+_RESUMPTION_BYTES: Final = 580
+"""With a question in it. A place holds one of these, and a full hello takes nearly two."""
 _SO_ATTACH_REUSEPORT_CBPF: Final = 51
 _SO_MEMINFO: Final = 55
 _MEMINFO: Final = struct.Struct("9I")
@@ -55,21 +56,32 @@ _STEERING: Final = (
 )
 
 
+def room_for(size: int) -> int:
+    """What Linux counts against a buffer for a packet of that size, as measured on loopback."""
+    return 832 if size <= 197 else 1280 if size <= 645 else 2304
+
+
+def sizes_for(places: int) -> tuple[int, int]:
+    """Of the questions' buffer and the callers', in bytes as Linux counts them."""
+    callers = CALLERS_A_PLACE * places
+    return places * room_for(_QUESTION_BYTES), callers * room_for(_RESUMPTION_BYTES)
+
+
 def places_for(cost_s: float) -> int:
     """`cost_s` is the processor time that a packet takes. A stall does not raise that."""
     return min(max(int(_WAIT_S / cost_s), _LEAST_PLACES), MOST_PLACES)
 
 
 class ShortBuffer:
-    def __init__(self, sock: socket.socket, places: int) -> None:
+    def __init__(self, sock: socket.socket, size: int) -> None:
         self.socket, self.handle = sock, handle_of(sock)
         self._drops, self._cost_s = 0, _WAIT_S / MOST_PLACES
-        self.resize(places)
+        self.resize(size)
         self.new_drops()
 
-    def resize(self, places: int) -> None:
+    def resize(self, size: int) -> None:
         """Linux doubles the size that it is given."""
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, places * _PACKET_BYTES // 2)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size // 2)
 
     def new_drops(self) -> int:
         memory = self.socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMINFO.size)
@@ -77,13 +89,12 @@ class ShortBuffer:
         return (self._drops - before) % (1 << 32)
 
     def fit(self, cost_s: float, overflowed: bool) -> int:
-        """Takes what a packet has just cost, and returns how many it now has places for."""
+        """Takes what a packet has just cost, and returns how many it should have places for."""
         # A packet that finds the box idle also finds its caches cold, and so seems dear.
         if overflowed or cost_s < self._cost_s:
             cost_s = min(max(cost_s, _WAIT_S / MOST_PLACES), 2 * self._cost_s)
             self._cost_s += (cost_s - self._cost_s) / 4
-        self.resize(places := places_for(self._cost_s))
-        return places
+        return places_for(self._cost_s)
 
 
 def open_beside(first: socket.socket) -> list[ShortBuffer]:
@@ -92,9 +103,9 @@ def open_beside(first: socket.socket) -> list[ShortBuffer]:
     program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *one) for one in _STEERING))
     with ExitStack() as opened:
         buffers = []
-        for places in MOST_PLACES, CALLERS_A_PLACE * MOST_PLACES:
+        for size in sizes_for(MOST_PLACES):
             sock = opened.enter_context(open_socket(first.getsockname()[:2], shared=True))
-            buffers.append(ShortBuffer(sock, places))
+            buffers.append(ShortBuffer(sock, size))
         pointer = struct.pack("HP", len(_STEERING), ctypes.addressof(program))
         first.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_REUSEPORT_CBPF, pointer)
         opened.pop_all()

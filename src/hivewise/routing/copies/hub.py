@@ -184,7 +184,7 @@ class HubCopies:
 
     def _borrow(self) -> None:
         passing, self._passing = self._passing, Counter()
-        least = min(_WORTH_A_COPY, self._host.settings.capacity / 4)
+        least = min(_WORTH_A_COPY, self._host.settings.rating / 4)
         # A full entry needs volunteers. If its lenders find none, it tries others, ever less often.
         stuck = self._load.is_full and self._referred.isdisjoint(self._borrowed)
         self._stuck_s = self._stuck_s + 1 if stuck and self._borrowed else 0
@@ -203,7 +203,7 @@ class HubCopies:
             lasts = lender in old and old[lender].lasts
             holding = self._holdings[lender] = old[lender] if lasts else Holding(self._host, lender)
             self._borrowed.update(dict.fromkeys(zones, holding))
-            share = sum([passing[zone] for zone in zones]) / self._host.settings.capacity
+            share = sum([passing[zone] for zone in zones]) / self._host.settings.rating
             holding.want(zones, int(share * self._load.demand * self._load.is_full))
 
     def _lender(self, zone: int, tried: Neighbour | None) -> Neighbour | None:

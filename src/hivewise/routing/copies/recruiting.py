@@ -36,7 +36,7 @@ class Recruiting:
     def tick(self, heat: dict[int, float]) -> None:
         """`heat` has the questions a second that reach this hub, for each zone that it keeps."""
         now, load, borrowers = self._agenda.now, self._parts.visits.load, self._lending.borrowers
-        capacity = self._parts.host.settings.capacity
+        capacity = self._parts.host.settings.rating
         demand = float(sum([one.demand for one in borrowers.values()]))
         if load.is_full and sum(heat.values()) > _HOT * capacity:
             demand += load.demand

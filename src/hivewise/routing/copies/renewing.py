@@ -40,7 +40,7 @@ class Watched:
 class Renewing:
     def __init__(self, host: Host, live: Live, own: Answering) -> None:
         self._host, self._agenda, self._live, self._own = host, host.agenda, live, own
-        self._rate = min(_SHARE * host.settings.capacity, _MOST_ASKS)
+        self._rate = min(_SHARE * host.settings.rating, _MOST_ASKS)
         self._credit, self._credited_at = 0.0, host.agenda.now
 
     def tick(self, experts: list[Watched]) -> None:

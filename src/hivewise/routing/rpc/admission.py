@@ -52,7 +52,7 @@ class Visits:
         self.served = self.busy = 0
         self._recent: Recent[Visit] = Recent()
         self._turn_at = self._pinged_until = host.agenda.now
-        self._pings_a_second = max(_PINGS * host.settings.capacity, 1.0)
+        self._pings_a_second = max(_PINGS * host.settings.rating, 1.0)
 
     def add_load(self, view: View) -> None:
         view.load, view.wait_ms = self.load.percent, in_ms(self.load.wait_s)
@@ -98,9 +98,9 @@ class Visits:
         visit = self._recent.new[request.id] = Visit(self, link, request)
         return visit
 
-    def count(self, visit: Visit, query: int, reserve: float) -> bool:
+    def count(self, visit: Visit, query: int, reserve: float, cost: float = 1.0) -> bool:
         """Once for each query in a request. Returns whether to serve it."""
-        served = not visit.is_given_up() and self.load.admit(reserve)
+        served = not visit.is_given_up() and self.load.admit(reserve, cost)
         self.served += served
         self.busy += not served
         if self._observer is not None:

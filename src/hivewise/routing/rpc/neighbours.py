@@ -151,7 +151,7 @@ class Links:
         host, settings = self._host, self._host.settings
         revocations = host.wire.revocations.digest()
         return Hello(
-            name_of(host.city), revocations, settings.capacity, settings.address, self.willing,
+            name_of(host.city), revocations, settings.rating, settings.address, self.willing,
             host.hubs.current.number, self.member,
         )  # fmt: skip
 

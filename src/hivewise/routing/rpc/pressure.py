@@ -19,6 +19,7 @@ _SLICE_S: Final = 0.05
 _SMOOTHING: Final = 0.15
 _BUSY_OVER_S: Final = 3.0
 _FLOODED: Final = 120
+_NO_LIMIT: Final = 1 << 40
 _WINDOW_S: Final = 0.5
 """A window times its round trip. With more, a crowd's repair fills every queue."""
 _REVIEW_S: Final = 0.1
@@ -227,11 +228,12 @@ class Door:
 
 class Load:
     def __init__(self, agenda: Agenda, capacity: int) -> None:
-        self._agenda, self._capacity = agenda, capacity
-        self._served: list[int] = []
+        """With a `capacity` of 0, only its processor limits it."""
+        self._agenda, self._capacity = agenda, float(capacity or _NO_LIMIT)
+        self._served: list[float] = []
         """In each recent slice, the latest last."""
-        self._room, self._even_room = capacity, 0.0
-        self._asked = 0
+        self._room, self._even_room = self._capacity, 0.0
+        self._asked = 0.0
         self._shed = agenda.shed
         self._ends_at = self._starved_at = self._handled_at = self._queue_at = -inf
         """The last is since when each request has come before the one ahead of it was handled."""
@@ -250,23 +252,31 @@ class Load:
         """Whether it has lately been short of processor time."""
         return self._agenda.behind or self._agenda.now < self._starved_at + _CROWDED_S
 
-    def admit(self, reserve: float) -> bool:
-        """`reserve` is the share of the capacity to leave for more pressing work."""
+    def admit(self, reserve: float, cost: float = 1.0) -> bool:
+        """`reserve` is the share of the capacity to leave for more pressing work. A question by
+        itself has a `cost` of 1.
+        """
         now, waited_s = self._agenda.now, self._agenda.waited_s
         if now >= self._ends_at:
             self.advance()
         if now - waited_s >= self._handled_at:
             self._queue_at = now
-        self._asked, self._handled_at = self._asked + 1, now
+        self._asked, self._handled_at = self._asked + cost, now
         # What came during a stall waited for no other request, and its asker may still have time.
         queued_s = min(waited_s, now - waited_s - self._queue_at)
-        if self._room <= int(reserve * self._capacity) or queued_s > MAX_WAIT_S * (1 - 3 * reserve):
+        is_spent = self._room - cost < int(reserve * self._capacity)
+        if is_spent or queued_s > MAX_WAIT_S * (1 - 3 * reserve):
             return False
         # Or a lasting overload would get the whole of each second's capacity in its first moment.
         if reserve >= NEW and self.percent > _FLOODED and self._room <= self._even_room:
             return False
-        self._room -= 1
+        self._room -= cost
         return True
+
+    def charge(self, cost: float) -> None:
+        """For work that turns out dearer than it was admitted as."""
+        self._asked += cost
+        self._room -= cost
 
     def advance(self) -> None:
         now = self._agenda.now
@@ -276,7 +286,7 @@ class Load:
             self._shed, self._starved_at = self._agenda.shed, now
         slices = int(min((now - self._ends_at) / _SLICE_S + 1, 2 * _SLICES))
         served = self._capacity - self._room - sum(self._served)
-        self._served = [*self._served, served, *[0] * (slices - 1)][1 - _SLICES :]
+        self._served = [*self._served, served, *[0.0] * (slices - 1)][1 - _SLICES :]
         self._room = self._capacity - sum(self._served)
         self._even_room = self._room - 1.5 * _SLICE_S * self._capacity
         self.demand += (self._asked / _SLICE_S - self.demand) * _SMOOTHING
@@ -284,7 +294,7 @@ class Load:
         self._ends_at = (
             now + _SLICE_S if slices >= 2 * _SLICES else self._ends_at + slices * _SLICE_S
         )
-        self._asked = 0
+        self._asked = 0.0
         agenda, span_s = self._agenda, now - self._advanced_at
         weight = min(span_s / _BUSY_OVER_S, 1.0)
         if agenda.behind and self.wait_s > BEHIND_S:  # it need not wait for the mean to show that

@@ -84,8 +84,9 @@ function showTip({ device, road, confidence }, point) {
   const tip = $("tip");
   tip.hidden = !device && !road;
   if (tip.hidden) return;
+  const limit = device?.capacity ? ` · can serve ${device.capacity} questions a second` : "";
   tip.textContent = device
-    ? `${device.name} · ${device.kind} · can serve ${device.capacity} questions a second`
+    ? `${device.name} · ${device.kind}${limit}`
     : `Segment ${road.id} · ${confidence ? `best confidence ${confidence}` : "nobody knows it"}`;
   const left = Math.min(point[0] + 14, $("map").clientWidth - tip.offsetWidth);
   const top = Math.min(point[1] + 14, $("map").clientHeight - tip.offsetHeight);

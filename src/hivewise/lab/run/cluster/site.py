@@ -29,7 +29,7 @@ from hivewise.pki.authority import Authority
 from hivewise.pki.certs import CERTIFICATE_FILE, read_identities
 from hivewise.pki.disk import write_over
 from hivewise.pki.identity import REVOKED_FILE
-from hivewise.routing.interface import Kind
+from hivewise.routing.interface import BOX_RATING, Kind
 
 _TOKENS: Final = ("token", "ask-token")
 
@@ -134,7 +134,7 @@ class Site:
             bind=node.peer,
             advertise=node.peer if device.dialable else None,
             api=node.api.removeprefix("http://"),
-            capacity=device.capacity,
+            capacity=device.capacity or None,
             relay=device.kind == "phone" and device.dialable,
             lease_ms=self.plan.lease_ms,
             made_up_trips=not self.plan.hold_back,
@@ -199,7 +199,7 @@ class Site:
 
 
 def _strength(device: Device) -> tuple[bool, int]:
-    return device.kind == "fog", device.capacity
+    return device.kind == "fog", device.capacity or BOX_RATING
 
 
 def _provision(
