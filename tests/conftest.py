@@ -2,6 +2,7 @@
 
 import inspect
 import os
+import sys
 from collections import Counter
 
 import pytest
@@ -18,18 +19,9 @@ from hivewise import _build
 # Even when derandomized, Hypothesis would draw the constants of whichever modules are loaded.
 providers._get_local_constants = providers.Constants
 
-_SIMULATED = {"check", "deposits", "known", "maps", "model", "routing", "sim", "spec", "world"}
-_BUT_REAL = {
-    "check/test_planted_bugs",
-    "deposits/test_hung_stores",
-    "deposits/test_ledger_machine",
-    "deposits/test_real_midnights",
-    "deposits/test_real_nodes",
-    "deposits/test_rolled_back_images",
-    "deposits/test_suspended_ledgers",
-    "known/test_sockets",
-    "known/test_stalls",
-}
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "real_clock: uses real time or sockets")
 
 
 def pytest_report_header():
@@ -44,9 +36,8 @@ def pytest_collection_modifyitems(config, items):
         # Compiled code calls and reads its own names directly, so a patch would go unnoticed.
         if "monkeypatch" in inspect.signature(item.function).parameters:
             item.add_marker("source")
-        folder = item.path.parent.name
-        if folder in _SIMULATED and f"{folder}/{item.path.stem}" not in _BUT_REAL:
-            item.add_marker("simulated")
+        if _has_an_event_loop(item):
+            item.add_marker("real_clock")
         if sweep := item.get_closest_marker("sweep"):
             if cases[item.function] % sweep.kwargs["quick_every"]:
                 item.add_marker("long")
@@ -56,7 +47,35 @@ def pytest_collection_modifyitems(config, items):
         items[:] = [item for item in items if not item.get_closest_marker("source")]
 
 
+def _has_an_event_loop(item):
+    fixtures = [each[-1].func for each in item._fixtureinfo.name2fixturedefs.values()]
+    return any(
+        inspect.iscoroutinefunction(function) or inspect.isasyncgenfunction(function)
+        for function in map(inspect.unwrap, [item.function, *fixtures])
+    )
+
+
+_addresses = []
+
+
+def _note_addresses(event, arguments):
+    if event in ("socket.bind", "socket.connect"):
+        _addresses.append(arguments[1])
+
+
+sys.addaudithook(_note_addresses)
+
+
 @pytest.hookimpl(wrapper=True)
-def pytest_xdist_auto_num_workers():
-    """Tests on real processes spend about a third of the suite's time waiting."""
-    return (yield) + 1
+def pytest_runtest_setup():
+    _addresses.clear()
+    return (yield)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_call(item):
+    """A test without the marker runs on a full machine, where real nodes would fail by chance."""
+    result = yield
+    if _addresses and not item.get_closest_marker("real_clock"):
+        pytest.fail("it uses a real socket, so mark it `@pytest.mark.real_clock`", pytrace=False)
+    return result

@@ -87,6 +87,7 @@ def test_each_kind_of_feedback_is_taken_out_by_its_own_variant_alone(out, lesson
     assert (ways._cost(link.seat, 0) == before) == (out in (lesson, "feedback"))
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_deposits_need_fewer_asks_than_leases_and_those_fewer_than_none():
     runs = "[Run('rush-hour', 400, 4, v, 12) for v in ('shipped', 'live', 'live+lease-0')]"

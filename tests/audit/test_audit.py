@@ -277,6 +277,7 @@ def test_old_disks_excuse_only_what_came_after_the_copy(tmp_path):
     assert (faults(report)["lost"], report["answerable"]) == (3, 1)
 
 
+@pytest.mark.real_clock
 def test_the_audit_loads_nothing_of_the_lab(pytestconfig):
     code = "import sys, bench.audit.drill, bench.audit.score; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", code], cwd=pytestconfig.rootpath)

@@ -149,6 +149,7 @@ async def test_a_callback_that_is_cancelled_costs_no_other_question_its_reply(si
     assert (reply.reason, len(failures)) == ("unavailable", 1)
 
 
+@pytest.mark.real_clock
 def test_closing_a_blocking_client_ends_every_other_threads_call(silent):
     client, ended = BlockingClient(Client(silent, "token")), []
 
@@ -171,6 +172,7 @@ def test_closing_a_blocking_client_ends_every_other_threads_call(silent):
     assert len(ended) == len(calls)
 
 
+@pytest.mark.real_clock
 def test_a_blocking_call_that_a_signal_interrupts_has_ended_when_it_raises(silent):
     ended, caller = [], threading.get_ident()
 

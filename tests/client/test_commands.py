@@ -157,6 +157,7 @@ async def test_the_curl_example_runs(box):
     assert stored["stored"] == erased["erased"] == 1
 
 
+@pytest.mark.real_clock
 def test_a_blocking_app_can_embed_a_node(town):
     with hivewise.BlockingClient(hivewise.embed(town.configure("box"))) as node:
         assert node.wait_until_ready().node == "box"

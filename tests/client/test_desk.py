@@ -65,6 +65,7 @@ async def test_no_number_in_a_frame_affects_the_node_or_its_other_clients(box):
     await answered(client)
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_on_its_own_loop_a_node_serves_split_frames_and_a_client_that_reads_late(tmp_path):
     async def story():

@@ -14,6 +14,7 @@ async def running_loop():
     return asyncio.get_running_loop()
 
 
+@pytest.mark.real_clock
 @pytest.mark.parametrize("order", [1, -1])
 def test_two_clients_share_the_loop_until_both_have_closed(monkeypatch, order):
     async def as_another_green_thread():
@@ -39,6 +40,7 @@ def test_two_clients_share_the_loop_until_both_have_closed(monkeypatch, order):
     assert loop.is_closed()
 
 
+@pytest.mark.real_clock
 def test_a_client_shares_a_loop_that_began_while_its_thread_was_starting(monkeypatch):
     def only_on_the_new_thread():
         if threading.current_thread() is caller:
@@ -56,6 +58,7 @@ def test_a_client_shares_a_loop_that_began_while_its_thread_was_starting(monkeyp
     assert used is loop and loop.is_closed()
 
 
+@pytest.mark.real_clock
 def test_a_client_waits_for_a_stopping_loop_whose_join_was_interrupted(monkeypatch):
     def until_it_has_closed():
         if loop.is_closed():

@@ -50,17 +50,20 @@ async def took_s(client, ago_s=0.0, **options):
     return await replied - due
 
 
+@pytest.mark.real_clock
 @pytest.mark.parametrize("ago_s", [0, 0.2])
 def test_the_reply_comes_just_inside_the_deadline_counted_from_when_it_was_due(machine, ago_s):
     assert machine.run(lambda one, _: took_s(one, ago_s)) == pytest.approx(0.375, abs=0.002)
 
 
+@pytest.mark.real_clock
 @pytest.mark.parametrize("from_s", [0.1, 0.2, 0.25, 0.3, 0.33])
 def test_stalls_that_build_up_while_a_question_waits_do_not_make_it_late(machine, from_s):
     machine.stall_s = lambda now: min(max(now - from_s, 0), 0.09)
     assert 0.2 <= machine.run(lambda one, _: took_s(one)) < 0.4
 
 
+@pytest.mark.real_clock
 def test_one_clients_stall_warns_the_others_for_a_while(machine):
     machine.stall_s = lambda now: 0.05 if now == 0 else 0
 
@@ -75,6 +78,7 @@ def test_one_clients_stall_warns_the_others_for_a_while(machine):
     assert warned_s < 0.3 < later_s
 
 
+@pytest.mark.real_clock
 def test_a_node_that_waits_for_the_processor_warns_its_client_of_a_stall_to_come(machine):
     machine.stall_s = lambda now: 0.06 if now > 0.36 else 0
 
@@ -85,6 +89,7 @@ def test_a_node_that_waits_for_the_processor_warns_its_client_of_a_stall_to_come
     assert machine.run(app) == pytest.approx(0.325, abs=0.002)
 
 
+@pytest.mark.real_clock
 def test_blocking_between_questions_costs_no_time(machine):
     async def app(one, other):
         one.submit(1, "08:10", "rain", lambda _: None)
@@ -95,6 +100,7 @@ def test_blocking_between_questions_costs_no_time(machine):
     assert machine.run(app) == pytest.approx(0.375, abs=0.002)
 
 
+@pytest.mark.real_clock
 def test_after_one_long_block_the_sockets_are_read_before_a_question_is_given_up(machine):
     async def app(one, _):
         replies = []
@@ -108,6 +114,7 @@ def test_after_one_long_block_the_sockets_are_read_before_a_question_is_given_up
     assert machine.run(app) == (0, 1)
 
 
+@pytest.mark.real_clock
 def test_a_question_can_end_in_the_middle_of_a_long_round_of_the_loop(machine):
     async def app(one, _):
         replies = []

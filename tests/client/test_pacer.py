@@ -27,6 +27,7 @@ def last_nap_s(*stretches):
     return nap_s
 
 
+@pytest.mark.real_clock
 @pytest.mark.parametrize(
     ("rate", "lag_s", "expected_s"),
     [
@@ -42,16 +43,19 @@ def test_a_node_naps_only_when_that_saves_wake_ups(monkeypatch, rate, lag_s, exp
     assert last_nap_s((5, rate, lag_s)) == pytest.approx(expected_s)
 
 
+@pytest.mark.real_clock
 def test_a_hub_that_queues_for_a_processor_naps_longer_though_its_input_hardly_waits(monkeypatch):
     runs = itertools.count(1)
     monkeypatch.setattr(pacer.syscalls, "run_queue", lambda: ((n := next(runs)) * 0.001, n))
     assert last_nap_s((5, 900, 0.0)) == pytest.approx(LONGEST_BUSY_NAP_S)
 
 
+@pytest.mark.real_clock
 def test_long_naps_end_once_processors_are_free_again():
     assert last_nap_s((5, 100, 0.01), (6, 100, 0.0)) == 0
 
 
+@pytest.mark.real_clock
 def test_a_node_does_not_nap_while_packets_wait(monkeypatch):
     received, napped_after, count = [], [], BATCH + 20
 
@@ -80,6 +84,7 @@ def test_a_node_does_not_nap_while_packets_wait(monkeypatch):
     assert napped_after[0] == count
 
 
+@pytest.mark.real_clock
 @pytest.mark.parametrize("by", ["a timer", "a socket", "a thread"])
 def test_whatever_asyncio_waits_for_ends_a_nap(by):
     async def main():
@@ -101,6 +106,7 @@ def test_whatever_asyncio_waits_for_ends_a_nap(by):
     assert loop.run(main()) == b"x"
 
 
+@pytest.mark.real_clock
 @pytest.mark.parametrize("schedule", ["call_soon", "call_later"])
 def test_what_an_alarm_gives_asyncio_to_do_is_done(schedule):
     async def main():

@@ -76,6 +76,7 @@ def test_a_heap_on_huge_pages_keeps_its_objects_and_reuses_what_is_freed():
     subprocess.run([sys.executable, "-c", program], check=True)
 
 
+@pytest.mark.real_clock
 def test_a_batch_goes_out_in_order_around_those_that_cannot():
     counters, began = Counter(), time.time()
     with open_socket(("127.0.0.1", 0)) as one, open_socket(("127.0.0.1", 0)) as other:
@@ -92,6 +93,7 @@ def test_a_batch_goes_out_in_order_around_those_that_cannot():
     assert counters == {"send_errors": 10}
 
 
+@pytest.mark.real_clock
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux has many loopback addresses")
 @pytest.mark.parametrize("bind", ["0.0.0.0", "::"])
 def test_a_node_with_several_addresses_replies_to_each_peer_from_the_one_it_called(bind):
@@ -111,6 +113,7 @@ def test_a_node_with_several_addresses_replies_to_each_peer_from_the_one_it_call
             assert receive(phone, Datagrams(phone, Counter()), 1)[0][:2] == (b"reply", address)
 
 
+@pytest.mark.real_clock
 @pytest.mark.parametrize("allowed_bytes", [1 << 20, 0])
 def test_a_socket_whose_options_are_refused_still_works(monkeypatch, allowed_bytes):
     taken = []
@@ -170,6 +173,7 @@ def test_a_build_that_cannot_be_loaded_on_this_machine_gives_way_to_the_source(t
     assert said == f"{tmp_path} PortableCipher\n"
 
 
+@pytest.mark.real_clock
 def test_a_thread_that_gets_in_while_another_reads_takes_none_of_its_datagrams():
     """On Python 3.11, making any tuple can run the collector, which can let another thread in."""
     got = {b"ours": [], b"theirs": []}
@@ -200,6 +204,7 @@ def test_a_thread_that_gets_in_while_another_reads_takes_none_of_its_datagrams()
     assert [{datagram[0] for datagram in got[tag]} for tag in got] == [{tag} for tag in got]
 
 
+@pytest.mark.real_clock
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux has many loopback addresses")
 def test_a_node_goes_on_replying_once_the_address_that_was_called_has_left_the_machine():
     counters = Counter()

@@ -97,6 +97,7 @@ async def test_a_deposit_outlasts_every_box_until_its_rider_takes_it_back(tmp_pa
     assert check_run(run)["violations"]["privacy"] == 0
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_the_simulate_command_takes_a_lease(tmp_path):
     small_world(tmp_path / "world")

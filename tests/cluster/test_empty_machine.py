@@ -11,6 +11,7 @@ from hivewise.lab.run.runner import play_part
 from tests.cluster.launch import rows, small_world
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_a_device_that_is_down_loses_its_disk_with_the_others(tmp_path):
     world, plan, out = tmp_path / "world", tmp_path / "plan", tmp_path / "records"

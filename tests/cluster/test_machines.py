@@ -41,6 +41,7 @@ def with_observations_everywhere(world):
     return replace(world, observations=Observations.join([world.observations, extra]))
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 @pytest.mark.skipif(sys.platform != "linux", reason="elsewhere loopback has one address")
 def test_a_run_survives_machines_that_restart_freeze_and_are_lost(tmp_path):

@@ -137,6 +137,7 @@ def count_neighbours(router):
     return len(router.status().neighbours)
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_a_hundred_nodes_join_at_once_through_one_seed_with_a_small_buffer(tmp_path):
     phones = " ".join(f"phone-{number}" for number in range(100))
@@ -167,6 +168,7 @@ def broken_router(host):
     raise RuntimeError("out of order")
 
 
+@pytest.mark.real_clock
 def test_a_node_that_cannot_start_stops_the_run_and_is_quoted(tmp_path):
     small_world(tmp_path / "world")
     with pytest.raises(
@@ -175,6 +177,7 @@ def test_a_node_that_cannot_start_stops_the_run_and_is_quoted(tmp_path):
         replay(tmp_path / "world", tmp_path / "run", Options(router=broken_router))
 
 
+@pytest.mark.real_clock
 def test_a_world_that_nobody_can_join_is_refused(tmp_path):
     def hide_all(world):
         return replace(world, devices=[device._replace(dialable=False) for device in world.devices])
@@ -184,6 +187,7 @@ def test_a_world_that_nobody_can_join_is_refused(tmp_path):
         replay(tmp_path / "world", tmp_path / "run")
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_an_erase_a_restore_and_a_revocation_are_played(tmp_path):
     actions = {0.1: "save", 1: "erase", 2: "kill", 2.5: "restore"}
@@ -212,6 +216,7 @@ def test_an_erase_a_restore_and_a_revocation_are_played(tmp_path):
     assert min(asked_s) < when["revoke"] and max(asked_s) < told_s[0] + 2
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_a_kill_waits_for_an_erase_that_came_first(tmp_path):
     events = [(1, "erase", "phone-1"), (1.001, "kill", "phone-1")]
@@ -222,6 +227,7 @@ def test_a_kill_waits_for_an_erase_that_came_first(tmp_path):
     assert [action for action in done if action != "ready"] == ["erase", "kill"]
 
 
+@pytest.mark.real_clock
 def test_wrong_clocks_are_left_to_the_simulator(tmp_path):
     small_world(tmp_path / "world", events=[(1, "set_clock", "phone-1")])
     with pytest.raises(ClusterError, match="`lab simulate` and --processes play"):

@@ -10,6 +10,7 @@ from hivewise.lab.run.options import Options
 from tests.cluster.launch import small_world
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_phones_are_spread_over_more_sessions_on_more_processors(tmp_path, monkeypatch):
     monkeypatch.setattr(device, "CROWD", 2)

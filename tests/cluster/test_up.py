@@ -47,6 +47,7 @@ def unlabelled(reply):
     return reply.get("degraded") is False and reply
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_an_outside_program_asks_observes_restarts_a_device_and_stops_the_cluster(tmp_path):
     small_world(tmp_path / "world")
@@ -88,6 +89,7 @@ def test_an_outside_program_asks_observes_restarts_a_device_and_stops_the_cluste
     assert broken_promises(check_run(tmp_path / "run")) == {}
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_no_process_outlives_a_killed_launcher_not_even_a_paused_one(tmp_path):
     small_world(tmp_path / "world", devices=5, fog=1)
@@ -159,6 +161,7 @@ def demo_under(open_files, tmp_path):
     return subprocess.run(["sh", "-c", script, HIVEWISE], capture_output=True, text=True, env=env)
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_the_demo_answers_under_the_usual_open_file_limit_and_leaves_nothing(tmp_path):
     demo = demo_under(1024, tmp_path)
@@ -168,6 +171,7 @@ def test_the_demo_answers_under_the_usual_open_file_limit_and_leaves_nothing(tmp
     assert list(tmp_path.glob("hivewise-demo-*")) == []
 
 
+@pytest.mark.real_clock
 def test_the_demo_names_a_limit_that_is_too_small(tmp_path):
     demo = demo_under(32, tmp_path)
     assert (demo.returncode, "open-file limit is 32" in demo.stderr) == (2, True)

@@ -13,6 +13,7 @@ from hivewise.maps.osm import read_extract
 from tests.maps.extracts import grid, way, write_extract
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_the_demo_times_a_road_and_a_route_on_an_extract(tmp_path):
     extract = write_extract(tmp_path / "town.osm", *grid(8))

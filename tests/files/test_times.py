@@ -51,6 +51,7 @@ def test_a_trip_and_an_edge_cut_off_the_same_decimals():
     assert city_time(text, UTC) == period_edge(text, ends=True) == meant
 
 
+@pytest.mark.real_clock
 def test_the_command_reads_a_segment_as_a_file_does():
     with socket.create_server(("127.0.0.1", 0)) as silent:
         api = f"http://127.0.0.1:{silent.getsockname()[1]}"

@@ -28,6 +28,7 @@ async def test_woke_reopens_both_sockets_on_their_ports(town, box):
         assert for_peers.getsockname() == address
 
 
+@pytest.mark.real_clock
 def test_only_a_node_that_nobody_calls_takes_another_port_if_its_own_is_gone():
     with open_socket(("127.0.0.1", 0)) as sock, open_socket(("127.0.0.1", 0)) as other:
         with pytest.raises(OSError, match="in use"):

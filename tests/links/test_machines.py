@@ -37,6 +37,7 @@ def test_an_alarm_that_fell_due_during_sleep_rings_with_no_input(monkeypatch, ru
     assert run(main()) < 19 and not reads
 
 
+@pytest.mark.real_clock
 @linux
 def test_a_call_leaves_from_the_address_that_the_system_chooses():
     with open_socket(("0.0.0.0", 0)) as box, open_socket(("127.0.0.1", 0)) as peer:
@@ -57,6 +58,7 @@ def test_a_call_leaves_from_the_address_that_the_system_chooses():
         assert source_of(b"reply") == "127.0.0.1"
 
 
+@pytest.mark.real_clock
 @linux
 @pytest.mark.source
 def test_dead_neighbours_leave_room_in_the_send_buffer(monkeypatch):

@@ -68,6 +68,7 @@ def waiting(sock):
     return [data for data, *_ in portable_receive(sock, 10_000)]
 
 
+@pytest.mark.real_clock
 def test_packed_devices_share_a_list_and_a_late_box_brings_a_new_one(tmp_path):
     world = small_world(tmp_path / "world", events=[(0, "absent", "fog-1")])
     part, hosts = load_part(tmp_path / "world", 0), {}

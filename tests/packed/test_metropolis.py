@@ -49,6 +49,7 @@ def test_a_box_that_reads_its_disk_again_holds_up_no_other_kind(part):
     assert (set(process[restarts]), set(process[~restarts])) == ({6, 7}, {8, 9})
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 @pytest.mark.skipif(sys.platform != "linux", reason="packed runs need Linux")
 def test_sleepers_are_answered_for_and_routes_are_judged_across_slices(tmp_path):

@@ -57,6 +57,7 @@ def test_a_world_with_every_kind_of_event_is_answered_well(tmp_path):
     assert simulated(tmp_path / "world", tmp_path / "run")["good_share"] > 0.9
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_path):
     world, run = (
@@ -98,6 +99,7 @@ def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_pa
     assert answered_by_others("phone-7") or stalled_seconds(report, run) & {2, 3}
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_processes_that_stall_until_after_the_end_still_end_every_question(tmp_path):
     world, run = small_world(tmp_path / "world", seconds=2), tmp_path / "run"
@@ -116,6 +118,7 @@ def test_processes_that_stall_until_after_the_end_still_end_every_question(tmp_p
     assert len(rows(run / "replies.csv")) == len(world.questions)
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path):
     world, plan, records = tmp_path / "world", tmp_path / "plan", tmp_path / "records"

@@ -3,6 +3,8 @@
 from contextlib import closing
 from unittest.mock import Mock
 
+import pytest
+
 from hivewise.lab.citylinks import RADIO_WAKE_S
 from hivewise.lab.run.packed.switch import Station, Switch, address_of, clock
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
@@ -19,6 +21,7 @@ def first_arrival_s(switch, sender, receiver):
     return heard[0]
 
 
+@pytest.mark.real_clock
 def test_an_idle_phones_first_packet_waits_for_its_radio_either_way():
     with reserve_ports(1) as [port]:
         switch = Switch((LOOPBACK, port), [(LOOPBACK, port)], [0] * 3, bytes([1, 0, 0]), "mobile")

@@ -41,6 +41,7 @@ def free_address():
         return "{}:{}".format(*probe.getsockname())
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 @pytest.mark.skipif(not shutil.which("bash"), reason="the tutorial is for a shell")
 def test_the_tutorial_leads_from_an_extract_and_gpx_files_to_an_answer(tmp_path):

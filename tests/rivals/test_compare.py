@@ -48,6 +48,7 @@ def test_the_floor_is_two_crossings_of_a_phones_link():
     assert 2 * 22 < p50_ms < mean_ms < p99_ms
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 @pytest.mark.parametrize("design", ["kademlia-k3", "nats"])
 def test_a_rival_finds_experts_on_real_processes(tmp_path, design):
@@ -61,6 +62,7 @@ def test_a_rival_finds_experts_on_real_processes(tmp_path, design):
     assert result.good == pytest.approx(report["fleet_share"], abs=1e-5)
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_a_sweep_stores_its_results_and_names_the_highest_rate(tmp_path):
     results = tmp_path / "results.jsonl"
@@ -106,6 +108,7 @@ def test_a_ramp_climbs_to_the_whole_rate_and_most_boxes_die_at_its_end():
     assert (at_s, action, len(set(dead))) == (10, "kill", 3)
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_designs_take_turns_over_two_machines(tmp_path):
     if needed := missing("nats"):

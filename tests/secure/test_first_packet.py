@@ -218,6 +218,7 @@ def test_another_hub_at_the_address_cannot_speak_for_the_first(network, authorit
     assert (phone.sessions[-1].name, phone.sessions[-1].early) == ("other", Early.UNKNOWN)
 
 
+@pytest.mark.real_clock
 def test_over_real_sockets(authority):
     """Each start of the phone has a new port, and only the tickets that the last had saved."""
     credentials = {

@@ -21,6 +21,7 @@ def machines(tmp_path):
         yield machines
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(machines):
     del machines.unread["Install"]

@@ -36,6 +36,7 @@ def entries(ca, source):
     return {mark for each in lists for mark in each.serials}
 
 
+@pytest.mark.real_clock
 def test_routine_work_touches_no_node(machines):
     for heading in ROUTINE:
         for block in re.findall(r"```\w+\n.*?```", machines.unread[heading], flags=re.S):
@@ -43,6 +44,7 @@ def test_routine_work_touches_no_node(machines):
             assert set(re.findall(r"(\S+):/", block)) <= {"enrol"}
 
 
+@pytest.mark.real_clock
 @pytest.mark.long
 def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(machines):
     del machines.unread["Install"]

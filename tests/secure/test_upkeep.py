@@ -184,6 +184,7 @@ async def test_a_hang_up_during_the_start_kills_nothing_and_is_acted_on(town):
         node.wait()
 
 
+@pytest.mark.real_clock
 def test_a_reader_of_the_log_who_stalls_stops_nothing():
     program = (
         "import logging; from hivewise.node.runtime.logs import log_to_stderr; log_to_stderr()\n"
@@ -239,6 +240,7 @@ def test_a_link_to_nowhere_hides_no_change_to_the_credentials(tmp_path, link):
     assert stamp_files(tmp_path) != before
 
 
+@pytest.mark.real_clock
 @pytest.mark.parametrize("closed", ["2>&-", "<&- >&- 2>&-"])
 def test_no_file_takes_the_place_of_a_closed_standard_stream(tmp_path, closed):
     program = (

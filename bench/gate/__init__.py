@@ -1,0 +1,1 @@
+"""The queue behind `make test`, `make check` and `.ci/run`."""
