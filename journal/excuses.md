@@ -50,6 +50,9 @@ A new or wiped device knows only its seeds. If it reaches none, or only wiped on
 If it says that it is ready, then in the second case its next offer counts for labels, and no hub can hear of it. If it does not, its start is late. So any design breaks a promise in one of the two runs,
 and ours chooses the late start over a missing label. **Excused:** a start with no such seed in reach for 1 s of its first 5, if it is ready within 5 s of having one.
 
+Files that were saved before a device had reached a seed know no more than a new device does, so their restore counts as a wipe (954933). A wiped seed knows too few boxes until its side first meets
+another box, however many cuts that takes (952732, 956665). The proof covers both, but the judge had looked at one cut at a time, and at no restore.
+
 ### 4. A new list that two thirds of the old one have not heard of
 
 Boxes that have not heard of a new list have the same inputs as if there were none. If they are over a third of the old list, they may be all that runs, and must serve sleepers.

@@ -784,7 +784,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1502](1502-seed-with-a-space.md) | One seed with a space in it stopped every node for good | fixed |
 | [1503](1503-export-names-an-added-node.md) | An export for OSRM named a node that the map had added | fixed |
 | [1504](1504-erased-rows-after-a-renumbering.md) | Erased rows return after a CSV map renumbers both roads and junctions | open |
-| [1505](1505-replaced-answers-after-cuts.md) | Replaced answers are used for over 10 s in four schedules | open |
-| [1506](1506-judge-and-a-wiped-box-s-record.md) | `lab check` takes a wiped box's earlier record for a leak | open |
+| [1505](1505-replaced-answers-after-cuts.md) | Replaced answers are used for over 10 s in four schedules | fixed |
+| [1506](1506-judge-and-a-wiped-box-s-record.md) | `lab check` takes a wiped box's earlier record for a leak | fixed |
 | [1507](1507-blocked-phones-and-an-added-box.md) | A label is missing when phones are blocked from one of two boxes, and the other was added in a cut | open |
 | [1740](1740-first-call-of-a-slow-clock.md) | The first call from a slow clock, or a jam of hours, can show a trip | limit |

@@ -180,3 +180,41 @@ def test_one_that_was_only_paused_may_not_know_yet_if_it_labels(run, reason):
     run.event(50, "resume", "fog")
     run.ask(50.1, best, reason, **pooled(best, old))
     assert faults(run.check()) == ({} if reason else {"outdated_pool": 1})
+
+
+@pytest.mark.parametrize(("files", "overdue"), [("", 1), ("old_tables", 0)])
+def test_a_hub_whose_old_tables_came_back_has_forgotten_what_only_it_was_told(run, files, overdue):
+    best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
+    change(run, "c")
+    run.event(60, "pause", "c")
+    for at_s, action in (100, "kill"), (100, files), (101, "start"), (102, "ready"):
+        if action:
+            run.event(at_s, action, "fog")
+    run.ask(110, best, **pooled(best, old))
+    assert faults(run.check()).get("outdated_pool", 0) == overdue
+
+
+@pytest.mark.parametrize(
+    ("has_receipt", "with_it", "reason", "at_s", "breach"),
+    [
+        (True, "", "catching_up", 100, None),
+        (False, "", "catching_up", 100, "outdated_pool"),
+        (True, "fog2", "catching_up", 100, "outdated_pool"),
+        (True, "", None, 100, "revived"),
+        (True, "", "catching_up", 215, "revived"),
+    ],
+)
+def test_a_device_that_has_its_receipt_does_not_tell_a_hub_that_was_cut_off(
+    run, has_receipt, with_it, reason, at_s, breach
+):
+    best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
+    run.node("fog", -30).keeps(zone_at(0, 0), ["fog", "fog2", "fog3"])
+    run.event(1, "partition", "fog a b")
+    change(run, "c")
+    if has_receipt:
+        run.node("c", 20.1).deposited(zone_at(0, 0), 1)
+        run.node("c", 20.2).receipted(zone_at(0, 0), 1, 3000)
+    run.event(40, "partition", f"fog a b c {with_it}")
+    run.event(41, "heal", "fog a b")
+    run.ask(at_s, best, reason, **pooled(best, old))
+    assert faults(run.check()) == ({breach: 1} if breach else {})

@@ -380,6 +380,16 @@ def test_a_box_s_own_record_is_held_to_its_model_once_it_has_made_one_in_this_li
     assert faults(run.check()).get("unpublished_confidence", 0) == deposited
 
 
+@pytest.mark.parametrize(("name", "thousandths"), [("fog", 800), ("fog", 801), ("c", 800)])
+def test_a_wiped_box_may_repeat_what_it_had_published_and_a_phone_may_not(run, name, thousandths):
+    run.offer(name, 0.8)
+    run.event(1, "wipe", name)
+    run.event(2, "ready", name)
+    run.node(name, 3).sent("b", deposit(0, thousandths))
+    is_leak = (name, thousandths) != ("fog", 800)
+    assert faults(run.check()).get("unpublished_confidence", 0) == is_leak
+
+
 def test_only_a_later_wipe_excuses_a_lost_observation(run):
     run.observe("b", 1, at_s=1, kept=False)
     run.event(2, "wipe", "b")

@@ -6,6 +6,7 @@ import pytest
 
 from bench.schedules import play
 from hivewise.lab.sim.schedules import Schedule
+from hivewise.lab.sim.sleepy import with_sleep
 from tests.known.issues import known_issue, should
 
 pytestmark = pytest.mark.long
@@ -17,20 +18,35 @@ def drawn(seed, *skipped):
     return replace(schedule, skipped=frozenset(skipped))
 
 
+def in_routes(seed):
+    return replace(with_sleep(drawn(seed)), routes=True)
+
+
+def all_live(seed):
+    return replace(drawn(seed), deposit_s=0)
+
+
 def should_not_show(schedule, *known):
     kinds = set(play(schedule).kinds)
     assert kinds <= set(known)
     should(not kinds, kinds)
 
 
-@known_issue("1505, a replaced answer is pooled for over 10 s")
-def test_no_replaced_answer_is_pooled():
-    should_not_show(drawn(950774, 0, 2, 5, 6), "outdated_pool")
-
-
-@known_issue("1506, the judge takes a wiped box's earlier record for one that it never published")
-def test_a_wiped_box_may_pass_on_its_own_earlier_record():
-    should_not_show(replace(drawn(956491), deposit_s=0), "unpublished_confidence")
+@pytest.mark.parametrize(
+    "schedule",
+    [
+        pytest.param(drawn(950774), id="a cut-off box labels what a receipt has replaced"),
+        pytest.param(with_sleep(drawn(952829)), id="a box gets back old tables in a cut"),
+        pytest.param(in_routes(954451), id="the only running box gets back old tables"),
+        pytest.param(all_live(956491), id="a wiped box passes on its own earlier record"),
+        pytest.param(in_routes(955099), id="a wiped and starved box does so"),
+        pytest.param(with_sleep(drawn(952732)), id="the only seed is wiped, and cut off twice"),
+        pytest.param(all_live(956665), id="the only seed is wiped between two cuts"),
+        pytest.param(in_routes(954933), id="a box gets back files from before it joined"),
+    ],
+)
+def test_the_judge_blames_no_node_for_what_it_cannot_have_known(schedule):
+    assert play(schedule).wrong == []
 
 
 @known_issue("1507, phones are blocked from one of two boxes, and the other was added in a cut")

@@ -36,7 +36,7 @@ def test_a_late_start_is_excused_only_for_a_wiped_device_and_only_until_it_can_r
     assert not schedule.strands("wiped", 2, 15.1)
     assert not schedule.strands("crashed", 2, 14.9)
     assert schedule.strands("wiped", 6, 14.9), "it restarted, and has yet to join"
-    assert not schedule.strands("wiped", 6, 14.9, ready_s=2.3)
+    assert not schedule.strands("wiped", 6, 14.9, readies_s=[2.3])
 
 
 @pytest.mark.parametrize("kind", ["crash", "starve", "burst", "clock_step"])
@@ -62,6 +62,35 @@ def test_a_seed_that_was_wiped_on_an_island_is_no_way_to_join_until_it_can_have_
     assert strands(["f0"], ["f0"], 44.9) and not strands(["f0"], ["f0"], 45.1)
     assert not strands(["f0", "f7"], ["f0"], 7.1)
     assert not strands(["f0"], [], 7.1) and not strands(["f0", "f6", "f7"], ["f0"], 7.1)
+
+
+@pytest.mark.parametrize(
+    ("cuts", "healed_s"),
+    [
+        ([(0, 20, "f0"), (20, 20, "f0")], 40),
+        ([(0, 20, "f0"), (21, 19, "f0")], 20),
+        ([(0, 20, "f0 f6 f7"), (0, 40, "f0 f4 f5")], 20),
+    ],
+    ids=["chained", "with a gap", "overlapping"],
+)
+def test_such_a_seed_knows_too_few_until_it_first_meets_another_box(cuts, healed_s):
+    devices = [Device(f"f{n}", "fog", 5000) for n in range(8)] + [Device("p", "phone", 200, False)]
+    faults = [Fault("partition", at_s, for_s, (*side.split(), "p")) for at_s, for_s, side in cuts]
+    schedule = Schedule(0, devices, [*faults, Fault("wipe", 1, 1, ("f0", "p"))])
+    assert schedule.strands("p", 2, healed_s + 4.9) and not schedule.strands("p", 2, healed_s + 5.1)
+
+
+@pytest.mark.parametrize(("saved_s", "excused"), [(0.5, False), (5, True), (15, False)])
+def test_files_from_before_a_device_had_joined_know_only_its_seeds(saved_s, excused):
+    schedule = small_city(
+        Fault("partition", 0, 10, ("p0",)),
+        Fault("wipe", 1, 1, ("p0",)),
+        Fault("save", saved_s, 0, ("p0",)),
+        Fault("partition", 20, 20, ("p0",)),
+        Fault("old_disk", 25, 1, ("p0",)),
+    )
+    assert schedule.strands("p0", 26, 44.9, [10.5]) == excused
+    assert not schedule.strands("p0", 26, 45.1, [10.5])
 
 
 def test_the_schedules_cover_every_fault_and_size():
@@ -120,6 +149,7 @@ def test_a_run_s_events_are_those_that_happened(tmp_path):
         Fault("starve", 3, 1, ("f1",)),
         Fault("roam", 6, 2, ("p1",)),
         Fault("edition", 7, 1, ("f0", "p2")),
+        Fault("restore", 8, 1, ("p3",)),
     )
     rows = (schedule.play(tmp_path) / "events.csv").read_text().splitlines()[1:]
     assert [row.partition(",")[2] for row in rows if float(row.partition(",")[0]) > 0] == [
@@ -128,6 +158,10 @@ def test_a_run_s_events_are_those_that_happened(tmp_path):
         "end_starve,f1",
         "end_burst,p0",
         "roam,p1",
+        "kill,p3",
+        "old_tables,p3",
+        "start,p3",
+        "ready,p3",
     ]
 
 

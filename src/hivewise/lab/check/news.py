@@ -140,9 +140,11 @@ class News:
             joined = timeline.reach.spans(hubs[cut], devices[cut])
             kept, from_s, to_s = joined.within(np.arange(len(cut)), since_s[cut], due_s[cut])
             cut, from_s = cut[kept[to_s == due_s[cut[kept]]]], from_s[to_s == due_s[cut[kept]]]
-            overdue[rows[cut]] = (
-                due_s[cut] > self._told_by(devices[cut], self._calm(from_s)) + NEWS_S
-            )
+            told = due_s[cut] > self._told_by(devices[cut], self._calm(from_s)) + NEWS_S
+            # A device that has its receipt tells nobody again, so then only another hub can.
+            safe_s = self.receipts.replaced_s(offered[cut])
+            told &= (safe_s > from_s) | self._met_another(hubs[cut], safe_s, due_s[cut] - NEWS_S)
+            overdue[rows[cut]] = told
         # So is a hub that was not running, unless a keeper that was told still runs beside it.
         back_s = timeline.running_since(hubs, due_s, due_s).clip(min=since_s)
         retold = due_s > self._told_by(devices, self._calm(back_s)) + NEWS_S
@@ -152,6 +154,15 @@ class News:
         knew = self._kept(hubs, devices, since_s, due_s)
         overdue[rows] &= (back_s <= since_s) | knew | retold | beside
         return overdue
+
+    def _met_another(self, hubs: Ints, from_s: Floats, to_s: Floats) -> Bools:
+        """Whether each ran in reach of any other listed hub, for any part of its window."""
+        run, met = self._run, np.zeros(len(hubs), bool)
+        for other in np.setdiff1d(run.keepers[1], [-1]):
+            rows = np.flatnonzero(~met & (hubs != other) & (from_s < to_s))
+            others = np.full(len(rows), other)
+            met[rows[run.timeline.together(hubs[rows], others, from_s[rows], to_s[rows])[0]]] = True
+        return met
 
     def _beside_a_keeper(self, hubs: Ints, offered: Ints, since_s: Floats, due_s: Floats) -> Bools:
         """Whether one of the zone's keepers has run in each hub's reach since it was told."""

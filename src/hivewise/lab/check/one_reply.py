@@ -33,7 +33,8 @@ def check(run: Run, offers: Offers, scores: Scores, news: News) -> Findings:
 
 
 def _well_formed(run: Run, scores: Scores) -> Bools:
-    explained = scores.replies["reason"].is_in(get_args(Reason)).fill_null(False).to_numpy()
+    reasons = *get_args(Reason), "stale"  # the promises allow that one, though no hub gives it
+    explained = scores.replies["reason"].is_in(reasons).fill_null(False).to_numpy()
     answer = scores.answered & (scores.says("degraded", "false") | scores.labelled & explained)
     first = run.devices(scores.replies["path"].str.split_exact(" ", 0).struct[0])
     answer &= first == scores.asked.asker

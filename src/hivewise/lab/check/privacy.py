@@ -170,13 +170,19 @@ def _unpublished_confidences(run: Run, offers: Offers, clocks: Clocks) -> Findin
     )
     is_own = sent["own"].eq_missing("true").to_numpy()
     backing = np.zeros(len(sent), np.int64)
+
+    def of_any_disk(devices: Ints, holdings: Ints) -> Ints:
+        """A wiped box keeps its name, so it may get its old record from a fellow and pass it on."""
+        return holdings - run.is_fog[devices] * (holdings % run.timeline.most_disks)
+
+    holdings, backers = of_any_disk(devices, holdings), of_any_disk(offers.device, offers.holding)
     for rows, offered, said in (
         (
             is_own & (confidence > 0),
-            _graded(offers.holding, offers.confidence),
+            _graded(backers, offers.confidence),
             _graded(holdings, confidence),
         ),
-        (is_own & ~(confidence > 0), offers.holding, holdings),
+        (is_own & ~(confidence > 0), backers, holdings),
     ):
         backing[rows] = History(offered, offers.at_s).count(said[rows], at_s[rows])
     for machine in clocks.machines:

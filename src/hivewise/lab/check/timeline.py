@@ -14,6 +14,8 @@ from hivewise.lab.world import STARTS, Event, Floats, Ints
 from hivewise.lab.world.blocks import ARROW
 
 STABLE_AFTER_S: Final = 15.0
+OLD_TABLES: Final = "old_tables"
+"""The event of a stopped node that gets back old files about the network, but keeps its trips."""
 _LEAVING_S: Final = 10.0
 """A node that is asked to leave may answer for this long, if its machine is busy."""
 
@@ -102,7 +104,7 @@ class Timeline:
 
     def next_disk(self, devices: Ints, after_s: Floats) -> Floats:
         """When each was next wiped or restored, and so forgot what it had been told."""
-        return self._next(("wipe", "restore"), devices, after_s)
+        return self._next(("wipe", "restore", OLD_TABLES), devices, after_s)
 
     def together(self, one: Ints, other: Ints, from_s: Floats, to_s: Floats) -> Parts:
         """The parts of each window in which both of a pair ran, and were in reach."""
@@ -166,7 +168,9 @@ def _parts(rows: Sequence[tuple[int, float, float]]) -> Parts:
 
 
 def _disturbs(event: Happening) -> bool:
-    """Bringing the network up before the start is no event."""
+    """Bringing the network up before the start is no event. Nor is `OLD_TABLES`."""
+    if event.action == OLD_TABLES:
+        return False
     setting_up = event.action in ("absent", "start", "ready")
     return event.at_s > 0 or (event.at_s == 0 and not setting_up)
 

@@ -18,6 +18,7 @@ from hivewise.lab.check.findings import Finding, Findings, found, listed
 from hivewise.lab.check.news import NO_OFFERS, TELLING_S, News
 from hivewise.lab.check.run import Run
 from hivewise.lab.check.tally import Judge, allow_a_few
+from hivewise.lab.check.timeline import OLD_TABLES
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.device import Device as Machine
 from hivewise.lab.sim.faults import Fault, brief, draw_fault, next_edition, seeds_of, some
@@ -214,7 +215,11 @@ class Schedule:
 
         An edition is left out, so that it ends no stable period.
         """
+        absent = {name for fault in self.happening if fault.kind == "add" for name in fault.names}
         for fault in self.happening:
+            # One that was absent at the start has no files from then, and merely crashes.
+            if fault.kind == "restore" and (names := [n for n in fault.names if n not in absent]):
+                yield fault.at_s, OLD_TABLES, tuple(names)
             untold = fault.kind in ("retire", "switch_off") or not any(fault.events())
             if untold and fault.kind != "edition":
                 yield fault.at_s, fault.kind, fault.names
@@ -382,24 +387,26 @@ class Schedule:
     def _late_starts(self, run: Run, known: Counter[str]) -> list[str]:
         late = []
         for start in late_starts(run):
-            earlier = (s for s in run.timeline.starts if s.device == start.device and s.ready)
-            ready_s = max((s.to_s for s in earlier if s.to_s <= start.from_s), default=-inf)
+            readies_s = [
+                s.to_s for s in run.timeline.starts if s.device == start.device and s.ready
+            ]
             to_s = min(start.to_s, run.end_s)
-            if self.strands(run.names[start.device], start.from_s, to_s, ready_s):
+            if self.strands(run.names[start.device], start.from_s, to_s, readies_s):
                 known["79, a new device with no seed in reach: late_ready"] += 1
             else:
                 late.append(describe_start(run, start))
         return late
 
-    def strands(self, name: str, from_s: float, to_s: float, ready_s: float = -inf) -> bool:
-        """Whether a device was new or wiped, and had no seed in reach for a second in time.
+    def strands(
+        self, name: str, from_s: float, to_s: float, readies_s: Sequence[float] = ()
+    ) -> bool:
+        """Whether a device knew only its seeds, and had none in reach for a second in time.
 
-        It knows nobody else, so it must not say that it is ready. `ready_s` is when it last did.
+        It must not then say that it is ready. `readies_s` is when it did say so.
         Once a seed is in reach, it has the usual 5 s.
         """
-        wipes = (f for f in self.happening if f.kind in ("wipe", "add") and name in f.names)
-        wiped_s = max((wipe.end_s for wipe in wipes if wipe.end_s < from_s + 1e-3), default=None)
-        if wiped_s is None or ready_s > wiped_s:
+        wiped_s = self._blank_since(name, from_s, readies_s)
+        if wiped_s is None or any(wiped_s < ready_s <= from_s for ready_s in readies_s):
             return False
         late = {name for fault in self.happening if fault.kind == "add" for name in fault.names}
         seeds = seeds_of([device for device in self.devices if device.name not in late])
@@ -413,15 +420,31 @@ class Schedule:
                 reached_s = max(reached_s, healed_s)
         return True
 
+    def _blank_since(self, name: str, by_s: float, readies_s: Sequence[float]) -> float | None:
+        """When it was last new or wiped, or got back files that it had saved before it joined."""
+        blank_s, saved_blank = None, False
+        for fault in sorted(self.happening, key=lambda fault: fault.end_s):
+            if name not in fault.names or fault.end_s >= by_s + 1e-3:
+                continue
+            if fault.kind == "save" and fault.end_s < by_s:
+                saved_blank = self.strands(name, fault.end_s, fault.end_s, readies_s)
+            elif fault.kind in ("wipe", "add") or (fault.kind == "old_disk" and saved_blank):
+                blank_s = fault.end_s
+        return blank_s
+
     def _knows_no_quorum(self, seed: str) -> Iterator[tuple[float, float]]:
-        """When every box on a seed's side was wiped, and they are too few to be a quorum."""
+        """When every box on a seed's side was wiped, and they are too few to be a quorum.
+
+        That lasts, through any number of cuts, until one of them is joined to another box.
+        """
         boxes = {device.name for device in self.devices if device.kind == "fog"}
+        cuts = [fault for fault in self.happening if fault.is_cut]
         for wipe in (f for f in self.happening if f.kind == "wipe" and seed in f.names):
-            for cut in self.happening:
-                side = {box for box in boxes if not cut.separates(seed, box) or box == seed}
-                during = cut.is_cut and cut.at_s <= wipe.end_s < cut.end_s
-                if during and 4 * len(side) <= len(boxes) and side <= {*wipe.names}:
-                    yield wipe.end_s, cut.end_s
+            at_s = wipe.end_s
+            side = {b for b in boxes if b == seed or _first_contact(cuts, seed, b, at_s) == at_s}
+            if boxes - side and 4 * len(side) <= len(boxes) and side <= {*wipe.names}:
+                pairs = product(side | {seed}, boxes - side)
+                yield at_s, min(_first_contact(cuts, one, other, at_s) for one, other in pairs)
 
 
 def _alone(name: str, from_s: float, to_s: float) -> list[Event]:
