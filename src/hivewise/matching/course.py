@@ -1,6 +1,6 @@
 """From points on the plane to the roads that they follow, in steps that a node can spread out."""
 
-from collections.abc import Generator, Sequence
+from collections.abc import Generator, Iterable, Sequence
 from dataclasses import dataclass, field
 from math import dist
 from typing import Final, TypeAlias, TypeVar
@@ -61,10 +61,11 @@ def spaced(points: Sequence[Point]) -> Steps[list[int]]:
 
 
 def follow(
-    roads: Roads, points: Sequence[Point], kept: Sequence[int], times: Sequence[float] = ()
+    roads: Roads, points: Sequence[Point], kept: Sequence[int], times: Sequence[float] = (),
+    shunned: Iterable[Road] = (),
 ) -> Steps[list[Run]]:
     """If the points end off the map, the last run has no roads."""
-    paths = Paths(roads, list(times))
+    paths = Paths(roads, list(times), set(shunned))
     for number in kept:
         is_inner = not times and 0 < number < len(points) - 1
         paths.begin(number, *points[number], is_inner and points[number - 1] == points[number + 1])

@@ -4,11 +4,13 @@ A path pays for its length, for each fix by how far it is from the path, and for
 Since length simply adds up, one search from all the last fix's states finds the best way to each
 road near the next. Two more kinds of state keep trouble local. A path may stay where it is and pay
 for a fix as a poor one. And it may leave the map, and go from fix to fix at a higher price a metre.
-journal/matching.md has the measurements behind the prices.
+Fixes cannot tell two roads that run side by side. So a driver also pays for going too fast for a
+road, and for changing to a road of another class.
+journal/matching.md and journal/misleading-rides.md have the measurements behind the prices.
 """
 
 from heapq import heappop, heappush
-from math import inf
+from math import inf, log
 from typing import Final
 
 from hivewise.matching.roads import Road, Roads, Spot, distance
@@ -37,6 +39,14 @@ _TURN_ROUND_M: Final = 100.0
 _OFF_MAP_M: Final = 200.0
 """To leave the map, and again to come back."""
 _OFF_MAP_RATE: Final = 2.5
+_SPEEDING: Final = 1.25
+"""Up to so many times a road's free-flow speed costs nothing."""
+_TOO_FAST: Final = 2.0
+"""In weights, for a fix at twice that speed or more."""
+_CHANGE_M: Final = 80.0
+"""Times the logarithm of the ratio of two roads' free-flow speeds."""
+_DRIFT: Final = 0.25
+"""In weights, what a receiver's drift may give the wrong road at each fix."""
 _BEAM: Final = 15.0
 """In weights. A state that is so much dearer than the best is dropped."""
 _MOST_SEARCHED: Final = 4000
@@ -63,9 +73,15 @@ class State:
 class Paths:
     """For each fix call `begin`, and then `search` until it returns true."""
 
-    def __init__(self, roads: Roads, times: list[float]) -> None:
-        """`times` are the fixes', by number. A planned line has none."""
-        self._roads, self._times = roads, times
+    def __init__(self, roads: Roads, times: list[float], shunned: set[Road]) -> None:
+        """`times` are the fixes', by number. A planned line has none.
+
+        A path keeps off the `shunned` roads wherever drift could explain the fixes on others.
+        """
+        self._roads, self._times, self._shunned = roads, times, shunned
+        self._is_driven = roads.are_driven and bool(times)
+        self._needed_m_s = 0.0
+        """The free-flow speed of a road on which the way to this fix was not too fast."""
         self._states: list[State] = []
         self._x = self._y = self._weight = 0.0
         self._fix = self._searched = self._pushed = 0
@@ -80,6 +96,7 @@ class Paths:
     def begin(self, fix: int, x: float, y: float, is_dead_end: bool = False) -> None:
         """It `is_dead_end` if a planned line goes there and back by exactly the same way."""
         gap = distance(x - self._x, y - self._y) if self._states else 0.0
+        seconds = self._times[fix] - self._times[self._fix] if self._is_driven else 0.0
         self._fix, self._x, self._y = fix, x, y
         self._weight = min(_WEIGHT_M + _WEIGHT_A_M * gap, _HEAVIEST_M)
         self._targets, self._queue, self._entered, self._arrivals = {}, [], {}, []
@@ -96,6 +113,9 @@ class Paths:
         spots = self._roads.near(x, y, REACH_M)
         if len(spots) > _MOST_STREETS:
             spots = sorted(spots, key=_off)[:_MOST_STREETS]
+        # Speed only chooses between roads. It is no reason to leave the map.
+        fastest_m_s = max([spot.road.free_m_s for spot in spots]) if spots else 0.0
+        self._needed_m_s = min(gap / seconds / _SPEEDING, fastest_m_s) if seconds else 0.0
         is_on = not self._times and any(spot.off <= _ON_A_ROAD_M for spot in spots)
         if is_dead_end and any(spot.off <= 2 * _ERROR_M for spot in spots):
             is_on, self._on_roads = True, _ON_ROADS  # an engine's, though its map is not this one
@@ -192,6 +212,8 @@ class Paths:
             cost = end.cost + _TURN_ROUND_M if onward is road.back else end.cost
             # A path may join a street a little way from the junction that the map gives it.
             cost += distance(onward.start_x - end.x, onward.start_y - end.y)
+            if self._is_driven:
+                cost += _CHANGE_M * abs(log(onward.free_m_s / road.free_m_s))
             if cost < self._entered.get(onward, inf):
                 self._entered[onward] = cost
                 for arrival in self._targets.get(onward, _NONE):
@@ -219,7 +241,14 @@ class Paths:
     def _price(self, state: State) -> float:
         """Normal errors near the road, and a long tail."""
         errors = distance(state.x - self._x, state.y - self._y) / _ERROR_M
-        return self._weight * (errors * errors / 2 if errors < 2 else min(2 * errors - 2, _POOR))
+        weights = errors * errors / 2 if errors < 2 else min(2 * errors - 2, _POOR)
+        road = state.road
+        if road is not None:
+            if self._needed_m_s > road.free_m_s:
+                weights += _TOO_FAST * min(self._needed_m_s / road.free_m_s - 1, 1.0)
+            if road in self._shunned:
+                weights += _DRIFT
+        return self._weight * weights
 
     def _settle(self) -> None:
         for arrival in self._arrivals:

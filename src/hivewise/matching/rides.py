@@ -4,13 +4,16 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from itertools import pairwise
 from math import dist, remainder
+from operator import itemgetter
 from statistics import median
 from typing import Final, NamedTuple, TypeAlias
 
+from hivewise.matching.aside import Route
+from hivewise.matching.bursts import without_bursts
 from hivewise.matching.course import Point, Run, Steps, follow, spaced
 from hivewise.matching.paths import FASTEST_M_S, REACH_M, SPACING_M
 from hivewise.matching.roads import Road, Roads
-from hivewise.matching.stops import Stop, find_stops, pace_around, without_frozen
+from hivewise.matching.stops import find_stops, middle_of, pace_around, without_frozen
 from hivewise.matching.waits import Stay, has_lights, queues, waited_before
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Mode
@@ -51,7 +54,8 @@ def in_order(fixes: Sequence[Timed]) -> list[Timed]:
 
 def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[Driven]]:
     """There must be fixes at two times or more, in any order."""
-    fixes = in_order(fixes)
+    # Times that are all whole minutes were cut short. Others that are alike came in one burst.
+    fixes = sorted(fixes, key=itemgetter(0)) if any(fix[0] % 60 for fix in fixes) else in_order(fixes)
     points: list[Point] = []
     times: list[float] = []
     for first in range(0, len(fixes), _AT_ONCE):
@@ -59,15 +63,25 @@ def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[D
         points += [(roads.x_of(lon), roads.y_of(lat)) for _, lat, lon in some]
         times += [fix[0] for fix in some]
         yield
+    if len(true := (yield from without_bursts(points, times, mode))) < len(points):
+        points, times = [points[n] for n in true], [times[n] for n in true]
     if len(true := (yield from without_frozen(points, times))) < len(points):
         points, times = [points[n] for n in true], [times[n] for n in true]
     kept = yield from spaced(points)
     stops = yield from find_stops(points, times, kept, mode)
     for came, left in stops:  # the fixes between wander, and would make up laps
         kept[bisect_left(kept, came) : bisect_right(kept, left)] = came, left
-    trace, legs = _Trace(points, times, kept, stops), list[Driven]()
-    for run in (yield from follow(roads, points, kept, times)):
-        more = yield from _legs(trace, run, mode)
+    runs = yield from follow(roads, points, kept, times)
+    route, stays = Route(roads, runs, points, times), list[Stay]()
+    yield from route.measure()
+    for came, left in stops:
+        place = middle_of(points[came : left + 1 : (left - came) // _AT_ONCE + 1])
+        stays.append(Stay(times[came], times[left], points[came], route.is_aside(place)))
+        yield
+    unsure = yield from route.beside_others(kept)
+    trace, legs = _Trace(points, times, kept, stays), list[Driven]()
+    for run in runs:
+        more = yield from _legs(trace, run, route, unsure, mode)
         comes_back = bool(legs and more) and legs[-1].road == more[0].road
         legs += more[comes_back:]
     return legs
@@ -83,9 +97,9 @@ def off_the_map(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> str:
 
 class _Trace:
     def __init__(
-        self, points: list[Point], times: list[float], kept: list[int], stops: list[Stop]
+        self, points: list[Point], times: list[float], kept: list[int], stays: list[Stay]
     ) -> None:
-        self.stays = [Stay(times[came], times[left], points[came]) for came, left in stops]
+        self.stays = stays
         self._points, self._times, self._kept = points, times, kept
         some = range(1, len(times), len(times) // _AT_ONCE + 1)
         steps_s = [times[number] - times[number - 1] for number in some]
@@ -172,7 +186,7 @@ def _along(anchor: tuple[int, float]) -> float:
     return anchor[1]
 
 
-def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
+def _legs(trace: _Trace, run: Run, route: Route, unsure: set[Road], mode: Mode) -> Steps[list[Driven]]:
     legs: list[Driven] = []
     if len(run.anchors) < 2:  # one fix may lie on a road by chance
         return legs
@@ -185,6 +199,7 @@ def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
     passed_s = [at_s for at_s, _ in junctions]
     queued, in_doubt = yield from queues(run, passed_s, trace.time_of, trace.stops_in, mode)
     trace.stays = [stay for stay in trace.stays if stay not in queued]
+    in_doubt |= yield from route.left(run, passed_s)
     waited_s = [0.0] * len(junctions)  # by each junction, for what lies ahead
     for stay, place in queued.items():
         for number in range(bisect_right(passed_s, stay.came_s), place + 1):
@@ -195,7 +210,7 @@ def _legs(trace: _Trace, run: Run, mode: Mode) -> Steps[list[Driven]]:
         seconds = round(to_s - waited_s[place + 1] - enters_s, 2)
         is_whole = one.start == 0 and one.end == one.road.length
         is_timed = (
-            is_whole and saw_entry and saw_exit and place not in in_doubt
+            is_whole and saw_entry and saw_exit and place not in in_doubt and one.road not in unsure
             and _SHORTEST_S <= seconds <= MAX_SECONDS and is_possible(road, seconds, mode)
             and not trace.stops_in(from_s, to_s)
         )  # fmt: skip

@@ -20,6 +20,7 @@ class Road:
     def __init__(self, segment: Segment, xs: list[float], ys: list[float], length: float) -> None:
         self.segment, self.xs, self.ys, self.length = segment, xs, ys, length
         self.start_x, self.start_y, self.end_x, self.end_y = xs[0], ys[0], xs[-1], ys[-1]
+        self.free_m_s = max(segment.length_m, 0.1) / max(segment.free_flow_s, 0.01)
         self.back: Road | None = None
         """The same street the other way."""
         self.onward: list[Road] | None = None
@@ -54,6 +55,8 @@ class Roads:
                 " with `hivewise map build`"
             )
         self.city, self._mode = city, mode
+        self.are_driven = mode in ("car", "bus")
+        """Only then does a road's class say how fast a rider goes on it."""
         west, south, _, north = city.outline
         # The plane is true to scale in the map's middle. Across a country it errs by a few percent.
         self._lon, self._lat = unproject(west.x, (south.y + north.y) / 2)

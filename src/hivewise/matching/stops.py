@@ -180,7 +180,7 @@ class _Spells:
         times, starts = self._times, self._starts
         while (first := starts[-1]) < len(times):
             starts.append(bisect_left(times, times[first] + spell_s, first))
-            self._places.append(_middle(self._points[first : starts[-1]]))
+            self._places.append(middle_of(self._points[first : starts[-1]]))
             yield
         stops, spell = [], 0
         while spell < len(self._places):
@@ -246,12 +246,12 @@ class _Spells:
     def _narrowed(self, first: int, last: int, fixes: range) -> Stop:
         """The first spell's place may be on the way there, as far back as the road before."""
         places = self._places[first : last + 1]
-        spot = _middle([place for place in places if dist(places[0], place) <= _PLACE_M])
+        spot = middle_of([place for place in places if dist(places[0], place) <= _PLACE_M])
         close = _outermost(fixes, lambda fix: dist(spot, self._points[fix]) <= SPACING_M)
         return close if close and close[0] < close[1] else (fixes[0], fixes[-1])
 
 
-def _middle(points: list[Point]) -> Point:
+def middle_of(points: list[Point]) -> Point:
     xs, ys = zip(*points, strict=True)
     return median(xs), median(ys)
 

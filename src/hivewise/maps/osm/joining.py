@@ -2,10 +2,11 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import compress, pairwise
 from typing import Final, NamedTuple, TypeAlias
 
 from hivewise.maps.osm.reading import Extract, Way
+from hivewise.maps.osm.tags import Rank
 from hivewise.model.context import Mode
 
 SHORT_M: Final = 30
@@ -42,25 +43,30 @@ def turned(street: Street) -> Street:
 
 
 def streets_of(extract: Extract) -> Iterator[Street]:
-    """Those that cars may use come first."""
-    nodes, met = extract.nodes, _met(extract)
-    driven: set[int] = set()
-    for is_driven in (True, False):
+    """In the order of their ranks."""
+    nodes, ends = extract.nodes, set[int]()
+    for rank in Rank:
+        met = _met(extract, max(rank, Rank.PATH))
         leaving: dict[int, list[Edge]] = {}
         for way in extract.ways:
-            if way.use.is_driven == is_driven:
+            if way.use.rank == rank:
                 inner = [at for at in range(way.first + 1, way.last) if nodes[at] in met]
                 for start, end in pairwise((way.first, *inner, way.last)):
                     length_m = extract.along_m[end] - extract.along_m[start]
                     leaving.setdefault(nodes[start], []).append(Edge(way, start, end, length_m))
                     leaving.setdefault(nodes[end], []).append(Edge(way, end, start, length_m))
-        for chain in _chains(extract, leaving, driven):
+        for chain in _chains(extract, leaving, ends):
             yield from _grouped(chain)
-        driven.update(leaving if is_driven else ())
+        ends.update(leaving)
 
 
-def _met(extract: Extract) -> set[int]:
-    return {node for node, count in Counter(extract.nodes).items() if count > 1}
+def _met(extract: Extract, last: Rank) -> set[int]:
+    """Where ways up to that rank meet. The parts of one way share the places of their ends."""
+    counted = bytearray(len(extract.nodes))
+    for way in extract.ways:
+        if way.use.rank <= last:
+            counted[way.first : way.last + 1] = b"\1" * (way.last + 1 - way.first)
+    return {node for node, count in Counter(compress(extract.nodes, counted)).items() if count > 1}
 
 
 def _chains(extract: Extract, leaving: dict[int, list[Edge]], ends: set[int]) -> Iterator[Street]:

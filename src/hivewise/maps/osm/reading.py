@@ -11,7 +11,7 @@ import osmium
 
 from hivewise.files.table import FileError
 from hivewise.maps.osm.markup import markup_of
-from hivewise.maps.osm.tags import BARRIERS, Use, keys_read, kinds_for, stopped_by, use_of, without
+from hivewise.maps.osm.tags import BARRIERS, TRACK_KEYS, Use, can_hold_traffic, is_out_of_use, keys_read, kinds_for, stopped_by, use_of, without
 from hivewise.maps.sources import extract_format
 from hivewise.model.citymap import MAX_LATITUDE
 from hivewise.model.context import Mode
@@ -22,6 +22,7 @@ _Node: TypeAlias = tuple[int, int, int]
 """Its id, longitude and latitude."""
 
 _STOPS: Final = ("highway", "traffic_signals"), ("railway", "level_crossing")
+_CROSSING_LIGHTS: Final = ("crossing", "traffic_signals"), ("crossing:signals", "yes")
 _FACING: Final = {"forward": 1, "backward": -1}
 _SHUT_M: Final = 5.0
 _NO_IDS: Final = (
@@ -54,6 +55,8 @@ class Extract:
         """From the start of the point's way."""
         self.signals: dict[int, int] = {}
         """By node: 1 if they stop only traffic along the way, -1 if against it, or else 0."""
+        self.signals_on_paths: dict[int, int] = {}
+        """Those, and the lights at which a path crosses a street."""
         self.crossings: set[int] = set()
         self.barriers: dict[int, set[Mode]] = {}
         """By node: who cannot pass."""
@@ -154,16 +157,21 @@ def _read(
     extract = Extract()
     places = osmium.NodeLocationsForWays(osmium.index.create_map("flex_mem"))
     places.ignore_errors()
-    marked = osmium.filter.TagFilter(*_STOPS, *[("barrier", kind) for kind in BARRIERS])
+    marked = osmium.filter.TagFilter(*_STOPS, *_CROSSING_LIGHTS, *[("barrier", kind) for kind in BARRIERS])
     for node in _objects(file, osmium.osm.NODE, places, marked):
         if ("node", node.id) in deleted:
             continue
         if node.tags.get("barrier") in BARRIERS:
             extract.barriers[node.id] = stopped_by(dict(node.tags))
-        if node.tags.get("railway") == "level_crossing":
+        if node.tags.get("railway") == "level_crossing" and not is_out_of_use(dict(node.tags)):
             extract.crossings.add(node.id)
         if node.tags.get("highway") == "traffic_signals":
             extract.signals[node.id] = _FACING.get(node.tags.get("traffic_signals:direction"), 0)
+        if any(node.tags.get(key) == value for key, value in _CROSSING_LIGHTS):
+            extract.signals_on_paths[node.id] = 0
+    extract.signals_on_paths |= extract.signals
+    if extract.crossings:
+        extract.crossings -= _without_trains(file, deleted)
     versions: dict[int, int] = {}
     drawn: dict[int, _Node] | None = None
     keys, usable = keys_read(), osmium.filter.TagFilter(*kinds_for(modes))
@@ -189,6 +197,15 @@ def _read(
         for part in parts:
             extract.add(id, use, part, len(part) == len(nodes))
     return extract
+
+
+def _without_trains(file: osmium.io.File, deleted: set[tuple[str, int]]) -> set[int]:
+    """The nodes of tracks on which no train runs. An extract may have no tracks at all."""
+    idle, live = set[int](), set[int]()
+    for way in _objects(file, osmium.osm.WAY, osmium.filter.KeyFilter(*TRACK_KEYS)):
+        is_live = can_hold_traffic(dict(way.tags)) and ("way", way.id) not in deleted
+        (live if is_live else idle).update(node.ref for node in way.nodes)
+    return idle - live
 
 
 def _ways_have_places(file: osmium.io.File) -> bool:

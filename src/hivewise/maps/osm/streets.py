@@ -11,7 +11,9 @@ from typing import Final
 from hivewise.maps.building import ID_BYTES
 from hivewise.maps.osm.joining import SHORT_M, Street, streets_of, turned
 from hivewise.maps.osm.reading import Extract
+from hivewise.maps.osm.tags import Rank
 from hivewise.model.citymap import Segment, project
+from hivewise.model.context import MODES, Mode
 from hivewise.model.lines import STEPS, Line
 
 _NAME: Final = struct.Struct("<3q")
@@ -31,10 +33,12 @@ def roads_of(extract: Extract) -> Iterator[tuple[Segment, Line]]:
                 junction_of[extract.nodes[edge.end]] = ends[is_far]
         ways = [id for id, _ in groupby([-e.way.id if e.is_against else e.way.id for e in street])]
         packed, (x, y) = Line.of(lons, lats, ways, nodes).packed, _middle(lons, lats, along_m)
-        has_lights = not extract.signals.keys().isdisjoint(nodes)
+        is_path = street[0].way.use.rank == Rank.PATH
+        lights = extract.signals_on_paths if is_path else extract.signals
+        has_lights = not lights.keys().isdisjoint(nodes)
         opens = any(edge.way.use.opens for edge in street)
-        for backward, modes in zip((False, True), street[0].modes, strict=True):
-            if modes:
+        for backward in (False, True):
+            if modes := _modes(extract, street, nodes, backward):
                 hours = [e.length_m / e.way.use.kmh[e.is_against != backward] for e in street]
                 road = Segment(
                     _id_of(nodes, used),
@@ -44,13 +48,23 @@ def roads_of(extract: Extract) -> Iterator[tuple[Segment, Line]]:
                     y,
                     max(round(length_m, 1), 0.1),
                     max(round(3.6 * sum(hours), 2), 0.01),
-                    has_lights and _is_stopped(extract, street, backward),
+                    has_lights and _is_stopped(extract, lights, street, backward),
                     opens or not extract.crossings.isdisjoint(nodes[1:]),
                     street[0].way.use.is_ferry,
                     modes,
                 )
                 yield road, Line(packed, backward)
             nodes.reverse()
+
+
+def _modes(extract: Extract, street: Street, nodes: list[int], backward: bool) -> tuple[Mode, ...]:
+    """Guests may use it only if they can go all the way."""
+    own, each = street[0].modes[backward], [e.way.use.guests[e.is_against != backward] for e in street]
+    if not all(each):
+        return own
+    barred = [extract.barriers.get(node, ()) for node in nodes[1:-1]]
+    guests = set(MODES).intersection(*each).difference(*barred)
+    return tuple(mode for mode in MODES if mode in own or mode in guests)
 
 
 def _across_the_date_line(extract: Extract) -> dict[int, int]:
@@ -88,7 +102,7 @@ def _id_of(nodes: Sequence[int], used: set[int]) -> int:
     return id
 
 
-def _is_stopped(extract: Extract, street: Street, backward: bool) -> bool:
+def _is_stopped(extract: Extract, lights: dict[int, int], street: Street, backward: bool) -> bool:
     """Lights are drawn at a junction, or at the stop lines round it. So those just after the
     start of a road are for the traffic that comes the other way, unless they say otherwise."""
     street = turned(street) if backward else street
@@ -96,7 +110,7 @@ def _is_stopped(extract: Extract, street: Street, backward: bool) -> bool:
     headings = (-1 if e.is_against else 1 for e in street for _ in range(abs(e.end - e.start)))
     clear_m = min(SHORT_M, along_m[-1] / 2)
     for at, metres, heading in zip(points[1:], along_m[1:], headings, strict=True):
-        facing = extract.signals.get(extract.nodes[at])
+        facing = lights.get(extract.nodes[at])
         if facing == heading or (facing == 0 and metres >= clear_m):
             return True
     return False

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Mapping, Set
+from enum import IntEnum
 from functools import lru_cache
 from typing import Final, NamedTuple
 
@@ -52,15 +53,32 @@ _FOR_ALL: Final = (
 )
 BARRIERS: Final = ("bollard", "block", "jersey_barrier", "planter", "cycle_barrier", "bus_trap")
 """No car gets past these. A gate is left out, since whoever drives up to one can often open it."""
+_LIVE_TRACKS: Final = ("rail", "narrow_gauge", "preserved")
+TRACK_KEYS: Final = (
+    "railway",
+    *(f"{state}:railway" for state in ("disused", "abandoned", "razed", "removed", "demolished")),
+)
 _UNITS: Final = {None: 1, "mph": 1.609344, "knots": 1.852}
+
+
+class Rank(IntEnum):
+    """Ways are cut into segments in this order."""
+
+    STREET = 0
+    PATH = 1
+    """With the service roads that a cyclist or a walker may use."""
+    SERVICE = 2
+    """The other service roads. They cut no street or path, so those keep their ids."""
 
 
 class Use(NamedTuple):
     """Each pair is along the way, and against it."""
 
     modes: tuple[tuple[Mode, ...], tuple[Mode, ...]]
+    guests: tuple[tuple[Mode, ...], tuple[Mode, ...]]
+    """The cars and buses that may also use a service road. They play no part in cutting it."""
     kmh: tuple[float, float]
-    is_driven: bool
+    rank: Rank
     is_ferry: bool
     opens: bool
     """Whether it is a bridge that opens."""
@@ -70,7 +88,7 @@ class Use(NamedTuple):
 
 def kinds_for(wanted: frozenset[Mode]) -> list[tuple[str, str]]:
     """The tags of which a usable way has one."""
-    driven = [kind for kind, (_, modes) in _KINDS.items() if "car" in modes or kind == "track"]
+    driven = [kind for kind, (_, modes) in _KINDS.items() if "car" in modes] + ["service", "track"]
     kinds = driven if wanted == {"car"} else _KINDS
     return [("route" if kind == "ferry" else "highway", kind) for kind in kinds]
 
@@ -96,6 +114,15 @@ def stopped_by(tags: Mapping[str, str]) -> set[Mode]:
         if told in _SHUT or not (told or (mode, tags["barrier"]) == ("bus", "bus_trap")):
             stopped.add(mode)
     return stopped
+
+
+def can_hold_traffic(tags: Mapping[str, str]) -> bool:
+    """Whether trains run on this track. A tram passes a crossing in seconds."""
+    return tags.get("railway") in _LIVE_TRACKS and not is_out_of_use(tags)
+
+
+def is_out_of_use(tags: Mapping[str, str]) -> bool:
+    return "yes" in (tags.get("disused"), tags.get("abandoned"))
 
 
 def without(use: Use, stopped: Set[Mode]) -> Use:
@@ -140,7 +167,9 @@ def use_of(pairs: tuple[tuple[str, str], ...], wanted: frozenset[Mode]) -> Use |
         tuple(m for m in MODES if m in wanted and _may_go(m, side, tags, m in usual_modes))
         for side in _SIDES
     )
-    if not (modes := forward + backward):
+    guests = [m for m in _MOTORS if m in wanted and kind == "service" and not is_yard]
+    there, back = (tuple(m for m in guests if _may_go(m, side, tags, True)) for side in _SIDES)
+    if not ((modes := forward + backward) or there or back):
         return None
     along, against = (
         _kmh(tags.get(f"maxspeed:{side}") or tags.get("maxspeed", "")) or usual_kmh
@@ -148,8 +177,9 @@ def use_of(pairs: tuple[tuple[str, str], ...], wanted: frozenset[Mode]) -> Use |
     )
     return Use(
         (forward, backward),
+        (there, back),
         (along, against),
-        "car" in modes,
+        Rank.STREET if "car" in modes else Rank.PATH if modes else Rank.SERVICE,
         kind == "ferry",
         tags.get("bridge") == "movable",
         _seconds(tags.get("duration", "")) if kind == "ferry" else 0,

@@ -1,0 +1,156 @@
+"""Rides whose fixes suggest a time that nobody drove: stops off the road, twin roads and bursts."""
+
+from datetime import timedelta
+from itertools import pairwise
+from math import dist
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from hivewise import Fix
+from hivewise.maps.osm import read_extract
+from tests.maps.extracts import way, write_extract
+from tests.rides.grid import BLOCK_M, HOME, START, drive, place, segment
+from tests.rides.test_matching import CITY, EAST, legs_of, marked, matched
+
+
+def town(path, *ways):
+    """Each way is its points in metres, and its tags."""
+    ids = {point: n for n, point in enumerate({p: 0 for some, _ in ways for p in some}, 1)}
+    drawn = {n: way(*map(ids.get, some), **tags) for n, (some, tags) in enumerate(ways, 1)}
+    nodes = {n: point for point, n in ids.items()}
+    return read_extract(write_extract(path / "town.osm", nodes, drawn, HOME))
+
+
+def along(corners, m_s=10, waits=None, **how):
+    in_blocks = {corner: (corner[0] / BLOCK_M, corner[1] / BLOCK_M) for corner in corners}
+    waits = {in_blocks[corner]: seconds for corner, seconds in (waits or {}).items()}
+    return drive([in_blocks[corner] for corner in corners], BLOCK_M / m_s, waits=waits, **how)
+
+
+def pulling_in(away_m, wait_s, **how):
+    spot = (3.5, 1 + away_m / BLOCK_M)
+    corners = [*EAST[:4], (3.4, 1), spot, (3.6, 1), *EAST[4:]]
+    return drive(corners, waits={spot: wait_s}, error_m=2, **how)
+
+
+@pytest.mark.parametrize("every_s", [1, 5, 15])
+@pytest.mark.parametrize("wait_s", [45, 240])
+@pytest.mark.parametrize("away_m", [16, 35, 60])
+@pytest.mark.parametrize(("mode", "block_s"), [("car", 20), ("bike", 45)])
+def test_a_stop_off_the_map_costs_only_the_road_beside_it(mode, block_s, away_m, wait_s, every_s):
+    seconds = matched(pulling_in(away_m, wait_s, block_s=block_s, every_s=every_s), mode=mode)[1]
+    timed = list(filter(None, seconds))
+    assert len(timed) >= 4 and max(timed) < block_s + 8
+
+
+@pytest.mark.parametrize("away_m", [0, 4, 8])
+def test_a_wait_in_another_lane_is_traffic(away_m):
+    assert matched(pulling_in(away_m, 120))[1][3] == pytest.approx(140, abs=3)
+
+
+def test_so_is_one_on_a_road_that_is_drawn_in_the_wrong_place():
+    corners = [(x, 1.1) for x, _ in sorted([*EAST, (3.5, 1)])]
+    seconds = matched(drive(corners, waits={(3.5, 1.1): 120}, error_m=2))[1]
+    assert seconds[3] == pytest.approx(140, abs=3)
+
+
+def test_a_slow_round_of_a_car_park_is_no_traffic():
+    fixes = drive([*EAST[:4], (3.3, 1)])
+    aisles = [(3.3, 1), (3.3, 1.12), (3.7, 1.12), (3.7, 1)]
+    fixes += drive(aisles, 150, start=fixes.pop().time)
+    fixes += drive([(3.7, 1), *EAST[4:]], start=fixes.pop().time)
+    assert matched(fixes)[1][2:5] == pytest.approx([20, None, 20], abs=1)
+
+
+def test_parking_off_the_road_by_a_crossing_is_a_stop():
+    legs = legs_of(pulling_in(25, 600), marked(CITY, [segment((3, 1), (4, 1))], crossing=True))
+    assert legs[-1].stops == 1 and all((leg.seconds or 0) < 25 for leg in legs)
+
+
+def test_a_ferry_is_timed_with_the_queue_on_its_ramp(tmp_path):
+    points = [(x, 0) for x in (0, 400, 800, 1050, 2050, 2300, 2700, 3100)]
+    kinds = [{}, {}, {"highway": "service"}, {"route": "ferry"}, {"highway": "service"}, {}, {}]
+    city = town(tmp_path, *zip(pairwise(points), kinds, strict=True))
+    legs = legs_of(along(sorted([*points, (1000, 0)]), 5, {(1000, 0): 1500}), city)
+    assert [leg.seconds for leg in legs if leg.road.ferry] == [pytest.approx(1700, abs=15)]
+
+
+def twins(path, main, other, apart_m):
+    """Two roads side by side, with a link each way every 600 m. The first runs on at both ends."""
+    xs = range(0, 3001, 600)
+    links = [[(x, 0), (x + way_m, -apart_m)] for x in xs for way_m in (-100, 100)][1:-1]
+    return town(
+        path,
+        ([(x, 0) for x in range(-600, 3601, 600)], main),
+        (sorted(end for _, end in links), other),
+        *[(link, other) for link in links],
+    )
+
+
+def drifting(corners, m_s, seed):
+    random = Random(seed)
+    off_m = random.gauss(0, 5)
+    for fix in along(corners, m_s):
+        off_m = 0.98 * off_m + random.gauss(0, 1)
+        yield replace(fix, lat=fix.lat + place((0, off_m / BLOCK_M))[1] - HOME[1])
+
+
+@pytest.mark.parametrize("apart_m", [0.5, 8, 15])
+@pytest.mark.parametrize(
+    ("main_kmh", "other_kmh", "m_s", "least_timed"),
+    [(100, 40, 27, 0.95), (100, 60, 27, 0.95), (100, 40, 6, 0.3), (50, 20, 12, 0.95), (50, 50, 12, 0)],
+)
+def test_no_time_goes_to_the_road_alongside(tmp_path, main_kmh, other_kmh, m_s, least_timed, apart_m):
+    city = twins(tmp_path, {"maxspeed": main_kmh}, {"maxspeed": other_kmh}, apart_m)
+    rides = [legs_of(drifting([(-500, 0), (3500, 0)], m_s, seed), city) for seed in range(8)]
+    ways = [city.lines[leg.road.segment].ways() for legs in rides for leg in legs if leg.seconds]
+    assert ways.count([1]) >= least_timed * 5 * len(rides)
+    # Drift that lasts is the same as a drive on the other road, if the speed suits both.
+    is_plain = m_s > other_kmh / 2.5
+    assert len(ways) - ways.count([1]) <= (0 if is_plain else 2)
+
+
+def test_a_rider_who_plainly_took_the_other_road_times_it(tmp_path):
+    city = twins(tmp_path, {"maxspeed": 100}, {"maxspeed": 40}, 15)
+    corners = [(-500, 0), (0, 0), (100, -15), (2900, -15), (3000, 0), (3500, 0)]
+    legs = [leg for leg in legs_of(along(corners, error_m=2), city) if leg.seconds]
+    assert [city.lines[leg.road.segment].ways() for leg in legs].count([2]) == 9
+
+
+def in_bursts(fixes, sizes, step_s, jitter_s):
+    random, first = Random(1), 0
+    while burst := fixes[first : first + random.choice(sizes)]:
+        for number, fix in enumerate(burst):
+            late_s = 0.2 + number * step_s + random.uniform(0, jitter_s)
+            yield Fix(burst[-1].time + timedelta(seconds=late_s), fix.lat, fix.lon)
+        first += len(burst)
+
+
+@pytest.mark.parametrize(
+    ("step_s", "jitter_s"), [(0, 0), (0.002, 0), (0.05, 0.04), (0, 0.3), (0.002, 1)]
+)
+@pytest.mark.parametrize(
+    ("every_s", "sizes"),
+    [(1, [5]), (1, [17]), (1, [60]), (1, range(4, 50)), (5, [2]), (5, [9]), (15, range(1, 5))],
+)
+@pytest.mark.parametrize(("mode", "block_s"), [("car", 23), ("walk", 140)])
+def test_fixes_that_are_stamped_in_bursts_give_true_times(mode, block_s, every_s, sizes, step_s, jitter_s):
+    corners = [*EAST, (7, 2), (7, 3), *[(x, 3) for x in range(6, -1, -1)]]
+    fixes = in_bursts(drive(corners, block_s, every_s, 1), sizes, step_s, jitter_s)
+    timed = list(filter(None, matched(fixes, mode=mode)[1]))
+    assert len(timed) >= 9 and timed == pytest.approx([block_s] * len(timed), rel=0.12)
+
+
+def test_bursts_that_are_minutes_apart_give_no_wrong_time():
+    corners = [*EAST, (7, 2), (7, 3), *[(x, 3) for x in range(6, -1, -1)]]
+    seconds = matched(in_bursts(drive(corners, 40), [200], 0.1, 0))[1]
+    assert all(abs(one - 40) < 5 for one in seconds if one)
+
+
+def test_a_quick_recorder_that_pauses_has_no_bursts():
+    fixes = drive(sorted([*EAST, (3.5, 1)]), every_s=0.25, waits={(3.5, 1): 200})
+    moving = [b for a, b in pairwise(fixes) if dist((a.lon, a.lat), (b.lon, b.lat))]
+    assert moving[0].time > START
+    assert matched(moving)[1][1:6] == pytest.approx([20, 20, 220, 20, 20], abs=1)
