@@ -37,7 +37,7 @@ async def exported(pairs):
 
     async def check():
         rows = [row.split(",") for row in (await export("08:10 rain")).stdout.splitlines()]
-        return len(rows) == pairs and {(int(a), int(b)): int(kmh) for a, b, kmh in rows}
+        return len(rows) == pairs and {(int(a), int(b)): int(kmh) for a, b, kmh, _ in rows}
 
     return await eventually(check, 120)
 

@@ -96,6 +96,12 @@ def test_an_exported_speed_is_within_a_twentieth(kmh):
     assert int(export.osrm_rows(speed, whole_kmh=True).split(",")[2]) >= 1
 
 
+def test_an_export_leaves_osrm_its_weights_unless_told_otherwise():
+    speed = Speed([1, 2], 36.0, False)
+    assert export.osrm_rows(speed) == "1,2,36,\n"
+    assert export.osrm_rows(speed, reweigh=True) == "1,2,36\n"
+
+
 def test_exports_that_overlap_each_leave_a_whole_file_with_its_mode_and_links(tmp_path):
     (real := tmp_path / "real.csv").touch(0o640)
     (out := tmp_path / "speeds.csv").symlink_to(real)

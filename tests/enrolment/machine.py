@@ -145,9 +145,11 @@ class Office:
             assert install.identity.generation > before.generation, "it would not deposit again"
         return news
 
-    async def enrol(self, install):
+    async def enrol(self, install, first=False):
         its_id = key_id(public_bytes(load_key(install.key).public_key()))
-        token = make_token((self.service / "token.secret").read_bytes(), install.name, its_id)
+        token = make_token(
+            (self.service / "token.secret").read_bytes(), install.name, its_id, first=first
+        )
         return await self._call(
             install,
             "enrol",
@@ -302,15 +304,19 @@ class Life:
         return self._order("recover", office.ca, office.box_files())
 
     async def lose_register(self):
-        """The phones then return to it. Until one does, a reinstall cannot replace it."""
+        """The phones can still renew, but no reinstall is taken until the service is replaced."""
         office = self.office
+        had_phones = office.register.latest()
         await office.serve(office.service, (office.service / "enrolled.db").unlink)
         if self.random.random() < 0.5:
             print("revoke", await self.revoke())
         await office.box_visits()
         self.check_who_is_out()
+        assert not (had_phones and await office.enrol(Install(self.names[0], new_key())))
         for install in self.random.sample(self.installs, len(self.installs)):
-            await self.wake(install)
+            if office.admits(install):
+                await self.wake(install)
+        await self.replace_service()
 
     async def restart_box(self):
         office, is_wiped = self.office, self.random.random() < 0.5

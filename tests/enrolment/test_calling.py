@@ -11,7 +11,7 @@ import pytest
 from hivewise.api.enrolment import News
 from hivewise.api.errors import NotAllowed, Unavailable
 from hivewise.node import enrolling
-from hivewise.node.fetching import Copies
+from hivewise.node.fetching import Copies, _context, trusting
 from hivewise.pki.identity import DAY_S
 
 
@@ -111,3 +111,10 @@ def test_each_call_trusts_the_file_as_it_is_then_unless_it_is_unusable(tmp_path)
     assert "since" in trusted()
     (tmp_path / "tls.pem").write_text("cut short")
     assert "since" in trusted()
+
+
+def test_public_authorities_are_trusted_where_the_system_has_none(tmp_path, monkeypatch):
+    for name in ("SSL_CERT_FILE", "SSL_CERT_DIR"):
+        monkeypatch.setenv(name, str(tmp_path / "none"))
+    _context.cache_clear()
+    assert trusting(None, "enrolment_trust").cert_store_stats()["x509_ca"] > 50

@@ -9,6 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from aiohttp.test_utils import TestClient, TestServer
 
 from hivewise.enrolment.orders import Orders
 from hivewise.enrolment.register import Register
@@ -19,10 +20,11 @@ from hivewise.pki.keys import make_request, new_key
 from hivewise.pki.revocations import KnownRevocations
 from tests.enrolment.keeper import Keeper
 from tests.enrolment.machine import WRONG_BY_S, Install
-from tests.known.issues import known_issue, should, unless_spared
+from tests.known.issues import known_issue, should
 from tests.secure.harness import Device
 
 pytestmark = pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
+REGISTER_FILES = ["enrolled.db", "enrolled.db-wal", "enrolled.db-shm"]
 
 
 async def depositor(city, name="van"):
@@ -47,16 +49,56 @@ async def test_a_name_is_revoked_by_any_clock_and_with_no_register(city, ahead_s
     await lose_register(city)
     await city.order("revoke", "van", ahead_s=ahead_s)
     assert is_out(city, van)
-    await depositor(city)
+    assert await city.enrol(again := Install("van", new_key()), first=True) and city.admits(again)
 
 
-@unless_spared("a reinstall cannot replace a key that the service has lost (bug 922)")
-async def test_a_reinstall_replaces_a_key_that_the_register_has_lost(city, struck):
+@pytest.mark.parametrize("loss", ["file", "folder", "backup"])
+async def test_no_reinstall_leaves_a_key_in_that_the_register_has_lost(city, loss):
+    first = shutil.copytree(city.service, city.new_folder(), ignore=lambda *_: REGISTER_FILES)
+    await depositor(city, "other")
+    backup = city.new_folder()
+    await city.serve(city.service, lambda: shutil.copytree(city.service, backup))
     old = await depositor(city)
-    if struck:
+    if loss == "file":
         await lose_register(city)
+    else:
+        await city.serve(first if loss == "folder" else backup)
+        await city.box_visits()
+    assert await city.enrol(Install("newcomer", new_key()), first=True)
+    await city.serve(city.service)
+    assert not await city.enrol(Install("van", new_key()))
+    assert "--replace" in str((await city.health())["warnings"])
+    city.run("delegate", city.ca, new := city.new_folder(), "--replace")
+    await city.serve(new)
+    await city.box_visits()
     await depositor(city)
-    should(is_out(city, old), "the old key is still in")
+    assert is_out(city, old)
+
+
+async def test_a_register_that_was_only_moved_goes_on(city):
+    old, moved = await depositor(city), city.new_folder()
+    await city.serve(moved, lambda: shutil.copytree(city.service, moved))
+    await city.box_visits()
+    await depositor(city)
+    assert is_out(city, old)
+
+
+@pytest.mark.parametrize("is_whole", [True, False])
+async def test_only_a_whole_copy_refills_a_lost_register(city, is_whole):
+    old, copy = await depositor(city), city.new_folder()
+    await city.serve(city.service, lambda: shutil.copytree(city.service, copy))
+    await lose_register(city)
+    await city.box_visits()
+    if not is_whole:
+        (copy / "enrolled.db").unlink()
+    other, own = Service(copy, ("a:1",), DAY_S), Service(city.service, ("a:1",), DAY_S)
+    with closing(other._register), closing(own._register):
+        async with TestClient(TestServer(other.app())) as client:
+            await own._follow(client.session, str(client.make_url("")), lambda: True)
+    await city.box_visits()
+    assert bool(await city.enrol(Install("van", new_key()))) == is_whole
+    await city.box_visits()
+    assert is_out(city, old) == is_whole
 
 
 async def test_a_replaced_services_phones_go_and_a_revoked_key_stays_out(city):

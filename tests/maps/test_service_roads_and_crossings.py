@@ -34,12 +34,15 @@ def test_tags_say_who_may_use_a_service_road(built, tags, along, against):
 
 
 def test_a_bollard_shuts_a_service_road_to_cars_and_does_not_cut_it(built):
-    roads = built(STREET | {2: (500, 0, {"barrier": "bollard"})}, {7: way(1, 2, 3, highway="service")})
+    roads = built(
+        STREET | {2: (500, 0, {"barrier": "bollard"})}, {7: way(1, 2, 3, highway="service")}
+    )
     assert [road.modes for road in roads.values()] == [("bike", "walk")] * 2
 
 
 @pytest.mark.parametrize(
-    ("modes", "tags"), [(["car"], {}), (["car", "bus"], {}), (MODES, {"bicycle": "no", "foot": "no"})]
+    ("modes", "tags"),
+    [(["car"], {}), (["car", "bus"], {}), (MODES, {"bicycle": "no", "foot": "no"})],
 )
 def test_a_service_road_that_only_motors_use_changes_no_street(built, modes, tags):
     before = built(STREET, {7: way(1, 2, 3)}, modes)
@@ -75,4 +78,6 @@ def test_only_trains_make_a_crossing(built, tracks, holds):
 def test_a_crossings_lights_stop_those_on_the_path(built, tags, stops):
     nodes = STREET | SIDES | {2: (500, 0, {"highway": "crossing"} | tags)}
     roads = built(nodes, {7: way(1, 2, 3), 8: way(4, 2, 5, highway="cycleway")})
-    assert {ends for ends, road in roads.items() if road.signal} == ({(4, 2), (5, 2)} if stops else set())
+    assert {ends for ends, road in roads.items() if road.signal} == (
+        {(4, 2), (5, 2)} if stops else set()
+    )

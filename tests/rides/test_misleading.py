@@ -100,21 +100,27 @@ def drifting(corners, m_s, seed):
 @pytest.mark.parametrize("apart_m", [0.5, 8, 15])
 @pytest.mark.parametrize(
     ("main_kmh", "other_kmh", "m_s", "least_timed"),
-    [(100, 40, 27, 0.95), (100, 60, 27, 0.95), (100, 40, 6, 0.3), (50, 20, 12, 0.95), (50, 50, 12, 0)],
+    [
+        (100, 40, 27, 0.95),
+        (100, 60, 27, 0.95),
+        (100, 40, 6, 0.3),
+        (50, 20, 12, 0.95),
+        (50, 50, 12, 0),
+    ],
 )
-def test_no_time_goes_to_the_road_alongside(tmp_path, main_kmh, other_kmh, m_s, least_timed, apart_m):
+def test_no_time_goes_to_the_road_alongside(
+    tmp_path, main_kmh, other_kmh, m_s, least_timed, apart_m
+):
     city = twins(tmp_path, {"maxspeed": main_kmh}, {"maxspeed": other_kmh}, apart_m)
     rides = [legs_of(drifting([(-500, 0), (3500, 0)], m_s, seed), city) for seed in range(8)]
     ways = [city.lines[leg.road.segment].ways() for legs in rides for leg in legs if leg.seconds]
     assert ways.count([1]) >= least_timed * 5 * len(rides)
-    # Drift that lasts is the same as a drive on the other road, if the speed suits both.
-    is_plain = m_s > other_kmh / 2.5
-    assert len(ways) - ways.count([1]) <= (0 if is_plain else 2)
+    assert ways.count([1]) == len(ways)
 
 
 def test_a_rider_who_plainly_took_the_other_road_times_it(tmp_path):
-    city = twins(tmp_path, {"maxspeed": 100}, {"maxspeed": 40}, 15)
-    corners = [(-500, 0), (0, 0), (100, -15), (2900, -15), (3000, 0), (3500, 0)]
+    city = twins(tmp_path, {"maxspeed": 100}, {"maxspeed": 40}, 22)
+    corners = [(-500, 0), (0, 0), (100, -22), (2900, -22), (3000, 0), (3500, 0)]
     legs = [leg for leg in legs_of(along(corners, error_m=2), city) if leg.seconds]
     assert [city.lines[leg.road.segment].ways() for leg in legs].count([2]) == 9
 
@@ -136,7 +142,9 @@ def in_bursts(fixes, sizes, step_s, jitter_s):
     [(1, [5]), (1, [17]), (1, [60]), (1, range(4, 50)), (5, [2]), (5, [9]), (15, range(1, 5))],
 )
 @pytest.mark.parametrize(("mode", "block_s"), [("car", 23), ("walk", 140)])
-def test_fixes_that_are_stamped_in_bursts_give_true_times(mode, block_s, every_s, sizes, step_s, jitter_s):
+def test_fixes_that_are_stamped_in_bursts_give_true_times(
+    mode, block_s, every_s, sizes, step_s, jitter_s
+):
     corners = [*EAST, (7, 2), (7, 3), *[(x, 3) for x in range(6, -1, -1)]]
     fixes = in_bursts(drive(corners, block_s, every_s, 1), sizes, step_s, jitter_s)
     timed = list(filter(None, matched(fixes, mode=mode)[1]))

@@ -1,6 +1,5 @@
 """The node that a client talks to: where it is now, and how far away."""
 
-import ssl
 from collections import deque
 from collections.abc import Callable
 from pathlib import Path
@@ -8,6 +7,7 @@ from typing import Final
 from urllib.parse import urlsplit
 
 from hivewise.api.errors import BadRequest
+from hivewise.api.trust import client_context
 
 NEAR_S: Final = 0.008
 """A round trip this short fits in the margins that every deadline has."""
@@ -25,7 +25,7 @@ class Target:
         self.url = url.rstrip("/")
         self.token = token
         try:
-            self.tls = ssl.create_default_context(cafile=trust) if parts.scheme == "https" else None
+            self.tls = client_context(trust) if parts.scheme == "https" else None
         except OSError as error:
             raise BadRequest(f"cannot trust {trust}: it must be a PEM file ({error})") from None
         self.look_up: Callable[[], dict[str, str]] | None = None

@@ -39,6 +39,9 @@ def export(
     whole_kmh: Annotated[
         bool, typer.Option("--whole-kmh", help="For an old OSRM that reads no decimals.")
     ] = False,
+    reweigh: Annotated[
+        bool, typer.Option("--reweigh", help="Choose routes by these times, not by the profile.")
+    ] = False,
     config: ConfigOption = None,
     api: ApiOption = None,
     token: TokenOption = None,
@@ -56,7 +59,9 @@ def export(
             got = client.speeds(
                 time, parse_weather(weather), mode=parse_mode(mode), date=day, page=page
             )
-            file.write("".join(osrm_rows(speed, whole_kmh) for speed in got.speeds).encode())
+            file.write(
+                "".join(osrm_rows(speed, whole_kmh, reweigh) for speed in got.speeds).encode()
+            )
             refused.update(got.refused)
             known += len(got.speeds)
             labelled += sum(speed.degraded for speed in got.speeds)
@@ -89,9 +94,13 @@ def _written_whole(out: Path) -> Iterator[IO[bytes]]:
             os.close(folder)
 
 
-def osrm_rows(speed: Speed, whole_kmh: bool = False) -> str:
-    """OSRM cannot read the negative id of a node that was drawn in an editor."""
+def osrm_rows(speed: Speed, whole_kmh: bool = False, reweigh: bool = False) -> str:
+    """An empty fourth column keeps a road's weight. With none, its weight becomes its time.
+
+    OSRM cannot read the negative id of a node that was drawn in an editor.
+    """
     kmh, pairs = f"{max(round(speed.kmh), 1)}", pairwise(speed.osm_nodes)
     if speed.kmh < 10 and not whole_kmh:
         kmh = f"{max(speed.kmh, _LEAST_KMH):.2g}"
-    return "".join(f"{start},{end},{kmh}\n" for start, end in pairs if min(start, end) >= 0)
+    rate = "" if reweigh else ","
+    return "".join(f"{start},{end},{kmh}{rate}\n" for start, end in pairs if min(start, end) >= 0)

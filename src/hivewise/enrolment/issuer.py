@@ -20,6 +20,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from hivewise.api.enrolment import PROOF, Application, News, Visit, checksum
 from hivewise.api.errors import NotAllowed
+from hivewise.enrolment.gaps import REFUSAL, Gaps
 from hivewise.enrolment.orders import Orders
 from hivewise.enrolment.register import Phone, Register
 from hivewise.enrolment.retiring import Retiring
@@ -59,6 +60,7 @@ class Issuer:
         self.orders = orders = orders or Orders(folder)
         self.given = given = orders.given
         self.retiring = Retiring(orders, register, clock)
+        self.gaps = Gaps(register, orders.own_mark)
         self._secret = load_secret((folder / TOKEN_SECRET_FILE).read_bytes())
         self._files = [(pem, checksum(pem)) for pem in (given.revoked, given.revoked_for_phones)]
         self._edition = edition_in(folder / EDITION_FILE).number
@@ -81,6 +83,8 @@ class Issuer:
         known = self._check(phone)
         if known is None and self.retiring.retires(phone, application.certificate):
             raise NotAllowed(f"{name} is revoked")
+        if known is None and not claims.first and self.gaps:
+            raise NotAllowed(REFUSAL)
         if known is None or not self._is_in_force(known.identity):
             self._admit(phone, key, claims.first and known is None)
         news = self._for_phone(phone, key)
@@ -209,6 +213,7 @@ class Issuer:
         news.retired, reached, has_more = self.retiring.lists_after(read_to)
         if reached != read_to:
             news.read_to = {self._register.id: reached}
+        news.read_to |= self.gaps.hear(visit.read_to)
         news.again_s *= not has_more
         news.for_good = self._register.count_retired(FOR_GOOD)
         return news

@@ -8,7 +8,7 @@ import secrets
 import sqlite3
 import time
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -18,6 +18,9 @@ from hivewise.pki.identity import CertificateError, Identity, name_in, name_mark
 from hivewise.pki.stamps import birth_of
 
 REGISTER_FILE: Final = "enrolled.db"
+_USED_FILE: Final = "enrolled.used"
+"""It is there once the register has had a phone."""
+_EMPTIED: Final = "emptied"
 PAGE: Final = 200
 KEYS_PAGE: Final = 100 * LIST_ENTRIES
 _SCHEMA: Final = """
@@ -66,17 +69,45 @@ class Register:
     """Nothing that is written lasts until `commit`. Several processes may share one."""
 
     def __init__(self, folder: Path) -> None:
+        self._used = folder / _USED_FILE
+        self._is_marked = self._used.exists()
         try:
             self._db = db = sqlite3.connect(path := folder / REGISTER_FILE, timeout=30)
             db.executescript(_SCHEMA)
             with db:
                 query = "INSERT OR IGNORE INTO own VALUES (?, ?)"
                 db.execute(query, (birth := birth_of(path), secrets.token_hex(8)))
+                self._latest_at_first = self.latest()
+                if self._is_marked and not self._latest_at_first:
+                    self.note(_EMPTIED, b"yes")
         except sqlite3.Error as error:
             raise CertificateError(f"cannot use the register {path}: {error}") from error
         self.id: str = db.execute("SELECT id FROM own WHERE birth = ?", (birth,)).fetchone()[0]
         """A copy of the file gets another, or readers would take one's rows for the other's."""
-        self.commit, self.roll_back, self.close = db.commit, db.rollback, db.close
+        self.opened = _now()
+        self.roll_back, self.close = db.rollback, db.close
+
+    def commit(self) -> None:
+        self._db.commit()
+        if not self._is_marked and self.latest():
+            with suppress(OSError):  # the next commit tries again
+                self._used.touch()
+                self._is_marked = True
+
+    @property
+    def was_emptied(self) -> bool:
+        return bool(self.noted(_EMPTIED))
+
+    def refilled(self) -> None:
+        self.note(_EMPTIED, b"")
+
+    def latest(self) -> int:
+        return int(self._db.execute("SELECT ifnull(max(id), 0) FROM phones").fetchone()[0])
+
+    def had_of(self, register: str) -> int:
+        """Up to which row it has that one's phones. Its file may be a copy of that one's."""
+        is_own = self._db.execute("SELECT 1 FROM own WHERE id = ?", (register,)).fetchone()
+        return max(self.read_to().get(register, 0), self._latest_at_first if is_own else 0)
 
     def begin(self) -> None:
         if not self.has_begun:
@@ -155,7 +186,11 @@ class Register:
     def _write(self, table: str, *values: object) -> None:
         id = f"max(?, (SELECT ifnull(max(id), 0) + 1 FROM {table}))"
         query = f"INSERT OR REPLACE INTO {table} VALUES ({id}{', ?' * len(values)})"
-        self._db.execute(query, (time.time_ns() // 1000, *values))
+        self._db.execute(query, (_now(), *values))
+
+
+def _now() -> int:
+    return time.time_ns() // 1000
 
 
 def phones_after(folder: Path, id: int) -> list[Phone]:

@@ -20,6 +20,7 @@ from aiohttp.typedefs import Handler
 
 from hivewise.api.enrolment import Application, Failure, Visit
 from hivewise.api.errors import NotAllowed
+from hivewise.enrolment.gaps import REFUSAL
 from hivewise.enrolment.issuer import Issuer
 from hivewise.enrolment.orders import Orders
 from hivewise.enrolment.register import PAGE, REGISTER_FILE, Phone, Register, phones_after
@@ -32,6 +33,8 @@ from hivewise.pki.stamps import birth_of, stamp_of
 
 MAX_REQUEST_BYTES: Final = 16_384
 _CHUNK_BYTES: Final = 65_536
+_HAS_GAPS: Final = "Hivewise-Has-Gaps"
+"""A header, since a copy of the release before reads the same reply."""
 _HEAD_START_S: Final = 3.0
 _LOOK_S: Final = 0.5
 """How often it looks at its files, and asks each other copy for news."""
@@ -125,10 +128,11 @@ class Service:
             ):
                 # A key that came just after a revocation must not count as one from before it.
                 await self._try("take the new files", self._take_files)
-            if form is Visit and asked.orphans:
+            if form is Visit and (asked.orphans or asked.read_to):
                 with suppress(sqlite3.Error):
                     return _reply(await self._durably(lambda: decide(self._issuer, asked)))
-                asked.orphans = []  # a full disk must not keep the news from a box
+                # A full disk must not keep the news from a box.
+                asked.orphans, asked.read_to = [], self._issuer.gaps.without_own(asked.read_to)
             return _reply(await self._durably(lambda: decide(self._issuer, asked)))
         except (msgspec.DecodeError, UnicodeDecodeError, OverflowError) as error:
             return _reply(Failure(f"malformed request: {error}"), 400)
@@ -194,7 +198,7 @@ class Service:
         return response
 
     async def _health(self, _: web.Request) -> web.Response:
-        warnings = [*self._failures.values()]
+        warnings = [*self._failures.values(), *[REFUSAL] * bool(self._issuer.gaps)]
         return _reply({"delegation": self._issuer.given.number, "warnings": warnings})
 
     # Its files
@@ -234,9 +238,13 @@ class Service:
         if not hmac.compare_digest(given, f"Bearer {self._issuer.password}".encode()):
             return _reply(Failure("only a copy of this service may read that"), 403)
         own, after = self._register.id, self._register.after
-        return await self._call(
+        has_gaps = bool(self._issuer.gaps)
+        response = await self._call(
             dict[str, int], lambda _, read_to: (own, after(read_to.get(own, 0))), request
         )
+        if has_gaps:
+            response.headers[_HAS_GAPS] = "yes"
+        return response
 
     async def _follow(
         self, session: aiohttp.ClientSession, url: str, trust: Callable[[], ssl.SSLContext | bool]
@@ -252,6 +260,10 @@ class Service:
             if phones:
                 await self._durably(partial(self._hear, copy, phones))
             if len(phones) < PAGE:
+                # A copy that is empty may have lost its whole folder, and not know yet.
+                is_whole = _HAS_GAPS not in reply.headers and (phones or copy in read_to)
+                if is_whole and self._issuer.gaps:
+                    await self._durably(self._issuer.gaps.fill)
                 return
 
     def _hear(self, copy: str, phones: list[Phone]) -> None:

@@ -75,7 +75,7 @@ class Route:
         return {place for place, seconds in lost_s.items() if seconds > _LOST_S} - ferries
 
     def beside_others(self, kept: list[int]) -> Steps[set[Road]]:
-        """The roads that a second match leaves, once they are made a little dearer.
+        """The roads that a second match leaves, which allows for a receiver that drifts.
 
         A cyclist or a walker takes as long on a street as on the path beside it, so has none.
         """

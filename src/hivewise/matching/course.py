@@ -61,7 +61,10 @@ def spaced(points: Sequence[Point]) -> Steps[list[int]]:
 
 
 def follow(
-    roads: Roads, points: Sequence[Point], kept: Sequence[int], times: Sequence[float] = (),
+    roads: Roads,
+    points: Sequence[Point],
+    kept: Sequence[int],
+    times: Sequence[float] = (),
     shunned: Iterable[Road] = (),
 ) -> Steps[list[Run]]:
     """If the points end off the map, the last run has no roads."""

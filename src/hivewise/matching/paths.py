@@ -5,7 +5,7 @@ Since length simply adds up, one search from all the last fix's states finds the
 road near the next. Two more kinds of state keep trouble local. A path may stay where it is and pay
 for a fix as a poor one. And it may leave the map, and go from fix to fix at a higher price a metre.
 Fixes cannot tell two roads that run side by side. So a driver also pays for going too fast for a
-road, and for changing to a road of another class.
+road. A second match checks the first. It forgives drift, and pays for changing the class of road.
 journal/matching.md and journal/misleading-rides.md have the measurements behind the prices.
 """
 
@@ -45,8 +45,10 @@ _TOO_FAST: Final = 2.0
 """In weights, for a fix at twice that speed or more."""
 _CHANGE_M: Final = 80.0
 """Times the logarithm of the ratio of two roads' free-flow speeds."""
-_DRIFT: Final = 0.25
-"""In weights, what a receiver's drift may give the wrong road at each fix."""
+_DRIFT_M: Final = 10.0
+"""A receiver's fixes may all be so far to one side, for minutes."""
+_SHUNNED: Final = 0.03
+"""In weights at each fix. It is just enough to break a tie between two roads."""
 _BEAM: Final = 15.0
 """In weights. A state that is so much dearer than the best is dropped."""
 _MOST_SEARCHED: Final = 4000
@@ -76,9 +78,11 @@ class Paths:
     def __init__(self, roads: Roads, times: list[float], shunned: set[Road]) -> None:
         """`times` are the fixes', by number. A planned line has none.
 
-        A path keeps off the `shunned` roads wherever drift could explain the fixes on others.
+        To check an earlier match, give its roads as `shunned`. The path then keeps to them only
+        where more speaks for them than a few metres between two lines.
         """
         self._roads, self._times, self._shunned = roads, times, shunned
+        self._free_m = _DRIFT_M if shunned else 0.0
         self._is_driven = roads.are_driven and bool(times)
         self._needed_m_s = 0.0
         """The free-flow speed of a road on which the way to this fix was not too fast."""
@@ -212,7 +216,7 @@ class Paths:
             cost = end.cost + _TURN_ROUND_M if onward is road.back else end.cost
             # A path may join a street a little way from the junction that the map gives it.
             cost += distance(onward.start_x - end.x, onward.start_y - end.y)
-            if self._is_driven:
+            if self._shunned:
                 cost += _CHANGE_M * abs(log(onward.free_m_s / road.free_m_s))
             if cost < self._entered.get(onward, inf):
                 self._entered[onward] = cost
@@ -240,14 +244,14 @@ class Paths:
 
     def _price(self, state: State) -> float:
         """Normal errors near the road, and a long tail."""
-        errors = distance(state.x - self._x, state.y - self._y) / _ERROR_M
+        errors = max(distance(state.x - self._x, state.y - self._y) - self._free_m, 0.0) / _ERROR_M
         weights = errors * errors / 2 if errors < 2 else min(2 * errors - 2, _POOR)
         road = state.road
         if road is not None:
             if self._needed_m_s > road.free_m_s:
                 weights += _TOO_FAST * min(self._needed_m_s / road.free_m_s - 1, 1.0)
             if road in self._shunned:
-                weights += _DRIFT
+                weights += _SHUNNED
         return self._weight * weights
 
     def _settle(self) -> None:

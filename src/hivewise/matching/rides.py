@@ -55,7 +55,9 @@ def in_order(fixes: Sequence[Timed]) -> list[Timed]:
 def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[Driven]]:
     """There must be fixes at two times or more, in any order."""
     # Times that are all whole minutes were cut short. Others that are alike came in one burst.
-    fixes = sorted(fixes, key=itemgetter(0)) if any(fix[0] % 60 for fix in fixes) else in_order(fixes)
+    fixes = (
+        sorted(fixes, key=itemgetter(0)) if any(fix[0] % 60 for fix in fixes) else in_order(fixes)
+    )
     points: list[Point] = []
     times: list[float] = []
     for first in range(0, len(fixes), _AT_ONCE):
@@ -63,8 +65,8 @@ def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[D
         points += [(roads.x_of(lon), roads.y_of(lat)) for _, lat, lon in some]
         times += [fix[0] for fix in some]
         yield
-    if len(true := (yield from without_bursts(points, times, mode))) < len(points):
-        points, times = [points[n] for n in true], [times[n] for n in true]
+    points, times = yield from without_bursts(points, times, mode)
+    is_batched = 2 * len(times) <= len(set(fixes))
     if len(true := (yield from without_frozen(points, times))) < len(points):
         points, times = [points[n] for n in true], [times[n] for n in true]
     kept = yield from spaced(points)
@@ -79,7 +81,7 @@ def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[D
         stays.append(Stay(times[came], times[left], points[came], route.is_aside(place)))
         yield
     unsure = yield from route.beside_others(kept)
-    trace, legs = _Trace(points, times, kept, stays), list[Driven]()
+    trace, legs = _Trace(points, times, kept, stays, is_batched), list[Driven]()
     for run in runs:
         more = yield from _legs(trace, run, route, unsure, mode)
         comes_back = bool(legs and more) and legs[-1].road == more[0].road
@@ -97,7 +99,12 @@ def off_the_map(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> str:
 
 class _Trace:
     def __init__(
-        self, points: list[Point], times: list[float], kept: list[int], stays: list[Stay]
+        self,
+        points: list[Point],
+        times: list[float],
+        kept: list[int],
+        stays: list[Stay],
+        is_batched: bool,
     ) -> None:
         self.stays = stays
         self._points, self._times, self._kept = points, times, kept
@@ -109,7 +116,8 @@ class _Trace:
         whole_m = sorted(ways_m[:-1] or ways_m)
         is_even = median(ways_m) <= _EVEN * whole_m[len(whole_m) // 10]
         off_s = max([abs(remainder(step_s, usual_s)) for step_s in steps_s])
-        self._by_distance = is_even and off_s >= max(usual_s / 10, 1)  # as no clock's ticks are
+        # No clock's ticks are so uneven, but the times at which batches come may be.
+        self._by_distance = is_even and off_s >= max(usual_s / 10, 1) and not is_batched
         has_steps = self._by_distance or usual_s <= self._gap_s
         self._step_m = SPACING_M + _EVEN * median(ways_m) if has_steps else 0.0
 
@@ -186,7 +194,9 @@ def _along(anchor: tuple[int, float]) -> float:
     return anchor[1]
 
 
-def _legs(trace: _Trace, run: Run, route: Route, unsure: set[Road], mode: Mode) -> Steps[list[Driven]]:
+def _legs(
+    trace: _Trace, run: Run, route: Route, unsure: set[Road], mode: Mode
+) -> Steps[list[Driven]]:
     legs: list[Driven] = []
     if len(run.anchors) < 2:  # one fix may lie on a road by chance
         return legs

@@ -108,7 +108,11 @@ def queues(
                 away_m = dist(stay.place, (road.start_x, road.start_y))
                 is_there = away_m <= _AT_IT_M or stay.middle_s >= passed_s[number]
                 creeps = boards and away_m <= _QUEUE_M and _creeps(run, stay, along, time_of, mode)
-                if since_s <= stay.came_s and stay.middle_s <= until_s and (boards or not stay.is_aside):
+                if (
+                    since_s <= stay.came_s
+                    and stay.middle_s <= until_s
+                    and (boards or not stay.is_aside)
+                ):
                     if is_there or creeps:
                         found.setdefault(stay, number)
                     elif creeps is None:

@@ -13,6 +13,7 @@ import msgspec
 
 from hivewise.api.enrolment import Failure
 from hivewise.api.errors import NotAllowed, Unavailable
+from hivewise.api.trust import client_context
 from hivewise.node.config import ConfigError
 from hivewise.pki.stamps import stamp_of
 
@@ -29,14 +30,14 @@ def trusting(certificates: Path | None, setting: str) -> ssl.SSLContext:
 
 @lru_cache(maxsize=2)
 def _context(certificates: Path | None, stamp: str) -> ssl.SSLContext:
-    return ssl.create_default_context(cafile=certificates)
+    return client_context(certificates)
 
 
 class Copies:
     def __init__(self, urls: list[str], trust: Path | None) -> None:
         self.urls = random.sample(urls, len(urls))
         """The one that answered last is first."""
-        # The system's certificates are slow to load, and most starts call nobody.
+        # The usual certificates are slow to load, and most starts call nobody.
         self._trust, self._tls = trust, trusting(trust, "enrolment_trust") if trust else None
 
     def call(self, path: str, body: msgspec.Struct | None = None) -> bytes:

@@ -11,7 +11,18 @@ import osmium
 
 from hivewise.files.table import FileError
 from hivewise.maps.osm.markup import markup_of
-from hivewise.maps.osm.tags import BARRIERS, TRACK_KEYS, Use, can_hold_traffic, is_out_of_use, keys_read, kinds_for, stopped_by, use_of, without
+from hivewise.maps.osm.tags import (
+    BARRIERS,
+    TRACK_KEYS,
+    Use,
+    can_hold_traffic,
+    is_out_of_use,
+    keys_read,
+    kinds_for,
+    stopped_by,
+    use_of,
+    without,
+)
 from hivewise.maps.sources import extract_format
 from hivewise.model.citymap import MAX_LATITUDE
 from hivewise.model.context import Mode
@@ -157,7 +168,9 @@ def _read(
     extract = Extract()
     places = osmium.NodeLocationsForWays(osmium.index.create_map("flex_mem"))
     places.ignore_errors()
-    marked = osmium.filter.TagFilter(*_STOPS, *_CROSSING_LIGHTS, *[("barrier", kind) for kind in BARRIERS])
+    marked = osmium.filter.TagFilter(
+        *_STOPS, *_CROSSING_LIGHTS, *[("barrier", kind) for kind in BARRIERS]
+    )
     for node in _objects(file, osmium.osm.NODE, places, marked):
         if ("node", node.id) in deleted:
             continue

@@ -59,7 +59,10 @@ def roads_of(extract: Extract) -> Iterator[tuple[Segment, Line]]:
 
 def _modes(extract: Extract, street: Street, nodes: list[int], backward: bool) -> tuple[Mode, ...]:
     """Guests may use it only if they can go all the way."""
-    own, each = street[0].modes[backward], [e.way.use.guests[e.is_against != backward] for e in street]
+    own, each = (
+        street[0].modes[backward],
+        [e.way.use.guests[e.is_against != backward] for e in street],
+    )
     if not all(each):
         return own
     barred = [extract.barriers.get(node, ()) for node in nodes[1:-1]]
