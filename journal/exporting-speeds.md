@@ -25,3 +25,9 @@ On the demo of 40 devices over Leipzig's 36,864 segments for cars, with city lin
 
 `osrm-customize` 26.10 loaded every line and used 3,222. On 100 random routes, 2,186 steps were in the file. OSRM's
 duration matched the exported speed on all of them, to within its tenth of a second and 0.5%.
+
+## Weights
+
+OSRM's updater has three cases. With three columns, a road's weight becomes its time, so the profile's penalties go, and a profile that weighs by distance gets other units.
+With an empty fourth, the weight stays. With a number there, it is the length over that number. Only the profile knows the number that would keep a penalty and follow the traffic too.
+So the default is the empty column, which changes times and no route, and `--reweigh` gives three. This is from OSRM's source, and was not run.

@@ -49,7 +49,9 @@ async def test_a_name_is_revoked_by_any_clock_and_with_no_register(city, ahead_s
     await lose_register(city)
     await city.order("revoke", "van", ahead_s=ahead_s)
     assert is_out(city, van)
-    assert await city.enrol(again := Install("van", new_key()), first=True) and city.admits(again)
+    city.run("delegate", city.ca, new := city.new_folder(), "--replace")
+    await city.serve(new)
+    await depositor(city)
 
 
 @pytest.mark.parametrize("loss", ["file", "folder", "backup"])
