@@ -83,6 +83,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [app-ids](app-ids.md) | Translating the ids that apps use | |
 | [exporting-speeds](exporting-speeds.md) | Exporting speeds | |
 | [matching](matching.md) | Matching GPS on the device | |
+| [misleading-rides](misleading-rides.md) | Stops off the road, roads alongside and fixes in bursts | |
 | [openstreetmap](openstreetmap.md) | Segments from OpenStreetMap | |
 | **The model** | | |
 | [confidence](confidence.md) | What the confidence score means | In part, by history |

@@ -619,7 +619,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [919](919-ca-lost-revives-an-erase.md) | After `ca lost`, a keeper that had missed an erase served it | fixed |
 | [920](920-rolled-back-phone-shares-again.md) | A phone whose disk image is rolled back shares erased trips again | partly fixed |
 | [921](921-restored-phone-leaves-far-deposits.md) | On a map of over 2,500 zones, a restored phone's far deposits stay | fixed |
-| [922](922-lost-register-misses-phones.md) | A service that has lost its register misses phones | partly fixed |
+| [922](922-lost-register-misses-phones.md) | A service that has lost its register misses phones | fixed |
 | [927](927-suspended-box-stops-withdrawing.md) | A suspended box stops withdrawing, and `live` is lost with the data folder | fixed |
 | [929](929-half-as-long-again.md) | A road that takes half as long again often keeps its old time | partly fixed |
 | [930](930-wiped-phone-is-pooled-twice.md) | A wiped phone was pooled twice for up to 2 s | fixed |
@@ -787,4 +787,9 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1505](1505-replaced-answers-after-cuts.md) | Replaced answers are used for over 10 s in four schedules | fixed |
 | [1506](1506-judge-and-a-wiped-box-s-record.md) | `lab check` takes a wiped box's earlier record for a leak | fixed |
 | [1507](1507-blocked-phones-and-an-added-box.md) | A label is missing when phones are blocked from one of two boxes, and the other was added in a cut | open |
+| [1700](1700-stop-off-the-road.md) | A stop off the road was stored as traffic | fixed |
+| [1701](1701-service-roads-shut-to-cars.md) | A ferry whose ramps are service roads was never timed | fixed |
+| [1702](1702-road-alongside.md) | A motorway's times went to the street below | partly fixed |
+| [1703](1703-crossings-misread.md) | Tram tracks were taken for a railway, and a path's lights were missed | fixed |
+| [1704](1704-fixes-in-bursts.md) | Fixes that were stamped as they came gave wrong times | fixed |
 | [1740](1740-first-call-of-a-slow-clock.md) | The first call from a slow clock, or a jam of hours, can show a trip | limit |

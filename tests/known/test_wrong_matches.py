@@ -9,11 +9,13 @@ from tests.rides.test_matching import (
     CITY,
     EAST,
     is_a_poor_stop_found,
+    legs_of,
     marked,
     matched,
     paused_at_lights,
     with_a_ferry,
 )
+from tests.rides.test_misleading import along, twins
 from tests.store.conftest import data, start, stop
 from tests.store.test_logs_and_new_ids import city, observe
 
@@ -62,3 +64,12 @@ def test_nor_is_a_short_stop_by_a_crossing_a_wait(struck):
 @unless_spared("a pause at unmarked lights has the fixes of a jam in a short tunnel (1060)")
 def test_a_recorder_that_writes_every_15_s_and_pauses_keeps_a_wait(struck):
     should(paused_at_lights(15, not struck), "the leg with the wait is not timed")
+
+
+@unless_spared("a drive on the street below has the fixes of a jam on the viaduct (1702)")
+def test_a_detour_along_the_street_below_is_no_jam(tmp_path, struck):
+    city = twins(tmp_path, {"maxspeed": 100}, {"maxspeed": 40}, 8 if struck else 30)
+    seen_m = -2 if struck else -24  # its fixes drift by 6 m
+    corners = [(-500, 0), (0, 0), (100, seen_m), (2900, seen_m), (3000, 0), (3500, 0)]
+    timed = [leg.road.segment for leg in legs_of(along(corners), city) if leg.seconds]
+    should([1] not in [city.lines[road].ways() for road in timed], "the viaduct has its time")
