@@ -2,7 +2,7 @@
 
 import inspect
 import os
-import sys
+import socket
 from collections import Counter
 
 import pytest
@@ -58,12 +58,18 @@ def _has_an_event_loop(item):
 _addresses = []
 
 
-def _note_addresses(event, arguments):
-    if event in ("socket.bind", "socket.connect"):
-        _addresses.append(arguments[1])
+def _noting(call):
+    """An audit hook would do too, but it has `marshal.loads` copy a shard's whole mailbox."""
+
+    def noted(sock, address):
+        _addresses.append(address)
+        return call(sock, address)
+
+    return noted
 
 
-sys.addaudithook(_note_addresses)
+socket.socket.bind = _noting(socket.socket.bind)
+socket.socket.connect = _noting(socket.socket.connect)
 
 
 @pytest.hookimpl(wrapper=True)
