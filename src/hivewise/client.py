@@ -19,6 +19,7 @@ from hivewise.api.device import (
     Erased,
     Erasure,
     Itemized,
+    Period,
     Shared,
     Status,
     Stored,
@@ -180,6 +181,9 @@ class Client(AskingClient[CallLine]):
     async def _observe_itemized(self, rows: list[Observation]) -> Itemized:
         data, asks = await encode_rows(rows), {ITEMIZE_HEADER: "1"}
         return await self._send("POST", "observations", Itemized, data, _CALL_S, more_headers=asks)
+
+    async def _unnamed_rows(self, period: Period) -> int:
+        return await self._call("POST", "unnamed-rows", int, period, timeout_s=_WHOLE_STORE_S)
 
     async def status(self) -> Status:
         return await self._call("GET", "status", Status, timeout_s=5)

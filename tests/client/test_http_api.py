@@ -28,6 +28,7 @@ from tests.rides.grid import ZIGZAG, drive, grid
 
 ONE = {"segment": 2, "time": "2027-01-04T08:10:00", "weather": "rain", "seconds": 61.5, "id": "a"}
 BODIES = {
+    "unnamed_rows": {"since": "2027-01-04T08:00:00"},
     "ask_many": {"questions": [{"segment": 1, "time": "08:10", "weather": "rain"}]},
     "notify": {"event": "woke"},
     "trip": {"segments": [1, 2], "time": "08:10", "weather": "rain", "deadline_ms": 2000},

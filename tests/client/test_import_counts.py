@@ -44,6 +44,40 @@ async def test_erased_rows_are_stored_again_only_on_the_users_word(town, box, ob
     assert await observe("box", log, options=source) == (0, [0, 4, 0])
 
 
+SHARED, EARLY, LATE = [(2, 10), (3, 11)], [(2, 20), (3, 21)], [(2, 30), (3, 31)]
+
+
+@pytest.mark.parametrize("options", ["", "--source b"])
+@pytest.mark.parametrize(
+    ("one", "other"),
+    [
+        (SHARED + EARLY, SHARED + LATE),
+        (SHARED + LATE, SHARED + EARLY),
+        ([(2, 1), *SHARED], [(3, 2), *SHARED]),
+        ([(2, 1), SHARED[0], *LATE], [(3, 2), SHARED[0], *EARLY]),
+    ],
+)
+async def test_two_logs_that_share_rows_lose_none(box, observe, one, other, options):
+    before, own = (await box[1].status()).observations, len(set(other) - set(one))
+    await observe("box", one)
+    assert await observe("box", other, options=options) == (1, [own, 0, 0])
+    for log, source in (one, "a"), (other, "b"):
+        assert (await observe("box", log, options=f"--source {source}"))[0] == 0
+    assert (await box[1].status()).observations == before + len(one) + len(other)
+
+
+@pytest.mark.parametrize("options", ["", "--source van"])
+@pytest.mark.parametrize(
+    "again",
+    [SHARED + EARLY + LATE, EARLY[1:] + LATE, [(2, 1), *SHARED], [*SHARED, (2, 15), *EARLY]],
+    ids=["longer", "a later window", "an earlier window", "a late row"],
+)
+async def test_another_export_of_one_log_is_in_no_doubt(box, observe, again, options):
+    await observe("box", log := SHARED + EARLY)
+    new = len(set(again) - set(log))
+    assert await observe("box", again, options=options) == (0, [new, len(again) - new, 0])
+
+
 async def test_files_that_a_phone_gets_merged_are_counted_apart(town, box, observe):
     await town.start("phone", seeds=(box[0].peer,))
     files = [(1, 0), (1, 3)], [(2, 1), (1, 3), (2, 4), (101, 5)], [(102, 2)]

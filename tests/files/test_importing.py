@@ -29,6 +29,7 @@ def imported(tmp_path, monkeypatch, *files, is_loaded=True):
     status.network_map = status.map_digest
     node = SimpleNamespace(
         status=lambda: status,
+        _unnamed_rows=lambda _: 0,
         _observe_itemized=lambda some: sent.extend(some) or Itemized(len(some), 0),
     )
     monkeypatch.setattr(command, "connect", lambda *_: nullcontext(node))

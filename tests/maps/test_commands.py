@@ -261,6 +261,25 @@ def test_only_a_map_that_was_built_after_the_last_edition_may_follow_it():
     assert published().map.register != before.map.register
 
 
+@pytest.mark.parametrize(
+    ("roads", "is_refused"),
+    [
+        ([replace(road, segment=ROADS[n - 1].segment) for n, road in enumerate(ROADS)], True),
+        ([*ROADS[1:], replace(NEW, segment=ROADS[0].segment)], True),
+        ([replace(road, segment=road.segment + 10**6) for road in ROADS], False),
+        ([replace(road, x=road.x + 5000) for road in [*ROADS, NEW]], False),
+        ([replace(ROADS[0], length_m=2 * ROADS[0].length_m), *ROADS[1:]], False),
+    ],
+    ids=["all shifted", "a closed road's", "all unused", "another origin", "one rebuilt"],
+)
+def test_a_new_register_may_give_no_id_to_another_road(roads, is_refused):
+    run("ca publish ca --map 1.map")
+    before = published()
+    write("new.csv", roads)
+    said = run("ca publish ca --map new.csv --new-register", fails=is_refused)
+    assert ("may mean other roads" in said) == (published() == before) == is_refused
+
+
 def test_a_restored_authority_publishes_only_once_it_has_the_edition_in_use():
     run("ca publish ca --map 1.map")
     Authority(Path("ca")).list_hubs(["box"])

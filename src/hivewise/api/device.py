@@ -110,6 +110,13 @@ class Itemized(msgspec.Struct, frozen=True, omit_defaults=True):
     """The places of those duplicates that are not on the disk, since they were erased."""
 
 
+class Period(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """On the city's clock. Neither time is itself in it."""
+
+    since: dt.datetime | None = None
+    until: dt.datetime | None = None
+
+
 class Erased(msgspec.Struct, frozen=True, omit_defaults=True):
     """The trips no longer shape this device's answers."""
 

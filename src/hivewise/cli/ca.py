@@ -475,9 +475,7 @@ def publish(
                 typer.echo(
                     "Any deposits of a map with other ids are dropped. Answers are then labelled "
                     "for a lease. To end that sooner, run `hivewise ca lost CA --fleet FILE` once "
-                    "every box has this edition.\n"
-                    "Nodes with no `map` setting keep the old ids, but any that enrols later has "
-                    "the new ones. So set `map` on every node to the one that its apps use."
+                    "every box has this edition."
                 )
         if phones_know:
             signer.forget_earlier_lists()

@@ -17,7 +17,7 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 import typer
 from msgspec.structs import replace
 
-from hivewise.api.device import Itemized, Status
+from hivewise.api.device import Itemized, Period, Status
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError
 from hivewise.cli.connect import (
     ApiOption,
@@ -27,6 +27,7 @@ from hivewise.cli.connect import (
     connect,
     print_json,
 )
+from hivewise.cli.overlap import Overlap
 from hivewise.files.numbers import DecimalMark
 from hivewise.files.observations import (
     OPTIONAL,
@@ -80,6 +81,16 @@ class Tally:
     """Those that the map lacks. Their trips are kept, and count once a map has them."""
     erased: int = 0
     """Rows that were left out, since they had been erased."""
+    in_doubt: int = 0
+    """Rows that were left out as equal to stored trips, which may be another log's."""
+
+    def __post_init__(self) -> None:
+        self.overlap = Overlap()
+
+    def set_doubts_apart(self, client: "BlockingClient", is_alone: bool) -> None:
+        if not self.stopped and self.overlap.is_in_doubt(client._unnamed_rows, is_alone):
+            self.in_doubt = self.overlap.known
+            self.duplicates -= self.in_doubt
 
     def reject(self, error: FileError) -> None:
         self.bad_rows += 1
@@ -109,6 +120,8 @@ class _Sent(NamedTuple):
             tally.erased += place in erased
             tally.duplicates += place in known and place not in erased
             tally.stored += place not in known
+            if place not in erased:
+                tally.overlap.add(row, place in known)
             if row.segment in unknown and place not in erased:
                 at = bisect_left(listed := tally.unknown_segments, row.segment)
                 listed[at : bisect_right(listed, row.segment)] = [row.segment]
@@ -156,6 +169,8 @@ def observe(
     Good rows are stored and bad ones are named. Importing a file again adds only what is new.
     """
     tallies, source = [Tally(path_text(path)) for path in files], source and path_text(source)
+    for tally in tallies:
+        tally.overlap.source = source or None
     with connect(config, api, token) as client:
         status = client.status()
         city, zone = _map_in_force(status), _zone_of(status)
@@ -199,13 +214,18 @@ def observe(
         if status.kind == "phone":  # it hides a trip's ends only if it is given its legs together
             entries = merge(*map(chain.from_iterable, each), key=lambda entry: entry.row.wall_time)
             jobs = [(_batches(entries, all_roads), tallies)]
+        unnamed = client._unnamed_rows(Period()) if source else 0
         for batches, counted in jobs:
             _import(client, _with_turns(batches, city) if city else batches, counted)
+            before, unnamed = unnamed, unnamed and client._unnamed_rows(Period())
+            # A source's rows are surely its own, unless it has just taken some that had none.
+            for tally in counted if not source or unnamed < before else ():
+                tally.set_doubts_apart(client, len(counted) == 1)
             for tally in counted * (not as_json):
                 _report(tally, source)
     if as_json:
         print_json(tallies)
-    if any(tally.bad_rows or tally.stopped for tally in tallies):
+    if any(tally.bad_rows or tally.stopped or tally.in_doubt for tally in tallies):
         raise typer.Exit(1)
 
 
@@ -373,6 +393,14 @@ def _report(tally: Tally, source: str | None) -> None:
         f"{tally.bad_rows:,} bad rows left out"
         f"{'; stopped early, and it is safe to import the file again' if tally.stopped else ''}"
     )
+    if tally.in_doubt:
+        typer.echo(
+            f"error: {tally.file}: {tally.in_doubt:,} rows equal stored trips and were not stored,"
+            " but those may be of another log, since this file lacks other trips of their time."
+            " If so, import both logs again, each with a --source of its own: that stores what is"
+            " missing, and nothing twice. If it is the same log, nothing is missing.",
+            err=True,
+        )
     if tally.erased:
         typer.echo(
             f"{tally.file}: {tally.erased:,} rows were left out, since they were erased from this"

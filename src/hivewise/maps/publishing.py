@@ -2,7 +2,10 @@
 
 from hivewise.maps.body import write_body
 from hivewise.maps.mapfile import MapFile
+from hivewise.maps.sources import open_map
 from hivewise.model.calendar import Calendar
+from hivewise.model.citymap import CityMap, Segment, junctions
+from hivewise.model.comparing import Comparison, compare
 from hivewise.model.revising import publishing
 from hivewise.pki.authority import Authority
 from hivewise.pki.edition import EDITION_FILE, Edition, copy_with_header, edition_in
@@ -25,6 +28,8 @@ def publish(
             if last.map and last.map.digest not in city.lineage:
                 if not new_register:
                     raise CertificateError(_not_after(city, last, str(path)))
+                if edition_in(path).map == last.map:
+                    _check_no_id_is_reused(open_map(path), city)
                 published = ()
             name, published = city.name, publishing(city, editions.next_number, published)
         elif name and edition_in(path).map != name:
@@ -42,6 +47,27 @@ def take_up(authority: Authority, edition: Edition, city: MapFile | None) -> Non
     with authority.editions(recovering=True) as editions:
         if edition.number >= max(editions.last.number, 1):
             write_body(city, authority.folder / EDITION_FILE, signed=editions.sign(edition))
+
+
+def _check_no_id_is_reused(old: CityMap, new: CityMap) -> None:
+    """A node with no `map` keeps the ids that it enrolled with, so both sets will be in use."""
+    roads = [*old.segments.values(), *(was.road for was in old.retired.values())]
+    shared = [(was, now) for was in roads if (now := new.segments.get(was.segment))]
+    found = compare(roads, new, geographic=old.geographic) if shared else None
+    if found and (reused := [was.segment for was, now in shared if not _stays(was, now, found)]):
+        raise CertificateError(
+            f"{len(reused):,} of this map's ids, such as {reused[0]}, may mean other roads in the"
+            " last edition, and apps would get the wrong roads' times. Give each road the id that"
+            " it has there, or one that has never been used"
+        )
+
+
+def _stays(was: Segment, now: Segment, found: Comparison) -> bool:
+    """A road may be rebuilt between its junctions, or leave its id to a part when it is split."""
+    if (id := was.segment) in found.kept:
+        return found.kept[id] == id
+    heirs = [heir.segment for heir in found.successors.get(id, ())]
+    return id in heirs or junctions(was) == junctions(now)
 
 
 def _not_after(city: MapFile, last: Edition, path: str) -> str:

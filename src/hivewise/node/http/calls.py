@@ -1,6 +1,7 @@
 """The calls under /v1/, in the one table from which both the server and its OpenAPI are made."""
 
 from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 from typing import Annotated, Any, Final, NamedTuple
 
 import msgspec
@@ -13,6 +14,7 @@ from hivewise.api.device import (
     Erased,
     Erasure,
     Itemized,
+    Period,
     Shared,
     Status,
     Stored,
@@ -122,6 +124,12 @@ async def observe(device: Device, upload: Upload) -> Stored | Itemized:
     if upload.itemize:
         return Itemized(*counts, receipt.known, erased=receipt.erased)
     return Stored(*counts, len(receipt.erased))
+
+
+async def unnamed_rows(device: Device, period: Period) -> int:
+    """Count the imported rows that have no source or id. By this `observe` tells logs apart."""
+    count = partial(device.archive.store.count_unnamed, period.since, period.until)
+    return await device.archive.call(count)
 
 
 async def ride(device: Device, recording: Recording) -> Ride:
@@ -269,6 +277,7 @@ CALLS: Final = (
         max_body_bytes=32 << 20,
     ),
     Call("POST", "/v1/rides", ride, Recording, Ride, documented_as=Trace, max_body_bytes=16 << 20),
+    Call("POST", "/v1/unnamed-rows", unnamed_rows, Period, int),
     Call("GET", "/v1/status", status, None, Status),
     Call("GET", "/v1/fleet", fleet, None, Fleet),
     Call("GET", "/v1/shared", shared, None, list[Shared]),

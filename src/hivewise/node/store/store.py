@@ -315,6 +315,9 @@ class Store:
             legs += (stored_leg(trip, stored.roads.own_id(trip.road, ids)) for trip in trips)
         return list(filter(None, legs))
 
+    def count_unnamed(self, since: datetime | None, until: datetime | None) -> int:
+        return self._stored.table.count_unnamed(since, until)
+
     def was_erased(self, traces: Sequence[str], weather: Weather, mode: Mode | None) -> bool:
         """Whether a ride with one of these digests was, as a whole."""
         return self._stored.erased_rows.has_ride(traces, weather, mode)

@@ -264,6 +264,13 @@ class TripTable:
             if not names.isdisjoint(_endings(own[0] or b"") + own if is_former else own)
         ]
 
+    def count_unnamed(self, since: datetime | None, until: datetime | None) -> int:
+        """The rows of files that have neither a source nor an id, strictly between those times."""
+        sql = "SELECT count(*) FROM trips WHERE repeat AND source IS NULL AND id IS NULL"
+        edges = (since or datetime.min, until or datetime.max)
+        period = (microseconds(edge.replace(tzinfo=None)) for edge in edges)
+        return int(self._database.select(f"{sql} AND time > ? AND time < ?", *period)[0][0])
+
     def has_ids_with_no_source(self) -> bool:
         sql = "SELECT 1 FROM trips WHERE id NOT NULL AND source IS NULL"
         return bool(self._database.select(f"{sql} AND NOT ({MAY_BE_OF_RIDE}) LIMIT 1"))
