@@ -8,7 +8,7 @@ from random import Random
 from statistics import fmean
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from hivewise.model.cells import EMPTY, after, counted_in, with_none_waiting
@@ -92,6 +92,7 @@ def test_at_any_moment_all_trips_are_published_but_the_few_that_wait(samples, se
 
 @settings(derandomize=True, database=None, deadline=None, max_examples=40)
 @given(st.integers(), st.sampled_from([0, 1]))
+@example(seed=37117, days_apart=1)  # the last three to arrive show that the road has changed
 def test_one_at_a_time_or_all_at_once_ordinary_trips_give_the_same_figures(seed, days_apart):
     """Where each road has a multiple of three none waits, so they also agree on the next day."""
     random = Random(seed)

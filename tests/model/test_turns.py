@@ -176,9 +176,18 @@ def test_a_rider_who_takes_to_another_turn_keeps_the_time_of_the_first():
     assert [turn.own.seconds for turn in said.turns] == pytest.approx([51, 151], rel=0.02)
 
 
-def test_a_turn_that_is_freed_of_anothers_two_stops_shows_only_the_moving_time():
+def test_two_stops_by_another_exit_show_in_no_figure():
     said = rider({AHEAD: trips(10, 40, 0.05), LEFT: [170, 190]})
-    assert said.turns[0].own.seconds == said.stops.moving_s and not said.turns[0].own.stops
+    assert said.seconds == pytest.approx(40, rel=0.05)
+    assert said.stops is None and said.turns == (Turn(AHEAD),)
+    assert said == rider({AHEAD: trips(10, 40, 0.05), LEFT: [230, 260]})
+
+
+def test_two_slow_trips_with_no_known_exit_are_not_taken_to_have_gone_another_way():
+    quick, slow = [7.22, 9.45, 10.07], [19.0, 20.13]
+    said = rider({AHEAD: quick, None: slow})
+    assert said.turns == (Turn(AHEAD),)
+    assert weigh([said], AHEAD)[0].seconds == pytest.approx(12, rel=0.1)
 
 
 def test_a_turn_that_has_changed_keeps_its_figures_though_the_whole_missed_the_change():

@@ -133,10 +133,27 @@ def shown(cell: Cell, road: Segment | None) -> Evidence | None:
     if road is not None and may_hold_walks(road, evidence):
         trips = drives(road, cell, counted_in(cell))
         evidence = evidence_of(trips) if len(trips) >= STEP else NO_EVIDENCE
+    if _stops_went_another_way(cell, evidence):
+        evidence = msgspec.structs.replace(evidence, waits=None)
     if not evidence.count:
         return None
     evidence = rounded(evidence)
     return _weakened(evidence) if cell.carried else evidence
+
+
+def _stops_went_another_way(cell: Cell, evidence: Evidence) -> bool:
+    """Whether its only stops are the only two trips that are known to have left its usual exit.
+
+    They then wait for a third. Figures with and without them would show the two by difference.
+    """
+    if evidence.waits is None or evidence.waits.count >= STEP or not cell.turns:
+        return False
+    trips = counted_in(cell)
+    by_exit = [set(trips_of(cell.history, EXIT, n + 1)) for n in range(len(cell.exits))]
+    taken = sorted([[trip for trip in trips if trip in own] for own in by_exit], key=len)
+    others = sorted([value for own in taken[:-1] for _, value in own])
+    slowest = sorted([value for _, value in trips])[-evidence.waits.count :]
+    return others == slowest and len(taken[-1]) >= STEP
 
 
 def day_known(cell: Cell) -> int:

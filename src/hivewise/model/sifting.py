@@ -116,7 +116,8 @@ def _since_change(trips: list[Trip]) -> list[Trip]:
     # The way back from a short spell is no leap, so the days before that are looked at too.
     recent = min(first, max(len(days) - _LONGEST_SPELL - _DAYS_BACK - _FEWEST_DAYS, 0))
     if leap := _leap(days[recent:]):
-        first = max(first, recent + leap)
+        # A backlog's last step may bring three of the earlier days. Three others must then go too.
+        first = max(first, recent + leap, 2 * STEP)
     return trips[starts[first] :]
 
 

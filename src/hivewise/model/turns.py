@@ -10,9 +10,7 @@ from collections.abc import Callable
 from math import comb, log, sqrt
 from typing import Final
 
-from msgspec.structs import replace
-
-from hivewise.model.cells import Cell, counted_in, drives, shown
+from hivewise.model.cells import Cell, counted_in, drives
 from hivewise.model.citymap import Segment
 from hivewise.model.estimate import Estimate
 from hivewise.model.history import EXIT, Trip, marks_of, trips_of
@@ -53,7 +51,7 @@ def turns_of(
         if any(len(trips) >= STEP and _differ(own, trips, has_changed) for trips in rivals):
             turns.append((exit, rounded(evidence_of(own))))
         else:
-            turns.append((exit, _without_stops(cell, road, own, rest)))
+            turns.append((exit, None))
     return turns
 
 
@@ -78,18 +76,6 @@ def _drives(cell: Cell, road: Segment | None, trips: list[Trip]) -> list[Trip]:
         whole = drives(road, cell, counted_in(cell)) if trips else []
         return [trip for trip in trips if trip in whole]
     return drives(road, Cell(evidence_of(trips), cell.history), trips)
-
-
-def _without_stops(
-    cell: Cell, road: Segment | None, own: list[Trip], rest: list[Trip]
-) -> Evidence | None:
-    """The whole's moving trips, if its only stops are the two trips that went another way."""
-    waits = cell.evidence.waits
-    if waits is None or not waits.count == len(rest) < STEP:
-        return None
-    if min([value for _, value in rest]) <= max([value for _, value in own]):
-        return None
-    return shown(replace(cell, evidence=replace(cell.evidence, waits=None)), None)
 
 
 def _has_all_stops(one: list[Trip], other: list[Trip]) -> bool:
