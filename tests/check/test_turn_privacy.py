@@ -3,13 +3,22 @@
 import pytest
 from msgspec.structs import replace
 
-from hivewise.model.estimate import Figures, Stops, Turn
+from hivewise.model.dates import on_day
+from hivewise.model.estimate import Figures, Lull, Stops, Turn, Weekdays
 from hivewise.routing.messages import Reply
 from tests.check.runs import faults
 
 OWN = Figures(90.0, 80.0, 100.0, 0.3, 3, 0.1, 0.1)
 STOPS = Stops(0.3, 200.0, 5.0, 58.0, 0.1)
-any_detail = pytest.mark.parametrize("detail", [{"turns": (Turn(8),)}, {"jam": True}])
+any_detail = pytest.mark.parametrize(
+    "detail",
+    [
+        {"turns": (Turn(8),)},
+        {"jam": True},
+        {"weekdays": (Weekdays(32),)},
+        {"lull": Lull(1.5, True)},
+    ],
+)
 
 
 @pytest.mark.parametrize(
@@ -36,3 +45,18 @@ def test_a_message_may_name_no_turn_or_jam_that_was_not_published(run, detail):
     for said in answer, replace(answer, estimate=replace(answer.estimate, **detail)):
         run.node("b", 5).sent("fog", Reply(1, answer=said))
     assert faults(run.check()) == {"unpublished_answer": 1}
+
+
+def test_a_days_own_figures_need_three_trips_and_the_usual_days_three_more(run):
+    for name, held in ("b", 6), ("c", 5):
+        run.observe(name, held)
+        run.publish(name, 0.5, weekdays=(Weekdays(4, OWN),))
+    assert faults(run.check()) == {"lone_weekday": 1}
+
+
+@pytest.mark.parametrize(("high_s", "expected"), [(100.0, {}), (101.0, {"false_tags": 1})])
+def test_a_reply_may_have_the_figures_that_its_node_published_for_a_day(run, high_s, expected):
+    run.observe("b", 6)
+    answer = run.publish("b", 0.5, weekdays=(Weekdays(4, OWN),))
+    run.ask(1, replace(answer, estimate=replace(on_day(4, answer.estimate), high_s=high_s)))
+    assert faults(run.check()) == expected

@@ -110,7 +110,7 @@ def test_a_full_entry_takes_only_news_and_has_the_keepers_label(monkeypatch):
     story.phone("bob", {(last := context_of(255, 0)): 0.3}, dialable=False)
     story.settle()
     story.run(GRACE_S)
-    knows = {context_of(road, slot): 0.9 for road in range(128, 256) for slot in range(96)}
+    knows = {context_of(road, slot): 0.9 for road in range(32, 256) for slot in range(96)}
     story.publish("van", knows)
     entries = [story.devices[box].router.role._intake for box in ("f0", "f1")]
     for _ in range(100):

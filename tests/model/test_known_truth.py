@@ -13,8 +13,9 @@ from hivewise.api.outcomes import reply_to
 from hivewise.api.trips import ask_trip
 from hivewise.model.citymap import Segment
 from hivewise.model.context import context_of, slot_of, split
-from hivewise.model.news import judge
+from hivewise.model.dates import judge_on
 from hivewise.model.publishing import Model
+from hivewise.model.weekdays import bit_of
 from hivewise.routing.interface import Answer, Outcome
 
 LEGS, AHEAD, LEFT, RIGHT = 10, 1, 100, 200
@@ -53,6 +54,7 @@ STREETS = {
     "short lights and few trips": Street(14, 3, light(0.5, 50, 8), signal=True),
     "long roads, lights and few trips": Street(14, 3, light(0.4, 90, 40), signal=True),
     "a weekly jam": Street(1, 60, lambda _, rider, ago, turn: 140 if ago % 5 == 2 else 40),
+    "its day": Street(1, 60, lambda _, rider, ago, turn: 140 if ago % 5 == 4 else 40),
     "three exits": Street(1, 20, by_turn, lambda _: [LEFT] * 2 + [AHEAD, RIGHT] * 3),
     "two left turns": Street(1, 12, by_turn, lambda ago: [LEFT if ago in (3, 8) else AHEAD]),
     "a changed week": Street(1, 15, changed(5), lambda _: [AHEAD] * 10),
@@ -85,7 +87,7 @@ def models_of(street, roads, slot, today, random):
 
 
 async def said_and_true(street, seed):
-    """A trip along the street, and the legs' times in 200 journeys on the days to come."""
+    """A trip along the street, and the legs' times in 200 journeys on that day of the week."""
     random, slot = Random(seed), slot_of("weekday", 8, "clear", street.mode)
     today = dt.date(2027, 1, 4) + dt.timedelta(seed % 5 + seed % 2 * 7)
     free_s = min(drive(street, random, 0, 99, AHEAD) for _ in range(20))
@@ -97,7 +99,8 @@ async def said_and_true(street, seed):
         experts = [model for model in models if context in model.estimates]
         experts.sort(key=lambda model: -model.estimates[context].confidence)
         said, days = [m.estimates[context] for m in experts], [m.day_of(context) for m in experts]
-        found = judge(said, days, road + street.asked, roads[road], today.toordinal())
+        day = today.toordinal()
+        found = judge_on(bit_of(day), said, days, road + street.asked, roads[road], day)
         answer, reason = Answer("best", 1, said[found.winners[0]]), "disputed" * found.disputed
         return reply_to(0, Outcome([], answer, reason or None, consensus=found.consensus))
 
@@ -106,7 +109,9 @@ async def said_and_true(street, seed):
 
     departs, how = dt.datetime.combine(today, dt.time(8, 20)), {"mode": street.mode}
     trip = await ask_trip([*roads.values()], departs, "clear", ask_all, marks_stops=True, **how)
-    journeys = [(n % street.riders, -1 - n // street.riders, street.asked) for n in range(200)]
+    journeys = [
+        (n % street.riders, -1 - 5 * (n // street.riders), street.asked) for n in range(200)
+    ]
     return trip, [[drive(street, random, *journey) for _ in roads] for journey in journeys]
 
 

@@ -6,6 +6,7 @@ from statistics import fmean
 
 import pytest
 
+from bench.model.dates import is_wrong, lived
 from hivewise.model.publishing import Model
 from hivewise.model.sifting import counted
 from tests.model.test_confidence import DAY, TODAY
@@ -40,3 +41,42 @@ def test_a_pause_of_four_days_does_not_end_roadworks():
         seconds = [90] * 40 + [270] * 10 + [90] * 4 + [270]
         trips = [(day, log(one) + random.gauss(0, 0.08)) for day, one in enumerate(seconds)]
         assert set(trips[42:50]) <= set(counted(trips))
+
+
+def commute(truth_s, days, riders=3):
+    return list(lived(truth_s, days, riders, 0.08, seed=3, roads=6))
+
+
+@pytest.mark.parametrize("riders", [1, 3])
+@pytest.mark.parametrize("quiet_days", [3, 5, 10, 15, 40])
+def test_no_day_after_a_quiet_period_gets_a_wrong_time_with_no_warning(quiet_days, riders):
+    back = 30 + quiet_days
+    days = commute(lambda n: 70 if 30 <= n < back else 120, range(back, back + 8), riders)
+    assert not any(is_wrong(*case) for day in days for case in day)
+    for verdict, _ in days[0]:
+        assert verdict.disputed or verdict.consensus.seconds > 100 or quiet_days == 40
+    for verdict, _ in days[5]:
+        assert verdict.consensus.seconds == pytest.approx(120, rel=0.1) and not verdict.disputed
+
+
+def test_a_summer_that_empties_the_road_in_two_stages_keeps_its_usual_time_in_the_interval():
+    (day,) = commute(lambda n: 120 if n < 30 or n >= 70 else 85 if n < 50 else 55, range(70, 71))
+    assert all(verdict.consensus.high_s >= 120 for verdict, _ in day)
+
+
+def test_a_drop_that_lasts_is_followed_and_comes_to_be_trusted():
+    days = commute(lambda n: 120 if n < 30 else 70, range(37, 101))
+    for verdict, _ in [case for day in days for case in day]:
+        assert verdict.consensus.seconds == pytest.approx(70, rel=0.1)
+    assert not any(verdict.disputed for day in days[13:] for verdict, _ in day)
+    assert all(verdict.consensus.high_s < 85 for verdict, _ in days[-1])
+
+
+def test_one_bad_day_does_not_undo_a_drop():
+    days = commute(lambda n: 120 if n < 30 or n == 45 else 70, range(46, 52))
+    assert all(verdict.consensus.seconds < 80 for day in days for verdict, _ in day)
+
+
+def test_the_end_of_roadworks_is_no_lull():
+    (day,) = commute(lambda n: 270 if 30 <= n < 40 else 90, range(50, 51))
+    assert not any(verdict.disputed or verdict.consensus.high_s > 110 for verdict, _ in day)

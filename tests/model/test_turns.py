@@ -2,6 +2,7 @@
 
 from itertools import cycle
 from random import Random
+from statistics import fmean
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from hivewise.model.context import context_of, slot_of
 from hivewise.model.estimate import MOST_TURNS, Turn
 from hivewise.model.history import EXIT, trips_of
 from hivewise.model.publishing import Model, nowhere
+from hivewise.model.stops import mean_s
 from tests.model.test_confidence import DAY, TODAY, commuted, trips
 from tests.model.test_routes import at
 
@@ -187,7 +189,7 @@ def test_two_slow_trips_with_no_known_exit_are_not_taken_to_have_gone_another_wa
     quick, slow = [7.22, 9.45, 10.07], [19.0, 20.13]
     said = rider({AHEAD: quick, None: slow})
     assert said.turns == (Turn(AHEAD),)
-    assert weigh([said], AHEAD)[0].seconds == pytest.approx(12, rel=0.1)
+    assert mean_s(weigh([said], AHEAD)[0].stops) == pytest.approx(fmean(quick + slow), rel=0.15)
 
 
 def test_a_turn_that_has_changed_keeps_its_figures_though_the_whole_missed_the_change():

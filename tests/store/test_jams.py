@@ -13,7 +13,7 @@ START = dt.datetime(2026, 10, 5, 8, 10)
 def test_a_road_that_is_learned_again_is_still_a_jam(tmp_path):
     days = [START + dt.timedelta(n) for n in range(84) if n % 7 < 5]
     rows = [
-        Observation(road, at, "clear", (140 if n % 5 == 2 else 40) + n % 3, f"{road} {n}")
+        Observation(road, at, "clear", (140 if n % 6 == 2 else 40) + n % 3, f"{road} {n}")
         for road in (1, 5, 9)
         for n, at in enumerate(days)
     ]

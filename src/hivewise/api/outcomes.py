@@ -32,7 +32,7 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
             reply.nearby = _nearby(nearby[0], nearby[1], disputed, pooled)
     else:
         node, version, estimate = _fields(answer)[:3]
-        seconds, _, _, confidence, count, variance, entropy, stops, _, _ = _fields(estimate)
+        seconds, _, _, confidence, count, variance, entropy, stops = _fields(estimate)[:8]
         low_s, high_s = interval(estimate, pooled)
         reply = _reply(
             query_id,

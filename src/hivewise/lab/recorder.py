@@ -259,13 +259,15 @@ def _published(now: float, version: int, context: Context, said: Estimate) -> by
         )
         for turn in said.turns:
             statement += _statement(now, turn.exit, context, turn.own or _WITHDRAWN, records.TURN)
+        for days in said.weekdays:
+            if days.own is not None:
+                statement += _statement(now, days.mask, context, days.own, records.WEEKDAYS)
     return statement
 
 
 def _details(said: Estimate) -> int:
-    if said.stops is None and not (said.turns or said.jam):
-        return 0
-    return crc32(msgspec.msgpack.encode((said.stops, said.turns, said.jam))) or 1
+    details = said.stops, said.turns, said.jam, said.weekdays, said.lull
+    return (crc32(msgspec.msgpack.encode(details)) or 1) if any(details) else 0
 
 
 def _statement(now: float, version: int, context: Context, said: Figures, mark: int) -> bytes:

@@ -31,11 +31,12 @@ OWN, SERVED, BUSY = 1, 2, 3
 STATEMENT: Final = Struct("<dqqH6dIB")
 """Time, version, segment, slot, confidence, seconds, low_s, high_s, variance, entropy, count,
 and a mark below."""
-PUBLISHED, ANSWER, OFFER, HEARSAY, STOPS, TURN = 1, 2, 3, 4, 5, 6
+PUBLISHED, ANSWER, OFFER, HEARSAY, STOPS, TURN, WEEKDAYS = 1, 2, 3, 4, 5, 6, 7
 STOP_COLUMNS: Final = (*(f"stops_{name}" for name in Stops.__struct_fields__), "jam", "details")
 """A statement of `STOPS` follows a published one that has stops or turns, with these as its
-figures, and then one of `TURN` for each turn, with the exit in place of the version. `details` is a
-checksum of the stops, turns and jam. An `ANSWER` has that in place of its segment."""
+figures, and then one of `TURN` for each turn, with the exit in place of the version. One of
+`WEEKDAYS` follows for each group of days with figures of its own, with its mask there. `details` is
+a checksum of all those. An `ANSWER` has that in place of its segment."""
 
 STALL_S: Final = 0.01
 """Shorter stalls are not recorded. A client ends a question 25 ms before its deadline."""

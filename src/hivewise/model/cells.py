@@ -1,11 +1,13 @@
 """All that a model holds about one context, and which of its observations count."""
 
 from collections import Counter
+from itertools import product
 from typing import Final, TypeAlias
 
 import msgspec
 
 from hivewise.model.citymap import Segment
+from hivewise.model.estimate import EVERY_DAY, Lull
 from hivewise.model.history import (
     CARRIED,
     EXIT,
@@ -24,8 +26,9 @@ from hivewise.model.moments import evidence_of, is_a_step
 from hivewise.model.posterior import HALF_LIFE_DAYS, NO_EVIDENCE, STEP, Evidence
 from hivewise.model.recency import WEEK_DAYS, coarse, exact
 from hivewise.model.rounding import rounded
-from hivewise.model.sifting import counted, counted_apart
+from hivewise.model.sifting import counted, counted_apart, lull_of
 from hivewise.model.walks import may_hold_walks, without_walks
+from hivewise.model.weekdays import made_on, only_day, unlike_days
 
 _CARRIED_SPREAD: Final = 0.15
 """In log time. A split road's delay is seldom shared out as its length is."""
@@ -55,6 +58,14 @@ class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     The first is for trips with no exit. A step of the whole may bring an exit a single trip.
     """
+    weekdays: tuple[tuple[int, bytes], ...] = ()
+    """If days of the week differ: each group's mask, and its trips as of that group's last step.
+
+    The evidence and the turns are then of the first group alone. No trip is in two groups.
+    """
+    only_on: int = 0
+    """The mask of the one day of the week on which nearly all its trips were made, if any."""
+    lull: Lull | None = None
 
 
 EMPTY: Final = Cell()
@@ -67,12 +78,12 @@ def after(cell: Cell, newcomers: list[Newcomer], road: Segment | None) -> Cell:
     """
     if cell.waiting + len(newcomers) >= STEP:
         arrivals, exits = _marked(cell, newcomers)
-        new, trips = _learned(cell, arrivals, exits)
+        new, trips = _learned(cell, arrivals, exits, road)
         if len(trips) >= STEP:
             now = drives(road, new, trips)
             if _is_surely_a_step(cell, now):
                 return new
-            before = drives(road, cell, counted_in(cell))
+            before = drives(road, cell, _on_any_day(cell))
             # To begin or to stop publishing shows no difference between two answers.
             if min(len(before), len(now)) < STEP or is_a_step(before, now):
                 return new
@@ -96,9 +107,12 @@ def still_waiting(cell: Cell, newcomers: list[Newcomer]) -> Cell:
     return msgspec.structs.replace(cell, waiting=waiting, waiting_history=history, exits=exits)
 
 
-def with_none_waiting(cell: Cell) -> Cell:
+def with_none_waiting(cell: Cell, road: Segment | None = None) -> Cell:
     """It may have moved by less than a step, so nothing of it may leave the device."""
-    return _learned(cell, [], cell.exits)[0] if cell.waiting else cell
+    if not (cell.waiting or cell.weekdays):
+        return cell
+    afresh = Cell(cell.evidence, b"", 0, cell.history + cell.waiting_history, jam=cell.jam)
+    return _learned(afresh, [], cell.exits, road)[0]
 
 
 def too_like(old: Cell, new: Cell | None) -> bool:
@@ -106,13 +120,25 @@ def too_like(old: Cell, new: Cell | None) -> bool:
     if new is None or not (old.evidence.count and new.evidence.count):
         return False
     if old.history == new.history or trips_of(old.history) == trips_of(new.history):
-        turns = zip(map(trips_of, old.turns), map(trips_of, new.turns), strict=False)
+        turns = [*zip(map(trips_of, old.turns), map(trips_of, new.turns), strict=False)]
+        if old.weekdays or new.weekdays:
+            turns += product(_by_weekday(old), _by_weekday(new))
         return old.history == new.history and any(_held(was, now) != now for was, now in turns)
-    return not is_a_step(counted_in(old), counted_in(new))
+    pairs = product(_by_weekday(old), _by_weekday(new))
+    is_near = bool(old.weekdays or new.weekdays) and any(_held(a, b) != b for a, b in pairs)
+    return is_near or not is_a_step(_on_any_day(old), _on_any_day(new))
 
 
 def counted_in(cell: Cell) -> list[Trip]:
     """The trips behind its evidence."""
+    return trips_of(cell.weekdays[0][1]) if cell.weekdays else _on_any_day(cell)
+
+
+def _by_weekday(cell: Cell) -> list[list[Trip]]:
+    return [trips_of(trips) for _, trips in cell.weekdays] or [_on_any_day(cell)]
+
+
+def _on_any_day(cell: Cell) -> list[Trip]:
     return counted(trips_of(cell.history, 0 if cell.carried else CARRIED)) if cell.history else []
 
 
@@ -175,7 +201,7 @@ def _weakened(evidence: Evidence) -> Evidence:
 
 
 def _learned(
-    cell: Cell, arrivals: list[Arrival], exits: tuple[int, ...]
+    cell: Cell, arrivals: list[Arrival], exits: tuple[int, ...], road: Segment | None
 ) -> tuple[Cell, list[Trip]]:
     """The cell and its counted trips. Carried ones give way to its own, unless they go on."""
     history = extended(cell.history + cell.waiting_history, arrivals)
@@ -185,9 +211,40 @@ def _learned(
         trips, carried = counted(trips_of(history)), True
     if len(trips) < STEP:
         return EMPTY, trips
-    evidence, turns = evidence_of(trips), _turns(cell, history, carried)
-    jam = cell.jam and (evidence.waits is None) == (cell.evidence.waits is None)
-    return Cell(evidence, history, 0, b"", exits, carried, jam, turns), trips
+    evidence, days, groups = evidence_of(trips), EVERY_DAY, list[tuple[int, list[Trip]]]()
+    if not carried and (masks := unlike_days(own, trips)):
+        is_driven = drives(road, Cell(evidence, history), trips) == trips
+        groups = _weekdays(cell, own, masks) if is_driven else []
+    parts = [(made_on(mask, own), held) for mask, held in groups] or [(own, trips)]
+    if groups:
+        evidence, days = evidence_of(groups[0][1]), groups[0][0]
+    turns = _turns(cell, history, carried, days)
+    lulls = [lull_of(every, now) for every, now in parts + turns if len(every) > len(now) >= STEP]
+    new = Cell(evidence, history, 0, b"", exits, carried)
+    return msgspec.structs.replace(
+        new,
+        jam=cell.jam and (evidence.waits is None) == (cell.evidence.waits is None),
+        turns=tuple([packed(held) for _, held in turns]),
+        weekdays=tuple([(mask, packed(held)) for mask, held in groups]),
+        only_on=0 if groups else only_day(trips),
+        lull=max(filter(None, lulls), key=lambda one: (one.is_new, one.factor), default=None),
+    ), trips
+
+
+def _weekdays(before: Cell, every: list[Trip], masks: list[int]) -> list[tuple[int, list[Trip]]]:
+    """Each group moves by a step or not at all, and so do all of them together."""
+    was = _by_weekday(before) if before.history else []
+    groups = []
+    for mask, now in zip(masks, counted_apart([made_on(m, every) for m in masks]), strict=True):
+        if len(now) >= STEP:
+            groups.append((mask, next((one for one in was if _held(one, now) != now), now)))
+    if not groups or groups[0][0] != masks[0]:
+        return []
+    old = sorted({trip for one in was for trip in one})
+    new = sorted({trip for _, one in groups for trip in one})
+    if before.weekdays and _held(old, new) != new:
+        return [(mask, one) for (mask, _), one in zip(before.weekdays, was, strict=True)]
+    return groups
 
 
 def _have_ended(own: list[Trip], history: bytes) -> bool:
@@ -196,16 +253,20 @@ def _have_ended(own: list[Trip], history: bytes) -> bool:
     return alone >= min(max(len({day for day, _ in own}), STEP), _DAYS_ALONE)
 
 
-def _turns(before: Cell, history: bytes, carried: bool) -> tuple[bytes, ...]:
+def _turns(
+    before: Cell, history: bytes, carried: bool, days: int
+) -> list[tuple[list[Trip], list[Trip]]]:
+    """For each exit, all its trips on these days of the week, and those that count."""
     places = {marks & EXIT for marks in marks_of(history)}
     if len(places) == 1:
-        return ()
+        return []
     mask = EXIT if carried else EXIT | CARRIED
     was = dict(enumerate(map(trips_of, before.turns)))
     if before.history and not was:
         was[min(marks_of(before.history)) & EXIT] = counted_in(before)
-    now = counted_apart([trips_of(history, mask, place) for place in range(max(places) + 1)])
-    return tuple([packed(_held(was.get(place, []), trips)) for place, trips in enumerate(now)])
+    every = [made_on(days, trips_of(history, mask, place)) for place in range(max(places) + 1)]
+    now = counted_apart(every)
+    return [(every[place], _held(was.get(place, []), trips)) for place, trips in enumerate(now)]
 
 
 def _held(was: list[Trip], now: list[Trip]) -> list[Trip]:

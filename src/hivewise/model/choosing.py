@@ -6,7 +6,7 @@ from math import pow
 from typing import Final
 
 from hivewise.model.confidence import entropy_of, idle_of
-from hivewise.model.estimate import Estimate, Figures, Turn
+from hivewise.model.estimate import EVERY_DAY, Estimate, Figures, Turn
 from hivewise.model.posterior import HALF_LIFE_DAYS
 from hivewise.model.recency import as_of
 from hivewise.model.rounding import COUNTS, PERIOD_DAYS
@@ -87,9 +87,16 @@ def worth_hearing(estimates: Sequence[Estimate], days: Sequence[int], exit: int 
 
 
 def worth_keeping(estimates: Sequence[Estimate], days: Sequence[int]) -> list[int]:
-    """The places of all who are heard for some question, whichever exit it names."""
+    """The places of all who are heard for some question, whichever exit and day it names."""
     exits = {None, *[turn.exit for estimate in estimates for turn in estimate.turns]}
-    return sorted({place for exit in exits for place in worth_hearing(estimates, days, exit)})
+    places = {place for exit in exits for place in worth_hearing(estimates, days, exit)}
+    by_days: dict[int, list[int]] = {}
+    for place, estimate in enumerate(estimates):
+        for mask in [one.mask & EVERY_DAY for one in estimate.weekdays] or [0]:
+            by_days.setdefault(mask, []).append(place)
+    if len(by_days) > 1:  # or a crowd of Saturday's riders would hide the few who know Sundays
+        places.update([place for own in by_days.values() for place in own[:_WITNESSES]])
+    return sorted(places)
 
 
 @lru_cache(maxsize=1024)

@@ -72,14 +72,17 @@ def _by_any_exit(estimates: Sequence[Estimate], hearing: int) -> tuple[float, fl
     return min(times_s), max(times_s)
 
 
-def contradicts(others: Consensus, figures: Figures, road: Segment | None) -> bool:
+def contradicts(
+    others: Consensus, figures: Figures, road: Segment | None,
+    limits: tuple[float, ...] = TWO_AGAINST,
+) -> bool:  # fmt: skip
     """Whether the experts behind a consensus would outvote one who was not heard with them."""
     count, times_s = max(others.trips, 1), (others.seconds, others.low_s, others.high_s)
     entropy = entropy_of(figures.variance, count)
     theirs = Figures(*times_s, 0.0, count, figures.variance, entropy, others.stops)
     both = [Opinion(figures, 0, False), Opinion(theirs, 1, False)]
     _note_luck(both, road)
-    return bool(side(both[0], both[1], TWO_AGAINST) and side(both[1], both[0], TWO_AGAINST))
+    return bool(side(both[0], both[1], limits) and side(both[1], both[0], limits))
 
 
 def interval(estimate: Estimate, consensus: Consensus | None) -> tuple[float, float]:

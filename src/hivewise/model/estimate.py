@@ -8,6 +8,9 @@ import msgspec
 from hivewise.model.context import Context
 
 MOST_TURNS: Final = 7
+MOST_ODD_DAYS: Final = 2
+"""Groups of days with figures of their own."""
+EVERY_DAY: Final = 0b1111111
 
 
 class Stops(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -43,12 +46,30 @@ class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Of those trips alone, if they differ from the rest."""
 
 
+class Weekdays(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    mask: int
+    """A bit for each day of the week, from Monday's 1."""
+    own: Figures | None = None
+    """Of those days, which differ from the rest. With none, nearly all its trips were on them."""
+
+
+class Lull(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The road has lately become quicker. That may be a quiet period, which may end on any day."""
+
+    factor: float
+    """Its earlier time, over the present one."""
+    is_new: bool
+    """Whether it has yet to outlast most holidays."""
+
+
 class Estimate(Figures, frozen=True, array_like=True, gc=False):
-    """The figures of all its trips, whichever way they turned."""
+    """The figures of its trips, whichever way they turned, but for days that have their own."""
 
     turns: tuple[Turn, ...] = ()
     jam: bool = False
     """Whether its stops, or with none its slower trips, fall on the same days as other roads'."""
+    weekdays: tuple[Weekdays, ...] = ()
+    lull: Lull | None = None
 
 
 class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):

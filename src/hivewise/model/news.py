@@ -54,6 +54,10 @@ class Verdict:
         self.behind = behind
         """The places of all that shaped it."""
 
+    def says_as(self, other: "Verdict") -> bool:
+        is_alike = self.consensus == other.consensus and self.disputed == other.disputed
+        return is_alike and self.winners == other.winners
+
 
 class _Level:
     """Some experts' time, and the doubt about it. Age adds none, as it is what is in question."""

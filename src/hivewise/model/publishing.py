@@ -36,12 +36,14 @@ from hivewise.model.cells import too_like as too_like
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NO_PRIOR, Prior, estimate, mode_number, prior_of
 from hivewise.model.context import SLOT_BITS, Context, split
-from hivewise.model.estimate import Estimate, Figures, Turn
+from hivewise.model.dates import in_lull
+from hivewise.model.estimate import Estimate, Figures, Turn, Weekdays
 from hivewise.model.history import CARRIED, TOLD, last_day, trips_of
 from hivewise.model.jams import Days, group_of, is_judged, jammed
+from hivewise.model.moments import evidence_of
 from hivewise.model.observation import Observation
 from hivewise.model.posterior import STEP, Evidence
-from hivewise.model.rounding import PERIOD_DAYS
+from hivewise.model.rounding import PERIOD_DAYS, rounded
 from hivewise.model.turns import queues_for_a_withheld_exit, turns_of
 
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
@@ -197,7 +199,8 @@ class Model(Snapshot):
 
         Any thread may call it.
         """
-        return self._estimate(context, with_none_waiting(self.cells.get(context, EMPTY)), nowhere)
+        cell = with_none_waiting(self.cells.get(context, EMPTY), self._driven(context))
+        return self._estimate(context, cell, nowhere)
 
     def misdated(self) -> set[Context]:
         """Those to learn again: trips from when the clock was ahead outweigh their real ones.
@@ -358,6 +361,13 @@ class Model(Snapshot):
     ) -> Estimate:  # fmt: skip
         usual = prior[mode_number(context)]
         whole = estimate(evidence, usual, day)
+        if cell.weekdays or cell.only_on or cell.lull:
+            whole, days = in_lull(whole, cell.lull), []
+            for mask, trips in cell.weekdays[1:]:
+                said = estimate(rounded(evidence_of(trips_of(trips))), usual, day)
+                days.append(Weekdays(mask, _figures(in_lull(said, cell.lull))))
+            days += [Weekdays(cell.only_on)] if cell.only_on else []
+            whole = msgspec.structs.replace(whole, weekdays=tuple(days), lull=cell.lull)
         if not (cell.exits or cell.jam):
             return whole
         turns = [

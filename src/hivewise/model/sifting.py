@@ -3,9 +3,10 @@
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Sequence
 from itertools import accumulate
-from math import exp, log, sqrt
+from math import ceil, exp, inf, log, sqrt
 from typing import Final
 
+from hivewise.model.estimate import Lull
 from hivewise.model.history import Trip
 from hivewise.model.posterior import STEP
 
@@ -27,6 +28,14 @@ _ODD: Final = 0.05  # the share of other days that may lie beyond a spell's medi
 _LEAP: Final = log(1.4)
 _LEAP_DISTANCES: Final = 6.0  # times the earlier days' median distance, or four deviations
 _BEFORE_A_LEAP: Final = 5  # days. Among twice as many, one may have been as far off
+# A lull is a drop that may be a quiet period, such as school holidays. See journal/lulls.md.
+_LONGEST_LULL_DAYS: Final = 91  # a long summer
+_NEW_LULL_DAYS: Final = 21  # most holidays are over by then
+_LEAST_LULL: Final = log(1.2)
+_LULL_GRID: Final = 0.1  # in log time. No one trip shows on it
+_USUAL_DAYS: Final = 25  # before the drop, that say what the road usually takes
+_BACK: Final = 4.5  # in log likelihood, for a lull to be over
+_MOST_A_DAY_BACK: Final = 2.5  # so that one bad day is not enough
 
 FAR: Final = log(5)  # from the median. Such a trip counts only if others are like it
 ORDINARY_WAIT_S: Final = 600  # at a light or a barrier. Longer ones must recur more often
@@ -105,11 +114,7 @@ def _since_change(trips: list[Trip]) -> list[Trip]:
     """
     if len(trips) < _BEFORE_A_LEAP + _FEWEST_DAYS:
         return trips
-    starts = [n for n, (day, _) in enumerate(trips) if not n or day != trips[n - 1][0]]
-    days = [
-        (trips[(start + end) // 2][1] + trips[(start + end - 1) // 2][1]) / 2
-        for start, end in zip(starts, [*starts[1:], len(trips)], strict=True)
-    ]
+    starts, days = by_day(trips)
     earlier = first = 0
     while change := _first_change(days[first:]) or _change_back(days[earlier:first], days[first:]):
         earlier, first = first, first + change
@@ -118,7 +123,57 @@ def _since_change(trips: list[Trip]) -> list[Trip]:
     if leap := _leap(days[recent:]):
         # A backlog's last step may bring three of the earlier days. Three others must then go too.
         first = max(first, recent + leap, 2 * STEP)
+    is_recent = trips[-1][0] - trips[starts[first]][0] <= _LONGEST_LULL_DAYS
+    if first and is_recent and (back := _end_of_lull(days[:first][-_USUAL_DAYS:], days[first:])):
+        return _since_change(trips[: starts[first]] + trips[starts[first + back] :])
     return trips[starts[first] :]
+
+
+def by_day(trips: list[Trip]) -> tuple[list[int], list[float]]:
+    """Of sorted trips: the place of each day's first, and each day's median."""
+    starts = [n for n, (day, _) in enumerate(trips) if not n or day != trips[n - 1][0]]
+    return starts, [
+        (trips[(start + end) // 2][1] + trips[(start + end - 1) // 2][1]) / 2
+        for start, end in zip(starts, [*starts[1:], len(trips)], strict=True)
+    ]
+
+
+def lull_of(every: list[Trip], now: list[Trip]) -> Lull | None:
+    """If the road has lately dropped to the level of the trips that count `now`.
+
+    It goes back through each change, since a summer may empty the road in stages.
+    """
+    today, level = now[-1][0], median(sorted(by_day(now)[1]))
+    most, is_new = 0.0, False
+    while (lasted := today - now[0][0]) <= _LONGEST_LULL_DAYS:
+        earlier = every[: bisect_left(every, (now[0][0], -inf))]
+        if len(earlier) < _BEFORE_A_LEAP:
+            break
+        now = _since_change(earlier)
+        # A short spell of roadworks is not the usual time, and nor is the lull's own beginning.
+        usual = min([median(sorted(by_day(one)[1][-_USUAL_DAYS:])) for one in (earlier, now)])
+        if usual - level >= _LEAST_LULL:
+            most, is_new = max(most, usual - level), is_new or lasted < _NEW_LULL_DAYS
+    factor = round(exp(ceil(most / _LULL_GRID + 0.5) * _LULL_GRID), 2)
+    return Lull(factor, is_new) if most else None
+
+
+def _end_of_lull(earlier: Sequence[float], days: Sequence[float]) -> int:
+    """Of the days since a drop, the first of the latest ones that are back as before, or 0.
+
+    That level is known already, so two clear days are enough. Each day adds its log likelihood.
+    """
+    usual, first, best = median(sorted(earlier)), 0, _BACK
+    for start in range(max(_FEWEST_DAYS - 1, len(days) - _LONGEST_SPELL), len(days) - 1):
+        level = median(sorted(days[:start]))
+        if (gap := usual - level) < _LEAST_LULL:
+            continue
+        squares = sum([(day - level) ** 2 for day in days[:start]]) + _GROUP_SQUARES
+        says = [(day - level - gap / 2) * gap * start / squares for day in days[start:]]
+        gain = sum([max(min(say, _MOST_A_DAY_BACK), -_MOST_A_DAY_BACK) for say in says])
+        if gain > best:
+            first, best = start, gain
+    return first
 
 
 def _leap(days: Sequence[float]) -> int:
@@ -162,7 +217,7 @@ def _first_change(days: Sequence[float]) -> int:
             fall, fell = 0.0, end
         if rise >= _ALARM or fall >= _ALARM:
             start = rose if rise > fall else fell
-            if abs(_rank_sum(days[:start], days[start:end])) >= _CLEAR_RANKS:
+            if abs(rank_sum(days[:start], days[start:end])) >= _CLEAR_RANKS:
                 return max(start, _placed(days, start))
             alarmed = start
         # Days join the scale only once they are in no run, or a run would excuse itself.
@@ -198,7 +253,7 @@ def _plainest_change(days: Sequence[float], least_ranks: float) -> int:
     before, since = sorted(days[:first]), sorted(days[first:])
     if not first or abs(median(since) - median(before)) < _PLAIN_CHANGE:
         return 0
-    return first if abs(_rank_sum(before, since)) >= least_ranks else 0
+    return first if abs(rank_sum(before, since)) >= least_ranks else 0
 
 
 def _change_back(earlier: Sequence[float], days: Sequence[float]) -> int:
@@ -215,7 +270,7 @@ def _change_back(earlier: Sequence[float], days: Sequence[float]) -> int:
         is_back = abs(now - level) >= max(_PLAIN_CHANGE, 2 * abs(now - usual))
         lasts = sum([abs(day - now) < abs(day - level) for day in since]) >= _DAYS_BACK
         if is_back and lasts and _is_odd(level, earlier) and _is_odd(level, since):
-            ranks = abs(_rank_sum(spell, since))
+            ranks = abs(rank_sum(spell, since))
             if ranks > best:
                 first, best = start, ranks
     return first
@@ -227,7 +282,7 @@ def _is_odd(level: float, days: Sequence[float]) -> bool:
     return min(above, len(days) - above) <= _ODD * len(days)
 
 
-def _rank_sum(before: Sequence[float], since: Sequence[float]) -> float:
+def rank_sum(before: Sequence[float], since: Sequence[float]) -> float:
     """Mann and Whitney's statistic, in deviations."""
     usual, pairs = sorted(before), len(before) * len(since)
     above = sum([bisect_left(usual, value) + bisect_right(usual, value) for value in since]) / 2

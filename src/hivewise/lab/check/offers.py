@@ -227,20 +227,35 @@ class Offers:
         """The row behind each answer: -1 unless that version of that node has those figures."""
         versions = said["model_version"].fill_null(-1).to_numpy()
         rows = self.row_of(devices, versions, contexts, said["replied_s"].fill_null(inf).to_numpy())
-        low, high = (take(self.figures[name], rows, np.nan) for name in ("low_s", "high_s"))
+        figures = self._as_given(rows, said["seconds"].to_numpy())
+        low, high = figures["low_s"], figures["high_s"]
         lowest = np.fmin(low, said["consensus_low_s"].to_numpy())
         highest = np.fmax(high, said["consensus_high_s"].to_numpy())
         with np.errstate(all="ignore"):
             more = (highest / lowest) ** _MARGIN
             spans = {"low_s": (lowest / more - 0.01, low), "high_s": (high, highest * more + 0.01)}
         crowd = said["consensus_experts"].to_numpy() >= 4
-        for name in FIGURES:
-            offered, given = take(self.figures[name], rows, np.nan), said[name].to_numpy()
+        for name, offered in figures.items():
+            given = said[name].to_numpy()
             same = np.isclose(offered, given) | np.isnan(offered)
             if name in spans:
                 same |= crowd & (spans[name][0] <= given) & (given <= spans[name][1])
+            elif name not in FIGURES:
+                same |= np.isnan(given)
             rows = np.where(same, rows, -1)
-        for name, column in {"count": self.count, **self.spreads}.items():
-            offered, given = take(column, rows, np.nan), said[name].to_numpy()
-            rows = np.where(np.isclose(offered, given) | np.isnan(offered + given), rows, -1)
         return np.where(take(self.confidence, rows, 0) > 0, rows, -1)
+
+    def _as_given(self, rows: Ints, seconds: Floats) -> dict[str, Floats]:
+        """The rows' figures, or those of a day of the week that has the time that was given."""
+        columns = {**self.figures, **self.spreads, "count": self.count}
+        figures = {name: take(column, rows, np.nan) for name, column in columns.items()}
+        own = [name for name in columns if name != "confidence"]
+        days = read_statements(self._run, "weekdays.csv", dict.fromkeys(own, float))
+        keys = {"holding": take(self.holding, rows, -1), "at_s": take(self.at_s, rows, np.nan)}
+        asked = pl.DataFrame({**keys, "seconds": seconds}).with_row_index()
+        found = asked.filter(~np.isclose(figures["seconds"], seconds)).join(
+            days, [*keys, "seconds"]
+        )
+        for name in own:
+            figures[name][found["index"].to_numpy()] = found[name].to_numpy()
+        return figures

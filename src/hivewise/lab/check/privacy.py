@@ -41,6 +41,7 @@ def check(run: Run, offers: Offers, observed: Observed, clocks: Clocks) -> Findi
     small = _small_steps(chains, held, least, fading)
     findings = {"too_few": found(held < ENOUGH, describe), "small_step": found(small, describe)}
     findings["lone_turn"] = _lone_turns(run, observed)
+    findings["lone_weekday"] = _lone_weekdays(run, observed)
     if steps := int((undone & continues(holdings)).sum()):
         run.unchecked.append(
             f"privacy of {steps:,} steps after an erase or a restore, which may be of one trip"
@@ -76,13 +77,22 @@ def _lone_turns(run: Run, observed: Observed) -> Finding:
 
     Otherwise the figures of all trips, less those of one turn, would show the one or two left.
     """
-    turns = read_statements(run, "turns.csv", {"count": float, "exit": int})
-    turns = turns.unique(["holding", "at_s", "exit"], maintain_order=True)
     named, own = pl.col("count").clip(ENOUGH).sum(), pl.col("count").max()
-    each = turns.group_by("holding", "at_s", "device", "context", maintain_order=True)
-    holdings, at_s, devices, contexts, needed = (
-        column.to_numpy() for column in each.agg(pl.max_horizontal(named, own + ENOUGH))
-    )
+    return _too_few(run, observed, "turns.csv", "exit", pl.max_horizontal(named, own + ENOUGH))
+
+
+def _lone_weekdays(run: Run, observed: Observed) -> Finding:
+    """Each group of days with its own figures needs `ENOUGH` trips, and so do the usual days."""
+    trips = pl.col("count").clip(ENOUGH).sum() + ENOUGH
+    return _too_few(run, observed, "weekdays.csv", "mask", trips)
+
+
+def _too_few(run: Run, observed: Observed, file: str, key: str, trips: pl.Expr) -> Finding:
+    """Answers whose parts, told apart by `key`, need more `trips` than their device held."""
+    parts = read_statements(run, file, {"count": float, key: int})
+    parts = parts.unique(["holding", "at_s", key], maintain_order=True)
+    each = parts.group_by("holding", "at_s", "device", "context", maintain_order=True)
+    holdings, at_s, devices, contexts, needed = (column.to_numpy() for column in each.agg(trips))
     return found(
         observed.at_most(holdings, at_s) < needed,
         lambda row: run.describe(devices[row], contexts[row], at_s[row]),

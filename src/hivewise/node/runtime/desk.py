@@ -28,6 +28,8 @@ from hivewise.model.context import (
     slot_of,
     split,
 )
+from hivewise.model.dates import on_day
+from hivewise.model.weekdays import bit_of
 from hivewise.node.config import Config
 from hivewise.node.editions.disputes import EVERY_DAY, LATER_DAYS
 from hivewise.node.http.deadline import Deadline, question_margin_s
@@ -89,6 +91,10 @@ class _Asked:
                 outcome = self._with_own(outcome)
             if self._desk.doubted or self._desk.calendar is not self._calendar:
                 outcome = self._desk.for_its_date(outcome, self.date, self._calendar)
+            answer = outcome.answer
+            if answer is not None and answer.estimate.weekdays:
+                said = on_day(self._weekday(), answer.estimate)
+                outcome = replace(outcome, answer=replace(answer, estimate=said))
             reply = reply_to(self._query_id, outcome)
             if now is not None and self._is_about_now():
                 reply.now = now_of(now)
@@ -96,6 +102,9 @@ class _Asked:
                 _shut_out(reply)
             self._desk.ended(self.began, reply)
             done(reply)
+
+    def _weekday(self) -> int:
+        return bit_of((self.date or self._calendar.local(_wall_clock())).toordinal())
 
     def _is_about_now(self) -> bool:
         hour = describe_slot(split(self.context)[1])[1]
@@ -105,7 +114,7 @@ class _Asked:
         own, (segment, slot) = self.own, split(self.context)
         road = self._desk.ids.city.segments.get(segment)
         if own is not None and own.answer is not None:
-            return with_answer(outcome, own.answer, self.exit, road)
+            return with_answer(outcome, own.answer, self.exit, road, self._weekday())
         near = None if own is None else own.nearby
         if own is None and outcome.reason in _WITH_NEARBY:
             near = self._desk.own_nearby(self.context)

@@ -10,10 +10,13 @@ from hivewise.model.choosing import turned_into
 from hivewise.model.citymap import Segment
 from hivewise.model.consensus import contradicts, weigh
 from hivewise.model.context import slot_distance
+from hivewise.model.dates import judge_on, on_day
 from hivewise.routing.interface import Answer, Outcome
 
 
-def with_answer(outcome: Outcome, own: Answer, exit: int | None, road: Segment | None) -> Outcome:
+def with_answer(
+    outcome: Outcome, own: Answer, exit: int | None, road: Segment | None, weekday: int = 0
+) -> Outcome:
     """The rider's own answer keeps the network's reason, as something better may have been missed.
 
     It never replaces a disputed one, for which several others agree. The consensus is the rider's
@@ -22,8 +25,11 @@ def with_answer(outcome: Outcome, own: Answer, exit: int | None, road: Segment |
     found, reason, said = outcome.answer, outcome.reason, own.estimate
     if reason == "disputed" or (found is not None and found.estimate.confidence >= said.confidence):
         return outcome
-    pooled = weigh([said], exit, road)[0]
-    reason = None if reason == "unknown" else reason
+    alone, said = judge_on(weekday, [said], [0], exit, road), on_day(weekday, said)
+    if alone.disputed and found is not None:  # it knows only another day, or a lull
+        return outcome
+    pooled = alone.consensus
+    reason = "disputed" if alone.disputed else None if reason == "unknown" else reason
     if found is not None:
         theirs = outcome.consensus or weigh([found.estimate], exit, road)[0]
         figures = said if exit is None else turned_into(said, exit)

@@ -60,7 +60,7 @@ class Ready:
         other = table.keep_reply(query.context, made)
         for _ in range(_MOST_EXITS - 1):
             if other is not None:
-                if other.exit != made.exit:
+                if other.exit != made.exit or other.day != made.day:
                     last.other = other
                     last = other
                 other = other.other
@@ -90,7 +90,7 @@ class ReadyZone:
 
     def find(self, context: Context, exit: int | None, day: int) -> Made | None:
         made = self._table.reply_for(context)
-        while made is not None and made.exit != exit:
+        while made is not None and (made.exit != exit or made.day not in (None, day)):
             made = made.other
         if made is None:
             return None

@@ -19,7 +19,9 @@ from hivewise.model.context import (
     slot_distance,
     slots_like,
 )
-from hivewise.model.news import Verdict, judge
+from hivewise.model.dates import judge_on
+from hivewise.model.news import Verdict
+from hivewise.model.weekdays import bit_of
 from hivewise.routing.asker.questions import Expert
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.answer.live_experts import Live
@@ -66,6 +68,10 @@ class Voice:
 
 def _rank(voice: Voice) -> tuple[int, str]:
     return -voice.confidence, voice.answer.node
+
+
+def _go_by_weekday(voices: list[Voice]) -> bool:
+    return any(voice.answer.estimate.weekdays for voice in voices)
 
 
 def _label(reply: Reply, have: int, shortfall: str, vouches: bool) -> None:
@@ -139,7 +145,7 @@ class Consulting:
                 return None
         reply = Reply(0, keeper=query.name, best=best, edition=self._host.city.edition)
         if voices:
-            verdict = self._judge(table, context, exit, voices)
+            verdict = self._judge(table, context, exit, self._weekday(query, voices), voices)
             tied = bool(unheard) and verdict.disputed
             if tied and self._waits(query, self._ask_opinions(query, table, unheard, _DECIDING_S)):
                 return None
@@ -189,12 +195,18 @@ class Consulting:
     def ready(
         self, table: Table, context: Context, exit: int | None = None
     ) -> tuple[Reply, list[Answer]]:
-        """The reply that it can give now with no ask, and the answers behind that."""
+        """The reply that it can give now with no ask, and the answers behind that.
+
+        It has no answer if that would depend on the day of the week.
+        """
         voices, _, best = self._gather(table, context, None)
-        name, behind = self._expert.name_in(table.zone), []
+        name, behind = self._expert.name_in(table.zone), list[Answer]()
         reply = Reply(0, keeper=name, best=best, edition=self._host.city.edition)
         if voices:
-            verdict = self._judge(table, context, exit, voices)
+            verdict = self._judge(table, context, exit, 0, voices)
+            for weekday in range(7) if _go_by_weekday(voices) else ():
+                if not verdict.says_as(self._judge(table, context, exit, 1 << weekday, voices)):
+                    return reply, behind
             self._give(verdict, voices, reply, None)
             behind = [voices[place].answer for place in verdict.behind]
         vouches = table.standing.vouches(self._hearing, self._agenda.now)
@@ -336,17 +348,26 @@ class Consulting:
 
     # The reply
 
+    def _weekday(self, query: Query, voices: list[Voice]) -> int:
+        """The bit of the question's day of the week, or 0 if that makes no difference."""
+        if not _go_by_weekday(voices):
+            return 0
+        day = query.question.day
+        if query.basis is not None:
+            query.basis.day = day
+        is_its = day and is_of_its_day(self._host.calendar(), query.target & SLOT_MASK, day)
+        return bit_of(day) if is_its else 0
+
     def _judge(
-        self, table: Table, context: Context, exit: int | None, voices: list[Voice]
+        self, table: Table, context: Context, exit: int | None, bit: int, voices: list[Voice]
     ) -> Verdict:
         answers = [voice.answer for voice in voices]
         verdicts = table.verdicts(context, answers)
-        verdict = verdicts.get(exit)
+        verdict = verdicts.get((exit, bit))
         if verdict is None:
             road = self._host.city.segments.get(context >> SLOT_BITS)
-            days = [voice.day for voice in voices]
-            verdict = judge([answer.estimate for answer in answers], days, exit, road, table.today)
-            verdicts[exit] = verdict
+            said, days = [answer.estimate for answer in answers], [voice.day for voice in voices]
+            verdict = verdicts[exit, bit] = judge_on(bit, said, days, exit, road, table.today)
         return verdict
 
     def _give(

@@ -24,15 +24,17 @@ class Basis:
         """The live expert whose answer was repeated."""
         self.pooled: list[Answer] | None = None
         self.vouched = False
+        self.day: int | None = None
+        """The date that was asked about, if another might get another reply."""
 
 
 class Made:
     def __init__(self, exit: int | None, reply: Reply, body: bytes, basis: Basis) -> None:
-        self.exit, self.basis = exit, basis
+        self.exit, self.day, self.basis = exit, basis.day, basis
         self.reply, self.body = reply, body
         """With no id, load or path. Many questions share it, so copy it before any change."""
         self.vouched = basis.vouched
         self.of_deposits = not basis.live and [own for _, own in basis.own] == [None]
         """Whether it rests on deposits alone, as most do. Then `basis` need not be read."""
         self.other: Made | None = None
-        """For the same context and another exit."""
+        """For the same context and another exit or date."""

@@ -129,7 +129,7 @@ _NO_COUNTS: Final[dict[int, int]] = {}
 _NO_OFFERS: Final[list[Offer]] = []
 _NO_PANELS: Final[dict[int | None, list[Offer]]] = {}
 _NO_ANSWERS: Final[list[Answer]] = []
-_NO_VERDICTS: Final[dict[int | None, Verdict]] = {}
+_NO_VERDICTS: Final[dict[tuple[int | None, int], Verdict]] = {}
 
 
 class Front:
@@ -157,7 +157,7 @@ class Row:
         self._panels = _NO_PANELS
         self.weighed = _NO_ANSWERS
         self.verdicts = _NO_VERDICTS
-        """Of the answers that were last weighed, for each exit."""
+        """Of the answers that were last weighed, for each exit and day of the week."""
         self.judged_on = 0
         self.contested = False
         """Whether its times have lain so far apart that it may matter which are the newer."""

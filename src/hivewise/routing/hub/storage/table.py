@@ -16,7 +16,7 @@ from hivewise.model.calendar import Calendar, digest_until
 from hivewise.model.choosing import outline
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import SLOTS, Context, context_of, split
-from hivewise.model.estimate import MOST_TURNS
+from hivewise.model.estimate import MOST_ODD_DAYS, MOST_TURNS
 from hivewise.model.news import Verdict
 from hivewise.model.recency import blurred
 from hivewise.routing.clock import AGREED_S
@@ -165,7 +165,8 @@ class Table:
 
     def _offer(self, held: Held, item: Item) -> Offer | None:
         answer = Answer(held.record.node, item.version, item.estimate, held.record.outdated)
-        if not is_sound(answer) or len(item.estimate.turns) > MOST_TURNS:
+        turns, weekdays = item.estimate.turns, item.estimate.weekdays
+        if not is_sound(answer) or len(turns) > MOST_TURNS or len(weekdays) > MOST_ODD_DAYS:
             return None
         return Offer(held, confidence_of(answer), item.day, item.estimate, answer)
 
@@ -360,8 +361,10 @@ class Table:
         """The live offers whose opinions a question needs. Call it after `ranking`."""
         return self._rows[context].panel(exit)
 
-    def verdicts(self, context: Context, answers: list[Answer]) -> dict[int | None, Verdict]:
-        """What has been judged of just these answers today, by exit. The caller may add to it."""
+    def verdicts(
+        self, context: Context, answers: list[Answer]
+    ) -> dict[tuple[int | None, int], Verdict]:
+        """What has been judged of just these answers today, by exit and day. Callers add to it."""
         if (row := self._rows.get(context)) is None:
             return {}
         if len(row.verdicts) > _MOST_VERDICTS:

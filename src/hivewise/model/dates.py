@@ -1,0 +1,125 @@
+"""A verdict for one date: by its day of the week, and allowing for a lull that may be over.
+
+Where no figures can be trusted for the date, or those of the most confident expert cannot, the
+reply is disputed. That is the one label of an answer that no release tries again.
+"""
+
+from collections.abc import Sequence
+from math import exp, isfinite, log
+from typing import Final
+
+from msgspec.structs import astuple, replace
+
+from hivewise.model.citymap import Segment
+from hivewise.model.confidence import significant
+from hivewise.model.consensus import TWO_AGAINST, contradicts, weigh
+from hivewise.model.estimate import Consensus, Estimate, Figures, Lull
+from hivewise.model.news import Verdict, judge
+from hivewise.model.observation import MAX_SECONDS
+from hivewise.model.sifting import median
+
+_ANOTHER_DAY: Final[tuple[float, ...]] = (2.0, log(1.15))
+"""In standard errors and in log time. A rider of another day who is nearer is pooled as usual."""
+_IN_A_LULL: Final = 1 / 3
+"""The share of those heard that must have seen it. The rest may have been away, or drive seldom."""
+_MOST_FACTOR: Final = 10.0
+_DEEP: Final = 1.4
+"""A factor, which is rounded up. A lesser lull only widens the interval."""
+
+
+def judge_on(
+    bit: int, estimates: Sequence[Estimate], days: Sequence[int], exit: int | None,
+    road: Segment | None, today: int = 0,
+) -> Verdict:  # fmt: skip
+    """As `judge`, for the day of the week with that bit, or with 0 for the usual days."""
+    if bit and any(estimate.weekdays for estimate in estimates):
+        verdict = _by_weekday(bit, estimates, days, exit, road, today)
+    else:
+        verdict = judge(estimates, days, exit, road, today)
+    _allow_for_lull(verdict, estimates)
+    return verdict
+
+
+def _by_weekday(
+    bit: int, estimates: Sequence[Estimate], days: Sequence[int], exit: int | None,
+    road: Segment | None, today: int,
+) -> Verdict:  # fmt: skip
+    views = [on_day(bit, one) for one in estimates]
+    witnesses = [n for n, one in enumerate(estimates) if any(d.mask & bit for d in one.weekdays)]
+    absent = {n for n, one in enumerate(estimates) if any(d.own is None for d in one.weekdays)}
+    absent.difference_update(witnesses)
+    places = list(range(len(views)))
+    nearest = witnesses or [n for n in places if n not in absent]
+    if nearest and absent:
+        theirs = weigh([views[n] for n in nearest], None, road)[0]
+        unlike = {n for n in absent if contradicts(theirs, views[n], road, _ANOTHER_DAY)}
+        places = [n for n in places if n not in unlike]
+    verdict = judge([views[n] for n in places], [days[n] for n in places], exit, road, today)
+    verdict.winners = [places[n] for n in verdict.winners] if verdict.disputed else [0]
+    verdict.behind = sorted({0, *[places[n] for n in verdict.behind]})
+    consensus, first = verdict.consensus, verdict.winners[0]
+    if first not in places and not _is_near(views[first].seconds, consensus.seconds):
+        alike = [n for n in places if _is_near(views[n].seconds, consensus.seconds)]
+        verdict.winners, verdict.disputed = alike or verdict.winners, True
+    if not nearest or _is_doubted(consensus, [views[n] for n in witnesses], exit, road):
+        verdict.disputed = True
+    return verdict
+
+
+def on_day(bit: int, estimate: Estimate) -> Estimate:
+    """With that day's figures, if it has its own. Its confidence stays the one that is offered."""
+    for one in estimate.weekdays:
+        if one.mask & bit and (own := one.own) is not None and _is_sound(own):
+            fields = dict(zip(Figures.__struct_fields__, astuple(own), strict=True))
+            return replace(estimate, **fields | {"confidence": estimate.confidence})
+    return estimate
+
+
+def _is_sound(own: Figures) -> bool:
+    times_s = 0 < own.low_s <= own.seconds <= own.high_s
+    return times_s and isfinite(own.high_s + own.variance + own.entropy)
+
+
+def _is_doubted(
+    consensus: Consensus, witnesses: list[Estimate], exit: int | None, road: Segment | None
+) -> bool:
+    """Those who know the day may be outnumbered, and their turns' figures are of other days."""
+    for one in witnesses:
+        if one.weekdays[0].own and any(turn.exit == exit and turn.own for turn in one.turns):
+            return True
+    return bool(witnesses) and all(contradicts(consensus, one, road) for one in witnesses)
+
+
+def _is_near(one_s: float, other_s: float) -> bool:
+    most = exp(TWO_AGAINST[1])
+    return one_s <= most * other_s and other_s <= most * one_s
+
+
+def _allow_for_lull(verdict: Verdict, estimates: Sequence[Estimate]) -> None:
+    """No trip can tell that the holidays end tomorrow. A drop that lasts comes to be trusted."""
+    heard, consensus = [estimates[n] for n in verdict.behind], verdict.consensus
+    quiet = [one for one in heard if one.lull is not None]
+    first = estimates[verdict.winners[0]]
+    if first.lull is None and len(quiet) < _IN_A_LULL * len(heard):
+        return
+    if _may_end(first) or sum([_may_end(one) for one in quiet]) >= _IN_A_LULL * len(heard):
+        verdict.disputed = True
+    # A turn or a day may be slower than the figures that the factor goes with.
+    before = [_before_s(one.lull, max(one.seconds, consensus.seconds)) for one in quiet]
+    if before and (high_s := median(sorted(before))) > consensus.high_s:
+        verdict.consensus = replace(consensus, high_s=high_s, jam=True)
+
+
+def in_lull(figures: Estimate, lull: Lull | None) -> Estimate:
+    """Its interval takes in the road's earlier time, for keepers and phones that know no lulls."""
+    return replace(figures, high_s=max(figures.high_s, _before_s(lull, figures.seconds)))
+
+
+def _before_s(lull: Lull | None, seconds: float) -> float:
+    """A peer may send any factor."""
+    factor = min(lull.factor, _MOST_FACTOR) if lull is not None and lull.factor > 1 else 1.0
+    return significant(min(seconds * factor, float(MAX_SECONDS)))
+
+
+def _may_end(estimate: Estimate) -> bool:
+    return estimate.lull is not None and estimate.lull.is_new and estimate.lull.factor > _DEEP
