@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from spec.apart import Apart
 from spec.explore import Verdict, explore
 from spec.lists import Lists, Rosters, Successions
 from spec.origins import Origins
@@ -31,6 +32,11 @@ def witnesses(witness: str) -> Size:
     return {"witness": witness, "hubs": 9, "periods": {"window": 20, "ACTIVE_S": 10}}
 
 
+def apart(way: str, *troubles: str) -> Size:
+    return {"ways": (way,), "troubles": troubles, "periods": {"window": 10, "ACTIVE_S": 10}}
+
+
+LINKED, NUDGED, IN_A_GROUP = apart("link"), apart("nudges"), apart("link", "group")
 TWO, THREE = tables("01", hubs=6, serve_s=20), tables("012", hubs=6)
 LEASE = tables("01", hubs=6, lease_s=30)
 AND_BACK = tables("0", "1", "0", hubs=6, faults=("new list",))
@@ -68,6 +74,7 @@ SIZES: dict[type, list[Size]] = {
     Sides: [{}],
     Clocks: [FEW_RESET, MOST_RESET, {"keepers": 4, "reset": 1}, HURRIED, HURRIED | {"keepers": 2}],
     Witnesses: [RELAY, KEEPER, ASKER],
+    Apart: [LINKED, NUDGED, IN_A_GROUP, apart("link", "restart"), apart("nudges", "restart")],
 }
 """The quick one comes first."""
 

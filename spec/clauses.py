@@ -1,5 +1,6 @@
 """Every clause of the rule, with the model and the size that are broken without it."""
 
+from spec.apart import Apart
 from spec.checks import (
     AND_BACK,
     ASKER,
@@ -8,6 +9,7 @@ from spec.checks import (
     FEW_RESET,
     GROWN,
     HURRIED,
+    IN_A_GROUP,
     KEEPER,
     LEASE,
     LOST,
@@ -15,6 +17,7 @@ from spec.checks import (
     MOVED,
     NAMED,
     NEW,
+    NUDGED,
     REINSTALLED,
     RELAY,
     RESTORED,
@@ -23,6 +26,7 @@ from spec.checks import (
     THREE,
     TWO,
     Size,
+    apart,
     check,
     tables,
 )
@@ -178,6 +182,18 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
         Witnesses, Without(" or bool(self.witnesses(now))", ""), ASKER,
     ),
     "a wiped asker labels": (Witnesses, Without(step="wiped asker"), ASKER),
+    "an account has what a stranded device has told": (
+        Apart, Without("zones.update(some)", "pass"), {},
+    ),
+    "it says how long it has kept track": (
+        Apart, Without("account[0] <= max(since, now - TRUST_S) and ", ""),
+        apart("link", "restart"),
+    ),
+    "a hub in a small group gives none": (
+        Apart, Without("now > self._placed_at + COMPANY_S", "False"), IN_A_GROUP,
+    ),
+    "a phone that cannot get in calls for help": (Apart, Without(step="call for help"), NUDGED),
+    "a warning is heeded": (Apart, Without("if is_quiet and ", "if "), NUDGED),
 }  # fmt: skip
 
 

@@ -10,9 +10,10 @@ from types import CodeType, SimpleNamespace
 _PACKAGE = Path(__file__).parents[1] / "src" / "hivewise"
 PARAMS, HUB_LIST, RING = "routing.params", "pki.hublist", "routing.ring"
 RULE, CLOCK, ORIGIN = "routing.rule", "routing.clock", "routing.origin"
+APART = "routing.apart"
 SOURCES = {
     module: (_PACKAGE / f"{module.replace('.', '/')}.py").read_text(encoding="utf-8")
-    for module in (PARAMS, HUB_LIST, RING, RULE, CLOCK, ORIGIN)
+    for module in (PARAMS, HUB_LIST, RING, RULE, CLOCK, ORIGIN, APART)
 }
 
 # The promise's own figures. They are not read from the code, which is held to them.

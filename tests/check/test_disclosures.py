@@ -33,11 +33,11 @@ FIELDS = {
     "Recruit": "seat signed_list members",
     "Sync": "list_number known digests",
     "Members": "members signed_list served",
-    "CheckIn": "level stamp zones live advise roster former",
+    "CheckIn": "level stamp zones live advise roster former stranded is_apart",
     "View": "level stamp seat lease_ms clock_ms list_number kept most_ms steady born_ms absent "
-    "needy homes roster gap_ms missing load wait_ms loss voided_ms held",
+    "needy homes roster gap_ms missing load wait_ms loss voided_ms held account",
     "Elsewhere": "roster",
-    "Deposit": "level records backlog news more",
+    "Deposit": "level records backlog news more waited_ms",
     "Record": "zone node seal number items offers homes digest coming day calendar outdated "
     "after_ms blind",
     "Item": "segment slot version estimate day",
@@ -75,10 +75,11 @@ FIELDS = {
     "Unheld": "id left_ms question asker known",
     "Heartbeat": "heard_ms load steady digest epochs network_age_ms at_least phones linked "
     "spares_bridges founding list_number revocations",
-    "Epoch": "number age_ms hubs oldest_list newest_list owed troubled other_maps passed_over "
-    "first_list oldest_map forgetful behind has_start",
+    "Epoch": "number age_ms hubs oldest_list newest_list owed troubled passed_over "
+    "first_list oldest_map forgetful behind has_start given_up zones",
     "Piece": "first hubs echoed",
-    "Speaks": "protocol direct",
+    "Speaks": "protocol direct account",
+    "Account": "for_ms zones live",
     "Passed": "id left_ms to question path seats known",
     "Carried": "id left_ms node ask onward",
     "Post": "to seats body way",

@@ -4,24 +4,32 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import context_of
+from hivewise.routing.messages import Deposit
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
-from tests.sim.town import any_seed, entry_of
+from tests.sim.town import any_seed, entry_of, listen
 
 pytestmark = any_seed
 
-ROAD = Story.context(255)
+ROAD, ELSEWHERE = Story.context(199), Story.context(255)
+"""The van's import has the first one's zone, and not the second's."""
+IMPORT = {context_of(n, slot): 0.9 for n in range(200) for slot in range(50, 100)}
 
 
-def importing(seed, boxes):
+def ready_to_import(seed, boxes):
     story = Story(Peer, seed=seed)
-    story.fog("f0", {ROAD: 0.8})
+    story.fog("f0", {ROAD: 0.8, ELSEWHERE: 0.8})
     story.boxes([f"f{n}" for n in range(1, boxes)])
     story.phone("van", relay=False)
     story.settle()
     story.run(GRACE_S)
+    return story
+
+
+def importing(seed, boxes):
+    story = ready_to_import(seed, boxes)
     story.impair("van", delay_s=0.2)
-    story.publish("van", {context_of(n, slot): 0.9 for n in range(200) for slot in range(50)})
+    story.publish("van", IMPORT)
     story.run(GRACE_S - 1)
     assert story.status("van").shared_s is not None and not story.ask("f0", ROAD).vouched
     return story
@@ -44,3 +52,31 @@ def test_they_go_on_labelling_if_its_device_is_cut_off_before_the_end(seed, entr
         getattr(story, entry)(box)
     asker = next(name for name in ("f1", "f2") if name != box)
     assert not any(one.vouched for one in story.load([asker], [ROAD], 1, 40))
+
+
+def test_a_backlog_is_labelled_in_its_own_zones_alone(seed):
+    story = importing(seed, 4)
+    assert story.ask("f0", ELSEWHERE).vouched
+    story.partition("van")
+    assert all(one.vouched for one in story.load(["f1"], [ELSEWHERE], 1, 30))
+
+
+def test_a_phone_that_freezes_after_its_first_batch_costs_no_label(seed):
+    story = ready_to_import(seed, 4)
+    said = listen(story)
+    story.publish("van", IMPORT)
+    story.run_until(lambda: any(isinstance(one, Deposit) for _, _, one in said), 2, 0.001)
+    story.pause("van")
+    assert [one for _, _, one in said if isinstance(one, Deposit) and one.backlog]
+    assert all(one.vouched for one in story.load(["f1"], [ROAD, ELSEWHERE], 2, 30))
+
+
+def test_a_new_entry_counts_the_time_that_a_backlog_spent_at_the_last(seed):
+    story = ready_to_import(seed, 4)
+    box = entry_of(story, "van")
+    story.impair("van", delay_s=0.2)
+    story.publish("van", IMPORT)
+    story.run(1.5)
+    story.sever(["van"], [box])
+    story.run(GRACE_S - 2.5)
+    assert story.status("van").shared_s is not None and not story.ask("f0", ROAD).vouched

@@ -160,20 +160,17 @@ def test_both_halves_label_while_listed_hubs_speak_another_protocol():
     assert town.devices["f5"].router.role.mesh.of_other_protocol.bit_count() == 3, "for `fleet`"
 
 
-def test_upgraded_boxes_label_until_the_last_box_of_0_6_0_is_switched_off():
-    """It only answers pings, in its own version, and only their disks say where it is."""
+def test_boxes_label_until_the_last_box_with_another_wire_version_is_switched_off():
+    """It only answers pings, in its own version, and so gives no account."""
     town = Town(6)
-    *upgraded, old = [town.devices[name] for name in town.all_boxes]
-    members = [device.router.parts.links.member for device in (*upgraded, old)]
-    town.kill(*town.all_boxes)
+    old = town.devices[town.all_boxes[-1]]
+    town.kill(old.name)
 
-    def answer_as_0_6_0(by, to, _):
+    def answer_in_its_version(by, to, _):
         if to is old:
             by.wire.other_versions[old.address] = by.agenda.now
 
-    town.network.on_send = answer_as_0_6_0
-    for box in upgraded:
-        town.start(box.name, encode([False, True, 1, [["f1", old.address]], b"", members, []]))
+    town.network.on_send = answer_in_its_version
     town.run(TRUST_S + 20)
     assert town.says() == ("ann", "catching_up")
     assert town.status("f0").gauges["other_protocols"] == 1

@@ -35,6 +35,7 @@ Seats: TypeAlias = Annotated[bytes, Meta(max_length=SEATS // 8)]
 Folded: TypeAlias = Annotated[bytes, Meta(max_length=8)]
 """A bit for each seat modulo 64, so that a heartbeat's size is fixed. It errs toward labels."""
 Marks: TypeAlias = Annotated[bytes, Meta(max_length=20)]
+ZoneMarks: TypeAlias = Annotated[bytes, Meta(max_length=64)]
 """Some seats, as a Bloom filter."""
 Salt: TypeAlias = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 """The bits in which a query's id differs from its app's, under which visits are recorded."""
@@ -115,8 +116,6 @@ class Epoch(Part, frozen=True):
     """Keepers for which some hub holds offers that are overdue."""
     troubled: Folded = b""
     """Hubs that have had a table that is not whole for over a grace."""
-    other_maps: bool = False
-    """Whether some hub has met a listed one with a foreign map, or another protocol."""
     passed_over: Marks = b""
     """Keepers that some hub is giving receipts without."""
     first_list: Count = 0
@@ -127,6 +126,10 @@ class Epoch(Part, frozen=True):
     """Keepers for which some device is still sending a long backlog."""
     has_start: bool = False
     """Whether some hub has just started, and so forgotten any such backlog."""
+    given_up: Marks = b""
+    """Those of them for which it may never come."""
+    zones: ZoneMarks = b""
+    """The zones of those backlogs."""
 
 
 class Roster(Part, frozen=True):
@@ -139,17 +142,6 @@ class Roster(Part, frozen=True):
     edition: Count = 0
     quorate: bool = False
     """Whether it is drawn from over a quarter of the list. A new phone is ready only then."""
-
-
-class FormerMemory(Part, frozen=True):
-    """What 0.6.0 kept on its disk."""
-
-    partitioned: msgspec.Raw
-    initialised: msgspec.Raw
-    oldest_list: int
-    homes: msgspec.Raw
-    roster: msgspec.Raw
-    members: list[Member]
 
 
 class Message(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):

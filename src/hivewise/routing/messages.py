@@ -59,6 +59,20 @@ class CheckIn(Message, tag=64):
     """The checksum of its roster."""
     former: list[Seat] = []
     """Its recent homes. It wants to know whether they are absent, though not on its roster."""
+    stranded: list[Zone] | None = None
+    """Where it has offers with no receipt, and no better hub to give them to. None from 0.8.0."""
+    is_apart: bool = False
+    """Whether the phone takes this hub for a side of its own, and so wants its `Account`."""
+
+
+class Account(Part, frozen=True):
+    """What a hub may be hiding from the others. `apart.py` has the rule."""
+
+    for_ms: Milliseconds
+    """How long it has kept track."""
+    zones: list[Zone] = []
+    live: list[Zone] | None = None
+    """Where it, or a phone of its own, is asked live. None if those are too many to name."""
 
 
 class View(Message, tag=65):
@@ -103,6 +117,7 @@ class View(Message, tag=65):
     """By the common clock. Deposits from before then may be gone, whatever their receipts say."""
     held: tuple[Zone, Count] | None = None
     """One of the zones that the phone has just named, and the number of its record there."""
+    account: Account | None = None
 
 
 class Elsewhere(Message, tag=73):
@@ -179,6 +194,8 @@ class Deposit(Message, tag=66):
     """Those whose records take back earlier answers, and so go before others that wait."""
     more: bool = False
     """Whether the zones that earlier backlogs named are still to come too, unless they have."""
+    waited_ms: Milliseconds | None = None
+    """How long the backlog has been on its way, to any hub. None from 0.8.0, or with no backlog."""
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
         for record, _ in self.records:

@@ -159,8 +159,6 @@ class Hearing:
         """When a phone last joined its side to others, which together have two thirds."""
         self.is_needed = False
         """Whether it is a quorum alone, so that no receipt is given while it stalls."""
-        self.is_behind = False
-        """Whether overdue changes are still on their way to it."""
         self._held_up_at = self.stalled_at = self._excused_until = -inf
         self.present, self.lists = 0, Succession()
         self._passed: dict[int, tuple[float, float]] = {}
@@ -222,7 +220,7 @@ class Hearing:
 
     def is_steady(self, now: float) -> bool:
         began_at = -inf if self._is_excused(self.spell.began_at) else self.spell.began_at
-        mended_at = now if self.is_behind else max(began_at, self._shut_at)
+        mended_at = max(began_at, self._shut_at)
         return self.spell.lasts(now) and not _matters(mended_at, self.born_at, now)
 
     def was_with(self, seat: int, since: float, until: float, now: float) -> bool:
@@ -283,14 +281,16 @@ class Standing:
     """What a keeper may say of its table of one zone. Only its soundness outlasts a restart."""
 
     __slots__ = (
-        "_blanks", "_disks", "_disks_since", "_formers", "_lease_s", "_whole_in", "kept_at",
-        "missed_at", "sound", "sound_until",
+        "_blanks", "_disks", "_disks_since", "_formers", "_lease_s", "_whole_in", "awaits_until",
+        "kept_at", "missed_at", "sound", "sound_until",
     )  # fmt: skip
 
     def __init__(self, now: float, sound: bool) -> None:
         self.kept_at = now
         self.missed_at = -inf
         """When some entry last dropped this zone's records."""
+        self.awaits_until = -inf
+        """Till then overdue changes are on their way to it."""
         self.sound = sound
         """Whether it has been whole, and has since kept the zone and lost nothing that it saved."""
         self.sound_until = 0
@@ -406,7 +406,14 @@ class Standing:
         """Whether to use a record. `told_at` is when its device last sent it here, in this run."""
         return now < max(self.watermark, told_at) + SERVE_S
 
+    def awaits_backlog(self, until: float, is_lost: bool, now: float) -> None:
+        self.awaits_until = until
+        if is_lost:
+            self.missed_at = now
+
     def vouches(self, hearing: Hearing, now: float) -> bool:
+        if now < self.awaits_until:
+            return False
         seasoned = not _matters(max(self.kept_at, self.missed_at), hearing.born_at, now)
         return self.is_whole(now) and seasoned and hearing.is_steady(now)
 

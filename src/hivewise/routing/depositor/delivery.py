@@ -80,6 +80,7 @@ class Carrying:
         """Keepers that a receipt has left out, each with what it is yet to be given."""
         self._backlog: set[int] = set()
         """The zones that are still to come."""
+        self._backlog_since = self._batch_at = -inf
         self._pinged_at: dict[Address, float] = {}
         self._noted_at = self._dialled_at = self._called_since = -inf
 
@@ -100,13 +101,19 @@ class Carrying:
                 able = [link for link in old.to if link.usable and not self._lacks_zones(link)]
                 room = max(HOMES - len(new.to), 0)  # each polls all the others through the phone
                 new.to += [link for link in able if link not in new.to][:room]
+        if not self._backlog or now > self._batch_at + GRACE_S:  # it slept, or had no hub in reach
+            self._backlog_since = now
+        self._batch_at = now
         self._backlog = {*(self._backlog if batch.more else ()), *batch.backlog}.difference(
             new.records
         )
         for link in new.to:
-            new.give(link, batch)
+            new.give(link, replace(batch, waited_ms=self._waited_ms()))
         self._deposited = [*kept[-_KEPT_BATCHES:], new]
         self._join(entries)
+
+    def _waited_ms(self) -> int | None:
+        return in_ms(self._agenda.now - self._backlog_since) if self._backlog else None
 
     def hand_to(self, entries: list[Neighbour]) -> bool:
         """Returns whether they have now been given all that is under way."""
@@ -241,4 +248,5 @@ class Carrying:
             if link not in one.to and age_ms < in_ms(HELD_S) and link.backlog_bytes < BATCH_BYTES:
                 one.to.append(link)
                 left = [(record, max(ms - age_ms, 0)) for record, ms in one.records.values()]
-                one.give(link, Deposit(LEVEL, left, list(backlog), one.news))
+                waited_ms = self._waited_ms() if backlog else None
+                one.give(link, Deposit(LEVEL, left, list(backlog), one.news, False, waited_ms))

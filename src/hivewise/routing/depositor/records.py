@@ -78,6 +78,8 @@ class Own:
         """For each recent record with the present answers: when it was sent, and the lease."""
         self.matters_until = -inf
         """Till then a keeper that missed the last change may serve what that replaced."""
+        self.safe_until = -inf
+        """When its last receipt ends."""
 
 
 class Depositing:
@@ -363,6 +365,7 @@ class Depositing:
             if sent_at - AGREED_S <= self._agenda.now < due_at:
                 own.turn.sent_at, own.turn.wanted_at, entry.until = sent_at, inf, sent_at + lasts_s
                 self._pacer.was_receipted(own.turn, due_at)
+                own.safe_until = entry.until - AGREED_S
                 if zone not in self._unreviewed:
                     self.unsettled.discard(zone)
 
@@ -538,6 +541,7 @@ class Depositing:
             self._host.observer.receipted(zone, number, sent_at + kept_s - self._agenda.now)
         if zone in self._ledger.owed and not (own.is_blind or zone == self._ledger.probe):
             own.matters_until = self._agenda.now + LAST_RESORT_S
+        own.safe_until = sent_at + lasts_s - min(AGREED_S, lasts_s / 20)
         renew_at = sent_at + (own.renewal * lease_s or REFRESH_S) if own.contexts else inf
         self._pacer.was_receipted(turn, turn.due_at if own.tries else renew_at)
         stands = lease_s > 0 and all(later_s == lease_s for _, later_s in own.tries.values())
@@ -584,6 +588,15 @@ class Depositing:
     @property
     def spread(self) -> bool:
         return all(self.zones[zone].turn.spread for zone in self.unsettled)
+
+    def unreceipted(self) -> list[int]:
+        """The zones in which it has offers that no lasting receipt covers."""
+        soon, owed = self._agenda.now + GRACE_S, self._ledger.owed
+        return [
+            zone
+            for zone, own in self.zones.items()
+            if own.contexts and (own.safe_until < soon or zone in owed or zone in self._unreviewed)
+        ]
 
     def has_news(self) -> bool:
         return bool(self._ledger.owed) and not self.spread

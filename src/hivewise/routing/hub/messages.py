@@ -9,9 +9,18 @@ from msgspec import Meta
 from hivewise.model.context import Context
 from hivewise.routing.greetings import Count, Dialable, Milliseconds, Seat, Zone
 from hivewise.routing.interface import Answer, Timed
-from hivewise.routing.messages import Ask, Hearsay, Leased, Message, Question, Reading, Request
+from hivewise.routing.messages import (
+    Account,
+    Ask,
+    Hearsay,
+    Leased,
+    Message,
+    Question,
+    Reading,
+    Request,
+)
 
-PROTOCOL: Final = 2
+PROTOCOL: Final = 3
 NOTES: Final = 1
 """The last protocol in which a `Note` changed. Hubs that share it give receipts together."""
 MAX_POST_HOPS: Final = 16
@@ -29,12 +38,14 @@ Settled: TypeAlias = tuple[Count, dict[Seat, Count]]
 
 class Speaks(Message, tag=96):
     """A hub's first word to another. This message alone is frozen. Hubs whose protocols differ say
-    nothing more to each other, and both label.
+    nothing else to each other, and label whatever the other may be hiding.
     """
 
     protocol: Count
     direct: bool = False
     """Whether the link is only for questions and deposits, and has no heartbeats."""
+    account: Account | None = None
+    """From a hub that has no fellows. It then says this again and again."""
 
 
 class Passed(Request, tag=97):

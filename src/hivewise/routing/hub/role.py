@@ -10,8 +10,9 @@ storage/      the tables themselves, in memory and on disk
 """
 
 from collections.abc import Callable
-from functools import partial
+from functools import partial, reduce
 from math import inf
+from operator import or_
 from typing import Any, Final
 
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
 from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
+from hivewise.routing.apart import ENQUIRY, STRANDED
 from hivewise.routing.copies.hub import HubCopies
 from hivewise.routing.greetings import MAX_STANDBYS, Heartbeat, Member, Members, Sync, encode
 from hivewise.routing.hub import messages as h
@@ -34,8 +36,9 @@ from hivewise.routing.hub.forward.question import Serving
 from hivewise.routing.hub.forward.route import Splitting
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
+from hivewise.routing.hub.membership.remarks import zone_marks
 from hivewise.routing.hub.membership.rosters import Rostering
-from hivewise.routing.hub.membership.versions import Versions, hubs_before_upgrade
+from hivewise.routing.hub.membership.versions import Versions
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.membership.volunteers import Volunteers
 from hivewise.routing.hub.placement.keepers import Keepers
@@ -53,6 +56,8 @@ from hivewise.routing.saved import Memory
 
 _SWEEP_S: Final = 5.0
 _REPORT_S: Final = 60.0
+_EVERY_MARK: Final = (1 << 64) - 1
+"""These seats have all the marks between them, and so stand for every hub."""
 
 
 def retired_seat(host: Host) -> int | None:
@@ -69,7 +74,7 @@ class Hub:
         host, links, now = parts.host, parts.links, parts.host.agenda.now
         self._parts, self._agenda, self._step_down = parts, host.agenda, step_down
         links.member = own
-        directory = Directory(host, links, own, memory.members or hubs_before_upgrade(host.memory))
+        directory = Directory(host, links, own, memory.members)
         self.mesh = mesh = Mesh(host, links, directory, strangers, memory)
         self._members = members = Membership(mesh)
         self.hearing = hearing = mesh.hearing
@@ -102,6 +107,8 @@ class Hub:
             live,
             parts.errands,
             Rostering(directory),
+            mesh.listening.harbour,
+            parts.depositing.zones,
         )
         self.copies = HubCopies(
             parts,
@@ -121,6 +128,9 @@ class Hub:
         self._serving.follow_up = live.follow_up
         self._door = Door(host.agenda, host.wire)
         ways.deliver, mesh.on_presence = self._deliver, self._presence_changed
+        mesh.listening.on_backlog = self._await_backlog
+        self._hidden: set[int] | None = set()
+        """The zones in which a hub that is no fellow may be hiding offers. None if that is any."""
         self._versions = Versions(host, directory, parts.protocol)
         self._volunteers = Volunteers(host, mesh)
         self._strangers, self._has_roster = strangers, False
@@ -252,16 +262,20 @@ class Hub:
         if self._ways.dialled_direct(link):
             self._direct.add(link)
         if link.session.role != "phone":
-            link.send(h.Speaks(self._parts.protocol, link in self._direct))
+            link.send(h.Speaks(self._parts.protocol, link in self._direct, self._lone_account()))
+
+    def _lone_account(self) -> m.Account | None:
+        return self._riders.account() if self.mesh.present == 1 << self.mesh.seat else None
 
     def _on_speaks(self, link: Neighbour, speaks: h.Speaks) -> None:
-        self._versions.hear(link, speaks.protocol)
+        self._versions.hear(link, speaks)
         if speaks.direct:
             self._direct.add(link)
         self.greeted(link)
 
     def greeted(self, link: Neighbour) -> None:
         member = link.member
+        self._versions.greeted(link)
         if member is None or (link.is_fellow and link not in self._direct):
             self.mesh.greeted(link)
         elif link.is_fellow and link.name in self.mesh.directory.seating.seat_of:
@@ -288,7 +302,11 @@ class Hub:
 
     def _nudged(self, address: Address, token: int) -> None:
         """A box that this volunteer has never heard of may be calling. Anyone can forge that."""
-        if self.mesh.seat < FIRST_LISTED and self._agenda.now >= self._nudged_at + EPOCH_S:
+        if token == STRANDED:
+            self.mesh.listening.harbour.was_called(self._agenda.now)
+        elif token >= ENQUIRY:
+            self._riders.on_enquiry(address, token - ENQUIRY)
+        elif self.mesh.seat < FIRST_LISTED and self._agenda.now >= self._nudged_at + EPOCH_S:
             self._nudged_at = self._agenda.now
             self._parts.links.dial(address, brief=True)
 
@@ -388,7 +406,13 @@ class Hub:
         load = self._parts.visits.load
         load.advance()
         mesh.load, mesh.phones = load.percent, len(self._riders.zones)
-        mesh.owed, mesh.behind = self._intake.overdue()
+        mesh.owed = self._intake.kept_waiting()
+        mesh.behind, mesh.given_up, mesh.zones = self._intake.overdue()
+        if self._hidden is None:
+            mesh.owed = _EVERY_MARK
+        elif self._hidden:  # to the keepers, that is a backlog which will never come
+            mesh.behind = mesh.given_up = _EVERY_MARK
+            mesh.zones = reduce(or_, map(zone_marks, self._hidden), mesh.zones)
         self._sure_at = self._sure_at if self.tables.lacks_own() else now
         mesh.troubled = now > self._sure_at + GRACE_S  # so that phones deposit here again
         mesh.door_shut = self._door.is_shut()
@@ -410,12 +434,20 @@ class Hub:
             self._volunteers.tick(self._riders.zones)
             if mesh.directory.seating.count > FULL_MESH and mesh.linking.complete:
                 self._ways.link_ahead(self._parts.host.city.zones)
-            # It spreads to every hub, and they label, as they do while any has another map.
-            mesh.other_protocols = bool(self._versions.others())
+            mesh.listening.harbour.note_own(self._parts.depositing.unreceipted(), now)
+            for link in [*[one for one in mesh.peers if one.foreign], *self._versions.mended()]:
+                self.greeted(link)  # this hub has taken another map
+            self._versions.tell(self._lone_account())
+            self._hidden = self._versions.hidden(now <= self.hearing.most_at + PRESENT_S)
             mesh.of_other_protocol = self._versions.seats()
             self._remember()
         if now >= self._sweep_at:
             self._sweep()
+
+    def _await_backlog(self, zones: int, until: float, is_lost: bool) -> None:
+        for table in self.tables.all.values():
+            if not zone_marks(table.zone) & ~zones:
+                table.standing.awaits_backlog(until, is_lost, self._agenda.now)
 
     def _deposit(self) -> None:
         """A hub is asked live, and is its own home."""

@@ -4,12 +4,13 @@ A depositing phone has one home, its *entry*, and only while it has something to
 keeps three. Either also keeps a home on each other side that it can reach.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from math import ceil, inf, log
 from typing import Final
 from zlib import crc32
 
 from hivewise.links.wire import BRIEF_DIAL_S, Address
+from hivewise.routing.apart import ENQUIRY, MOST_ZONES, STRANDED, Bearings
 from hivewise.routing.depositor.delivery import Carrying
 from hivewise.routing.depositor.send_queue import REFRESH_S
 from hivewise.routing.messages import LEVEL, CheckIn, View
@@ -22,7 +23,6 @@ from hivewise.routing.rosters import better_roster, roster_of
 from hivewise.routing.rpc.load import FILLING, FULL, load_of
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.pressure import STRAINED
-from hivewise.routing.rule import Whereabouts
 from hivewise.routing.saved import Memory
 
 _ADVICE_S: Final = 5.0
@@ -42,6 +42,11 @@ _BARRED_S: Final = 3.0
 """A missing hub whose handshake failed is tried so often, since it may have a new key."""
 _FORMER: Final = 24
 _FRESH_S: Final = 1.0
+_STRANDED_S: Final = 2.0
+"""A phone that has had no good hub for so long says so to those that take no call."""
+_CALLS: Final = 3
+_SLOW_S: Final = 0.4
+"""A hub whose view takes longer cannot answer a question in time."""
 _SIDE_SHARE: Final = 100
 """In thousandths. On a long list a phone need find no smaller side, unless it had a link to it."""
 _MISSED: Final = 0.005
@@ -69,6 +74,23 @@ class Home:
         """The version of the phone's zones, and whether it is live, as this home has them."""
         self.ahead_s = 0.0
         """How far the hubs' common clock is ahead of this phone's."""
+        self.is_slow = False
+        self.unreceipted, self.stranded = set[int](), set[int]()
+        """The phone's zones that lacked a receipt at the last check-in, and those that it named."""
+
+    @property
+    def is_sick(self) -> bool:
+        """Whether it is alone, or fails its phones. A hub that is full but keeps up is left to
+        hand its phones over, since the others may be as full.
+        """
+        view = self.view
+        if view is None or self.link.session.role != "fog":
+            return False
+        if view.load >= STRAINED and view.wait_ms < 1000 * _SLOW_S / 2:
+            return False
+        has_looked = view.account is not None and view.account.for_ms > 1000 * PRESENT_S
+        is_alone = view.most_ms is None and has_looked
+        return is_alone or self.is_slow or self.link.fault > _FAULTY
 
     @property
     def lost_a_view(self) -> bool:
@@ -85,13 +107,20 @@ class Home:
         fresh = self.link.load_at > self.checked_at and self.link.session.role == "fog"
         return prompt and fresh and self.link.load >= FILLING
 
+    def may_know(self, zones: Collection[int]) -> bool:
+        """Whether it may have answers there that two thirds of the hubs cannot get."""
+        account = None if self.view is None else self.view.account
+        if account is None or account.live is None:
+            return True
+        return any(zone in account.zones or zone in account.live for zone in zones)
+
     def misses(self, other: "Home") -> bool:
         view, theirs = self.view, other.view
         return view is not None and theirs is not None and theirs.seat in view.absent
 
 
 class Homes:
-    def __init__(self, parts: Parts, memory: Memory, where: Whereabouts) -> None:
+    def __init__(self, parts: Parts, memory: Memory, where: Bearings) -> None:
         self._parts, self._agenda, self._links = parts, parts.host.agenda, parts.links
         self._where = where
         self.search = Search(parts.host, parts.links, memory.roster, memory.slow_radio)
@@ -121,6 +150,8 @@ class Homes:
         self._named, self._named_at = list[int](), -inf
         """The homes that its records name."""
         self._advised_at = self._agenda.now if memory.homes else -inf
+        self._stranded_at, self._call_at = inf, -inf
+        self._tried_at, self._try_s = -inf, _FRESH_S
 
     # Which to use
 
@@ -165,7 +196,7 @@ class Homes:
         view, link = home.view, home.link
         addresses = [address for _, address in self.advised]
         place = [*addresses, link.session.address].index(link.session.address)
-        poor = load_of(link, self._agenda.now) >= FULL or link.fault > _FAULTY
+        poor = load_of(link, self._agenda.now) >= FULL or link.fault > _FAULTY or home.is_slow
         if view is None:
             return 2, True, poor, place
         side = 0 if view.most_ms is not None else 1 if view.seat >= FIRST_LISTED else 3
@@ -179,11 +210,16 @@ class Homes:
                 found.append(home)
         return found
 
-    def other_sides(self, entry: Home) -> list[Home]:
-        """A box on each side that this one cannot reach. Among phones, pings take too long."""
+    def other_sides(self, entry: Home, zones: Collection[int]) -> list[Home]:
+        """A box on each side that this one cannot reach, and that may know more of these zones.
+        Among phones, pings take too long.
+        """
         if entry.view is None or not entry.view.absent or entry.link.session.role != "fog":
             return []
-        return [one for one in self.sides() if entry.misses(one) and one.link.session.role == "fog"]
+        others = [one for one in self.sides() if entry.misses(one) and not one.is_slow]
+        if entry.view.most_ms is not None:
+            others = [one for one in others if one.may_know(zones)]
+        return [one for one in others if one.link.session.role == "fog"]
 
     def kept(self, live: bool) -> list[Home]:
         viewed = [home for home in self.usable() if home.view is not None]
@@ -260,6 +296,8 @@ class Homes:
             self.search.end()  # a standby that has yet to greet may be no hub
         if len(only) == 1 and only[0].link.fault > _FAULTY and self.has_room():
             self._take_a_spare()
+        if only and all(home.is_sick for home in only):
+            self._try_elsewhere(only[0].link.session.address)
         self._leave_needless(live)
         sides, next_at = self.sides(), inf
         for home in [home for home in self._proper() if home.link.usable]:
@@ -269,6 +307,15 @@ class Homes:
                 self.check_in(home, live)
             next_at = min(next_at, home.checked_at + every_s)
         return min(next_at, now + period_s)
+
+    def _try_elsewhere(self, entry: Address) -> None:
+        """Ever less often, since the fault may be in the phone's own link."""
+        now = self._agenda.now
+        if now >= self._tried_at + self._try_s and not self._take_a_spare():
+            in_vain = now < self._tried_at + 2 * self._try_s + GRACE_S
+            self._tried_at, self._try_s = now, min(4 * self._try_s, 60.0) if in_vain else _FRESH_S
+            for address in self.spares_besides(entry)[:2]:
+                self.search.dial(address)
 
     def _leave_needless(self, live: bool) -> None:
         now, kept = self._agenda.now, self.kept(live)
@@ -306,7 +353,42 @@ class Homes:
             self._advised_at, check_in.advise = now, True
         known = {seat for seat, _ in roster_of(self.search.roster).hubs}
         check_in.former = [seat for seat in self._former if seat not in known]
+        check_in.stranded = self._stranded(home)
+        apart = {*self._where.witnesses(now), *self.absent()}
+        check_in.is_apart = bool(apart) if home.view is None else home.view.seat in apart
         home.link.send(check_in)
+
+    def _stranded(self, home: Home) -> list[int]:
+        """A hub that hears two thirds is given until the next check-in to bring a receipt. A zone
+        that has been named is named until it has one.
+        """
+        before, is_placed = home.unreceipted, self._has_most(home)
+        asks = home.stranded or not is_placed
+        home.unreceipted = set(self._parts.depositing.unreceipted() if asks else ())
+        if is_placed:
+            home.unreceipted &= home.stranded
+        is_few = home.view is not None and home.view.most_ms is None
+        home.stranded = home.unreceipted if is_few else home.unreceipted & before
+        return sorted(home.stranded)[: MOST_ZONES + 1]
+
+    def take_back_stranded(self, live: bool) -> None:
+        """After receipts. It may now fall silent, and its zones would be doubted for minutes."""
+        for home in [home for home in self.usable() if home.stranded]:
+            if home.stranded.isdisjoint(self._parts.depositing.unreceipted()):
+                self.check_in(home, live)
+
+    def call_for_help(self) -> None:
+        """A box that is too slow or busy to take its call must still learn that it is needed."""
+        now, depositing = self._agenda.now, self._parts.depositing
+        if now > self._call_at + PRESENT_S or self._has_most() or not depositing.unsettled:
+            self._stranded_at = self._call_at = now
+        elif now >= self._call_at + _FRESH_S / 2:
+            self._call_at = now
+            if now > self._stranded_at + _STRANDED_S and depositing.unreceipted():
+                hubs = {*self.search.answering, *self._wanted(False)}
+                hubs -= {home.link.session.address for home in self.usable() if home.view}
+                for to in self._parts.host.random.sample(sorted(hubs), min(len(hubs), _CALLS)):
+                    self._parts.host.wire.nudge(to, STRANDED)
 
     def _stays_put(self, live: bool) -> bool:
         """A move costs the hubs as much as ten questions, and a strained one advises unasked."""
@@ -331,6 +413,8 @@ class Homes:
     def on_view(self, home: Home, view: View, live: bool) -> None:
         now, sent_at, old = self._agenda.now, view.stamp / 1000, home.view
         home.view, home.viewed_at, home.ahead_s = view, sent_at, view.clock_ms / 1000 - now
+        is_own_queue = self.carrying.awaits(home.link) and view.wait_ms < 1000 * _SLOW_S / 2
+        home.is_slow = now > sent_at + _SLOW_S + 2 * self._quickest_s() and not is_own_queue
         if now < sent_at + 2 * home.link.usual_rtt_s:
             home.link.fault *= _FORGIVING
         if view.steady and old is not None and not old.steady:  # so may the others be by now
@@ -364,9 +448,14 @@ class Homes:
                 ):
                     self.search.dial(address)
         self._place(home, view)
+        if view.most_ms is None and home.unreceipted != home.stranded:
+            home.checked_at = -inf
         self._parts.depositing.refresh(view.needy)
         if self._is_news(home, old, view):
             self._parts.depositing.hubs_changed(view.needy)
+
+    def _quickest_s(self) -> float:
+        return min([link.rtt_s for link in self.all], default=0.0)
 
     def _is_news(self, home: Home, old: View | None, view: View) -> bool:
         """Whether other keepers are in reach. Each further phone that says so adds nothing."""
@@ -402,32 +491,63 @@ class Homes:
         """
         now, where, wire = self._agenda.now, self._where, self._parts.host.wire
         if view.most_ms is not None:
-            where.heard_most(home.viewed_at - view.most_ms / 1000, now)
+            where.heard_two_thirds(home.viewed_at - view.most_ms / 1000, now)
         elif now < home.viewed_at + PRESENT_S and not self._has_most():
             where.heard_only(view.seat, now)
+        if (account := view.account) is not None and view.list_number >= self._latest_list():
+            where.heard_account(
+                view.seat, home.viewed_at, account.for_ms / 1000, account.zones, now
+            )
+        elif view.most_ms is None or view.account is not None:
+            where.was_warned(view.seat, now)
         self._apart_at = {seat: at for seat, at in self._apart_at.items() if now < at + GRACE_S}
         for seat, at in self._apart_at.items():  # a moment of contact between them excuses nothing
             if seat in view.absent and home.viewed_at > at + ROUND_S + 1.0:
                 where.heard_only(seat, now)
+                for _, address in self._known([seat]):
+                    self._enquire(seat, address)
         called = False  # one at a time, since each may show that the others are on its side
-        for seat, address in self._known(view.absent) if self.search.answering else ():
+        for seat, address in self._known(self._missed(view)) if self.search.answering else ():
             first_at, last_at = self.search.answering.get(address, (inf, -inf))
             if now < last_at + 2 * ROUND_S and wire.is_barred(address):
                 if now >= self._retried_at.get(address, -inf) + _BARRED_S:
                     self._retried_at[address] = now
                     self.search.dial(address)
             elif now < last_at + 2 * ROUND_S:
+                self._enquire(seat, address)
                 if home.viewed_at > first_at + ROUND_S / 2 and seat in self._missed_by_all():
                     called = called or self.search.dial(address)
                     self._apart_at[seat] = first_at
                 if home.viewed_at > first_at + ROUND_S + 1.0:
                     where.heard_only(seat, now)
 
-    def _has_most(self) -> bool:
+    def _enquire(self, seat: int, address: Address) -> None:
+        if self._where.enquires(seat, self._agenda.now):
+            self._parts.host.wire.nudge(address, ENQUIRY + self._latest_list())
+
+    def _prompt(self) -> list[Home]:
+        return [home for home in self.usable() if self._agenda.now < home.viewed_at + PRESENT_S]
+
+    def warned_by(self, address: Address) -> None:
+        for seat, to in [*roster_of(self.search.roster).hubs, *self._former.items()]:
+            if to == address:
+                self._where.was_warned(seat, self._agenda.now)
+
+    def _latest_list(self) -> int:
+        """A later list may have voided the receipts that a lone box's phones still trust."""
+        return max([home.view.list_number for home in self.all.values() if home.view], default=0)
+
+    def _has_most(self, besides: Home | None = None) -> bool:
         """Whether some home has just said that it hears two thirds of the hubs."""
-        since = self._agenda.now - PRESENT_S
-        homes = [home for home in self.usable() if home.viewed_at > since]
+        homes = [home for home in self._prompt() if home is not besides]
         return any(home.view is not None and home.view.most_ms is not None for home in homes)
+
+    def _missed(self, view: View) -> list[int]:
+        """A hub that is apart misses all the others, but those that two thirds hear are placed."""
+        for home in self._prompt() if view.most_ms is None else ():
+            if home.view is not None and home.view.most_ms is not None:
+                return sorted({*view.absent}.intersection(home.view.absent))
+        return view.absent
 
     def _missed_by_all(self) -> set[int]:
         absent = [set(home.view.absent) for home in self.sides() if home.view is not None]
@@ -449,6 +569,7 @@ class Homes:
         self.carrying.greeted(link)
         self._former.pop(seat, None)
         self._former = dict([*self._former.items(), (seat, link.session.address)][-_FORMER:])
+        self.search.former = list(self._former.values())
 
     def found_no_hub(self, link: Neighbour) -> None:
         """It may yet step up, and would then greet again."""
@@ -462,12 +583,13 @@ class Homes:
     def look_around(self) -> bool:
         """Pings the hubs that its homes miss. Returns whether any of those is answering."""
         views = [home.view for home in self.sides() if home.view is not None]
-        missing = self._known([seat for view in views for seat in view.absent])
+        missing = self._known([seat for view in views for seat in self._missed(view)])
         if not missing:
             return False
         each = [address for seat, address in missing if seat in self._former]
         some = [address for seat, address in missing if seat not in self._former]
-        share = max([view.missing for view in views])
+        with_most = [view for view in views if view.most_ms is not None]
+        share = max([view.missing for view in with_most or views])
         self.search.for_other_sides(
             each, some, len(some) if share == 1000 else _pings_needed(share)
         )

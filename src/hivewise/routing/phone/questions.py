@@ -6,7 +6,7 @@
 - Where every phone is asked live there is one try, since a second could ask none of them.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from math import inf
 from typing import Final
@@ -14,6 +14,7 @@ from typing import Final
 from hivewise.links.link import RADIO_IDLE_S
 from hivewise.links.wire import Address
 from hivewise.model.context import context_of
+from hivewise.routing.apart import Bearings
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.interface import Step
 from hivewise.routing.messages import Claim, Question, Reply
@@ -25,7 +26,6 @@ from hivewise.routing.phone.spares import Spares
 from hivewise.routing.rpc.calls import refusal
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.tries import Race, Tries
-from hivewise.routing.rule import Whereabouts
 
 _AT_HUBS_S: Final = 0.02
 _NEW_LINK_S: Final = 1.5
@@ -44,7 +44,7 @@ _LIST_KNOWN_S: Final = 60.0
 
 
 class Questions:
-    def __init__(self, parts: Parts, homes: Homes, spares: Spares, where: Whereabouts) -> None:
+    def __init__(self, parts: Parts, homes: Homes, spares: Spares, where: Bearings) -> None:
         self._parts, self._agenda, self._calls = parts, parts.host.agenda, parts.calls
         self._homes, self._spares, self._where = homes, spares, where
         self.calling = Calling(parts)
@@ -56,7 +56,7 @@ class Questions:
         self, question: Question, deadline: float, done: Callable[[Reply], None], live: bool
     ) -> bool:
         """Returns whether it had a link to leave by."""
-        self._add_witnesses(question)
+        self._add_witnesses(question, [self._parts.host.city.zone_of.get(question.segment, 0)])
         if live:
             question.own = self._parts.expert.answer(context_of(question.segment, question.slot))
         tries = Tries(self._calls.budget, question, deadline, done)
@@ -83,9 +83,9 @@ class Questions:
 
     # The first try
 
-    def _add_witnesses(self, question: Question) -> None:
+    def _add_witnesses(self, question: Question, zones: Collection[int]) -> None:
         now = self._agenda.now
-        for seat, (since, until) in self._where.witnesses(now).items():
+        for seat, (since, until) in self._where.witnesses_in(zones, now).items():
             question.witnesses.append((seat, in_ms(now - since), in_ms(now - until)))
 
     def _zone(self, tries: Tries) -> int:
@@ -100,7 +100,7 @@ class Questions:
             tries.ended(refusal("busy"))
             return True
         most = max(tries.question.hops_left // _SIDE_HOPS - 1, 0)
-        if others := self._homes.other_sides(home)[:most]:
+        if others := self._homes.other_sides(home, [self._zone(tries)])[:most]:
             self._ask_other_sides(tries, link, others)
         else:
             self._plan_second(tries, home)
@@ -191,7 +191,17 @@ class Questions:
             tries.ended(refusal(reason))
             return
         link = heard[place]
-        if reason:  # the first entry has not been on this hub's side: it is dead, or else cut off
+        view, zone = (
+            self._homes.all[link].view if link in self._homes.all else None,
+            self._zone(tries),
+        )
+        is_harmless = (
+            view is not None
+            and view.most_ms is None
+            and not view.steady  # so it vouches for nothing, whatever the first entry's past
+            and self._where.may_relay(view.seat, zone, self._agenda.now)
+        )
+        if reason and not is_harmless:  # the first entry has been dead, or on another side
             tries.is_doubtful = partial(self._was_heard, first, tries.began_at)
         self._calls.make(link, question, tries.deadline, partial(self._replied, tries, link))
 

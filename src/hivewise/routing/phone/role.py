@@ -17,6 +17,7 @@ from hivewise.links.agenda import Timer, cancel
 from hivewise.links.link import RADIO_IDLE_S
 from hivewise.links.wire import Address
 from hivewise.routing import messages as m
+from hivewise.routing.apart import WARNING, Bearings
 from hivewise.routing.asker.legs import Legs
 from hivewise.routing.asker.questions import label
 from hivewise.routing.copies.phone import PhoneCopies
@@ -32,7 +33,6 @@ from hivewise.routing.phone.urgent_change import Pressing
 from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rosters import better_roster, roster_of
 from hivewise.routing.rpc.neighbour import Neighbour
-from hivewise.routing.rule import Whereabouts
 from hivewise.routing.saved import Memory
 
 _TOUCH_S: Final = 2.0
@@ -70,7 +70,7 @@ class Phone:
     def __init__(self, parts: Parts, memory: Memory, step_up: Callable[[], None]) -> None:
         self._parts, self._agenda, self._step_up = parts, parts.host.agenda, step_up
         now = self._due_at = self._check_in_at = self._agenda.now
-        self._where = Whereabouts(now, memory.doubtful)
+        self._where = Bearings(now, memory.doubtful)
         # The app may have asked while the node was down.
         if memory.asking or not parts.host.settings.newcomer:
             self._where.asked(now)
@@ -213,6 +213,7 @@ class Phone:
             self._parts.depositing.on_receipts(receipts.receipts, home.view.most_ms is not None)
         elif link.member is not None:  # it was given the records with a note from another
             self._parts.depositing.on_receipts([one for one in receipts.receipts if one.safe], True)
+        self.homes.take_back_stranded(self._live)
 
     # The tick
 
@@ -275,6 +276,7 @@ class Phone:
                 period_s = max(period_s, _STRAINED_TOUCH_S)
             self._where.touch_s = _STRAINED_TOUCH_S if homes.are_slow() else _TOUCH_S
             next_at = homes.tend(self._live, period_s, _LIVE_TOUCH_S, watchful or self._live)
+            homes.call_for_help()
             self._deposit()
             if not depositing.spread and now > depositing.strained_at + REFRESH_S:
                 homes.carrying.widen([to for _, to in roster_of(homes.search.roster).hubs])
@@ -373,6 +375,8 @@ class Phone:
 
     def _nudged(self, address: Address, token: int) -> None:
         """A hub has news for it. Anyone can forge that, so it is rationed."""
+        if token == WARNING:
+            return self.homes.warned_by(address)
         is_home = self.homes.link_at(address) is not None
         if is_home or self.homes.search.called_by(address):
             self._check_in_at = min(

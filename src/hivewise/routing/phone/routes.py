@@ -8,6 +8,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Final
 
+from hivewise.routing.apart import Bearings
 from hivewise.routing.asker.legs import Legs, id_of, is_plain
 from hivewise.routing.greetings import encode
 from hivewise.routing.messages import ROUTE_BYTES, PlacedLeg, Question, Replies, Reply, Route, read
@@ -18,7 +19,6 @@ from hivewise.routing.phone.spares import Spares
 from hivewise.routing.rpc.calls import refusal
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.tries import Tries
-from hivewise.routing.rule import Whereabouts
 
 _LEG_BYTES: Final = 7
 """The most that a leg takes besides its two roads."""
@@ -45,7 +45,7 @@ class _Sent:
 
 class Routes(Questions):
     def __init__(
-        self, parts: Parts, homes: Homes, spares: Spares, where: Whereabouts,
+        self, parts: Parts, homes: Homes, spares: Spares, where: Bearings,
         ask_alone: Callable[[Question, float, Callable[[Reply], None]], None],
         judge: Callable[[Reply], None],
     ) -> None:  # fmt: skip
@@ -82,7 +82,7 @@ class Routes(Questions):
             self._refuse(legs, places, self._silence(None))
         elif home is None:
             self._unsent.append((legs, places))
-        elif self._homes.other_sides(home):
+        elif self._homes.other_sides(home, legs.zones):
             for place in places:
                 self._ask_alone(legs.question(place), legs.deadline, legs.ending(place))
         else:
@@ -95,7 +95,7 @@ class Routes(Questions):
         """Returns where the next is to start."""
         day, budget = legs.all[places[start]][2], self._calls.budget
         plan = Tries(budget, legs.common(day), legs.deadline, _unheeded)
-        self._add_witnesses(plan.question)
+        self._add_witnesses(plan.question, legs.zones)
         self._plan_second(plan, home)
         room, placed = ROUTE_BYTES - len(encode(plan.question)), list[PlacedLeg]()
         for at in range(start, len(places)):

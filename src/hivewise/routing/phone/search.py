@@ -53,6 +53,8 @@ class Search:
         """Hubs that were dialled only as spares. They become homes if they are dialled again."""
         self.has_news = False
         """Whether the phone has a change that no keeper has had."""
+        self.former: list[Address] = []
+        """Its recent homes. On a long list they may be on no roster."""
         self._callers: list[Address] = []
         """Those that have lately asked it to call, and may be boxes that it has not heard of."""
         self._called = self._dials_left = self._turn = 0
@@ -103,8 +105,10 @@ class Search:
             addresses, few = self._hubs(), _DIALS if heard else _FIRST_PINGS
             if first or heard:  # hubs that answer and take no call are busy, and pings keep them so
                 addresses = random.sample(addresses, min(len(addresses), few))
-            elif now > self.alone_at + PING_S:
-                addresses += self._standbys()
+            else:
+                addresses += self.former + (
+                    self._standbys() if now > self.alone_at + PING_S else []
+                )
             addresses = list(dict.fromkeys([*addresses, *homes, *self._callers]))
             parts, self._turn = len(addresses) // _BURST + 1, self._turn + 1
             wait_s = _PINGS_AFTER_S if first else PING_S / parts

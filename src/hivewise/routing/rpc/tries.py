@@ -148,10 +148,10 @@ class Tries:
             done(self._best)
 
 
-def _worth(reply: Reply) -> tuple[float, bool, bool]:
+def _worth(reply: Reply) -> tuple[float, bool, bool, bool]:
     finished = reply.reason not in _UNFINISHED
     confidence = confidence_of(reply.answer) * (1.0 if finished else 0.95)
-    return confidence, finished, reply.reason != TAKEN
+    return confidence, finished, reply.reason != TAKEN, reply.reason in ("", "unknown")
 
 
 class Race:

@@ -1,10 +1,16 @@
 """Changes that a device has announced to its entry, but that the entry does not have yet."""
 
 from collections.abc import Callable, Iterable
-from typing import Final
+from math import inf
+from typing import Final, NamedTuple
+
+from hivewise.routing.hub.membership.remarks import zone_marks
+from hivewise.routing.rpc.neighbour import Neighbour
 
 _OVERDUE_S: Final = 5.0
 """The zones' keepers are then told to label, which takes up the rest of the grace."""
+_HEARD_S: Final = 2.0
+"""A phone that runs with a backlog is heard at least this often."""
 _GIVEN_UP_S: Final = 15.0
 """A phone that has sent no batch for this long has fallen asleep, or gone elsewhere."""
 _TOLD_S: Final = 3.0
@@ -14,14 +20,33 @@ _ROUND_TRIPS: Final = 8
 _ZONES_A_LOOK: Final = 1000
 
 
+class Overdue(NamedTuple):
+    keepers: int
+    given_up: int
+    """Those of the keepers for which a backlog may never come."""
+    zones: int
+    """As `zone_marks`."""
+
+
 class Backlog:
     def __init__(self, now: float) -> None:
         self.began_at = self.heard_at = now
+        self.link: Neighbour | None = None
+        """Set if its phone would tell another entry how long the backlog has waited."""
         self.zones: set[int] = set()
         self.unseen: list[int] = []
         """The zones that the present round has yet to look at."""
         self.seats = self.found = 0
         """The keepers that the last round found, and this one, with a bit for each."""
+        self.marks = self.marked = 0
+        """The same for the zones' marks."""
+
+    def may_count(self) -> bool:
+        """A phone that fell silent in time was frozen before its offers counted, or has gone to
+        another entry, which answers for them.
+        """
+        heard_at = inf if self.link is None else self.link.heard_at
+        return heard_at > self.began_at + _OVERDUE_S - _HEARD_S
 
 
 class Backlogs:
@@ -39,26 +64,32 @@ class Backlogs:
         if one.zones:
             self._all[sender], one.heard_at = one, now
 
+    def date(self, link: Neighbour, began_at: float) -> None:
+        """By the phone's own word."""
+        if (one := self._all.get(link.name)) is not None:
+            one.link, one.began_at = link, min(one.began_at, began_at)
+
     def clear(self, sender: object) -> None:
         if sender in self._all:
             self._all[sender].zones = set()
 
-    def overdue(self, now: float) -> tuple[int, int]:
-        """The keepers whose backlogs it is giving up, and all that have one which is overdue. Each
-        call looks at some of the zones.
-        """
+    def overdue(self, now: float, is_slow: bool) -> Overdue:
+        """Each call looks at some of the zones. A hub that `is_slow` learns nothing by silence."""
         self._all = {key: one for key, one in self._all.items() if now < one.heard_at + _GIVEN_UP_S}
-        given_up, seats, share = 0, 0, _ZONES_A_LOOK // (len(self._all) or 1) + 1
+        seats, given_up, marks, share = 0, 0, 0, _ZONES_A_LOOK // (len(self._all) or 1) + 1
         for one in self._all.values():
             one.unseen = one.unseen or list(one.zones)
             for zone in one.unseen[-share:]:
+                one.marked |= zone_marks(zone)
                 for seat in self._keepers_of(zone):
                     one.found |= 1 << seat
             del one.unseen[-share:]
             if not one.unseen:
-                one.seats, one.found = one.found, 0
-            if now > one.began_at + _OVERDUE_S:
-                seats |= one.seats | one.found
-            if now > one.heard_at + _GIVEN_UP_S - _TOLD_S:
-                given_up |= one.seats | one.found
-        return given_up, seats
+                one.seats, one.found, one.marks, one.marked = one.found, 0, one.marked, 0
+            if is_slow:
+                one.link = None
+            if now > one.began_at + _OVERDUE_S and one.may_count():
+                seats, marks = seats | one.seats | one.found, marks | one.marks | one.marked
+                if now > one.heard_at + _GIVEN_UP_S - _TOLD_S:
+                    given_up |= one.seats | one.found
+        return Overdue(seats, given_up, marks)

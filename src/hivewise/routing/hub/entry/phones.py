@@ -1,6 +1,6 @@
 """A hub's phones: it tells them how it stands and which homes to have, and takes their deposits."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from typing import Final
 from zlib import crc32
@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from hivewise.links.wire import Address
 from hivewise.pki.identity import key_mark
+from hivewise.routing.apart import MOST_ZONES, WARNING, Harbour
 from hivewise.routing.depositor.hearsay import Errands
+from hivewise.routing.depositor.send_queue import REFRESH_S
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.answer.live_experts import Live
 from hivewise.routing.hub.entry.hearsay import Heeding, as_hearsay
@@ -23,7 +25,7 @@ from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import LEVEL, CheckIn, Deposit, Receipt, Receipts, View
+from hivewise.routing.messages import LEVEL, Account, CheckIn, Deposit, Receipt, Receipts, View
 from hivewise.routing.params import FULL_MESH, PRESENT_S, ROSTER_HUBS, TRUST_S
 from hivewise.routing.records import has_figures, seal_of
 from hivewise.routing.ring import FIRST_LISTED, seats_in
@@ -44,12 +46,15 @@ class Riders:
     def __init__(
         self, host: Host, links: Links, members: Membership, keepers: Keepers, hearing: Hearing,
         tables: Tables, ways: Ways, intake: Intake, live: Live, errands: Errands,
-        rosters: Rostering,
+        rosters: Rostering, harbour: Harbour, own_zones: Collection[int],
     ) -> None:  # fmt: skip
         self._host, self._agenda, self._links, self._members = host, host.agenda, links, members
         self._keepers, self._hearing, self._tables = keepers, hearing, tables
         self._ways, self._intake, self._live = ways, intake, live
         self._rosters, self._advice = rosters, Advice(host, members, keepers, ways)
+        self._harbour, self._outspoken = harbour, set[Neighbour]()
+        """The phones that say so when they are stranded."""
+        self._own_zones = own_zones
         self.introducing = Introducing(host, ways)
         self.heeding, self._errands = Heeding(host, links, keepers, tables, ways), errands
         self.gathering = Gathering(host, members, keepers, hearing, intake)
@@ -102,6 +107,10 @@ class Riders:
         view.loss = (lost + generation) * _VOIDINGS + min(voided_at // 16, _VOIDINGS - 1)
         view.voided_ms = min(1000 * voided_at, max(clock_ms, 0) + 1)
         view.held = None if check_in.zones is None else self._one_held(link)
+        if check_in.stranded is not None:
+            self._outspoken.add(link)
+            self._harbour.note(link, host.city.place_of.keys() & check_in.stranded, now)
+            view.account = self.account() if check_in.is_apart or view.most_ms is None else None
         self.add_load(view)
         if check_in.advise or self._advice.is_due():
             view.homes = self._advice.homes(link.name, zones)
@@ -116,6 +125,24 @@ class Riders:
             host.hubs.note_use()
             if not members.initialised:
                 host.hubs.note_unknown_past()
+
+    def account(self) -> Account | None:
+        """A phone can be counted on to find a lone box only if every roster has that."""
+        members, account = self._members, self._harbour.account(self._agenda.now)
+        is_known = all(hubs >> members.seat & 1 for hubs in members.seating.lists)
+        if account is None or not is_known or self._host.settings.kind != "fog":
+            return None
+        live = set(self._own_zones)
+        for link in set(self._live.phones.values()):
+            live.update(self.zones.get(link, ()))
+        return Account(
+            in_ms(account[0]), account[1], sorted(live) if len(live) <= MOST_ZONES else None
+        )
+
+    def on_enquiry(self, address: Address, list_number: int) -> None:
+        is_clear = self.account() is not None and self._harbour.is_clear(self._agenda.now)
+        if not is_clear or list_number > self._members.seating.number:
+            self._host.wire.nudge(address, WARNING)
 
     def _one_held(self, link: Neighbour) -> tuple[int, int] | None:
         for zone in self.zones[link]:
@@ -179,6 +206,10 @@ class Riders:
             self._errands.add(as_hearsay(record, mark), left_ms / 1000)
         if refused:
             _tell(link, refused)
+        if taken and link not in self._outspoken:  # it may be stranded until it next sends them
+            zones = [*[record.zone for record, _ in taken], *deposit.backlog]
+            for zone in self._host.city.place_of.keys() & zones:
+                self._harbour.note(zone, [zone], self._agenda.now + REFRESH_S)
         if taken:
             self._intake.admit(replace(deposit, records=taken), partial(_tell, link), link)
 
@@ -188,6 +219,7 @@ class Riders:
                 del self._live.phones[alias]
         self.zones.pop(link, None)
         self._told.pop(link, None)
+        self._outspoken.discard(link)
         self._behind.discard(link)
 
     def sweep(self) -> None:

@@ -18,7 +18,7 @@ from hivewise.links.stream import WINDOW
 from hivewise.links.wire import Address
 from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import in_ms
-from hivewise.routing.hub.entry.backlogs import Backlogs
+from hivewise.routing.hub.entry.backlogs import Backlogs, Overdue
 from hivewise.routing.hub.membership.remarks import Remarks
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Store, Stored
@@ -157,11 +157,14 @@ class Intake:
                 taken.append(one)
             else:
                 shed.append(record.zone)
+        device = None if link is None else link.name
         if not deposit.more:
-            self._backlogs.clear(link)
+            self._backlogs.clear(device)
         come = [record.zone for record, _ in deposit.records]
         rtt_s = 0.0 if link is None else min(link.rtt_s, _OVERDUE_S / 10)
-        self._backlogs.note(link, places.keys() & deposit.backlog, come, now, rtt_s)
+        self._backlogs.note(device, places.keys() & deposit.backlog, come, now, rtt_s)
+        if link is not None and deposit.waited_ms is not None:
+            self._backlogs.date(link, now - deposit.waited_ms / 1000)
         if shed:
             self._backlogs.note(self, shed, [], now)
         if link is None:
@@ -210,7 +213,7 @@ class Intake:
 
     def tick(self) -> None:
         now, senders = self._agenda.now, list[Sender]()
-        if any(not self.is_silent(seat) for seat in seats_in(self._kept_waiting())):
+        if any(not self.is_silent(seat) for seat in seats_in(self.kept_waiting())):
             self._slow_at = now
         slow = now < self._slow_at + _OVERDUE_S
         looked_at = self._to_look_at()
@@ -252,12 +255,11 @@ class Intake:
         unsaved = are_half(one.have, listed) and not are_half(one.saved, listed)
         return unsaved and self._hearing.has_most(self._agenda.now)
 
-    def overdue(self) -> tuple[int, int]:
-        """The keepers that this hub is failing, and those that a backlog is still coming for."""
-        given_up, coming = self._backlogs.overdue(self._agenda.now)
-        return self._kept_waiting() | given_up, coming
+    def overdue(self) -> Overdue:
+        return self._backlogs.overdue(self._agenda.now, self._members.is_strained)
 
-    def _kept_waiting(self) -> int:
+    def kept_waiting(self) -> int:
+        """The keepers that this hub is failing."""
         waited_s, seats = self._agenda.listened_s, 0
         for seat, outbox in self._outboxes.items():
             if outbox.since and waited_s(next(iter(outbox.since.values()))) > _OVERDUE_S:

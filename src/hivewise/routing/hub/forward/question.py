@@ -200,10 +200,14 @@ class Serving:
         return Query(passed, zone, name, self._members.seat, deadline, done, self.judged)
 
     def _is_filling(self, table: Table) -> bool:
-        """Whether it is so new that a fellow's table probably has more."""
-        now, standing = self._agenda.now, table.standing
+        """Whether a fellow's table probably has more. A large one takes minutes to load."""
+        now, standing, tables = self._agenda.now, table.standing, self._tables
         if standing.is_whole(now):
             return False
+        if not tables.is_loaded or now < tables.filled_at + GRACE_S:
+            fellows = self._ways.keepers_for(table.zone, [self._members.seat])
+            if not all(map(self._members.is_young, fellows)):
+                return True
         return now < standing.kept_at + (TRUST_S if self._members.load > FILLING else GRACE_S)
 
     def _pass_on(self, query: Query, to: int, otherwise: str) -> None:

@@ -68,8 +68,8 @@ class Mesh:
         self.remarks = Remarks()
         self.remarks.revision = revision_of(host.city)
         # The hub sets these before each tick.
-        self.load = self.phones = self.owed = self.behind = 0
-        self.troubled = self.door_shut = self.other_protocols = False
+        self.load = self.phones = self.owed = self.behind = self.given_up = self.zones = 0
+        self.troubled = self.door_shut = False
         self.of_other_protocol = 0
         """The listed hubs that it has links to, but cannot work with."""
         self.changes = 0
@@ -137,18 +137,16 @@ class Mesh:
             self.parted(link)
             return
         self.changes += 1
-        self.presence.epochs[0].other_maps |= link.foreign
         self.directory.compare(link, self.directory.digest, hello.list_number)
         held = self.directory.members.get(member.seat)
         if held is not None and held != member:  # from before it restarted, or a rival's
             link.send(m.Members([held]))
-        if link in self.peers:
-            return
-        if link.foreign and self.seat < FIRST_LISTED:
-            self.outdated = True  # if it joined them, they would label for minutes
-            return
-        self.peers.append(link)
-        self._beat(link)
+        if link.foreign:
+            self.outdated |= self.seat < FIRST_LISTED and link not in self.peers
+            self.parted(link)
+        elif link not in self.peers:
+            self.peers.append(link)
+            self._beat(link)
 
     def parted(self, link: Neighbour) -> None:
         self.linking.parted(link)
@@ -162,7 +160,7 @@ class Mesh:
             self.changes += 1
 
     def on_heartbeat(self, link: Neighbour, beat: m.Heartbeat) -> None:
-        if link.member is None or link.hello is None or (self.outdated and link not in self.peers):
+        if link.member is None or link.hello is None or link.foreign:
             return
         now, heard_s = self._agenda.now, beat.heard_ms / 1000
         sent_at = now - self._agenda.waited_s
@@ -176,7 +174,6 @@ class Mesh:
         if heard_s <= overdue_s:
             link.answered_at = sent_at
             self.presence.merge(link, beat.epochs, sent_at, link.answers_since, sent_at - heard_s)
-            self.presence.epochs[0].other_maps |= link.foreign
         elif heard_s > overdue_s + EPOCH_S and not self._agenda.behind:
             link.probe()  # it is heard, but may not hear
         self.directory.compare(link, beat.digest, beat.list_number)
@@ -195,12 +192,12 @@ class Mesh:
     def _enter(self, epoch: Epoch) -> None:
         remarks = self.remarks
         epoch.owed, epoch.passed_over = marks_of(self.owed), marks_of(remarks.passed_over)
-        epoch.behind = marks_of(self.behind)
+        epoch.behind, epoch.given_up = marks_of(self.behind), marks_of(self.given_up)
+        epoch.zones = self.zones
         epoch.has_start = self._agenda.now < self._started_at + 2 * PRESENT_S
         epoch.first_list, epoch.oldest_map = remarks.first_list, remarks.revision
         epoch.troubled = int(self.troubled) << self.seat % 64
         epoch.forgetful = int(remarks.forgetful and not self.age.founding) << self.seat % 64
-        epoch.other_maps = self.other_protocols or any(link.foreign for link in self.peers)
 
     def _judge(self) -> None:
         now, presence, were = self._agenda.now, self.presence, self.present

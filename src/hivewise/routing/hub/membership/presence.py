@@ -16,11 +16,11 @@ from hivewise.routing.params import EPOCH_S
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rpc.neighbour import Neighbour
 
-_BYTES: Final = 1108
+_BYTES: Final = 1090
 """Of epochs in one heartbeat, which then fits a packet."""
 _WHOLE_SEATS: Final = FIRST_LISTED + 4096
 """With more seats two epochs do not fit, and the newest is sent in pieces."""
-_PIECE_SEATS: Final = 7800
+_PIECE_SEATS: Final = 6800
 _ALL: Final = (1 << m.SEATS) - 1
 _EVERY_64TH: Final = sum([1 << seat for seat in range(0, m.SEATS, 64)])
 _LEAP: Final = 1 << 40
@@ -45,17 +45,17 @@ def unfolded(bits: int) -> int:
 
 class Epoch:
     __slots__ = (
-        "began_at", "behind", "first_list", "forgetful", "has_start", "hubs", "newest_list",
-        "number", "oldest_list", "oldest_map", "other_maps", "owed", "passed_over", "sources",
-        "troubled",
+        "began_at", "behind", "first_list", "forgetful", "given_up", "has_start", "hubs",
+        "newest_list", "number", "oldest_list", "oldest_map", "owed", "passed_over",
+        "sources", "troubled", "zones",
     )  # fmt: skip
 
     def __init__(self, number: int, began_at: float, list_number: int) -> None:
         self.number, self.began_at = number, began_at
         self.oldest_list = self.newest_list = list_number
         self.hubs = self.owed = self.passed_over = self.troubled = self.first_list = 0
-        self.other_maps = self.has_start = False
-        self.oldest_map = self.forgetful = self.behind = 0
+        self.has_start = False
+        self.oldest_map = self.forgetful = self.behind = self.given_up = self.zones = 0
         self.sources: list[tuple[Neighbour, int]] = []
         """Each neighbour that told of new hubs, with all that were known after that. Followed from
         hub to hub, these lead to each."""
@@ -63,9 +63,10 @@ class Epoch:
     def told(self, now: float, hubs: bytes | m.Piece) -> m.Epoch:
         return m.Epoch(
             self.number, m.in_ms(now - self.began_at), hubs, self.oldest_list, self.newest_list,
-            m.pack_seats(self.owed), m.pack_seats(self.troubled), self.other_maps,
+            m.pack_seats(self.owed), m.pack_seats(self.troubled),
             m.pack_seats(self.passed_over), self.first_list, self.oldest_map,
             m.pack_seats(self.forgetful), m.pack_seats(self.behind), self.has_start,
+            m.pack_seats(self.given_up), m.pack_seats(self.zones),
         )  # fmt: skip
 
 
@@ -113,10 +114,11 @@ class Presence:
                     epoch.sources.append((link, merged))
                 epoch.oldest_list = min(epoch.oldest_list, theirs.oldest_list)
                 epoch.newest_list = max(epoch.newest_list, theirs.newest_list)
-                epoch.other_maps |= theirs.other_maps
                 epoch.has_start |= theirs.has_start
                 if theirs.behind:
                     epoch.behind |= m.unpack_seats(theirs.behind)
+                    epoch.given_up |= m.unpack_seats(theirs.given_up)
+                    epoch.zones |= m.unpack_seats(theirs.zones)
                 epoch.first_list = min(epoch.first_list, theirs.first_list)
                 epoch.oldest_map = min(epoch.oldest_map, theirs.oldest_map)
                 if theirs.owed or theirs.passed_over or theirs.troubled or theirs.forgetful:

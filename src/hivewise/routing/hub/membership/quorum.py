@@ -1,8 +1,10 @@
 """Tells the rule whom a hub hears, and whether changes may be failing to reach it."""
 
+from collections.abc import Callable
 from math import inf
 from typing import Final
 
+from hivewise.routing.apart import Harbour
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.presence import Presence, marks_of, unfolded
 from hivewise.routing.params import GRACE_S, PRESENT_S, ROSTER_HUBS
@@ -17,7 +19,12 @@ class Listening:
         self._directory, self._presence = directory, presence
         self._marks = marks_of(1 << directory.own.seat)
         self.hearing, self.shut = Hearing(now), False
-        self._shut_since = self._shut_at = self._behind_at = -inf
+        self.harbour = Harbour(now)
+        self.on_backlog: Callable[[int, float, bool], None] = lambda zones, until, is_lost: None
+        """Is given the marks of zones whose changes are overdue, until when they are awaited, and
+        whether they may never come."""
+        self._shut_since = self._shut_at = self._awaited_until = -inf
+        self._awaited = 0
         self.most_at = now
         """When it last heard two thirds, whatever their lists. Without that it searches for the
         missing hubs, so a new hub is given a moment."""
@@ -34,7 +41,7 @@ class Listening:
         if door_shut:
             self._keep_out(now)
         for epoch in presence.since(now - PRESENT_S):
-            self.shut |= epoch.other_maps or epoch.owed & self._marks == self._marks
+            self.shut |= epoch.owed & self._marks == self._marks
             if epoch.passed_over & self._marks == self._marks:
                 self.hearing.was_passed_over(now)
             if epoch.newest_list > seating.number:
@@ -45,22 +52,30 @@ class Listening:
             self.hearing.lists.hear((seating.number, {}))
         self._follow_backlogs(now, present)
         self.hearing.see(now, present, third_at, most_at, self.shut)
+        is_alone = present == 1 << self._directory.own.seat
+        self.harbour.see(now, now <= self.hearing.most_at + PRESENT_S, is_alone)
 
     def _follow_backlogs(self, now: float, present: int) -> None:
         """One that has come hides nothing. But its entry must stay, to say so if it has not."""
-        epochs, hearing = self._presence.since(now - PRESENT_S), self.hearing
-        if any(epoch.behind & self._marks == self._marks for epoch in epochs):
-            self._behind_at = now
-        hearing.is_behind = now < self._behind_at + _ARRIVED_S
-        if hearing.is_behind:
-            self.shut |= bool(hearing.present & ~present) or any(e.has_start for e in epochs)
+        epochs, marks = self._presence.since(now - PRESENT_S), self._marks
+        for epoch in epochs:
+            if epoch.behind & marks == marks:
+                self._awaited, self._awaited_until = self._awaited | epoch.zones, now + _ARRIVED_S
+        if now >= self._awaited_until:
+            self._awaited = 0
+            return
+        is_lost = bool(self.hearing.present & ~present) or any(
+            epoch.has_start or epoch.given_up & marks == marks for epoch in epochs
+        )
+        self.on_backlog(self._awaited, self._awaited_until, is_lost)
 
     def _keep_out(self, now: float) -> None:
-        """A caller may reach no other hub, and its offers may be for any keeper. On a long list
-        some hub is always busy, and every answer would be labelled.
+        """Most callers go elsewhere. A stranded one cannot, and its offers may be for any keeper.
+        Anyone can forge its nudge, and on a long list some hub is always busy.
         """
         if now > self._shut_at + GRACE_S / 2:
             self._shut_since = now
         self._shut_at, seating = now, self._directory.seating
-        if now > self._shut_since + PRESENT_S and seating.count <= ROSTER_HUBS:
+        is_called = now < self.harbour.called_at + GRACE_S / 2
+        if is_called and now > self._shut_since + PRESENT_S and seating.count <= ROSTER_HUBS:
             self._presence.epochs[0].owed |= marks_of(seating.listed)

@@ -1,40 +1,67 @@
-"""Listed hubs that run a release which this one cannot work with.
+"""Listed hubs that this one cannot work with, since their protocol or their map is another.
 
-Their phones' answers never reach this half of the network, so it labels while any is running.
+Such a hub is no fellow, and counts as absent. But it runs, so its offers count, and what it alone
+is told never reaches these keepers. They label the zones in its account, or all if it gives none.
 """
 
 from typing import Final
 
-from hivewise.routing import saved
-from hivewise.routing.greetings import FormerMemory, Member
+from hivewise.routing.apart import FRESH_S
 from hivewise.routing.hub.membership.directory import Directory
+from hivewise.routing.hub.messages import Speaks
 from hivewise.routing.interface import Host
-from hivewise.routing.ring import FIRST_LISTED
+from hivewise.routing.messages import Account
 from hivewise.routing.rpc.neighbour import Neighbour
 
 _GONE_S: Final = 15.0
 """A hub pings each missing neighbour and seed more often than this."""
 
 
-def hubs_before_upgrade(memory: bytes) -> list[Member]:
-    """A hub of 0.6.0 cannot link to this one, so only the disk says where to look for it."""
-    former = saved.read(memory, FormerMemory)
-    return [] if former is None else [one for one in former.members if one.seat >= FIRST_LISTED]
-
-
 class Versions:
     def __init__(self, host: Host, directory: Directory, protocol: int) -> None:
         self._host, self._directory, self._protocol = host, directory, protocol
-        self._others: list[Neighbour] = []
+        self._others: dict[Neighbour, tuple[Account | None, float]] = {}
+        """Each with its latest account, and when that came."""
+        self._told: list[Neighbour] = []
 
-    def hear(self, link: Neighbour, protocol: int) -> None:
-        link.same_protocol = protocol == self._protocol
-        if not link.same_protocol and link not in self._others:
-            self._others.append(link)
+    def hear(self, link: Neighbour, speaks: Speaks) -> None:
+        link.same_protocol = speaks.protocol == self._protocol
+        if link.foreign or not link.same_protocol:
+            self._others[link] = speaks.account, self._host.agenda.now
+
+    def greeted(self, link: Neighbour) -> None:
+        """Either end may have taken another map. An account of it is given a moment to come."""
+        if link.foreign and link.member is not None:
+            self._others.setdefault(link, (Account(0), self._host.agenda.now))
+        elif link.same_protocol:
+            self._others.pop(link, None)
+
+    def mended(self) -> list[Neighbour]:
+        return [link for link in self._others if link.same_protocol and not link.foreign]
+
+    def tell(self, account: Account | None) -> None:
+        """The first word that it has no account goes once, and a silent link is sent nothing."""
+        for link in self._linked():
+            if link.usable and (account is not None or link in self._told):
+                link.send(Speaks(self._protocol, False, account))
+        self._told = [] if account is None else list(self._others)
+
+    def hidden(self, has_most: bool) -> set[int] | None:
+        """The zones in which those hubs may have offers that these lack. None if that is any. A
+        device that has a hub with two thirds is not stranded, so only such hubs can be sure.
+        """
+        zones: set[int] = set()
+        for link in self._linked():
+            account, came_at = self._others[link]
+            if account is None or not has_most or link.heard_at > came_at + FRESH_S / 2:
+                return None
+            zones.update(account.zones)
+        return None if self._host.wire.other_versions else zones
 
     def others(self) -> int:
         """How many have linked with another protocol, or answer pings in another wire version."""
-        return len(self._linked()) + len(self._host.wire.other_versions)
+        linked = [link for link in self._linked() if not link.same_protocol]
+        return len(linked) + len(self._host.wire.other_versions)
 
     def seats(self) -> int:
         seat_of = self._directory.seating.seat_of
@@ -42,7 +69,7 @@ class Versions:
 
     def _linked(self) -> list[Neighbour]:
         listed = self._directory.seating.seat_of
-        self._others = [link for link in self._others if link.open and not link.same_protocol]
+        self._others = {link: said for link, said in self._others.items() if link.open}
         return [link for link in self._others if link.name in listed]
 
     def sweep(self) -> None:

@@ -139,4 +139,4 @@ class Membership:
     @property
     def is_shut(self) -> bool:
         """Whether changes may be failing to reach it."""
-        return self._mesh.listening.shut
+        return self._mesh.listening.shut or bool(self._mesh.of_other_protocol)

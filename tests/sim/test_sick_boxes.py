@@ -1,0 +1,96 @@
+"""A sick box costs no more than a dead one, and yet hides no offer."""
+
+import pytest
+
+from bench.sick_boxes import MOST_POINTS, SICKNESSES, cost_of
+from hivewise.lab.sim.story import Story
+from hivewise.routing.params import GRACE_S
+from tests.deposits.town import ROAD, Town
+from tests.sim.town import any_seed, entry_of
+
+pytestmark = any_seed
+
+ELSEWHERE = Story.context(200)
+
+
+def sick_town(seed, sickness, boxes=4):
+    """The sick box is the asker's entry. Dan knows a road in another zone."""
+    town = Town(boxes, seed=seed)
+    town.rider("dan", {ELSEWHERE: 0.8})
+    town.settle()
+    town.said_for(GRACE_S)
+    box = entry_of(town, "cat")
+    SICKNESSES[sickness](town, box)
+    town.said_for(GRACE_S)
+    return town, box, [name for name in town.all_boxes if name != box]
+
+
+@pytest.mark.parametrize("sickness", SICKNESSES)
+def test_answers_are_vouched_for_beside_a_sick_box(seed, sickness):
+    town, _, well = sick_town(seed, sickness)
+    asked = town.load(["cat", "bob", well[0]], [ROAD], 4, 15)
+    assert sum(one.vouched for one in asked) >= 0.98 * len(asked)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("sickness", ["half-alive", "stalling"])
+def test_it_costs_at_most_a_point_more_than_a_dead_one(seed, sickness):
+    dead, sick = (cost_of(kind, 4, seed) for kind in ("dead", sickness))
+    assert sick.missed <= dead.missed + MOST_POINTS
+    assert sick.labelled <= dead.labelled + MOST_POINTS
+
+
+@pytest.mark.parametrize("sickness", ["half-alive", "other-protocol"])
+@pytest.mark.parametrize("expert", ["a phone", "the box"])
+def test_an_offer_that_only_it_has_is_labelled_in_that_zone_alone(seed, sickness, expert):
+    town, box, well = sick_town(seed, sickness)
+    town.sever(["ann"], well)
+    town.publish("ann" if expert == "a phone" else box, {ROAD: 0.99})
+    town.said_for(GRACE_S, context=ELSEWHERE)
+    town.kill(box)
+    assert town.said_for(5, context=ELSEWHERE) == {("dan", None)}
+    for asker in ["cat", *well[: sickness == "other-protocol"]]:
+        assert not any(one.vouched for one in town.load([asker], [ROAD], 1, 20))
+
+
+def test_a_box_that_is_too_slow_for_a_link_warns_of_a_phone_that_has_no_other(seed):
+    town, box, well = sick_town(seed, "slow")
+    town.sever([box], well)
+    town.sever(["ann"], well)
+    town.kill("ann")
+    town.models["ann"].publish({ROAD: 0.99})
+    town.start("ann")
+    town.said_for(GRACE_S)
+    assert not any(one.vouched for one in town.load(["cat"], [ROAD], 1, 10))
+
+
+def test_labels_end_once_the_stranded_phone_has_its_receipt(seed):
+    town, _, well = sick_town(seed, "half-alive")
+    mend = town.sever(["ann"], well)
+    town.publish("ann", {ROAD: 0.99})
+    town.said_for(GRACE_S)
+    mend()
+    town.said_for(GRACE_S)
+    assert town.said_for(5) == {("ann", None)}
+
+
+def test_a_box_that_was_added_lately_may_be_unknown_to_an_expert_and_is_not_excused(seed):
+    town = Town(4, seed=seed)
+    town.sever(["ann"], town.all_boxes)
+    town.add_box("new")
+    town.said_for(2 * GRACE_S)
+    town.sever(["new"], town.all_boxes)
+    town.publish("ann", {ROAD: 0.99})
+    town.said_for(GRACE_S)
+    assert not any(one.vouched for one in town.load(["cat"], [ROAD], 1, 5))
+
+
+def test_a_box_that_turns_callers_away_spoils_only_itself(seed):
+    town = Town(4, seed=seed)
+    box, *well = town.all_boxes
+    town.run(GRACE_S)
+    for _ in range(2 * int(GRACE_S)):
+        town.devices[box].wire.turned_away += 1
+        town.run(0.5)
+    assert town.says(box) == ("ann", "catching_up")
+    assert {town.says(asker) for asker in well} == {("ann", None)}
