@@ -62,3 +62,30 @@ repeats some of the former road's, and other sends through the API never are.
 
 A leg with no `next_segment` gets its exit from the leg that follows it. That one must come in the same call, or among the
 next rows stored: 16, and two more for each in its own call, if that has at most 2,000. Converting a store finds its exits too.
+
+## Erased rows under all new ids
+
+An erased row leaves only keyed hashes, and its road leaves the store, so a new map cannot carry it along (bug 1504).
+
+| What the hash has of the road | Verdict |
+| --- | --- |
+| Nothing | A counter's equal rows on other roads were dropped. |
+| Place within 200 m, and length | Misses a moved origin, and takes the other direction and the next street too. |
+| The road itself, sealed under the row's content | Rejected on paper. A guess at a trip would no longer need its road. |
+| **Place within 20 m, length and heading, in the store's own frame** | Built. On a grid of 64 like roads with one row each, only the erased one is left out. |
+
+The frame is three points, which each new map moves as it moved the landmarks. Where no id pairs any, an outline of the same size gives the shift.
+A CSV has no headings, so the roads at the two ends give one. Only rows from before the last change of map are sought in this way.
+
+## Two logs, or one
+
+A file that shares rows with the store may be a longer export, a corrected one or another log (bug 1681). The store does not know which file a row came from.
+
+| Rule | Verdict |
+| --- | --- |
+| Store the equal rows if each side has rows that the other lacks | Rejected on paper. One corrected row would double a whole log. |
+| Doubt unless the equal rows are the file's first or last | Rejected on paper. It misses two logs that begin alike. |
+| Keep each row's file | Needs a new format, and a file's name says little. |
+| **Doubt if the store has rows with no source, in the file's period, that the file lacks** | Built. It takes one count, and only for a file with both new and equal rows. |
+
+The new rows are right either way, and are stored. So a second run of the same command finds nothing new, and reports nothing. Rows that name their own source are not checked.

@@ -80,3 +80,21 @@ to its name. If the node cannot write there, or that is restored too, it joins.
 A restore shows in the names, inodes and birth times of the `*.original.*` files. Changing the files' owner, mode, attributes
 or times is no restore, and nor is making hard links to them. It does count as one on a file system with no birth times, such
 as NFS 3, and before Android 11. **A node cannot see the rollback of a whole disk image** or of a file system's snapshot.
+
+## With no birth times
+
+We had expected birth times from Android 11, but its f2fs is made without them. The change time then stood in, so a new label stopped sharing (bug 1683).
+A note's name already makes any restore create it anew. What is needed is something by which a new file differs even if it gets the old inode.
+
+| Mark | Verdict |
+| --- | --- |
+| The inode alone | ext4 gives a removed file's inode to the next. |
+| The inode's generation | Exact, but it needs an `ioctl`, and we could not show that Android allows it to apps. |
+| The modification time | `cp -a` keeps it, and `touch` changes it. |
+| **Room reserved beyond the end** | Built. Copying tools copy only up to the end, and attributes do not touch it. |
+
+On ext4 with 128-byte inodes, a folder and an authority of 0.8.0 stopped at a `chmod -R` under 0.8.0. Upgraded, they went on through it, and stopped at a restore (one run each).
+It has not been run on f2fs. A restore by hard links, into a folder that gets the old one's inode, goes unseen there.
+
+The authority's stamps use the same marks, so four modules became one. Where only change times are left, as on NFS 3, a kill just as the sorted deposits take
+their name now counts as a restore. The keeper then refills from its fellows.

@@ -1,6 +1,6 @@
 # 108. A log's half-written last line was stored
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the clients, second pass
 
@@ -28,4 +28,7 @@ free-flow time is named. That catches every such cut of a time up to seven times
 since it would refuse a row of each file that is saved without one.
 That refused a sound last row at 45 km/h on a street of 30 (1463), so a road's last time in the log now counts in place of its free-flow time, if it is less.
 
-**Test.** `tests/files/test_sound_logs.py::test_a_last_time_that_seems_to_have_lost_a_digit_is_named`. `test_a_jams_time_that_has_lost_a_digit_is_not_stored` is expected to fail.
+**In 0.9.0.** The guesses by block and by map are deleted. A last line with no line break is always named if its last cell could have been cut.
+That costs each file that is saved without one an error for one row, which a line break and a second import mend.
+
+**Test.** `tests/files/test_sound_logs.py::test_a_log_that_is_cut_anywhere_gives_only_rows_that_it_has_when_whole`

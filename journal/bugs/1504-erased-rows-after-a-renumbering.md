@@ -1,6 +1,6 @@
 # 1504. Erased rows return after a CSV map renumbers both roads and junctions
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the independent test of the last fixes to the store
 
@@ -8,10 +8,13 @@
 
 **Cause.** An erased row is known by hashes of its road's id, or of its junctions' ids. Neither survives.
 
-**Fix.** None.
+**What failed.** A hash of the place and length alone would also match the same street's other direction.
 
-**Cost.** None.
+**Fix.** An erased row is also known by [its road's place, length and heading](../identity.md#erased-rows-under-all-new-ids), in a frame that follows a moved origin.
 
-**What failed.** No fix was tried. A hash of the place and length alone would also match the same street's other direction.
+**Cost.** Half as many hashes again for each erased row.
 
-**Test.** `tests/store/test_rows_like_erased_ones.py::test_an_erased_row_is_known_after_roads_and_junctions_are_renumbered` is expected to fail.
+**What is left.** Erases of 0.8.0 left no such hash, and hashes cannot be converted. And if one map changes every id, the origin and the extent, nothing pairs any of its roads with the last map's.
+The stored trips are then set aside as well.
+
+**Test.** `tests/store/test_rows_like_erased_ones.py::test_an_erased_row_is_known_after_roads_and_junctions_are_renumbered`. The test after it is expected to fail.

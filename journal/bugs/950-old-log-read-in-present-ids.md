@@ -1,6 +1,6 @@
 # 950. An old log that was never imported is read in the present map's ids
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** [the study of repeated logs](../identity.md)
 
@@ -15,10 +15,8 @@ A log with new rows from before either is refused until `--map` says whose ids t
 
 **What failed.** The first fix noted only the day, so rows of that very day passed. And it knew only of roads with trips.
 
-**What is left.** A map that gives a few ids to other roads goes unseen if none of those has trips here. To see it, the store would have to keep the whole of each former map.
-Rows with ids of their own pass as an app's do, unless the same call repeats stored ones.
+**In 0.9.0.** The sample and its threshold are deleted. Any map that was not built after the last puts a file's earlier new rows in doubt, those with ids too.
+The last map's digest is all that this needs, so it also holds if the map changed with the upgrade. It costs a `--map` after a harmless edit of a CSV.
+To spare that, the store would need the whole of the last map.
 
-**Test.** `tests/store/test_logs_and_new_ids.py`: `test_an_old_log_that_was_never_imported_goes_to_no_other_road` and the two after it. The rest is expected to fail in `tests/known/test_wrong_matches.py`.
-
-**Also left.** The independent test of the fix found two more cases, which have no test here. An old log goes to the wrong roads if 0.8.0 first starts on a CSV that is already renumbered.
-And if only the junctions' ids and the origin change, the fix asks for `--map` without need.
+**Test.** `tests/store/test_logs_and_new_ids.py::test_nor_one_where_only_two_ids_changed_places`, and the tests around it.

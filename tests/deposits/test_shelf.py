@@ -15,7 +15,7 @@ from hivewise.model.estimate import Estimate
 from hivewise.node.runtime import rowfile, shelving
 from hivewise.node.runtime.rowfile import RowFile
 from hivewise.pki import stamps
-from hivewise.pki.births import born_ns
+from hivewise.pki.stamps import born_ns
 from hivewise.routing import saved
 from hivewise.routing.messages import Item, Record
 from tests.client.town import eventually

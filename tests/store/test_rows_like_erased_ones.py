@@ -15,6 +15,7 @@ from hivewise.model.observation import Observation
 from hivewise.model.revising import revise
 from hivewise.node.store.rows.ride_legs import leg_id
 from hivewise.node.store.store import Receipt
+from tests.known.issues import should, unless_spared
 from tests.store.trips import MORNING, erase, files_of
 
 UTC, BERLIN = ZoneInfo("UTC"), ZoneInfo("Europe/Berlin")
@@ -254,6 +255,14 @@ def test_an_erased_row_is_known_after_roads_and_junctions_are_renumbered(start, 
     [receipt], _ = store.add([[replace(row(id), map_told=True) for id in ids]])
     assert [ids[place] for place in receipt.erased] == [maps[-1][0] + 1012]
     assert receipt.stored == len(ids) - 1
+
+
+@unless_spared("nothing pairs two maps whose ids, origin and extent all differ (1504)")
+def test_and_after_the_origin_and_the_extent_change_with_them(start, struck):
+    start(city=two_way_grid()).add([[row(1012)]])
+    erase(start(city=two_way_grid()), segments=[1012])
+    store = start(city=two_way_grid(50_000, 7000, 4321, 4 + struck))
+    should(store.add([[replace(row(51_012), map_told=True)]])[0] != STORED, "it is stored again")
 
 
 @pytest.mark.parametrize("filters", [{"segments": [3]}, {"sources": ["app"]}], ids=str)

@@ -21,10 +21,15 @@ from pathlib import Path
 from typing import Final
 from uuid import uuid4
 
-from hivewise.pki.births import born_ns
 from hivewise.pki.disk import sync_file, sync_folder, write_new
 
 _LIBC: Final = ctypes.CDLL(None)
+_STATX: Final = getattr(_LIBC, "statx", None)
+"""Python's `stat` has no birth time on Linux and Android."""
+_AT_FDCWD: Final = -100
+_STATX_BTIME: Final = 0x800
+_STATX_RESULT: Final = struct.Struct("=I76xqI164x")
+"""Which fields are known, and the birth time's seconds and nanoseconds."""
 _FALLOCATE: Final = getattr(_LIBC, "fallocate64", None) or getattr(_LIBC, "fallocate", None)
 _KEEP_SIZE: Final = 1
 _RESERVED_BYTES: Final = 65_536
@@ -34,6 +39,16 @@ _NOTE: Final = struct.Struct("<QqQq")
 """The note's own inode and mark, and its folder's inode and birth time."""
 _STAMP_PREFIX: Final = "stamp-"
 _ROUNDING_S: Final = 3
+
+
+def born_ns(path: Path) -> int:
+    """0 if the file system does not record it."""
+    if _STATX is None:
+        return int(getattr(path.stat(), "st_birthtime", 0) * 1e9)
+    result = ctypes.create_string_buffer(_STATX_RESULT.size)
+    _STATX(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, result)
+    known, seconds, nanoseconds = _STATX_RESULT.unpack(result.raw)
+    return int(seconds * 10**9 + nanoseconds) if known & _STATX_BTIME else 0
 
 
 def _marks(witness: Path, path: Path) -> list[int]:
