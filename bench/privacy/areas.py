@@ -22,7 +22,7 @@ from hivewise.model import areas
 from hivewise.model.areas import Area
 from hivewise.model.ends import Ends, driven
 
-HOMES, SEARCHED, RING_M = range(30, 60), 20, 50
+HOMES, SEARCHED, RING_M = range(40, 50), 20, 50
 
 
 def withheld(home: Corner, radius_m: float) -> Area:
@@ -42,7 +42,7 @@ def first_roads(radius_m: float, routes: int, random: Random) -> list[tuple[floa
     """Their middles, from the home."""
     home = random.choice(HOMES), random.choice(HOMES)
     turns = ((n + random.uniform(0.25, 0.75)) / routes for n in range(routes))
-    ways, roads = [route(home, math.tau * turn, 30) for turn in turns], city().segments
+    ways, roads = [route(home, math.tau * turn, 39) for turn in turns], city().segments
     area = withheld(home, radius_m)
     inside = {id for way in ways for id in way if radius_m and area.reaches(roads[id], False)}
     legs = (driven(leg) for day in zip(ways, MORNINGS, strict=False) for leg in drive(*day))

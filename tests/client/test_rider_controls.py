@@ -184,7 +184,7 @@ async def test_a_device_lists_the_alias_and_version_that_others_see(box, rider):
 @pytest.mark.long
 async def test_a_phone_holds_a_fresh_trip_back_and_a_fog_box_does_not(box, rider, monkeypatch):
     now = dt.datetime.now(ZoneInfo("Europe/Copenhagen")).replace(tzinfo=None)
-    fresh = [Observation(20, now, "rain", seconds) for seconds in (59, 60, 61)]
+    fresh = [Observation(20, now, "rain", seconds, ongoing=False) for seconds in (59, 60, 61)]
     for client in (rider, box[1]):
         await client.observe(fresh)
     assert 20 in [row.segment for row in await box[1].shared()]

@@ -73,6 +73,18 @@ def test_the_way_out_does_not_pass_the_end_of_the_way_home(phone):
     assert roads_of(store) and not {10, 39} & roads_of(store)
 
 
+@pytest.mark.parametrize(
+    "roads",
+    [[*range(40, 10, -1), 10, 10, *range(11, 40)], [*range(30, 9, -1), *range(7, 0, -1)]],
+    ids=["turns back", "goes on after a gap"],
+)
+def test_a_short_call_at_home_does_not_pass_along_its_roads(phone, roads):
+    (store := phone()).add([COMMUTES])
+    before = roads_of(store) & set(range(10, 20))
+    store.add([errands(14, roads)])
+    assert roads_of(store) & set(range(10, 20)) == before < set(range(10, 20))
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_the_same_legs_are_left_out_in_any_order(seed):
     daily = marks.route((0, 0), 0, 80)

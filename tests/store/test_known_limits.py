@@ -1,22 +1,8 @@
 """What a store has no record of."""
 
-from hivewise.model.citymap import CityMap
-from hivewise.node.store.learn.cache import Cache
 from hivewise.pki.stamps import note_original
 from tests.known.issues import should, unless_spared
 from tests.store.trips import ROAD, add, erase, shown
-
-
-@unless_spared("release 0.5.0 kept no count of a lost road's waiting trips")
-def test_a_trip_waits_on_a_road_that_an_earlier_release_set_aside(start, city, monkeypatch, struck):
-    add(store := start(), 58, 60, 62)
-    add(store, 110)
-    before = shown(store)
-    with monkeypatch.context() as earlier:
-        if struck:
-            earlier.setattr(Cache, "move", lambda cache, moves: cache.drop({a for a, _ in moves}))
-        start(city=CityMap(road for n, road in city.segments.items() if n != 1))
-    should(shown(start()) == before, "one trip moved the answer")
 
 
 @unless_spared("with no word from a keeper, a node cannot tell that its image went back (920)")

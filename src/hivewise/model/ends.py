@@ -34,7 +34,14 @@ from msgspec.structs import replace
 from hivewise.model.citymap import junctions
 from hivewise.model.context import WEATHERS
 from hivewise.model.holdback import FEWEST_LEGS, HOUR_S, secret_share
-from hivewise.model.journeys import UNNAMED, find_journeys, journey_of, met_a_change_of_weather
+from hivewise.model.journeys import (
+    UNNAMED,
+    find_journeys,
+    gaps_in,
+    in_loops,
+    journey_of,
+    met_a_change_of_weather,
+)
 from hivewise.model.loose_legs import Given, LooseLegs, Streets, away_m
 from hivewise.model.observation import Observation
 from hivewise.model.passes import Homes, LegName, Passes, listed
@@ -167,7 +174,8 @@ class Ends:
             if hour in changed:
                 ends[hour].add(end.on_any_day())
         ends = {h: some for h, some in ends.items() if some != self._ends.get(h, set())}
-        after._passes = self._passes.with_hours(_by_hour(trips, (e for _, e in found), changed))
+        ends_and_turns = chain((end for _, end in found), map(self._doubted, trips))
+        after._passes = self._passes.with_hours(_by_hour(trips, ends_and_turns, changed))
         if (
             (ends and after._replace_ends(ends))
             or after._every_road is not self._every_road
@@ -267,8 +275,8 @@ class Ends:
         return (starts_s, road) in self._left_out.get(int(starts_s // HOUR_S), _NONE)
 
     def is_at_an_end(self, legs: Sequence[Driven]) -> list[bool]:
-        """On whatever road."""
-        hours, roads = set(map(_hour, legs)), self._every_road
+        """Whether each is left out, or would be if its road were not withheld."""
+        hours, roads = set(map(_hour, legs)), self.hidden | self.passed
         found = _NONE.union(*(self._passes.at_ends(hour, self._homes, roads) for hour in hours))
         return [leg[:2] in found for leg in legs]
 
@@ -349,6 +357,18 @@ class Ends:
                 if is_in and not stays_in:
                     hidden = tuple(self._beyond_the_edge(legs[place], legs[place + 1 :]))
                     yield _hour(legs[place]), _End(None, False, hidden, hidden)
+
+    def _doubted(self, trip: Piece) -> _End:
+        """The legs round a gap or a place where the trip turned back, as after a call at home.
+
+        They hide no road, but they are not taken to have passed along one that an end hides.
+        """
+        legs = trip.legs
+        found = [*in_loops(legs, self._city, 2 * HOME_REACH_M)]
+        for place in gaps_in(legs, self._city):
+            found += self._hidden(legs[place:], HOME_REACH_M)
+            found += self._hidden(legs[place - 1 :: -1], HOME_REACH_M)
+        return _End(None, False, tuple(found), ())
 
     def _end(
         self, junction: int, may_be_home: bool, legs: Sequence[Driven], cut_off: list[Driven]

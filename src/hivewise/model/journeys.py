@@ -6,8 +6,8 @@ as long as the rider seems to have been on the way throughout.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
-from itertools import groupby, pairwise
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import accumulate, groupby, pairwise
 from typing import Final
 from zlib import crc32
 
@@ -71,6 +71,27 @@ def met_a_change_of_weather(journey: Piece) -> bool:
         return True
     unbroken = sum(abs(_gap_s(*pair)) < max(_doubt_s(*pair), _JUNCTION_S) for pair in pairs)
     return 2 * unbroken > len(pairs) >= FEWEST_LEGS * changes
+
+
+def gaps_in(legs: Sequence[Driven], city: Streets) -> Iterator[int]:
+    """The place of each leg of a journey that comes after more than a link was left out."""
+    for place, (leg, later) in enumerate(pairwise(legs), 1):
+        (a, b), onward = junctions(city.segments[leg[1]]), junctions(city.segments[later[1]])
+        if not (a in onward or b in onward) and between_m(city, leg, later) > _LINK_M:
+            yield place
+
+
+def in_loops(legs: Sequence[Driven], city: Streets, longest_m: float) -> set[Driven]:
+    """Those by which a journey soon came back to a junction that it had passed."""
+    found, touches = set[Driven](), defaultdict[int, list[int]](list)
+    driven_m = list(accumulate(city.segments[leg[1]].length_m for leg in legs))
+    for place, leg in enumerate(legs):
+        for junction in set(junctions(city.segments[leg[1]])):
+            earlier = touches[junction]
+            if len(earlier) > 1 and driven_m[place] - driven_m[earlier[-1]] <= longest_m:
+                found.update(legs[earlier[-1] : place + 1])
+            earlier.append(place)
+    return found
 
 
 def _is_across_a_stop(one: Piece, other: Piece) -> bool:

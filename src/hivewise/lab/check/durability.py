@@ -84,11 +84,7 @@ def offer_delays(run: Run, offers: Offers, observed: Observed) -> tuple[Section,
     undisturbed = (run.timeline.running_since(devices, at_s, limit_s) < inf) & (limit_s < run.end_s)
     judged = undisturbed & (stored >= ENOUGH)
     judged &= run.timeline.next_loss(devices, np.full(len(devices), -inf)) > limit_s
-    # A phone may keep a road to itself, but not once it has it on offer.
-    standing = History(offers.holding, offers.at_s).latest(holdings, limit_s)
-    is_shown = take(offers.confidence, standing, 0) > 0
-    was_shown = take(offers.at_s, standing, inf) <= at_s
-    judged &= (is_shown & was_shown) | ~observed.ends.may_hide(devices, contexts)
+    judged &= ~observed.ends.may_hide(devices, contexts)  # its legs, even if the road is on offer
     withheld = judged & observed.has_absurd(holdings) & (at_s + delay_s > limit_s)
     judged &= ~observed.has_absurd(holdings)
     waits_s = delay_s[judged & (delay_s < inf)].clip(min=0)

@@ -57,6 +57,8 @@ class State(msgspec.Struct, frozen=True):
     scrub_due: bool = False
     cut_loose: tuple[int, ...] = ()
     """The numbers of legs that stay withheld as a trip's end, though an erase has cut the trip."""
+    left_out: tuple[int, ...] = ()
+    """The numbers of rows that never count: see `returned_roads`."""
     has_old_holes: bool = False
     """Whether an earlier format erased legs, and those round the holes have yet to join them."""
     line: int = 0

@@ -89,6 +89,12 @@ class Cache:
     def _is_withdrawn(self, segment: int, slot: int) -> bool:
         return segment in self._withdrawn and self._debts[segment].covers(slot)
 
+    def has_waiting(self, context: Context) -> bool:
+        """Of a road that is withdrawn until it is learned again."""
+        segment, slot = split(context)
+        entry = self._withdrawn.get(segment, {}).get(slot)
+        return entry is not None and entry.waiting > 0
+
     def lesson(self, samples: Samples, version: int) -> Lesson:
         live = [sample for _, sample in samples]
         if self._withdrawn:

@@ -34,6 +34,7 @@ from hivewise.node.store.learn.cell_log import Changes, LogEnd, read_log, withou
 from hivewise.node.store.learn.freshness import Freshness, uptime_s
 from hivewise.node.store.learn.present_times import Timing
 from hivewise.node.store.learn.relearning import Samples
+from hivewise.node.store.learn.returned_roads import lost_roads, to_leave_out
 from hivewise.node.store.learn.sampling import gained, samples_of
 from hivewise.node.store.learn.trip_ends import TripEnds
 from hivewise.node.store.rows.duplicates import Arrival
@@ -297,12 +298,17 @@ class StoredModel:
     def _follow(self, city: CityMap, ids: AppIds | None) -> set[int]:
         clock, today = self.calendar.local(time.time()), self.state.today
         now = day_of(clock) if clock.date() == today else today.toordinal()  # as in a replay
+        lost = lost_roads(self.roads)
         with self.roads.on_trial():
             followed = self.roads.follow(city, ids, now)
             ends = self._find_ends(self.state)
+            returned = chain(*self.table.on_roads(filter(self.roads.counts_for, lost)))
+            samples = samples_of(returned, self.roads, ends, self.calendar, city, self.state.mode)
         self.city, self.ids, self.model.roads = city, ids, city.segments
         self.timing.follow()
         self._cache.move(followed.moves)
+        uncounted = [one for one in samples if not self._cache.has_waiting(one[1][0])]
+        self.state = replace(self.state, left_out=(*self.state.left_out, *to_leave_out(uncounted)))
         self._cache.owe(followed.retold, withdraw=True)
         self._take_ends(ends)
         return followed.redrawn
@@ -400,7 +406,7 @@ class StoredModel:
         self._work_and_review()
 
     def _work_and_review(self, redrawn: Collection[int] = (), first_new: float = inf) -> None:
-        held = self._held().keys()
+        unlearned = self._held().keys().union(self.state.left_out)
 
         def read(
             segment: int, calendar: Calendar, slots: frozenset[int] | None
@@ -411,7 +417,8 @@ class StoredModel:
                 ends[calendar.offsets] = self._find_ends(self.state, calendar)
             by = self.roads, ends[calendar.offsets], calendar, self.city, self.state.mode, segment
             parts = (
-                [t for t in some if t.number < first_new and t.number not in held] for some in found
+                [t for t in some if t.number < first_new and t.number not in unlearned]
+                for some in found
             )
             if self.roads.parts_of(segment):  # one vehicle's legs may lie far apart
                 parts = (list(chain(*all_parts)) for all_parts in [parts])
@@ -490,6 +497,8 @@ class StoredModel:
         # Erased observations must not go on counting in the usual spread.
         owes_prior = state.owes_prior or state.prior != NO_PRIOR
         state = replace(state, set_backs=set_backs, owes_prior=owes_prior, cut_loose=())
+        left_out = tuple(trip.number for trip in self.table.numbered(state.left_out))
+        state = replace(state, left_out=left_out)
         if self._freshness is not None:
             state = replace(state, lags=without_times(state.lags))
             left = TripEnds(self._secret, self.roads, self.table.zone).plus(self.table.scan())
@@ -528,7 +537,7 @@ class StoredModel:
         self.roads.forget_all()
         self.ends = self._no_ends(self.table.zone)
         self.state = replace(self.state, count=0, log=LogEnd(), held=(), cut_loose=(), set_backs=())
-        self.state = replace(self.state, lags=())
+        self.state = replace(self.state, lags=(), left_out=())
         self._publish()
         self.renew_prior()
 
