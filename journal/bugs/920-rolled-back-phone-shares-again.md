@@ -34,4 +34,18 @@ A narrower erase, a private area, `share=False` and a suspension still miss the 
 Riders give those controls daily, and a sweep at each would leave up to 160,000 withdrawals on a map of 20,000 zones.
 The step also misses an erase within 4 s of the image, two starts whose times since the image differ by under 0.4%, and half of the cases in which the image's row had no receipt.
 
+**Why a phone cannot do better after a lease.** Take two pasts from one image. In the first the phone is switched off. In the second it runs, erases a road, gets its receipt, and has the image put back.
+In both it starts more than a lease later. Its disk and clock are then the same in both. So are the keepers: promise 3 has them delete withdrawn and lapsed figures, and store no phone's name, and the last record lapsed within the lease.
+So the phone gets the same packets, and acts alike. If it shares, the second past shows erased trips. If it does not, every phone that sleeps for three days stops sharing until its rider acts, though the contract has its deposits return when it next runs.
+
+Asking the keepers is what the fix above does, and it ends where their memory does. These ways round it were weighed on paper, and none was built:
+
+| Another witness | Why not |
+| --- | --- |
+| Keepers keep each alias's last number for a year | It is a record of which phones were in which zones, and keepers that change or lose their disks would still forget. |
+| The enrolment service counts each phone's controls | It would learn when riders erase, an offline erase would not reach it, and no phone could share while it is down. |
+| A counter in the phone's hardware | Apps have no portable one, and an emulator's goes back with its image. |
+
+So this is a limit of today's promises, and not of every design. The zones that only the forgotten run knew are no part of this proof: a sweep would reach them, at the cost given above.
+
 **Test.** `tests/deposits/test_rolled_back_images.py`, on simulated and real nodes. What is left has expected failures there and in `tests/store/test_known_limits.py`.

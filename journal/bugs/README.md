@@ -125,7 +125,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [105](105-cancelled-close.md) | A cancelled close let two stores use one folder | fixed |
 | [106](106-comments-misread.md) | Rows that were commented out were stored, and a quote in a comment stopped the import | fixed |
 | [107](107-rows-between-quotes.md) | Two ditto marks dropped the rows between them | fixed |
-| [108](108-half-written-line.md) | A log's half-written last line was stored | partly fixed |
+| [108](108-half-written-line.md) | A log's half-written last line was stored | fixed |
 | [109](109-walks-and-a-drive.md) | A few walks and one or two drives published a time that nobody drives | fixed |
 | [110](110-long-erase.md) | The client gave up on an erase after 300 s | fixed |
 | [111](111-root-makes-the-token.md) | A command run as root made the token, and the node could not start | fixed |
@@ -632,7 +632,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [944](944-confidence-of-the-luckiest.md) | Confidence is too high for the best of a crowd, and too low on a first day | open |
 | [948](948-ragged-row-takes-the-next-cell.md) | With `--ragged`, a row that lost its seconds takes the next column's number | limit |
 | [949](949-slid-road-passes-to-the-next.md) | A short road that slid along itself gave its trips to the next | fixed |
-| [950](950-old-log-read-in-present-ids.md) | An old log that was never imported is read in the present map's ids | partly fixed |
+| [950](950-old-log-read-in-present-ids.md) | An old log that was never imported is read in the present map's ids | fixed |
 | [951](951-arrive-by-in-porto.md) | `arrive_by` was on time for only 79% of Porto's trips | fixed |
 | [952](952-deleted-ways-were-read.md) | Deleted ways, barriers, conditional tags and turn restrictions | partly fixed |
 | [954](954-disks-link-riders.md) | The boxes' disks link riders from home to work | partly fixed |
@@ -755,7 +755,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1301](1301-certificates-of-0-7-0-have-no-pseudonym.md) | After a lost register, a revocation missed phones whose certificates were of 0.7.0 | fixed |
 | [1302](1302-full-register-fails-a-boxs-visit.md) | With a full disk, a box's visit failed along with any write in its batch | fixed |
 | [1303](1303-undone-restore-goes-unnoticed.md) | A restore that was undone left erased answers in service | fixed |
-| [1304](1304-new-register-splits-unset-ids.md) | After a new register, nodes with no `map` differ in what an id means | limit |
+| [1304](1304-new-register-splits-unset-ids.md) | After a new register, nodes with no `map` differ in what an id means | fixed |
 | [1305](1305-new-entry-hears-late-of-a-backlog.md) | A new entry heard late of a backlog, so its label came after the grace | fixed |
 | [1306](1306-kill-overtakes-the-labs-erase.md) | `lab replay` stopped if a kill overtook an erase | fixed |
 | [1307](1307-poor-answers-under-a-one-way-block.md) | Under a long one-way block, too few live experts are reached | fixed |
@@ -783,10 +783,14 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1501](1501-sectors-one-by-one-freeze-a-box.md) | A list with thousands of changes of sector froze a box | fixed |
 | [1502](1502-seed-with-a-space.md) | One seed with a space in it stopped every node for good | fixed |
 | [1503](1503-export-names-an-added-node.md) | An export for OSRM named a node that the map had added | fixed |
-| [1504](1504-erased-rows-after-a-renumbering.md) | Erased rows return after a CSV map renumbers both roads and junctions | open |
+| [1504](1504-erased-rows-after-a-renumbering.md) | Erased rows return after a CSV map renumbers both roads and junctions | partly fixed |
 | [1505](1505-replaced-answers-after-cuts.md) | Replaced answers are used for over 10 s in four schedules | fixed |
 | [1506](1506-judge-and-a-wiped-box-s-record.md) | `lab check` takes a wiped box's earlier record for a leak | fixed |
 | [1507](1507-blocked-phones-and-an-added-box.md) | A label is missing when phones are blocked from one of two boxes, and the other was added in a cut | open |
+| [1680](1680-erased-trip-sent-again.md) | An erased trip that an app sent again was stored anew | fixed |
+| [1681](1681-two-logs-share-rows.md) | Two logs with no source lost the rows that they shared | fixed |
+| [1682](1682-plain-sync-on-apple.md) | On Apple's systems a power cut could undo a control | fixed |
+| [1683](1683-attributes-with-no-birth-times.md) | With no birth times, a change of attributes stopped sharing | fixed |
 | [1700](1700-stop-off-the-road.md) | A stop off the road was stored as traffic | fixed |
 | [1701](1701-service-roads-shut-to-cars.md) | A ferry whose ramps are service roads was never timed | fixed |
 | [1702](1702-road-alongside.md) | A motorway's times went to the street below | partly fixed |
