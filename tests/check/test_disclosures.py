@@ -41,9 +41,12 @@ FIELDS = {
     "Record": "zone node seal number items offers homes digest coming day calendar outdated "
     "after_ms blind",
     "Item": "segment slot version estimate day",
-    "Estimate": "seconds low_s high_s confidence count variance entropy stops turns jam",
+    "Estimate": "seconds low_s high_s confidence count variance entropy stops turns jam "
+    "weekdays lull",
     "Stops": "share wait_s wait_deviation_s moving_s moving_spread",
     "Turn": "exit own",
+    "Weekdays": "mask own",
+    "Lull": "factor is_new",
     "Figures": "seconds low_s high_s confidence count variance entropy stops",
     "Offered": "segment slot confidence count idle day exits",
     "Receipts": "receipts",

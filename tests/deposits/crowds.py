@@ -8,9 +8,9 @@ from hivewise.routing.peer import Peer
 ROAD = Story.context(7)
 
 
-def figures(seconds=60, confidence=0.8, count=24, turns=()):
+def figures(seconds=60, confidence=0.8, count=24, turns=(), **more):
     times = seconds * 1.0, seconds * 0.8, seconds * 1.25
-    return Estimate(*times, confidence, count, 0.03, entropy_of(0.03, count), None, turns)
+    return Estimate(*times, confidence, count, 0.03, entropy_of(0.03, count), None, turns, **more)
 
 
 def crowd(riders, boxes=1, **options):

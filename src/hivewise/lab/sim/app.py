@@ -21,6 +21,7 @@ class Question:
     hop_limit: int = HOP_LIMIT
     explain: bool = False
     exit: int | None = None
+    day: int = 0
     replied: bool = False
     """Whether the app has its reply, from the node or from its own timer."""
     node_replied: bool = False
@@ -62,11 +63,11 @@ def ask(network: Network, *questions: Question) -> None:
         # With no time left, a phone must still know that it has asked.
         end = done if left_s else lambda place, outcome: None
         if len(questions) > 1:
-            legs = [(question.context, question.exit, 0) for question in questions]
+            legs = [(question.context, question.exit, question.day) for question in questions]
             router.ask_many(first.id, legs, left_s, first.hop_limit, end)
         else:
             how = left_s, first.hop_limit, partial(end, 0), first.explain, first.exit
-            router.ask(first.id, first.context, *how)
+            router.ask(first.id, first.context, *how, first.day)
 
     if asker.state == "down" or asker.leaving:
         return give_up()

@@ -306,11 +306,12 @@ class Story:
         hop_limit: int = HOP_LIMIT,
         explain: bool = False,
         exit: int | None = None,
+        day: int = 0,
     ) -> Asked:
         """Ask without waiting. The result fills in as the story runs."""
         query_id = self.random.getrandbits(63)
         question = self._question(query_id, name, context, deadline_ms, hop_limit)
-        question.explain, question.exit = explain, exit
+        question.explain, question.exit, question.day = explain, exit, day
         ask(self.network, question)
         return self.asked[query_id]
 
