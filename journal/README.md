@@ -101,6 +101,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [publishing](publishing.md) | Publishing without giving away a trip | |
 | [hold-back](hold-back.md) | Holding fresh trips back | |
 | [linking](linking.md) | Fields that link a phone's aliases | Its aim, by trip-ends |
+| [private-areas](private-areas.md) | Hiding the centre of a private area | |
 | [trip-ends](trip-ends.md) | Hiding the ends of trips, and the rider's own questions | In part, by bug 39 |
 | [restores](restores.md) | Controls after a restore or a new map | |
 | [journeys](journeys.md) | Journeys with gaps, and journeys under way | |

@@ -90,6 +90,19 @@ import goes over the hours that it touches again, so one of 300,000 rows sorted 
 A trip that is held back has no ends until it comes out. Otherwise a phone that reports each leg would
 withdraw the roads round the rider as they drove.
 
+## Ends on other routes
+
+Withdrawing an end's roads left a hole in any other route along them, whose middle was the end ([958](bugs/958-withdrawals-show-a-first-stop.md)).
+Such a road now stays on offer once three trips pass along it, and the end's legs are left out of it. Other roads are withheld whole as before, so that the rider's own questions still have the legs near home,
+and scattered rows cannot show a home's road.
+
+At first any leg in mid-journey counted as passing. `lab check` then found 3 ends on offer in one city of 1,000 devices: a second trip had begun within 5 minutes, so the phone took the two for one with a gap.
+A call at home would do the same. So legs round a gap, or in a loop of under 2 km, do not count as passing.
+
+For a rider with 143,000 legs and 1,000 different errands, the withheld roads fall from 5,057 of 6,020 to 3,273. Finding the ends takes 2.9 s at a start in place of 1.5, and one more trip took 85 ms in place of 18 (one run each).
+
+The checker now lets an end's road be on offer in a context with three other legs, if three trips may pass along it. It no longer demands a step on a road within 1,000 m of an end, since its legs may be left out.
+
 ## The change of hour
 
 A route whose answers move for hour 8 on one road and for hour 9 on the next was there at 09:00. On real

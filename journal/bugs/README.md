@@ -241,7 +241,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [243](243-other-comment-marks.md) | Rows were read by a header that was commented out with another mark | fixed |
 | [244](244-misdated-trips-come-back.md) | Trips from a clock that was ahead turn an answer back when their dates come | limit |
 | [245](245-disputed-at-lights.md) | Honest answers are often disputed on roads with a light | limit |
-| [246](246-upgrade-forgets-a-waiting-trip.md) | One trip moves an answer when a road that 0.5.0 set aside returns | open |
+| [246](246-upgrade-forgets-a-waiting-trip.md) | One trip moves an answer when a road that 0.5.0 set aside returns | fixed |
 | [247](247-ferry-at-walking-pace.md) | A ferry's waits at walking pace are taken for walks | limit |
 | [250](250-refusals-bring-more.md) | One refused row got most of a sound log refused | fixed |
 | [251](251-comment-after-a-byte-order-mark.md) | Rows were read by a header that was commented out after a byte-order mark, or with a word | fixed |
@@ -636,7 +636,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [951](951-arrive-by-in-porto.md) | `arrive_by` was on time for only 79% of Porto's trips | fixed |
 | [952](952-deleted-ways-were-read.md) | Deleted ways, barriers, conditional tags and turn restrictions | partly fixed |
 | [954](954-disks-link-riders.md) | The boxes' disks link riders from home to work | partly fixed |
-| [958](958-withdrawals-show-a-first-stop.md) | Withdrawn roads show where a trip first ended | partly fixed |
+| [958](958-withdrawals-show-a-first-stop.md) | Withdrawn roads show where a trip first ended | fixed |
 | [959](959-now-times-a-vehicle.md) | A box's `now` times one vehicle for a reader who knows the others | partly fixed |
 | [963](963-authority-and-service-lack-each-others-phones.md) | The authority and the service do not know each other's phones | limit |
 | [965](965-proxy-with-no-header.md) | A proxy that adds no header passes for a local app | limit |
@@ -797,3 +797,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1703](1703-crossings-misread.md) | Tram tracks were taken for a railway, and a path's lights were missed | fixed |
 | [1704](1704-fixes-in-bursts.md) | Fixes that were stamped as they came gave wrong times | fixed |
 | [1740](1740-first-call-of-a-slow-clock.md) | The first call from a slow clock, or a jam of hours, can show a trip | limit |
+| [1741](1741-area-shows-its-centre.md) | The hole that a private area left showed its centre | fixed |
