@@ -455,6 +455,13 @@ def publish(
             help="Every phone has been online since the list of hubs last changed.",
         ),
     ] = False,
+    boxes_upgraded: Annotated[
+        bool,
+        typer.Option(
+            "--boxes-upgraded",
+            help="Every box runs 0.9.0 or later. From 20 boxes on, a zone then has eight keepers.",
+        ),
+    ] = False,
     fleet: FleetFile = None,
 ) -> None:
     """Sign a new edition of the city's map or calendar, if one is given. In any case sign
@@ -477,6 +484,8 @@ def publish(
                     "for a lease. To end that sooner, run `hivewise ca lost CA --fleet FILE` once "
                     "every box has this edition."
                 )
+        if boxes_upgraded:
+            signer.note_upgraded()
         if phones_know:
             signer.forget_earlier_lists()
         signer.revoke()

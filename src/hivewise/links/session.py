@@ -53,6 +53,10 @@ class _Keys:
         self._missing ^= 1 << behind
         return True
 
+    def missed(self, latest: int) -> int:
+        since_gap = min(self.newest - self._anchor, latest)
+        return (self._missing & (1 << latest - since_gap) - 1).bit_count()
+
 
 class SecureSession:
     """Implements `wire.Session`."""
@@ -108,6 +112,9 @@ class SecureSession:
     def newest(self) -> int:
         """The highest packet number received."""
         return self._keys.newest
+
+    def missed(self, latest: int) -> int:
+        return self._keys.missed(latest)
 
     def send(self, payload: bytes, sheddable: bool = False) -> None:
         if len(payload) > MAX_PAYLOAD:

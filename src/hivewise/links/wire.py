@@ -76,6 +76,9 @@ class Session(Protocol):
     def generation(self) -> int:
         """It is higher in a certificate from a signer that has replaced an earlier one."""
 
+    def missed(self, latest: int) -> int:
+        """How many of so many of the peer's latest packets have not come."""
+
     def send(self, payload: bytes, sheddable: bool = False) -> None:
         """A `sheddable` packet has only new questions. A full hub drops those first, unread."""
 

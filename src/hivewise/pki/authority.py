@@ -385,6 +385,11 @@ class Authority:
         with self._open() as ledger:
             Seating(ledger).forget_earlier()
 
+    def note_upgraded(self) -> None:
+        """For when every box runs 0.9.0 or later. From 20 boxes on, a zone then has 8 keepers."""
+        with self._open() as ledger:
+            Seating(ledger).widen()
+
     def note_settled(self, number: int) -> None:
         """Take it from a box: two thirds of the boxes before this list have heard of it. Boxes then
         need not remember that, and the seats of those that it retired can be freed."""

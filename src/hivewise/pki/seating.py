@@ -13,6 +13,8 @@ from hivewise.pki.roles import Role, sector_name
 
 LISTED_RELAYS: Final = 15
 """A network with no fog box has this many phones as its hubs."""
+_NARROW: Final = range(20, 129)
+"""Among so many boxes, `Contents.wide_from` adds keepers."""
 
 
 class Seating:
@@ -55,6 +57,11 @@ class Seating:
         contents = self._ledger.hubs
         self._number = max(self._number, contents.number + 1)
         self._sign(how(contents, contents.oldest_at(inf)))
+
+    def widen(self) -> None:
+        """A box of 0.8.0 would go on placing zones as before, so the operator says when none is."""
+        if self._ledger.hubs_number and not self._ledger.hubs.wide_from:
+            self._sign(self._ledger.hubs.widening(self._number), anyway=True)
 
     def note_settled(self, number: int) -> None:
         contents = self._ledger.hubs
@@ -174,6 +181,11 @@ class Seating:
             return ["no hub is left on the list; enrol a box with `--role fog`"]
         found = self._warn_of_retired(hubs) or self._warn_of_growth(hubs)
         contents = hubs.contents
+        if len(hubs.names) in _NARROW and not contents.wide_from:
+            found.append(
+                "each zone has six keepers, and could have eight. Once every box runs 0.9.0 or "
+                "later, run `hivewise ca publish CA --boxes-upgraded`"
+            )
         old = self._ledger.newest_by(self._ledger.now - IN_USE_S)
         if any(e and contents.settled < e.removed <= old for e in contents.seats):
             found.append(

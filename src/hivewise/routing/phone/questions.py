@@ -162,9 +162,9 @@ class Questions:
         heard: dict[int, Neighbour] = {}
         ping = partial(self._ping, claim, tries.deadline, hubs, heard)
         won = partial(self._send_later_try, tries, question, first, heard)
-        step_s = _STEP_S if tries.entry is not None else 2 * _STEP_S  # a crowd may be waking
-        tries.race = Race(self._agenda, len(hubs), step_s, ping, won)
-        tries.race.widen(_FIRST_PINGS)
+        tries.race = Race(self._agenda, len(hubs), _STEP_S, ping, won)
+        # A waking phone's pings are dials. After trying a few, it would be too late for the rest.
+        tries.race.widen(_FIRST_PINGS if tries.entry is not None else len(hubs))
 
     def _ping(
         self, claim: Claim, deadline: float, hubs: list[Address], heard: dict[int, Neighbour],

@@ -13,8 +13,8 @@ from hivewise.routing.phone.homes import Homes
 from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rosters import roster_of
 
-SPARES: Final = 6
-"""With 60% of the boxes lost, one phone in 36 has lost these and its entry."""
+SPARES: Final = 10
+"""With 60% of the boxes lost, one phone in 275 has lost these and its entry."""
 _REVIEW_S: Final = 600.0
 """Phones that found the hubs slow also fetch their spares over this long. A crowd that joined
 together would otherwise make all its handshakes as soon as the hubs had room again."""
