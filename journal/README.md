@@ -94,6 +94,9 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [sketch](sketch.md) | One sketch of a road's stops, and why equal slices lost | |
 | [pool](pool.md) | A pool of 16, chosen by count and age | |
 | [turns](turns.md) | Exits in the estimate, and not in the context | |
+| [weekdays](weekdays.md) | A day of the week that differs gets its own figures | |
+| [lulls](lulls.md) | A drop that may be school holidays | |
+| [keys](keys.md) | Slots for trams and coarse answers | |
 | [news](news.md) | Three newer riders against a road's veterans | |
 | [now](now.md) | A road's present time, from fog boxes | |
 | [recency](recency.md) | Who is newer, and one judge of it | |

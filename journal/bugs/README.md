@@ -796,5 +796,9 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1702](1702-road-alongside.md) | A motorway's times went to the street below | partly fixed |
 | [1703](1703-crossings-misread.md) | Tram tracks were taken for a railway, and a path's lights were missed | fixed |
 | [1704](1704-fixes-in-bursts.md) | Fixes that were stamped as they came gave wrong times | fixed |
+| [1720](1720-two-slow-trips-leave-their-turn.md) | Two slow trips with no known exit were left out of their turn | fixed |
+| [1721](1721-backlog-cannot-show-a-change.md) | Nine trips gave 54 or 39 s, by their order | fixed |
+| [1722](1722-quiet-week-becomes-the-usual-time.md) | A quiet week became the usual time | fixed |
+| [1723](1723-saturday-answers-for-sunday.md) | Saturday answered for Sunday | fixed |
 | [1740](1740-first-call-of-a-slow-clock.md) | The first call from a slow clock, or a jam of hours, can show a trip | limit |
 | [1741](1741-area-shows-its-centre.md) | The hole that a private area left showed its centre | fixed |
