@@ -5,6 +5,7 @@ import os
 import socket
 from collections import Counter
 
+import hypothesis
 import pytest
 from hypothesis.internal.conjecture import providers
 
@@ -15,8 +16,10 @@ os.environ.setdefault("POLARS_MAX_THREADS", "2")
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 from hivewise import _build
+from tests.witness import watching
 
-# Even when derandomized, Hypothesis would draw the constants of whichever modules are loaded.
+# Even when derandomized, Hypothesis would draw the constants of whichever modules are loaded, and
+# a failure could not be repeated. One draw finds little, so HIVEWISE_DRAW=N gives others.
 providers._get_local_constants = providers.Constants
 
 
@@ -36,8 +39,10 @@ def pytest_collection_modifyitems(config, items):
         # Compiled code calls and reads its own names directly, so a patch would go unnoticed.
         if "monkeypatch" in inspect.signature(item.function).parameters:
             item.add_marker("source")
-        if _has_an_event_loop(item):
+        if _has_an_event_loop(item) or "witness" in item.fixturenames:
             item.add_marker("real_clock")
+        if hypothesis.is_hypothesis_test(item.function) and "HIVEWISE_DRAW" in os.environ:
+            hypothesis.seed(int(os.environ["HIVEWISE_DRAW"]))(item.function)
         if sweep := item.get_closest_marker("sweep"):
             if cases[item.function] % sweep.kwargs["quick_every"]:
                 item.add_marker("long")
@@ -45,6 +50,12 @@ def pytest_collection_modifyitems(config, items):
     if _build.compiled:
         config.hook.pytest_deselected(items=[i for i in items if i.get_closest_marker("source")])
         items[:] = [item for item in items if not item.get_closest_marker("source")]
+
+
+@pytest.fixture
+def witness(tmp_path_factory):
+    with watching(tmp_path_factory.mktemp("witness")) as witness:
+        yield witness
 
 
 def _has_an_event_loop(item):

@@ -30,6 +30,7 @@ PARTS: Final = {
     "quick": "the tests that are not long",
     "long": "the long tests",
     "uncompiled": "the quick tests again, as on a machine with no compiler",
+    "redrawn": "the tests that use Hypothesis again, with other draws",
     "installs": "each way to install",
     "spec": "the models of the label rule",
     "mutations": "each regression story without its fix",
@@ -37,6 +38,7 @@ PARTS: Final = {
     "schedules": "all of CI's fault schedules",
     "some-schedules": "the first hundred of those",
 }
+_DRAWS: Final = 1, 2, 3
 _PROGRESS_S: Final = 30
 _SHOWN: Final = 20_000
 """Characters from the end of a failed job's output."""
@@ -72,6 +74,10 @@ def jobs_of(parts: Sequence[str], cases: Sequence[Case], cores: int) -> list[Job
     if "uncompiled" in parts:
         again = [case for case in cases if not {"long", "source"} & set(case.marks)]
         jobs += batches(again, durations, cores, uncompiled=True)
+    for draw in _DRAWS if "redrawn" in parts else ():
+        for job in batches([c for c in cases if "hypothesis" in c.marks], durations, cores):
+            job.env["HIVEWISE_DRAW"] = str(draw)
+            jobs.append(job)
     return jobs
 
 
@@ -120,7 +126,7 @@ def main() -> int:
     # The order of a set of strings is a draw like any other. Give another seed to try another.
     os.environ.setdefault("PYTHONHASHSEED", "0")
     scratch, began, measured = Path(tempfile.mkdtemp(prefix="gate-")), time.monotonic(), {}
-    has_tests = {"quick", "long", "uncompiled"} & set(args.parts)
+    has_tests = {"quick", "long", "uncompiled", "redrawn"} & set(args.parts)
     lists = listings(args.cores, args.marks) if has_tests else []
     failures = work(lists, args.cores, scratch / "lists", {})
     jobs = jobs_of(args.parts, [case for one in lists for case in one.found], args.cores)

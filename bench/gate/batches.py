@@ -54,7 +54,7 @@ class Pytest(Job):
             (folder / "only.json").write_text(json.dumps(self.only))
             words.append(f"--only={folder / 'only.json'}")
         code, output = self.call(words, folder)
-        again = f"HIVEWISE_BUILD={self.env['HIVEWISE_BUILD']} python -m"
+        again = " ".join([*map("=".join, self.env.items()), "python -m"])
         whole = f"{again} {shlex.join(self.words)}    # it ended with code {code}"
         if not said.exists():
             return Outcome([whole], {}, output)

@@ -21,15 +21,6 @@ from hivewise.cli.show import describe_reply
 from tests.client.town import answered, trips
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
-PATIENTLY = """
-import functools, runpy, sys, hivewise
-for name in "ask", "trip":
-    for kind in hivewise.BlockingClient, hivewise.Client:
-        setattr(kind, name, functools.partialmethod(getattr(kind, name), deadline_ms=5000))
-del sys.argv[0]
-runpy.run_path(sys.argv[0], run_name="__main__")
-"""
-"""Runs an example as it is, but a busy machine may need more than the default deadline."""
 
 
 def hivewise_command(line):
@@ -138,15 +129,23 @@ async def test_a_negative_segment_id_is_not_taken_for_an_option(town):
     assert (mistyped.exit_code, "--jsno" in mistyped.stderr) == (2, True)
 
 
-async def test_the_python_examples_run(town, box):
-    python = sys.executable, "-c", PATIENTLY
-    asked = await output_of(*python, EXAMPLES / "ask.py", "box/node.toml", "1", "2")
-    assert "says box" in asked
-    assert "1 of its 2 legs" in asked
+async def test_the_python_examples_run(town, box, witness):
+    def said_by(example, *arguments):
+        command = [sys.executable, EXAMPLES / example, *arguments]
+        return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    def ask():
+        asked = said_by("ask.py", "box/node.toml", "1", "2")
+        assert "says box" in asked and "1 of its 2 legs" in asked
+
+    def embed():
+        embedded = said_by("embed.py", config, "5")
+        assert "answer from ann" in embedded
+        assert embedded.endswith("erased: 3\ncontexts shared: 0\n")
+
     config = town.configure("ann", seeds=(box[0].peer,))
-    embedded = await output_of(*python, EXAMPLES / "embed.py", config, "5")
-    assert "answer from ann" in embedded
-    assert embedded.endswith("erased: 3\ncontexts shared: 0\n")
+    for example in ask, embed:
+        await asyncio.to_thread(witness.once_more_if_stalled, example)
 
 
 @pytest.mark.skipif(not shutil.which("curl"), reason="needs curl")

@@ -9,14 +9,13 @@ import time
 import warnings
 from contextlib import contextmanager, suppress
 from dataclasses import replace
-from math import ceil, floor
-from operator import sub
 from pathlib import Path
 
 from hivewise.lab.check import check_run
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import Event, write_world
 from hivewise.lab.world.generate import generate
+from tests.witness import seconds_of
 
 HIVEWISE = str(Path(sys.executable).with_name("hivewise"))
 
@@ -95,46 +94,26 @@ def simulated(world, run):
     return report
 
 
-def stalled_seconds(report, run):
-    """Those whose questions met a stall of 0.3 s, as a process of the run measured it."""
-    stalls = report["run"]["extra"].get("stalls_s")  # of packed processes
-    if stalls is None:
-        stalls = [(float(row["from_s"]), float(row["to_s"])) for row in rows(run / "stalls.csv")]
-    return {s for a, b in stalls if b - a >= 0.3 for s in range(floor(a - 0.4), ceil(b + 0.5))}
-
-
-def missed_in(report, seconds):
-    """How many answerable questions of these seconds got no good answer."""
-    each = enumerate(map(sub, *(report["per_second"][name] for name in ("answerable", "good"))))
-    if excused := sum(missed for second, missed in each if second in seconds):
-        warnings.warn(f"a stalled process: {excused} misses are excused", stacklevel=2)
-    return excused
-
-
-def good_but_for_stalls(report, run):
-    """The whole run's good share, if no process stalled."""
-    return (report["good"] + missed_in(report, stalled_seconds(report, run))) / report["answerable"]
-
-
-def is_poor_only_in_stalls(report):
+def is_poor_only_in(stalls, report):
     """While a packed run's hubs are stalled, the only answers are the askers' own."""
-    if not report["run"]["extra"].get("stalls_s"):
+    if not stalls:
         return False
-    stalled, each = stalled_seconds(report, None), report["per_second"]
+    stalled, each = seconds_of(report, stalls), report["per_second"]
     seconds = enumerate(zip(each["answered"], each["low_answer_share"], strict=True))
     rest = [counts for second, counts in seconds if second not in stalled]
     return all(low_share <= 0.1 for answered, low_share in rest if answered >= 30)
 
 
-def broken_promises(report):
+def broken_promises(report, stalls=()):
     """A late reply counts too, unless a stall of its own app held it up by all of its lateness.
 
     No timer can fire in a process that does not run. That is bug 87, and is reported as a warning.
     So are late starts and offers, which depend on the machine's load. The simulator judges those.
+    `stalls` are those of the machine, as a witness saw them or the test made them.
     """
     if stalled := report["late"]["stalled"]:
         warnings.warn(f"known issue, a stalled process: {stalled} late replies", stacklevel=2)
-    timed = ["late_ready", "late_offer"] + ["poor_stable_period"] * is_poor_only_in_stalls(report)
+    timed = ["late_ready", "late_offer"] + ["poor_stable_period"] * is_poor_only_in(stalls, report)
     for kind in timed:
         if examples := report["promises"]["quality"].get(kind, {}).get("examples"):
             warnings.warn(f"{kind} on real processes: {examples}", stacklevel=2)

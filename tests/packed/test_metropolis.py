@@ -13,6 +13,7 @@ from hivewise.lab.run.packed.dealing import deal
 from hivewise.lab.run.plan import Packing, write_plan
 from hivewise.lab.run.ports import reserve_ports
 from hivewise.lab.world.parts import load_part, write_parts
+from hivewise.routing.params import GRACE_S
 from tests.cluster.launch import background, broken_promises
 
 
@@ -52,7 +53,7 @@ def test_a_box_that_reads_its_disk_again_holds_up_no_other_kind(part):
 @pytest.mark.real_clock
 @pytest.mark.long
 @pytest.mark.skipif(sys.platform != "linux", reason="packed runs need Linux")
-def test_sleepers_are_answered_for_and_routes_are_judged_across_slices(tmp_path):
+def test_sleepers_are_answered_for_and_routes_are_judged_across_slices(tmp_path, witness):
     world, plan, records = tmp_path / "world", tmp_path / "plan", tmp_path / "records"
     write_parts(world, 2, 1, "metropolis", 206, 100, 5, fog=6, segments=1000)
     with ExitStack() as stack:
@@ -63,10 +64,11 @@ def test_sleepers_are_answered_for_and_routes_are_judged_across_slices(tmp_path)
         assert [each.wait() for each in list(map(stack.enter_context, machines))] == [0, 0]
     runner.merge(world, plan, [records], tmp_path / "run")
     report = check_run(tmp_path / "run")
-    assert broken_promises(report) == {}
+    assert broken_promises(report, witness.stalls()) == {}
     assert report["asked"] == sum(len(load_part(world, n).world.questions) for n in (0, 1))
     # How many come in time depends on the machine, but no poor answer may lack a label.
-    # A stall too late for the lab to wait out leaves labels on them all.
-    assert report["vouched_share"] > 0 or report["run"]["extra"]["longest_stall_ms"] > 1000
+    # A stall of the machine, too late for the lab to wait it out, leaves labels on them all.
+    late = witness.stalls(report["run"]["extra"]["zero_unix_s"] - GRACE_S)
+    assert report["vouched_share"] > 0 or any(to_s - from_s > 1 for from_s, to_s in late)
     assert report["from_stopped_share"] > 0.5
     assert report["run"]["extra"]["messages"]["playing"]["Route"] > 0

@@ -5,6 +5,7 @@ import shutil
 import sys
 import time
 from contextlib import ExitStack, suppress
+from math import ceil
 
 import polars as pl
 import pytest
@@ -22,13 +23,10 @@ from tests.cluster.launch import (
     eventually,
     family,
     frozen,
-    good_but_for_stalls,
     hivewise,
-    missed_in,
     rows,
     simulated,
     small_world,
-    stalled_seconds,
 )
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="packed runs need Linux")
@@ -59,7 +57,7 @@ def test_a_world_with_every_kind_of_event_is_answered_well(tmp_path):
 
 @pytest.mark.real_clock
 @pytest.mark.long
-def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_path):
+def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_path, witness):
     world, run = (
         small_world(tmp_path / "world", devices=20, rate=150, events=EVENTS),
         tmp_path / "r",
@@ -68,10 +66,10 @@ def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_pa
     assert played.returncode == 0, played.stderr
 
     report = check_run(run)
-    assert broken_promises(report) == {}
+    assert broken_promises(report, witness.stalls()) == {}
     assert report["run"]["extra"]["errors"] == 0
     assert report["asked"] == len(world.questions)
-    assert good_but_for_stalls(report, run) > 0.9 and report["deposited_share"] > 0
+    assert report["good_share"] + witness.excused(report) > 0.9 and report["deposited_share"] > 0
     assert report["answer_p50_ms"] > 40  # a phone's link there and back
     processes = {(node["kind"], node["pid"]) for node in rows(run / "nodes.csv")}
     assert len(processes) == len({pid for _, pid in processes}) == 2  # the boxes have their own
@@ -96,12 +94,12 @@ def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_pa
     when = {event["action"]: float(event["at_s"]) for event in rows(run / "events.csv")}
     for name, action in ("phone-4", "partition"), ("phone-5", "block"), ("phone-6", "pause"):
         assert not answered_by_others(name, when[action])
-    assert answered_by_others("phone-7") or stalled_seconds(report, run) & {2, 3}
+    assert answered_by_others("phone-7") or witness.stalled_seconds(report) & {2, 3}
 
 
 @pytest.mark.real_clock
 @pytest.mark.long
-def test_processes_that_stall_until_after_the_end_still_end_every_question(tmp_path):
+def test_processes_that_stall_until_after_the_end_still_end_every_question(tmp_path, witness):
     world, run = small_world(tmp_path / "world", seconds=2), tmp_path / "run"
     arguments = "lab", "replay", tmp_path / "world", "--out", run, "--processes", 2
 
@@ -111,16 +109,16 @@ def test_processes_that_stall_until_after_the_end_still_end_every_question(tmp_p
 
     with background(*arguments, home=tmp_path) as played:
         eventually(has_replies, 200)
-        with frozen(family(played.pid)):
+        with frozen([witness.pid, *family(played.pid)]):
             time.sleep(2.5)
         assert played.wait() == 0
-    assert broken_promises(check_run(run)) == {}
+    assert broken_promises(check_run(run), witness.stalls()) == {}
     assert len(rows(run / "replies.csv")) == len(world.questions)
 
 
 @pytest.mark.real_clock
 @pytest.mark.long
-def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path):
+def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path, witness):
     world, plan, records = tmp_path / "world", tmp_path / "plan", tmp_path / "records"
     write_parts(world, 2, 1, "rush-hour", 24, 100, 10, fog=4, segments=400)
 
@@ -145,7 +143,7 @@ def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path)
         return check_run(tmp_path / run)
 
     report = judged("run")
-    assert broken_promises(report) == {}
+    assert broken_promises(report, witness.stalls()) == {}
     assert not [what for what in report["unchecked"] if "nearby" in what]
     calm, *between, after = report["periods"]
     # A machine's processes end with their launcher, but one that is stalled does so later.
@@ -154,8 +152,8 @@ def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path)
     questions = [load_part(world, index).world.questions for index in (0, 1)]
     assert calm["asked"] >= sum((each.at_s < calm["to_s"] - 0.5).sum() for each in questions)
     assert len(questions[0]) + 250 <= report["asked"] < sum(map(len, questions))
-    stalled = {s for s in stalled_seconds(report, tmp_path / "run") if s < calm["to_s"]}
-    assert (calm["good"] + missed_in(report, stalled)) / calm["answerable"] > 0.95
+    excused = witness.excused(report, slice(ceil(calm["to_s"])))
+    assert calm["good"] / calm["answerable"] + excused > 0.95
     assert after["asked"] > 0
     assert report["overlay"]["nodes_at_end"] == 12
     assert report["sizing"]["fog_boxes"]["cores"]["devices"] == 2

@@ -3,23 +3,19 @@ import re
 import subprocess
 import sys
 from argparse import Namespace
-from functools import partial
 from pathlib import Path
-from unittest.mock import patch
 
 import numpy as np
 import pytest
 
 from bench.compare import SEED, measure
-from bench.rivals.designs import DESIGNS, missing
+from bench.rivals.designs import missing
 from bench.rivals.floor import floor_ms
 from bench.rivals.results import Result, highest_rate, read_results, store
 from bench.rivals.scoring import after_ramp
 from bench.rivals.sweep import RATES, sweep
 from bench.rivals.worlds import make_world
 from hivewise.lab.run.ports import reserve_ports
-from tests.cluster.launch import good_but_for_stalls, missed_in, stalled_seconds
-from tests.rivals.stalls import with_stalls_recorded
 
 
 def rung(design, rate, good):
@@ -51,14 +47,13 @@ def test_the_floor_is_two_crossings_of_a_phones_link():
 @pytest.mark.real_clock
 @pytest.mark.long
 @pytest.mark.parametrize("design", ["kademlia-k3", "nats"])
-def test_a_rival_finds_experts_on_real_processes(tmp_path, design):
+def test_a_rival_finds_experts_on_real_processes(tmp_path, design, witness):
     """With 5 boxes, most questions need another box's entries, and with 3 replicas a look-up."""
     if needed := missing(design):
         pytest.skip(f"needs {needed}")
     args = Namespace(devices=12, fog=5, seed=SEED, fog_capacity=900, simulate=None)
-    with patch.dict(DESIGNS, {design: partial(with_stalls_recorded, DESIGNS[design])}):
-        result, report = measure(design, "rush-hour", 50, 3, args, tmp_path), report_in(tmp_path)
-    assert good_but_for_stalls(report, tmp_path / "run") > 0.9
+    result, report = measure(design, "rush-hour", 50, 3, args, tmp_path), report_in(tmp_path)
+    assert report["good_share"] + witness.excused(report) > 0.9
     assert result.good == pytest.approx(report["fleet_share"], abs=1e-5)
 
 
@@ -110,7 +105,7 @@ def test_a_ramp_climbs_to_the_whole_rate_and_most_boxes_die_at_its_end():
 
 @pytest.mark.real_clock
 @pytest.mark.long
-def test_designs_take_turns_over_two_machines(tmp_path):
+def test_designs_take_turns_over_two_machines(tmp_path, witness):
     if needed := missing("nats"):
         pytest.skip(f"needs {needed}")
     command = [sys.executable, "-m", "bench.spread", "--hosts", "127.0.0.1,127.0.0.1"]
@@ -131,6 +126,4 @@ def test_designs_take_turns_over_two_machines(tmp_path):
     spared, lost = (report_in(tmp_path / f"{n}/made-{n}") for n in range(2))
     printed = [float(re.search(r"second 10: ([\d.]+)%", text)[1]) / 100 for text in said]
     assert printed == pytest.approx([after_ramp(spared), after_ramp(lost)], abs=1e-4)
-    stalled = {s for s in stalled_seconds(spared, tmp_path / "0/made-0/run") if s >= 10}
-    excused = missed_in(spared, stalled) / sum(spared["per_second"]["answerable"][10:])
-    assert printed[0] + excused > 0.9 and printed[1] < 0.5
+    assert printed[0] + witness.excused(spared, slice(10, None)) > 0.9 and printed[1] < 0.5

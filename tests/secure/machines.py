@@ -11,6 +11,7 @@ import time
 import urllib.request
 from collections import Counter
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -57,7 +58,8 @@ def eventually(condition):
 
 
 class Machines:
-    def __init__(self, root, guide):
+    def __init__(self, root, guide, witness):
+        self.witness = witness
         self.root, self.services, self.starts = root, {}, Counter()
         self.ports = dict(free_ports())
         for name in ADDRESSES:
@@ -75,8 +77,11 @@ class Machines:
         if rest:
             self.unread[heading] = rest
         blocks = re.findall(r"```sh\n# on (.*?)\n(.*?)```", section, flags=re.S)
-        outputs = [self.run(name, text) for names, text in blocks for name in names.split(", ")]
-        return outputs[-1]
+        for names, text in blocks:
+            for name in names.split(", "):
+                block, asks = partial(self.run, name, text), "hivewise ask " in text
+                output = self.witness.once_more_if_stalled(block) if asks else block()
+        return output
 
     def run(self, name, script):
         output = ""
@@ -104,8 +109,7 @@ class Machines:
 
     def localise(self, name, script):
         script = re.sub(r":(7400|7401|7443|7480)\b", lambda port: f":{self.ports[port[1]]}", script)
-        # A busy machine may miss the default deadline.
-        script = script.replace("hivewise ask ", "hivewise ask --deadline-ms 5000 ")
+        # Only `hivewise ask` is held to the default deadline.
         script = script.replace("/v1/ask?", ASK)
         script = re.sub(r"127\.0\.0\.1|0\.0\.0\.0", ADDRESSES[name], script)
         script = script.replace("192.0.2.1", ADDRESSES["fog-a"])

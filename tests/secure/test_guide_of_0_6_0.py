@@ -16,8 +16,8 @@ pytestmark = needs_tools
 
 
 @pytest.fixture
-def machines(tmp_path):
-    with closing(Machines(tmp_path, GUIDE)) as machines:
+def machines(tmp_path, witness):
+    with closing(Machines(tmp_path, GUIDE, witness)) as machines:
         yield machines
 
 

@@ -26,8 +26,8 @@ pytestmark = needs_tools
 
 
 @pytest.fixture
-def machines(tmp_path):
-    with closing(Machines(tmp_path, GUIDE)) as machines:
+def machines(tmp_path, witness):
+    with closing(Machines(tmp_path, GUIDE, witness)) as machines:
         yield machines
 
 
@@ -55,8 +55,6 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     for name in NODES:  # the boxes were enrolled for 30 days
         eventually(lambda name=name: machines.expiry(name) > time.time() + 89 * 86_400)
 
-    machines.follow("Get an answer", until="\n\n")
-    eventually(lambda: "seconds" in machines.ask("fog-b"))
     alias = re.search(r"~\w+", machines.follow("Get an answer"))[0]
     assert machines.run("enrol", f"hivewise ca resolve /var/lib/service '{alias}'") == "van-1\n"
     assert machines.ask("fog-b")["seconds"] == pytest.approx(62, abs=2)
