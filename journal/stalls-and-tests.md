@@ -32,6 +32,15 @@ Five questions whose answers were asserted had the default 400 ms, and now have 
 - That adopting the edition had stalled the loop. With 50 roads it cannot. But a box with 48,000 contexts did go over them all in one turn, for 0.28 s uncompiled. It now takes them in slices.
 - That the node's own desk had said `busy`. It does so only for a question that has used half of its time.
 
+## Who may say that the machine stalled
+
+Tests of real runs excused the misses near any stall that the run's own processes had measured. A node that blocks its loop measures one too, so one stall of 0.31 s could score a run of 3 s with no good answer as 100%.
+
+Now an idle process, `tests/witness.py`, looks at the clock on each core every 50 ms. Only its stalls excuse anything, and a test fails if they excuse over a fifth of the questions.
+The guide's `hivewise ask` and the Python examples have the default 400 ms again, and the guide's `sleep 2` must be enough. They ask a second time only if the witness saw a stall during the first.
+
+`test_metropolis.py` needs one vouched answer. A long stall just before the play labels them all, so it has no share to cap. It is excused only if the witness saw a stall of over 1 s.
+
 ## What stays
 
 A hub that is stopped for over 3 s has been away, and labels for 130 s where no other can answer. It cannot know what it missed.

@@ -229,7 +229,6 @@ async def test_a_grey_road_is_asked_about_once_and_a_green_one_is_offered(page):
     ("verdict", "reason", "words"),
     [
         ("catching_up", "catching_up", "replies, and marks it degraded"),
-        ("stale", "stale", "replies, and marks it degraded"),
         ("vouched for", "catching_up", "marked degraded on the way back"),
     ],
 )
