@@ -59,5 +59,5 @@ An async test is real-clock by itself. Of the others, about 60 functions were ma
 ## Hypothesis
 
 Its constants stay pinned. It would otherwise take them from whichever modules are loaded, so a test would draw otherwise in a batch than alone, and a failure could not be repeated.
-But one fixed draw hid a failure of `test_order.py`. CI now plays three more fixed draws, of which two showed it, and `HIVEWISE_DRAW` gives any other. They take about 140 s of a core each.
+But one fixed draw hid a failure of `test_order.py`. CI now plays three more fixed draws, of which two showed it, and `HIVEWISE_DRAW` gives any other. The three took 30 s on 8 cores.
 Free draws in CI would refuse a change for a bug that it did not make. Tests that define their strategy inside the function still have one draw.
