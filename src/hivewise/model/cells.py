@@ -27,7 +27,7 @@ from hivewise.model.posterior import HALF_LIFE_DAYS, NO_EVIDENCE, STEP, Evidence
 from hivewise.model.recency import WEEK_DAYS, coarse, exact
 from hivewise.model.rounding import rounded
 from hivewise.model.sifting import counted, counted_apart, lull_of
-from hivewise.model.walks import may_hold_walks, without_walks
+from hivewise.model.walks import may_be_misjudged, may_hold_walks, without_walks
 from hivewise.model.weekdays import made_on, only_day, unlike_days
 
 _CARRIED_SPREAD: Final = 0.15
@@ -151,6 +151,17 @@ def drives(road: Segment | None, cell: Cell, trips: list[Trip]) -> list[Trip]:
     kept = Counter(without_walks(road, trips, stands_for(cell.history)))
     told = Counter(trips_of(cell.history, TOLD, TOLD)) & Counter(trips)
     return sorted((kept | told).elements())
+
+
+def is_guessed(cell: Cell, road: Segment | None) -> bool:
+    """Whether its figures would be quite different if its untold trips were of the other mode."""
+    if road is None or not may_hold_walks(road, cell.evidence):
+        return False
+    trips = counted_in(cell)
+    untold = Counter(trips) - Counter(trips_of(cell.history, TOLD, TOLD))
+    if not untold.keys() & drives(road, cell, trips):  # its figures are of told trips alone
+        return False
+    return may_be_misjudged(road, trips, list(untold.elements()), stands_for(cell.history))
 
 
 def shown(cell: Cell, road: Segment | None) -> Evidence | None:

@@ -37,7 +37,16 @@ def judge_on(
     else:
         verdict = judge(estimates, days, exit, road, today)
     _allow_for_lull(verdict, estimates)
+    if _rests_on_a_guess(estimates[verdict.winners[0]], estimates):
+        verdict.disputed = True
     return verdict
+
+
+def _rests_on_a_guess(said: Estimate, estimates: Sequence[Estimate]) -> bool:
+    """Riders who meet one queue all guess alike. Only one who need not guess can bear it out."""
+    return said.guessed and not any(
+        not one.guessed and _is_near(one.seconds, said.seconds) for one in estimates
+    )
 
 
 def _by_weekday(

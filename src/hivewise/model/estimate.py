@@ -70,6 +70,8 @@ class Estimate(Figures, frozen=True, array_like=True, gc=False):
     """Whether its stops, or with none its slower trips, fall on the same days as other roads'."""
     weekdays: tuple[Weekdays, ...] = ()
     lull: Lull | None = None
+    guessed: bool = False
+    """Whether many of its trips have no mode, and may be either walks or queues."""
 
 
 class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):

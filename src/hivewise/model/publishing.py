@@ -27,6 +27,7 @@ from hivewise.model.cells import (
     Newcomer,
     after,
     day_known,
+    is_guessed,
     shown,
     still_waiting,
     with_none_waiting,
@@ -361,6 +362,8 @@ class Model(Snapshot):
     ) -> Estimate:  # fmt: skip
         usual = prior[mode_number(context)]
         whole = estimate(evidence, usual, day)
+        if is_guessed(cell, self._driven(context)):
+            whole = msgspec.structs.replace(whole, guessed=True)
         if cell.weekdays or cell.only_on or cell.lull:
             whole, days = in_lull(whole, cell.lull), []
             for mask, trips in cell.weekdays[1:]:

@@ -1,7 +1,7 @@
 """Tells walks from drives, among observations whose mode the app did not give.
 
 A queue can be as slow as a walker, so this is a guess, and no tuning can make it right. It is
-frozen, so that old stores go on publishing what they did.
+frozen, so that old stores go on publishing what they did. An answer that rests on it is labelled.
 """
 
 from math import exp, pow, sqrt
@@ -32,6 +32,7 @@ _ONE_WALKER: Final = 0.1
 """To drop most of a road's trips and publish the rest is the worse mistake, so it takes more."""
 _CHANCE: Final = 1.5  # over the root of their number, by which a sample's deviation may exceed it
 
+_MANY: Final = 0.25  # of a context's trips. Fewer hardly move its typical time, whatever they were
 _TRIPS_A_DAY: Final = 2.5  # within one hour, day after day. A walk there and back makes two
 
 
@@ -61,6 +62,14 @@ def without_walks(road: Segment, trips: list[Trip], each: float) -> list[Trip]:
     if wait_s > LONGEST_LIGHT_S:
         return quick if _are_walks(road, slow, quick, each) else trips
     return [] if _are_walks(road, trips, [], each) else trips
+
+
+def may_be_misjudged(road: Segment, trips: list[Trip], untold: list[Trip], each: float) -> bool:
+    """Whether so many may be either walks or queues that its time depends on the guess."""
+    slow = [trip for trip in untold if _is_walking_pace(road, exp(trip[1]))]
+    if len(slow) < _MANY * len(trips):
+        return False
+    return not _are_traffic(slow, [t for t in trips if not _is_slow(road, exp(t[1]))], each)
 
 
 def hidden_light_s(road: Segment) -> float:
