@@ -15,6 +15,7 @@ any_detail = pytest.mark.parametrize(
     [
         {"turns": (Turn(8),)},
         {"jam": True},
+        {"guessed": True},
         {"weekdays": (Weekdays(32),)},
         {"lull": Lull(1.5, True)},
     ],

@@ -266,7 +266,7 @@ def _published(now: float, version: int, context: Context, said: Estimate) -> by
 
 
 def _details(said: Estimate) -> int:
-    details = said.stops, said.turns, said.jam, said.weekdays, said.lull
+    details = said.stops, said.turns, said.jam, said.weekdays, said.lull, said.guessed
     return (crc32(msgspec.msgpack.encode(details)) or 1) if any(details) else 0
 
 
