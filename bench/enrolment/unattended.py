@@ -58,7 +58,6 @@ async def measure(town, seconds, outage_s):
     service = await town.serve()
     started = await asyncio.gather(*map(town.run, town.boxes))
     nodes = {name: client for name, (_, client) in zip(town.boxes, started, strict=True)}
-    await nodes["box-0"].init()
     for n in range(PHONES):
         _, nodes[f"phone-{n}"] = await town.install(f"phone-{n}")
         own = [trip for road in TRUTH if road % PHONES == n for trip in trips(road, TRUTH[road])]

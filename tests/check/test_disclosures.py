@@ -33,9 +33,10 @@ FIELDS = {
     "Recruit": "seat signed_list members",
     "Sync": "list_number known digests",
     "Members": "members signed_list served",
-    "CheckIn": "level stamp zones live advise roster former stranded is_apart",
+    "CheckIn": "level stamp zones live advise roster former stranded is_apart settled",
     "View": "level stamp seat lease_ms clock_ms list_number kept most_ms steady born_ms absent "
-    "needy homes roster gap_ms missing load wait_ms loss voided_ms held account",
+    "needy homes roster gap_ms missing load wait_ms loss voided_ms held account settled "
+    "signed_list",
     "Elsewhere": "roster",
     "Deposit": "level records backlog news more waited_ms",
     "Record": "zone node seal number items offers homes digest coming day calendar outdated "
@@ -79,7 +80,7 @@ FIELDS = {
     "Heartbeat": "heard_ms load steady digest epochs network_age_ms at_least phones linked "
     "spares_bridges founding list_number revocations",
     "Epoch": "number age_ms hubs oldest_list newest_list owed troubled passed_over "
-    "first_list oldest_map forgetful behind has_start given_up zones",
+    "lacks_past oldest_map forgetful behind has_start given_up zones restless",
     "Piece": "first hubs echoed",
     "Speaks": "protocol direct account",
     "Account": "for_ms zones live",

@@ -66,7 +66,7 @@ def stop_as_0_7_0(town, **annals):
     for box in town.all_boxes:
         shelf = town.devices[box].shelf
         one = read(shelf[ANNALS], Annals)
-        old = Annals(["map"], one.intact, one.first_list, one.quorum_list, one.succession)
+        old = Annals(["map"], one.intact, one.past, one.quorum_list, one.succession)
         shelf[ANNALS] = encode(replace(old, checked_by=one.checked_by, **annals))
 
 

@@ -160,10 +160,14 @@ def test_a_box_stops_sharing_when_its_fellows_show_that_its_image_went_back(is_r
         town.devices["f0"].restore(image)
         town.devices["f0"].restored = False
     town.start("f0")
-    town.devices["f0"].router._host.rolled_back = lambda: told.append(town.now)
+    host, sent = town.devices["f0"].router._host, []
+    host.rolled_back = lambda: told.append(town.now)
+    host.observer.deposited = lambda zone, number: sent.append(town.now)
+    town.publish("f0", {SPARE: 0.7})
     began = town.now
     town.run(10)
-    assert bool(told) == is_rolled_back and all(at < began + 3 for at in told)
+    assert bool(told) == is_rolled_back and sent[0] < began + 2
+    assert all(at <= sent[0] for at in told), "it offers nothing before it has been told"
 
 
 @pytest.mark.parametrize("months", [1, 12])
@@ -179,6 +183,7 @@ def test_boxes_that_never_heard_of_their_retirement_go_on_counting(months):
 def test_a_list_that_records_a_retirement_as_settled_outlasts_every_disk(is_recorded):
     town = Town(2)
     town.run(10)
+    town.pause("ann", "bob", "cat")  # or they would remember it
     town.retire("f1", via="f0")
     town.run(20)
     town.kill("f1")
@@ -186,6 +191,7 @@ def test_a_list_that_records_a_retirement_as_settled_outlasts_every_disk(is_reco
     sign(town, "f0", lambda old, number: replace(old, number=number, settled=settled))
     town.wipe("f0")
     town.run(5)
+    town.resume("bob")
     town.publish("bob", {ROAD: 0.95})
     town.run(10)
     assert (town.status("bob").shared_s is None) == is_recorded

@@ -42,6 +42,7 @@ class ServedTown(Town):
             "ca", "publish", ca, "--map", self.folder / "segments.csv", "--calendar", calendar
         )
         self.authority.list_hubs(boxes)
+        self.is_new = True
         yesterdays = Authority(ca, lambda: time.time() - DAY_S + min(self.life_s, DAY_S))
         for name in boxes:
             key, folder = new_key(), self.folder / name / "credentials"
@@ -108,6 +109,9 @@ class ServedTown(Town):
     async def run(self, home, urls=None):
         process, client = await self.spawn(self.settings(home, urls))
         await client.wait_until_ready(60)
+        if self.is_new and home in self.boxes:
+            self.is_new = False
+            await client.init()
         return process, client
 
     async def install(self, name):

@@ -171,6 +171,8 @@ async def test_a_box_whose_disk_takes_nothing_obeys_revocations(town, monkeypatc
 
     await town.serve()
     box = await town.closing.enter_async_context(embed(town.settings("box")))
+    await box.wait_until_ready()
+    await box.init()
     await leave_a_deposit(town, box)
     _, bus = await town.install("bus")
     town.closing.callback((mended := threading.Event()).set)

@@ -1,6 +1,5 @@
 """What keepers cannot tell, or cannot do without a compiler."""
 
-import dataclasses
 import json
 from collections import Counter
 from functools import partial
@@ -15,7 +14,6 @@ from hivewise.routing.ring import Seating, seating_of
 from hivewise.routing.saved import ANNALS, read
 from tests.deposits.operator import (
     LABELS_S,
-    declare_lost,
     edition,
     listed_keepers,
     sign,
@@ -75,33 +73,54 @@ def test_an_edition_that_comes_with_the_upgrade_is_whole(struck):
     should(not town.status("f0").gauges["zones_catching_up"], "the new zone is not whole")
 
 
-@unless_spared("1210, only disks remember that retired boxes had heard of their retirement")
+@unless_spared("1210, a phone that slept through a retirement cannot remind the boxes of it")
 def test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_retired(struck):
     town = Town(2)
-    new = [town.add_box(f"f{n}").name for n in range(2, 6)]
-    town.run(15)
-    for box in town.all_boxes:
-        town.retire(box, via=box)
+    town.run(10)
+    town.pause("ann", "cat", *["bob"] * struck)
+    town.retire("f1", via="f0")
     town.run(20)
-    town.kill(*town.all_boxes)
-    for box in () if struck else town.all_boxes:
-        town.retire(box, via="f2", switched_off=True)
-    sign(town, "f2", lambda old, number: old.closing(old.number).adding([], number))
-    town.run(5)
-    for box in new:
-        town.devices[box].settings = dataclasses.replace(
-            town.devices[box].settings, seeds=[town.devices[one].address for one in new]
-        )
-        town.wipe(box)
-    town.hand_list("f2")
+    town.kill("f1")
+    if not struck:
+        town.said_for(5, "bob")
+    town.wipe("f0")
     town.run(15)
-    declare_lost(town, "f2")
-    town.run(20)
-    town.publish("f3", {ROAD: 0.95})
+    town.resume("bob")
+    town.publish("bob", {ROAD: 0})
     town.run(15)
-    advised = any("--switched-off f0 f1`" in line for line in town.status("f3").warnings)
-    assert advised == struck
-    should(town.status("f3").shared_s is None, "no receipt")
+    assert any("--switched-off f1`" in line for line in town.status("f0").warnings)
+    should(town.status("bob").shared_s is None, "no receipt")
+
+
+@unless_spared("1600, no box can tell off from cut off")
+def test_an_erase_holds_though_a_box_that_is_said_to_be_off_is_only_cut_off(struck):
+    town = Town(2)
+    town.run(10)
+    town.partition("f1")
+    town.retire("f1", via="f0", switched_off=struck)
+    town.publish("ann", {ROAD: 0})
+    town.run(30)
+    has_receipt = town.status("ann").shared_s is None
+    should(not (has_receipt and town.says("f1") == ("ann", None)), "it vouches for the answer")
+
+
+@unless_spared("939, restored boxes make two thirds of an older list with one that was cut off")
+@pytest.mark.long
+def test_a_box_that_missed_a_new_list_does_not_vouch_with_restored_ones(struck):
+    town = Town(3, lease_s=0)
+    town.run(10)
+    backup = town.backup("f1")
+    heal = town.partition("f0", "ann")
+    for n in range(3, 9):
+        town.add_box(f"f{n}", seeds=["f2"])
+    town.run(40)
+    town.partition("f0", "f1", "ann")
+    heal()
+    town.restore("f1", backup if struck else town.backup("f1"))
+    town.publish("f8", {ROAD: 0.95})
+    town.run(2 * LABELS_S)
+    assert town.status("f8").shared_s is None
+    should(town.says("f0") != ("ann", None), "the poorer answer has no label")
 
 
 @unless_spared("1404, an heir that has never been whole counts only with a disk to spare")

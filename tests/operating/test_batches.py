@@ -104,7 +104,7 @@ def test_the_command_prints_names_alone_and_says_the_rest_apart(tmp_path):
     assert json.loads(run("--json").stdout)["wait_s"] == 140
     together = run("--new-map", str(tmp_path / "new.csv"))
     assert together.stdout == "a b c d\n" and "140 s after the last" in together.stderr
-    assert "ca lost --all" in together.stderr
+    assert "ca lost" in together.stderr
     for words, cause in [
         (["--down", "e"], "not on the list of hubs: e"),
         (["--new-map", "gone.csv"], "gone.csv"),

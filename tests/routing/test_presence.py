@@ -158,7 +158,7 @@ def test_sources_lead_to_a_hub_with_no_loop(seed, seats):
 def test_a_heartbeat_fits_a_packet_however_many_hubs_are_missing(seats):
     def enter(epoch):
         epoch.hubs, epoch.owed = 1 << seats - 1, (1 << 160) - 1
-        epoch.passed_over, epoch.first_list = epoch.owed, 1 << 40
+        epoch.passed_over, epoch.lacks_past, epoch.restless = epoch.owed, True, True
         epoch.troubled, epoch.oldest_map = (1 << 64) - 1, 9999
         epoch.behind, epoch.given_up, epoch.zones = epoch.owed, epoch.owed, (1 << 512) - 1
         epoch.forgetful = epoch.troubled

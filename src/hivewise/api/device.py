@@ -180,3 +180,5 @@ class Status(msgspec.Struct, frozen=True):
     """While a change has no receipt: until when keepers may serve the answers that it replaces."""
     network_map_file: str = ""
     """The node's built copy of the map in force."""
+    epoch: int | None = None
+    """On a hub, for `ca lost`: a random name for its disk, which changes if that loses anything."""

@@ -54,6 +54,8 @@ def status(
         "today": f"{now.today} in {now.time_zone}",
         "certificate": f"until {now.certificate_expires}",
     }
+    if now.epoch is not None:
+        rows["disk's epoch"] = str(now.epoch)
     if now.shared_until is not None:
         rows["shared until"] = f"{in_utc(now.shared_until)}: keepers have yet to confirm a change"
     for name, value in rows.items():
@@ -112,7 +114,7 @@ def _why_not_vouching(now: Status) -> str:
 
 
 def init(config: ConfigOption = None, api: ApiOption = None, token: TokenOption = None) -> None:
-    """Tell a running hub that its network is new, so that its first answers need no label.
+    """Tell a running hub that its network is new, so that its answers need no label.
 
     Run it once, on the first hub. Never run it after a wipe or a restart: it would hide
     poor answers.

@@ -476,6 +476,7 @@ class Device:
             needs_restart=self._needs_restart,
             overruled=[name for name in self.editions.overruled() if name in self._reloaded],
             shared_until=self.peering.shared_until(),
+            epoch=routed.epoch,
         )
 
     async def _join(self) -> None:

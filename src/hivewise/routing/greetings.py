@@ -118,7 +118,8 @@ class Epoch(Part, frozen=True):
     """Hubs that have had a table that is not whole for over a grace."""
     passed_over: Marks = b""
     """Keepers that some hub is giving receipts without."""
-    first_list: Count = 0
+    lacks_past: bool = False
+    """Whether some hub has had no whole table since it lost its disk."""
     oldest_map: Count = 0
     forgetful: Folded = b""
     """Hubs that have had no quorum since they lost their disks."""
@@ -130,6 +131,8 @@ class Epoch(Part, frozen=True):
     """Those of them for which it may never come."""
     zones: ZoneMarks = b""
     """The zones of those backlogs."""
+    restless: bool = False
+    """Whether some hub has kept phones or their offers waiting within the last grace."""
 
 
 class Roster(Part, frozen=True):

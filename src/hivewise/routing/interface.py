@@ -231,6 +231,8 @@ class Status:
     warnings: list[str] = field(default_factory=list)
     shared_s: float | None = None
     """While a change has no receipt: how much longer the old answers may be served."""
+    epoch: int | None = None
+    """Of a hub's disk."""
 
 
 class Router(Protocol):

@@ -63,6 +63,8 @@ class CheckIn(Message, tag=64):
     """Where it has offers with no receipt, and no better hub to give them to. None from 0.8.0."""
     is_apart: bool = False
     """Whether the phone takes this hub for a side of its own, and so wants its `Account`."""
+    settled: Count = 0
+    """The highest that a box has told it. It counts toward no other phone's receipts."""
 
 
 class Account(Part, frozen=True):
@@ -118,6 +120,10 @@ class View(Message, tag=65):
     held: tuple[Zone, Count] | None = None
     """One of the zones that the phone has just named, and the number of its record there."""
     account: Account | None = None
+    settled: Count = 0
+    """The number of the last settled list. The phone remembers it, should the hubs forget."""
+    signed_list: bytes = b""
+    """With news of that: the list, if it is short and some box has left it."""
 
 
 class Elsewhere(Message, tag=73):

@@ -316,5 +316,6 @@ class Peer:
         status.shared_s = depositing.shared_s()
         if isinstance(role, Hub):
             status.warnings += role.tables.warnings()
+            status.epoch = role.tables.past.annals.disk
         status.warnings += depositing.warnings()
         return status

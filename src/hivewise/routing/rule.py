@@ -155,6 +155,9 @@ class Hearing:
         self.spell = Spell(now, -inf)
         self.born_at = self.most_at = -inf
         """When `init` was called, and when it last heard two thirds of the hubs."""
+        self.is_calm = False
+        """Whether every running device has had the time to deliver its offers. Until then `init`
+        makes tables whole, and waives no label."""
         self.joined_at = -inf
         """When a phone last joined its side to others, which together have two thirds."""
         self.is_needed = False
@@ -221,7 +224,8 @@ class Hearing:
     def is_steady(self, now: float) -> bool:
         began_at = -inf if self._is_excused(self.spell.began_at) else self.spell.began_at
         mended_at = max(began_at, self._shut_at)
-        return self.spell.lasts(now) and not _matters(mended_at, self.born_at, now)
+        born_at = self.born_at if self.is_calm else -inf
+        return self.spell.lasts(now) and not _matters(mended_at, born_at, now)
 
     def was_with(self, seat: int, since: float, until: float, now: float) -> bool:
         """Whether that hub was on this side between those times, as far as they still matter."""

@@ -40,6 +40,8 @@ class Memory(Part, frozen=True):
     """The latest `View.loss` since which it has deposited everything."""
     settled: int = 0
     """As in `Succession`. It stays true in a backup, of which a box's shelf is not read."""
+    signed_list: bytes = b""
+    """On a phone, the `View.signed_list` that came with that."""
 
 
 class Header(Part, frozen=True):

@@ -245,15 +245,15 @@ class Annals(Message):
     intact: bool
     """Whether the disk has all that this box confirmed under lists from `intact_from` on, unless
     it has handed that over."""
-    first_list: Count
-    """The list under which the network first took a record. With 0 it cannot tell."""
+    past: Count
+    """What it knows of the network's past. recovery.py has the values."""
     quorum_list: Count = 0
     """The last under which it had a quorum, with this disk."""
     succession: Settled = (0, {})
     checked_by: Count = 0
     intact_from: Count = 0
     disk: Count = 0
-    """A random name for it."""
+    """Its epoch: a random name, drawn anew whenever it may have lost something."""
     first_disks: dict[str, Count] = {}
     """Those of the boxes that it has merged. One that is installed again learns so from this."""
     mapped_list: Count = 0

@@ -233,7 +233,8 @@ class Hub:
         mesh, now = self.mesh, self._agenda.now
         known = not mesh.present & mesh.directory.seating.listed & ~mesh.directory.known
         unsure = self.hearing.is_steady(now) and self.tables.unsure
-        caught_up = not (mesh.listening.shut or unsure) and self._volunteers.settled
+        waits = mesh.listening.shut or unsure or mesh.calm.is_awaited
+        caught_up = not waits and self._volunteers.settled
         return mesh.linking.complete and mesh.present == mesh.ring.present and known and caught_up
 
     def report(self, gauges: dict[str, float], counters: dict[str, int]) -> None:
@@ -457,6 +458,8 @@ class Hub:
             self._parts.depositing.hubs_changed([])
         if self.mesh.load >= STRAINED:
             self._parts.depositing.strained_at = self._agenda.now
+        if self.tables.past.may_have_gone_back:
+            return
         records = self._parts.depositing.due(0.0, [self.mesh.seat], self.tables.clock.ahead_s)
         if records:
             self._intake.admit(self._parts.depositing.batch(records), self._on_receipts, None)

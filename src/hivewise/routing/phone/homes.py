@@ -13,7 +13,8 @@ from hivewise.links.wire import BRIEF_DIAL_S, Address
 from hivewise.routing.apart import ENQUIRY, MOST_ZONES, STRANDED, Bearings
 from hivewise.routing.depositor.delivery import Carrying
 from hivewise.routing.depositor.send_queue import REFRESH_S
-from hivewise.routing.messages import LEVEL, CheckIn, View
+from hivewise.routing.greetings import Members, encode
+from hivewise.routing.messages import LEVEL, Carry, CheckIn, View
 from hivewise.routing.params import GRACE_S, HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.search import ROUND_S, Search
@@ -124,6 +125,7 @@ class Homes:
         self._parts, self._agenda, self._links = parts, parts.host.agenda, parts.links
         self._where = where
         self.search = Search(parts.host, parts.links, memory.roster, memory.slow_radio)
+        self.settled, self.signed_list = memory.settled, memory.signed_list
         self.carrying = Carrying(parts.host, parts.links)
         self.all: dict[Neighbour, Home] = {}
         self.advised: list[tuple[int, Address]] = list(memory.homes)
@@ -343,7 +345,7 @@ class Homes:
     def check_in(self, home: Home, live: bool) -> None:
         now = home.checked_at = self._agenda.now
         check_in = CheckIn(LEVEL, int(now * 1000), None, live, False, self._roster_sum)
-        depositing = self._parts.depositing
+        check_in.settled, depositing = self.settled, self._parts.depositing
         if home.told != (depositing.zones_version, live):
             home.told, check_in.zones = (depositing.zones_version, live), depositing.best_known()
         due = now >= self._advised_at + self._advice_s
@@ -422,6 +424,8 @@ class Homes:
                 is_asked = other.checked_at > min(other.viewed_at + 0.002, now - _FRESH_S)
                 if other.view is not None and not (other.view.steady or is_asked):
                     other.checked_at = -inf
+        if home.link.session.role == "fog":
+            self._exchange_lists(home, view)
         if view.born_ms is not None:
             self._where.born_at = sent_at - view.born_ms / 1000
         if view.roster:
@@ -456,6 +460,13 @@ class Homes:
 
     def _quickest_s(self) -> float:
         return min([link.rtt_s for link in self.all], default=0.0)
+
+    def _exchange_lists(self, home: Home, view: View) -> None:
+        """Boxes that go back to an earlier list would wait for those that have left it."""
+        if view.settled > self.settled:
+            self.settled, self.signed_list = view.settled, view.signed_list
+        elif self.signed_list and view.list_number < self.settled:
+            home.link.send(Carry(encode(Members([], self.signed_list))))
 
     def _is_news(self, home: Home, old: View | None, view: View) -> bool:
         """Whether other keepers are in reach. Each further phone that says so adds nothing."""

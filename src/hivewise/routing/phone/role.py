@@ -417,7 +417,8 @@ class Phone:
         return replace(
             old, doubtful=doubtful, asking=asking, homes=homes, roster=roster, doubted_by=by,
             live=not self.homes.take_deposits, slow_radio=self.homes.search.slow_radio,
-            loss=self._loss if resent else old.loss,
+            loss=self._loss if resent else old.loss, settled=self.homes.settled,
+            signed_list=self.homes.signed_list,
         )  # fmt: skip
 
     def _doubted_by(self) -> float | None:

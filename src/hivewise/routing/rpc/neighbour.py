@@ -24,7 +24,7 @@ class Neighbour(Link):
     __slots__ = (
         "alias_key", "answered_at", "answers_since", "beat_at", "calls", "compared", "fault",
         "foreign", "hello", "late", "linked", "load", "load_at", "member", "phones", "retest_at",
-        "revoked_at", "same_protocol", "seat", "spares", "steady", "usual_rtt_s",
+        "revoked_at", "same_protocol", "seat", "settled", "spares", "steady", "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -46,6 +46,8 @@ class Neighbour(Link):
         """Set on a hub, if the directory bears that out."""
         self.linked = b""
         """The hubs to which it says that it has links."""
+        self.settled = 0
+        """As in its last `CheckIn`."""
         self.phones = 0
         self.late = False
         """Whether other hubs have lately not heard it either."""

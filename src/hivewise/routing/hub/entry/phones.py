@@ -88,6 +88,8 @@ class Riders:
         number, kept = members.seating.number, self._tables.range
         view = View(LEVEL, check_in.stamp, members.seat, in_ms(lease_s), clock_ms, number, kept)
         view.most_ms = in_ms(now - hearing.most_at) if now <= hearing.most_at + PRESENT_S else None
+        view.settled = hearing.lists.settled
+        view.signed_list = self.gathering.exchange_lists(link, check_in.settled)
         view.born_ms = in_ms(now - hearing.born_at) if now < hearing.born_at + TRUST_S else None
         view.steady, view.needy = hearing.is_steady(now), self.needy(zones)
         roster = self.roster(link.name)

@@ -3,6 +3,8 @@
 The phone deposits on each side. An entry that is stuck has it carry a `Poll` to the others, and
 each replies with its `Word`. The sides then count as one, if they all spoke within `POLL_S`.
 They must have one list, so a side with an older one is sent the newer in reply.
+
+A phone also remembers which list was settled, for hubs that have lost that with their disks.
 """
 
 from functools import partial
@@ -16,11 +18,11 @@ from hivewise.routing.hub.messages import NOTES, Note, Poll, Tally, Word
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Carry
-from hivewise.routing.params import EPOCH_S, PRESENT_S
+from hivewise.routing.params import EPOCH_S, PRESENT_S, ROSTER_HUBS
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.pressure import STRAINED
-from hivewise.routing.rule import LISTEN_S, POLL_S, Hearing, are_half
+from hivewise.routing.rule import LISTEN_S, POLL_S, Hearing, Succession, are_half
 
 _STUCK_S: Final = 1.0
 """A sound network has given the receipt by then."""
@@ -28,6 +30,8 @@ _SLOWER: Final = 3
 """Polls are so much rarer where no other side answers them, as when those boxes are dead."""
 _NAMED: Final = 4
 """Of the keepers that an entry cannot get to, the phone tries so many at a time."""
+_CARRIED_BYTES: Final = 2000
+"""No phone is given a longer list. Only in a small network are all boxes restored together."""
 
 
 class Round:
@@ -47,6 +51,8 @@ class Gathering:
         self._keepers, self._hearing, self._intake = keepers, hearing, intake
         self._rounds: dict[int, Round] = {}
         self._turn, self._list_at = 0, host.agenda.now
+        self._rumoured = 0
+        """The last list that any phone has called settled."""
         intake.on_stuck = self._poll_all
 
     def _poll_all(self, pending: list[Pending]) -> None:
@@ -57,7 +63,10 @@ class Gathering:
         spared = self._members.is_strained or not self._members.has_boxes
         for one in () if spared or self._members.seat < FIRST_LISTED else pending:
             link, listed = one.sender.link, self._keepers.listed(one.record.zone)
-            if link is None or not link.usable or now <= one.stuck_since + _STUCK_S:
+            if now <= one.stuck_since + _STUCK_S:
+                continue
+            self._recall(one, self._rumoured if link is None else link.settled)
+            if link is None or not link.usable:
                 continue
             if self._hearing.has_most(now) and not any(map(self._intake.is_silent, listed)):
                 continue  # slow keepers would be given every record once more, by another entry
@@ -77,6 +86,36 @@ class Gathering:
                 (hopeful or unsettled) and 2 * self._members.load < STRAINED
             ) or not self._turn % _SLOWER:
                 self._poll(link, Round(now, asked, heard, company))
+
+    def exchange_lists(self, link: Neighbour, settled: int) -> bytes:
+        """A phone has named the last settled list that it knows. Returns any for it to keep."""
+        link.settled, self._rumoured = settled, max(self._rumoured, settled)
+        hubs = self._host.hubs.current
+        seats, formers = hubs.contents.seats, hubs.contents.formers
+        is_short = len(seats) <= ROSTER_HUBS and len(hubs.signed) <= _CARRIED_BYTES
+        if settled >= self._hearing.lists.settled or not is_short:
+            return b""
+        has_shrunk = any(e and e.removed for e in seats) or any(one.flips for one in formers)
+        return hubs.signed if has_shrunk else b""
+
+    def _recall(self, one: Pending, settled: int) -> None:
+        """A phone's word that a list was settled bears on no other phone's records. It does on this
+        box's own, but those are asked live, so a false word revives nothing.
+        """
+        seating, zone = self._members.seating, one.record.zone
+        is_news = self._hearing.lists.settled < settled <= seating.number
+        if not (is_news and self._list_number()) or self._waits(one):
+            return
+        lists = Succession()
+        lists.hear((settled, self._hearing.lists.told()[1]))
+        heard, company = self._side()
+        if lists.has_most(heard, seating):
+            self._hearing.joined_at = self._agenda.now
+        lacking = any(one.lacks(seat) for seat in self._keepers.of(zone))
+        most = lists.has_most(company if lacking else heard, seating)
+        if most and are_half(one.saved, self._keepers.listed(zone)):
+            one.gathered = True
+            self._intake.stir(one)
 
     def _poll(self, link: Neighbour, round: Round) -> None:
         random, directory = self._host.random, self._members.directory

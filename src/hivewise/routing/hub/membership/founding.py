@@ -2,14 +2,19 @@
 
 An operator may call it on the first box, before the others are up. The network is then *founding*,
 and its birth moves along with the clock until the hubs have linked up.
+
+A new network has no receipt to lose, so `init` makes its tables whole. But running devices may
+have offers that busy hubs have yet to take in, so it waives labels only once the hubs are *calm*.
 """
 
 from math import inf
 from typing import Final
 
 from hivewise.links.agenda import Agenda
+from hivewise.links.wire import Wire
 from hivewise.routing.greetings import Heartbeat, in_ms
 from hivewise.routing.interface import AlreadyInitialised
+from hivewise.routing.params import GRACE_S, TRUST_S
 from hivewise.routing.rule import Hearing
 
 _DRIFT_S: Final = 7.0
@@ -55,3 +60,34 @@ class NetworkAge:
         if self.initialised and not self.founding:
             beat.network_age_ms = in_ms(self._agenda.now - self._before)
             beat.at_least = self._hearing.born_at == -inf
+
+
+class Calm:
+    """Whether every hub has taken in all that it was offered, for a grace or since it started."""
+
+    def __init__(self, agenda: Agenda, wire: Wire, hearing: Hearing) -> None:
+        self._agenda, self._wire, self._hearing = agenda, wire, hearing
+        self._started_at, self._restless_at = agenda.now, -inf
+        self._turned_away = wire.turned_away
+
+    @property
+    def is_restless(self) -> bool:
+        return self._agenda.now < self._restless_at + GRACE_S
+
+    @property
+    def is_awaited(self) -> bool:
+        """Whether this hub's own start may still be labelled for want of it."""
+        return not self._hearing.is_calm and self._agenda.now < self._started_at + TRUST_S
+
+    def see(self, is_failing: bool, are_others_restless: bool) -> None:
+        """A hub `is_failing` once it has kept some caller or record waiting for seconds."""
+        now, hearing, turned_away = self._agenda.now, self._hearing, self._wire.turned_away
+        if now < self._started_at + GRACE_S:  # too young to tell a brief refusal from a lasting one
+            is_failing |= turned_away != self._turned_away
+            is_failing |= self._agenda.dropped_at > max(self._restless_at, self._started_at)
+        self._turned_away = turned_away
+        if is_failing:
+            self._restless_at = now
+        # `init` excuses no trouble after its first grace, so from then on calm need not last.
+        if not (hearing.is_calm and now > hearing.born_at + GRACE_S > -inf):
+            hearing.is_calm = not (self.is_restless or are_others_restless)

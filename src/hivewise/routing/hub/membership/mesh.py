@@ -10,7 +10,7 @@ from hivewise.links.wire import Address
 from hivewise.routing import greetings as m
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.flapping import Comings
-from hivewise.routing.hub.membership.founding import NetworkAge
+from hivewise.routing.hub.membership.founding import Calm, NetworkAge
 from hivewise.routing.hub.membership.linking import Linking
 from hivewise.routing.hub.membership.presence import Epoch, Presence, marks_of
 from hivewise.routing.hub.membership.quorum import Listening
@@ -52,6 +52,7 @@ class Mesh:
         self.listening = Listening(directory, self.presence, now)
         self.hearing, self._comings = self.listening.hearing, Comings()
         self.age = NetworkAge(host.agenda, self.hearing, memory.initialised, memory.founding)
+        self.calm = Calm(host.agenda, host.wire, self.hearing)
         self.present = self.lately = 1 << self.seat
         # Unless it has already looked for them in vain, listed hubs are given time to be heard.
         presumed = 0 if strangers else directory.seating.listed
@@ -195,7 +196,8 @@ class Mesh:
         epoch.behind, epoch.given_up = marks_of(self.behind), marks_of(self.given_up)
         epoch.zones = self.zones
         epoch.has_start = self._agenda.now < self._started_at + 2 * PRESENT_S
-        epoch.first_list, epoch.oldest_map = remarks.first_list, remarks.revision
+        epoch.lacks_past, epoch.oldest_map = remarks.lacks_past, remarks.revision
+        epoch.restless = self.calm.is_restless
         epoch.troubled = int(self.troubled) << self.seat % 64
         epoch.forgetful = int(remarks.forgetful and not self.age.founding) << self.seat % 64
 
@@ -216,6 +218,8 @@ class Mesh:
         self.listening.hear(now, present, self.door_shut)
         linked_up = present == self.ring.present and now > self.hearing.spell.began_at + EPOCH_S
         self.age.advance(linked_up)
+        is_failing = self.door_shut or bool(self.owed or self.behind)
+        self.calm.see(is_failing, any(epoch.restless for epoch in presence.since(now - PRESENT_S)))
         if present != were:
             self._comings.see(were, present, now)
             self.on_presence(were & ~present)

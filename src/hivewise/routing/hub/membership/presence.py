@@ -45,16 +45,16 @@ def unfolded(bits: int) -> int:
 
 class Epoch:
     __slots__ = (
-        "began_at", "behind", "first_list", "forgetful", "given_up", "has_start", "hubs",
-        "newest_list", "number", "oldest_list", "oldest_map", "owed", "passed_over",
-        "sources", "troubled", "zones",
+        "began_at", "behind", "forgetful", "given_up", "has_start", "hubs",
+        "lacks_past", "newest_list", "number", "oldest_list", "oldest_map", "owed", "passed_over",
+        "restless", "sources", "troubled", "zones",
     )  # fmt: skip
 
     def __init__(self, number: int, began_at: float, list_number: int) -> None:
         self.number, self.began_at = number, began_at
         self.oldest_list = self.newest_list = list_number
-        self.hubs = self.owed = self.passed_over = self.troubled = self.first_list = 0
-        self.has_start = False
+        self.hubs = self.owed = self.passed_over = self.troubled = 0
+        self.has_start = self.lacks_past = self.restless = False
         self.oldest_map = self.forgetful = self.behind = self.given_up = self.zones = 0
         self.sources: list[tuple[Neighbour, int]] = []
         """Each neighbour that told of new hubs, with all that were known after that. Followed from
@@ -64,9 +64,9 @@ class Epoch:
         return m.Epoch(
             self.number, m.in_ms(now - self.began_at), hubs, self.oldest_list, self.newest_list,
             m.pack_seats(self.owed), m.pack_seats(self.troubled),
-            m.pack_seats(self.passed_over), self.first_list, self.oldest_map,
+            m.pack_seats(self.passed_over), self.lacks_past, self.oldest_map,
             m.pack_seats(self.forgetful), m.pack_seats(self.behind), self.has_start,
-            m.pack_seats(self.given_up), m.pack_seats(self.zones),
+            m.pack_seats(self.given_up), m.pack_seats(self.zones), self.restless,
         )  # fmt: skip
 
 
@@ -119,7 +119,8 @@ class Presence:
                     epoch.behind |= m.unpack_seats(theirs.behind)
                     epoch.given_up |= m.unpack_seats(theirs.given_up)
                     epoch.zones |= m.unpack_seats(theirs.zones)
-                epoch.first_list = min(epoch.first_list, theirs.first_list)
+                epoch.lacks_past |= theirs.lacks_past
+                epoch.restless |= theirs.restless
                 epoch.oldest_map = min(epoch.oldest_map, theirs.oldest_map)
                 if theirs.owed or theirs.passed_over or theirs.troubled or theirs.forgetful:
                     epoch.forgetful |= m.unpack_seats(theirs.forgetful)

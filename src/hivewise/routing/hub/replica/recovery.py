@@ -34,6 +34,8 @@ _LOST, _CAUGHT_UP, _NEW = 0, 1, 1 << 40
 """What a disk knows of the network's past. Releases up to 0.8.0 wrote any list's number for 1."""
 _PROVING_S: Final = 10.0
 """A table is given up as lost only once it has had this long to become whole."""
+_VETTING_S: Final = 2.0
+"""A box that starts has been pulled from, or has had a reply, by then. It is ready soon after."""
 _DISKS: Final = 4
 _LOOKED_UP: Final = 1000
 """In one review, a zone's keepers by an earlier list are worked out so many times."""
@@ -46,7 +48,7 @@ def _upgrade(annals: Annals, last_list: int) -> None:
     last_list = max(last_list, annals.quorum_list)
     if annals.intact:
         annals.mapped_list = annals.quorum_list
-        annals.intact_from = 0 if annals.first_list == _NEW else last_list
+        annals.intact_from = 0 if annals.past == _NEW else last_list
     elif annals.quorum_list:
         annals.intact, annals.intact_from = True, last_list + 1
 
@@ -62,7 +64,7 @@ def _recall(host: Host, shelved: dict[bytes, bytes], disk: Disk) -> Annals:
         is_new = settings.newcomer and not (settings.restored or keepers_rows(shelved))
         fresh = Annals([], is_new and settings.kind == "fog", _NEW if is_new else _LOST)
     else:  # the other map's deposits are lost, but it still knows the list and the lease
-        fresh = Annals([], False, annals.first_list)
+        fresh = Annals([], False, annals.past)
     fresh.lapsed_by = 0 if annals is None else annals.lapsed_by or 0
     if not (settings.restored or keepers_rows(shelved)):
         fresh.fresh_from = settings.fresh_from * (settings.kind == "fog")
@@ -87,10 +89,11 @@ class Past:
         if annals.loss is None:
             losses = [number for number, _ in self._losses().values()]
             annals.loss = max([0, *[at for at in losses if at <= (annals.quorum_list or at)]])
+        self._is_vetted = not annals.first_disks or host.settings.kind != "fog"
         annals.disk = annals.disk or self._new_epoch()
         hearing.lists.hear(annals.succession)
-        has_lost_disk = not (annals.first_list or annals.quorum_list)
-        self._remarks, remarks.first_list = remarks, annals.first_list
+        has_lost_disk = not (annals.past or annals.quorum_list)
+        self._remarks, remarks.lacks_past = remarks, annals.past == _LOST
         remarks.forgetful = has_lost_disk and host.settings.kind == "fog"
         self._where = Whereabouts(self._started_at, remarks.forgetful)
         self._quorum_in: Spell | None = None
@@ -109,7 +112,8 @@ class Past:
     def save(self) -> None:
         annals = self.annals
         self._follow_list()
-        annals.succession, self._remarks.first_list = self._hearing.lists.told(), annals.first_list
+        annals.succession = self._hearing.lists.told()
+        self._remarks.lacks_past = annals.past == _LOST
         self._remarks.forgetful &= not self._hearing.spell.lasts(self._agenda.now)
         annals.saw_init |= self._hearing.born_at >= self._started_at
         if annals != self._on_disk:
@@ -154,7 +158,7 @@ class Past:
         """Whether it may take a table for whole once the lease has passed. Phones that are hubs
         take no deposits, and only they can end their network's labels.
         """
-        return self.annals.first_list not in (_LOST, _NEW) or self._host.settings.kind != "fog"
+        return self.annals.past not in (_LOST, _NEW) or self._host.settings.kind != "fog"
 
     def note_deposit(self, left_s: float) -> None:
         """With some to spare, so that the annals are seldom written."""
@@ -227,21 +231,29 @@ class Past:
         if name and writes > self._writes.get(disk, (0, 0))[1]:
             self._writes[disk] = run, writes
 
+    @property
+    def may_have_gone_back(self) -> bool:
+        """Whether a fellow may be about to say that its disk image was rolled back. Its own offers
+        wait for that, since they could be ones that it has erased.
+        """
+        return not self._is_vetted and self._agenda.now < self._started_at + _VETTING_S
+
     def hear_of_own_disk(self, met: Met, own_run: int) -> bool:
         """Returns whether its tables count for nothing: its disk image has been rolled back,
         another has run in its place, or an `init` came too late. Then call `note_damage`.
         """
         annals, (disks, run, writes) = self.annals, met
+        self._is_vetted |= writes > 0
         had = self._disk.writing.count if run == own_run else self._writes_at_start
         if annals.disk in disks and (annals.disk != disks[-1] or writes > had):
-            annals.first_list = annals.mapped_list = annals.quorum_list = 0
+            annals.past = annals.mapped_list = annals.quorum_list = 0
             self._host.rolled_back()  # its own store has gone back too, perhaps past an erase
             return True
         if not disks or disks[0] == annals.disk or not annals.is_first:
             return False
         annals.is_first, annals.fresh_from = False, 0
         if annals.saw_init or (annals.intact and (annals.registers or not annals.intact_from)):
-            annals.intact, annals.first_list, annals.mapped_list = False, 0, 0
+            annals.intact, annals.past, annals.mapped_list = False, 0, 0
         return annals.saw_init
 
     def note_whole(self, zone: int) -> None:
@@ -283,14 +295,14 @@ class Past:
         if not self.has_quorum():
             return set()
         if has_caught_up:
-            annals.first_list = _CAUGHT_UP
+            annals.past = _CAUGHT_UP
         # Until a lost disk has caught up, an earlier one may have confirmed under a later list.
-        if not annals.intact or (annals.first_list == _LOST and annals.intact_from):
+        if not annals.intact or (annals.past == _LOST and annals.intact_from):
             annals.intact, annals.intact_from = True, number + 1
         if not self.has_news_of_loss():
             # A quorum includes a hub of any two thirds that gave a receipt under a newer map.
             epochs = self._members.epochs_since(self._agenda.now - PRESENT_S)
-            remembered = has_caught_up and all(epoch.first_list for epoch in epochs)
+            remembered = has_caught_up and not any(epoch.lacks_past for epoch in epochs)
             if remembered and annals.newest_map <= revision_of(self._host.city):
                 annals.mapped_list, self._mapped_at = number, self._agenda.now
             annals.quorum_list, self._quorum_in = number, self._hearing.spell
