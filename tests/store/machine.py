@@ -17,7 +17,7 @@ from contextlib import closing, nullcontext
 from dataclasses import dataclass, field
 from datetime import UTC, date, datetime, timedelta
 from itertools import count, pairwise
-from math import exp, log
+from math import exp, hypot, log
 from pathlib import Path
 from random import Random
 from statistics import stdev
@@ -72,7 +72,12 @@ def name_of(row):
 
 
 def reaches(area, road):
-    return abs(road.x - area.x) <= area.radius_m + road.length_m / 2
+    return hypot(road.x - area.x, area.y) <= area.radius_m + road.length_m / 2
+
+
+def widened(area):
+    """As a phone withholds it."""
+    return Area(area.x // 500 * 500 + 250, 250, area.radius_m + 360)
 
 
 def shares_a_stretch(road, other):
@@ -438,7 +443,8 @@ class Machine:
     def check_what_is_shown(self, is_settled):
         shown, truth, times_s = self.store.snapshot().estimates, self.truth, {}
         assert self.reader.estimates == shown, "the publications do not add up to the model"
-        reached = [s for s in self.every_road.values() for a in truth.areas if reaches(a, s)]
+        areas = [widened(area) if self.is_phone else area for area in truth.areas]
+        reached = [s for s in self.every_road.values() for a in areas if reaches(a, s)]
         private = {id for road in reached for id in self.heirs(road.segment)}
         for row in truth.rows if truth.share else ():
             for id in self.heirs(row.segment) - private:
