@@ -14,7 +14,7 @@
 
 **Cost.** Half as many hashes again for each erased row.
 
-**What is left.** Erases of 0.8.0 left no such hash, and hashes cannot be converted. And if one map changes every id, the origin and the extent, nothing pairs any of its roads with the last map's.
+**What is left.** Erases of 0.8.0 left no such hash, and hashes cannot be converted. `observe --map` sends each row's road as that map has it, which finds them, but a log that is exported anew in the new ids does not. And if one map changes every id, the origin and the extent, nothing pairs any of its roads with the last map's.
 The stored trips are then set aside as well.
 
 **Test.** `tests/store/test_rows_like_erased_ones.py::test_an_erased_row_is_known_after_roads_and_junctions_are_renumbered`. The test after it is expected to fail.

@@ -11,6 +11,7 @@ from hivewise.api.errors import BadRequest, Unavailable
 from hivewise.cli import observe
 from hivewise.model.citymap import CityMap
 from hivewise.node.folder import Folder
+from hivewise.node.store.rows import erased
 from tests.client.test_commands import hivewise_command
 from tests.client.town import MONDAY, http
 
@@ -127,6 +128,25 @@ async def test_old_rows_wait_for_the_users_word_once_an_id_has_named_two_roads(t
     assert "line 4: " in refused.stderr and "--map" in refused.stderr
     assert "0 stored, 3 already" in (await hivewise_command(f"{command} --map old.csv")).stdout
     assert "3 stored" in (await hivewise_command(f"{command} --map segments.csv")).stdout
+
+
+async def test_a_logs_own_map_finds_the_rows_that_0_8_0_erased(town, box, monkeypatch):
+    """That release knew a road only by its id and its junctions, and the new map has neither."""
+    path, command = town.folder / "segments.csv", "observe log.csv --config box/node.toml"
+    rows = "12,2026-12-04T08:10,rain,60\n13,2026-12-04T08:10,rain,60\n"
+    (town.folder / "log.csv").write_text(HEADER + rows)
+    await hivewise_command(command)
+    with monkeypatch.context() as earlier:
+        earlier.setattr(erased, "_spots", lambda *_: [])
+        assert await box[1].erase(segments=[12]) == 1
+    header, *roads = path.read_text().splitlines()
+    path.rename(town.folder / "old.csv")
+    cells = (road.split(",") for road in roads)
+    renumbered = (",".join([*(str(int(id) + 5000) for id in c[:3]), *c[3:]]) for c in cells)
+    path.write_text("\n".join([header, *renumbered, ""]))
+    await box[1].reload()
+    done = await hivewise_command(f"{command} --map old.csv")
+    assert "0 stored, 1 already" in done.stdout and "they were erased" in done.stderr
 
 
 async def test_a_source_or_a_journey_is_erased_through_every_interface(box):

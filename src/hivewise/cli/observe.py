@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Annotated, Final, NamedTuple
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import typer
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from hivewise.api.device import Itemized, Period, Status
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError
@@ -265,9 +265,9 @@ def _in_present_ids(
         row = entry.row
         if (segment := to_apps_id(row.segment)) is not None:
             exit = None if row.next_segment is None else to_apps_id(row.next_segment)
-            yield entry._replace(
-                row=replace(row, segment=segment, next_segment=exit, map_told=True)
-            )
+            was = own.segments.get(row.segment)
+            row = replace(row, map_told=True, logged_road=was and astuple(was)[:6])
+            yield entry._replace(row=replace(row, segment=segment, next_segment=exit))
         elif row.segment in own.segments:
             entry.reject(f"segment {row.segment} of --map is no single road of the node's map")
         else:

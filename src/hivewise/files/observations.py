@@ -61,6 +61,7 @@ class _Documented(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     next_segment: int | str = ""
     map_told: bool = False
     if_erased: Literal["store"] | None = None
+    logged_road: tuple[int | str, int | str, int | str, float, float, float] | None = None
 
 
 def read_observations(path: Path, city: CityMap | None, zone: tzinfo) -> Iterator[Observation]:
@@ -245,7 +246,8 @@ def parse_observation(fields: Mapping[str, object], zone: tzinfo) -> Observation
     time, id = city_time(o.time.strip(), zone), o.id.strip() or None
     exit = None if o.next_segment == "" else integer(str(o.next_segment), "next_segment")
     told = o.mode, o.source.strip() or None, o.journey.strip() or None, o.paused, o.ongoing, exit
-    of_a_file = o.map_told, o.if_erased
+    was = o.logged_road  # long ids come as strings
+    of_a_file = o.map_told, o.if_erased, was and (int(was[0]), int(was[1]), int(was[2]), *was[3:])
     return Observation(segment, time, o.weather, o.seconds, id, o.repeat, *told, *of_a_file)
 
 

@@ -51,6 +51,9 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """For a file's row: its user has said which map's ids it has, so they are never in doubt."""
     if_erased: Literal["skip", "store"] | None = None
     """One that the rider has erased is left out, unless this is `store`. A file's has `skip`."""
+    logged_road: tuple[int, int, int, float, float, float] | None = None
+    """With `map_told`: its road on that map, by which an erase from that time knows it. These are
+    the first fields of a `Segment`."""
 
     def __post_init__(self) -> None:
         if not -(2**63) <= self.segment < 2**63:

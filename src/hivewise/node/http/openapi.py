@@ -88,7 +88,7 @@ def _widen_ids(components: dict[str, Any]) -> None:
 def _integers(schema: dict[str, Any]) -> Iterator[dict[str, Any]]:
     if schema.get("type") == "integer":
         yield schema
-    for inner in [schema["items"]] if "items" in schema else schema.get("anyOf", ()):
+    for inner in [schema["items"]] if schema.get("items") else schema.get("anyOf", ()):
         yield from _integers(inner)
 
 

@@ -122,6 +122,8 @@ class ErasedRows:
                 return True
             labels, room = [_OF_A_RIDE], []
         places = dict.fromkeys([*_places(arrival.trip, row), (o.segment, (0,))])
+        if o.logged_road:
+            places |= dict.fromkeys(_names(Segment(*o.logged_road, 0)))
         if day_of(o.time) < last.changed_on + 1:  # or it cannot have been erased on an earlier map
             places |= dict.fromkeys(_spots(row, last.frame, (0, -1, 1)))
         flips = (0,) if is_of_file(o) else (0, _APPS_ONLY)
@@ -202,13 +204,14 @@ def _modes(mode: Mode | None) -> list[Mode | None]:
 
 
 def _places(trip: Trip, row: Road | None) -> list[tuple[object, tuple[int, ...]]]:
-    """Its junctions with its length in steps of 5%, and its id with roughly where it lies.
-
-    A road that no map had yet is known only by its id.
-    """
+    """A road that no map had yet is known only by its id."""
     if row is None or row.described is None:
         return [(trip.sent_as, (0,))]
-    road = row.described.seen.road
+    return _names(row.described.seen.road)
+
+
+def _names(road: Segment) -> list[tuple[object, tuple[int, ...]]]:
+    """Its junctions with its length in steps of 5%, and its id with roughly where it lies."""
     return [
         (junctions(road), (_length(road),)),
         (road.segment, (int(road.x // _CELL), int(road.y // _CELL))),
