@@ -37,7 +37,8 @@ A reply that depends on the day is cached by date, and is not lent as a copy, si
 | Aarhus by date, one box | 16.03% | 16.03% | 12.20% | 12.19% | 0 | 0.05% |
 
 Aarhus has three of each day to learn from, so it gains nothing. In `bench.model.score --seed 54`, none of its six errors moves by a tenth of a point. No answer is lost.
-An estimate grows from 60.0 to 62.1 bytes, of which two are the empty fields. A group of days adds about 55.
+An estimate grows from 60.0 to 62.1 bytes, of which two are the empty fields. A group of days adds about 60.
+Publishing a context of 12 trips takes 153 µs against 123, uncompiled, in one run of `bench.model.speed`.
 
 Nearly all of `rush-hour`'s labels are where a road's only expert has driven it on one other day of the week. Naming a day from three dates labelled 0.72%, so it takes four.
 
