@@ -51,6 +51,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [whole-tables](whole-tables.md) | Tables that no fellow can make whole | |
 | [no-boxes](no-boxes.md) | A thousand phones with no box | |
 | [origins](origins.md) | Tables that share no past, and what may pass between them | |
+| [named-disks](named-disks.md) | Lost disks that guess nothing, lists that time does not end, and what `init` waives | |
 | [copies](copies.md) | Copies of hot zones | |
 | [faults-on-the-first-router](faults-on-the-first-router.md) | Faults, on the first router | |
 | [quiet-phones](quiet-phones.md) | Phones at rest, and which side they are on | |

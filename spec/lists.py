@@ -143,9 +143,13 @@ class Successions:
         boxes: tuple
         """For each: the number of its list, and the two parts of `Succession.told`."""
 
-    def __init__(self, rule: Rule, boxes: int, changes: int, restores: bool = False) -> None:
-        """With `restores`, any of the others may also have gone back to its first list."""
-        self.rule, self.changes, self.restores = rule, changes, restores
+    def __init__(
+        self, rule: Rule, boxes: int, changes: int, restores: bool = False, carried: bool = False
+    ) -> None:
+        """With `restores`, any of the others may also have gone back to its first list. With
+        `carried`, a phone or the operator may take a settled list from any box to any other.
+        """
+        self.rule, self.changes, self.restores, self.carried = rule, changes, restores, carried
         self.start = self.State((_founded(rule, boxes),), ((1, 1, ()),) * boxes)
         self._seating = cache(lambda contents: rule.Seating(rule.HubList(contents)))
         self._meet = cache(self._meet)
@@ -174,6 +178,11 @@ class Successions:
         for group, known, _, _ in self._groups(s):
             boxes = tuple(known if n in group else box for n, box in enumerate(s.boxes))
             yield f"{group} meet", s._replace(boxes=boxes)
+        for word in {box[1] for box in s.boxes} if self.carried else ():
+            for n, (held, settled, left) in enumerate(s.boxes):
+                told = max(held, word), max(settled, word), left
+                boxes = (*s.boxes[:n], told, *s.boxes[n + 1 :])
+                yield f"{n} is told that {word} is settled", s._replace(boxes=boxes)
         last, number = s.lists[-1], len(s.lists) + 1
         for count in (1, 2) if number <= self.changes + 1 else ():
             added = last.adding(_names(count, len(s.boxes)), number)

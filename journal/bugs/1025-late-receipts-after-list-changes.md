@@ -1,6 +1,6 @@
 # 1025. Receipts are late after some changes of the list
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the random schedules, with 20854, `24159 --deposit-s 0` and `24289 --deposit-s 0`
 
@@ -12,13 +12,12 @@
 And a list is settled only by an epoch in which every hub that is heard holds just that list. In stories with 6 and 20 boxes, a new list every 2 s delayed no receipt. One every half second
 stopped them all, and one a second did in half of the stories. The two large seeds were not traced to that, and have no late receipt since other changes.
 
-**Fix.** None. The first has none: take a run in which the other two boxes never heard of the new list, and are cut off. They are two of five, so they vouch. The three have the same files and
-packets in both runs, and a receipt from them would there be followed by the erased answer.
+**Fix.** Phones remember the last settled list, and a short list itself, and give both back. See [Named disks](../named-disks.md). The boxes alone cannot do it: take a run in which the other two boxes never heard of the new list, and are cut off.
+They are two of five, so they vouch, and the three have the same files and packets. A phone that knows no better is [a limit](1210-retired-boxes-count-again.md). The second cause has no fix.
 
-**Cost.** None.
+**Cost.** A number in each check-in and view. After a retirement among up to 100 boxes, each phone fetches and saves up to 2 kB once.
 
-**What failed.** Phones could tell restored boxes what was settled, but one that slept meanwhile knows no more, and any phone could lie. For the second, nothing was built. A receipt beside hubs with
+**What failed.** Phones' word was rejected in 0.8.0, since any phone could lie. It now bears on no other phone's records. For the second cause, nothing was built. A receipt beside hubs with
 another list is what the model check's clause on agreed lists rules out.
 
-**Test.** `tests/known/test_late_receipts.py::test_every_box_in_reach_is_restored_to_before_a_retirement` and
-`tests/known/test_keepers_limits.py::test_a_receipt_comes_though_new_lists_keep_coming` are expected to fail.
+**Test.** `tests/deposits/test_remembered_lists.py`. `tests/known/test_keepers_limits.py::test_a_receipt_comes_though_new_lists_keep_coming` is expected to fail.

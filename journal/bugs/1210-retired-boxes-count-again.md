@@ -1,6 +1,6 @@
 # 1210. After every disk is lost, boxes that were retired count again in spite of `--phones-know`
 
-**Status:** open
+**Status:** limit
 
 **Found by:** the independent test of the fix of bug 1200
 
@@ -8,14 +8,16 @@
 
 **Cause.** That fix counts the earlier list until the next is settled, and only disks remember that it was. Before it, the command ended that list outright.
 
-**Fix.** None. `ca retire --switched-off` for the old boxes mends it, and so does the end of their month. `status` on the boxes now names them, with that command.
+**Fix.** Two others now remember that the list was settled: each phone that has been online since, and the list itself after `ca publish --fleet`. See [Named disks](../named-disks.md).
 
-**Cost.** None.
+**Cost.** As in [bug 1025](1025-late-receipts-after-list-changes.md).
 
 **What failed.** Having `ca lost` end the list too was rejected on paper, since it says nothing of boxes that are cut off, and bug 1200 would be back. That fix stays,
 because a revived erase is worse than a missing receipt.
 
-The boxes alone cannot do better. Had the old ones been cut off before their retirement, and still be vouching, the signed lists, the empty disks and the packets would all be the same.
-Only a phone or the enrolment service could carry the word that the list was settled. That was not built: receipts would rest on a phone's word, and the service is not told.
+**What is left.** A phone that slept through the retirement, or was itself restored, gets no receipt if the operator has not recorded it. `status` on the boxes names the command that mends it.
 
-**Test.** `tests/known/test_keepers_limits.py::test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_retired` is expected to fail.
+Proof: take a second run in which the old boxes were cut off before their retirement, and still vouch. The signed lists, the empty disks, that phone's files and its packets are the same in both.
+A receipt in the second would be followed by the erased answer, so there is none in the first. Only another phone's word tells the runs apart, and then one lying phone could revive any rider's erased answers.
+
+**Test.** `tests/deposits/test_remembered_lists.py`, and `tests/deposits/test_lost_disks.py::test_a_list_that_records_a_retirement_as_settled_outlasts_every_disk`. What is left is expected to fail in `tests/known/test_keepers_limits.py`.

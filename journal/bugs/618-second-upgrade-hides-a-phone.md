@@ -1,6 +1,6 @@
 # 618. Going back to 0.6.0 and upgrading again hid a running phone
 
-**Status:** limit
+**Status:** fixed
 
 **Found by:** the independent test of the operator's tools
 
@@ -8,16 +8,13 @@
 
 **Cause.** A folder of 0.6.0 was taken as proof that there were never deposits.
 
-**Fix.** It is no proof if it has ever been put back from a backup, which its token's birth time shows. Such a box counts as restored.
-Any upgraded box also has phones deposit again what they sent before.
+**Fix.** A folder of 0.6.0 is proof of nothing, and counts as a wiped one. See [Named disks](../named-disks.md). Any upgraded box also has phones deposit again what they sent before.
 
-**Cost.** Boxes that were once restored or moved on 0.6.0 label after their first upgrade too, until `ca lost --all`.
+**Cost.** An upgrade from 0.6.0 labels until `ca lost`.
 
 **What failed.** The first fix only told phones, so sleepers' deposits had no label.
 
-**What is left.** Boxes may go back with empty folders, by a disk image, or by a copy that keeps no dates. The second upgrade then
-starts from the very files of a first one, and labelling both would cost every upgrade three days.
+The second trusted a folder that had never been put back from a backup. Boxes could still go back with empty folders, or by a disk image.
 
-**Test.** `tests/deposits/test_shelf.py::test_a_folder_shows_that_it_was_once_put_back_from_a_backup`,
-`tests/deposits/test_ledger.py::test_a_phone_deposits_again_what_its_hub_says_may_be_gone_and_only_once`. The rest is expected to fail
-in `tests/known/test_keepers_limits.py`.
+**Test.** `tests/deposits/test_lost_disks.py::test_a_sleepers_deposit_counts_after_its_boxes_went_back_to_a_release_with_none`, and
+`tests/deposits/test_ledger.py::test_a_phone_deposits_again_what_its_hub_says_may_be_gone_and_only_once`.

@@ -1,6 +1,6 @@
 # 801. Reinstalled boxes can pass for a new network
 
-**Status:** limit
+**Status:** fixed
 
 **Found by:** the model check of blank tables
 
@@ -12,13 +12,12 @@ news.
 
 **Fix.** The erased answer no longer returns: no figures pass between tables with other [origins](../origins.md).
 
+Since 0.9.0 the lost deposits have their label too, since only `init` or `ca lost` begins a zone. See [Named disks](../named-disks.md).
+
 **Cost.** The third box's other deposits leave only labels, until their phones renew them.
+
+A new network labels until `init` is called.
 
 **What failed.** See that entry.
 
-**What is left.** A deposit that only those boxes had is lost with no label. They have the very files and packets of a new network's
-first start, so they label in both cases or in neither. To label in both would cost three days in every new network that calls no
-`init`, where 0.7.0 vouches after 130 s.
-
-**Test.** `tests/deposits/test_forgetting.py::test_an_erase_outlasts_the_memory_of_most_keepers`, and random orders in
-`tests/deposits/test_operators_steps.py`. The missing label's test in `tests/known/test_keepers_limits.py` is expected to fail.
+**Test.** `tests/deposits/test_forgetting.py::test_an_erase_outlasts_the_memory_of_most_keepers`, and `tests/deposits/test_lost_disks.py::test_boxes_that_are_installed_again_on_their_first_day_do_not_pass_for_new`.

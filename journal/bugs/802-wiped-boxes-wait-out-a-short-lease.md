@@ -1,6 +1,6 @@
 # 802. Wiped boxes with a shorter lease wait out only their own
 
-**Status:** limit
+**Status:** fixed
 
 **Found by:** a reading of the rule for leases
 
@@ -11,13 +11,10 @@ after 270 s with the old lease, and served the erased answer.
 
 **Fix.** The erased answer no longer returns, as in bug 801. A table that waits out a lease begins a new [origin](../origins.md).
 
-**Cost.** As in that bug.
+Since 0.9.0 the lost deposits have their label too, since a disk that has never had a whole table waits out no lease. See [Named disks](../named-disks.md).
+
+**Cost.** A zone that loses every disk labels until `ca lost`, even with deposits off, where it took 250 s.
 
 **What failed.** See that entry.
 
-**What is left.** What they lost has no label once their own lease has passed. They have the very files and packets of wiped boxes
-whose lease was always short. So they wait three days in both cases or in neither, and a network with deposits off would label for
-three days where it now recovers in 250 s.
-
-**Test.** `tests/deposits/test_forgetting.py::test_an_erase_outlasts_the_memory_of_most_keepers`. The missing label's test in
-`tests/known/test_keepers_limits.py` is expected to fail.
+**Test.** `tests/deposits/test_forgetting.py::test_an_erase_outlasts_the_memory_of_most_keepers`, and `tests/deposits/test_lost_disks.py::test_a_sleepers_deposit_counts_after_all_boxes_are_wiped_and_given_a_shorter_lease`.

@@ -29,7 +29,8 @@ On paper, a step of 1 lets the two runs use one number for different answers, an
 erases that follow a start. A step that falls evenly over a lease needs so much room that it outbids an erase made within the hour.
 
 **What is left.** No design can tell once the forgotten record has lapsed, which is within a lease: the phone and every box are then as if
-it had been switched off. Nor can it while the phone is offline, but it then serves nobody. A box is not checked, since its records last four minutes.
+it had been switched off. Nor can it while the phone is offline, but it then serves nobody. A box stops sharing when a fellow shows that its disk has taken more writes than it knows of, which took under 3 s in `tests/deposits/test_lost_disks.py`.
+It shares until then, and for good if no fellow that met the later disk is in reach.
 A narrower erase, a private area, `share=False` and a suspension still miss the zones that only the forgotten run knew, and so does any erase for a zone that is not yet on the phone's map.
 Riders give those controls daily, and a sweep at each would leave up to 160,000 withdrawals on a map of 20,000 zones.
 The step also misses an erase within 4 s of the image, two starts whose times since the image differ by under 0.4%, and half of the cases in which the image's row had no receipt.

@@ -452,7 +452,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [615](615-forked-map-serves-another-road.md) | A forked map was given another road's time | fixed |
 | [616](616-new-register-hides-sleepers.md) | A new register dropped deposits with no label | fixed |
 | [617](617-phone-made-a-box-cannot-erase.md) | A phone that is made a box is pooled twice, and cannot erase | fixed |
-| [618](618-second-upgrade-hides-a-phone.md) | Going back to 0.6.0 and upgrading again hid a running phone | limit |
+| [618](618-second-upgrade-hides-a-phone.md) | Going back to 0.6.0 and upgrading again hid a running phone | fixed |
 | [619](619-only-sixteen-losses.md) | Only the last 16 `ca lost` commands reached a sleeper | fixed |
 | [620](620-lapse-leaves-no-label.md) | A lapsed deposit left no label | fixed |
 | [621](621-erased-figures-stay-on-disks.md) | Erased figures stayed on keepers' disks | fixed |
@@ -560,7 +560,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [723](723-generate-overwrites-files.md) | `lab generate` writes over the user's map and observations | fixed |
 | [724](724-nineteenth-box-revives-an-erase.md) | A list that shrank to four keepers let three old disks revive an erase | fixed |
 | [725](725-restart-during-growth.md) | A power cut while the list grew silenced sleepers for a lease | fixed |
-| [726](726-kept-seat-lets-a-cut-off-box-vouch.md) | A box that is cut off goes on vouching once its name has a new key | partly fixed |
+| [726](726-kept-seat-lets-a-cut-off-box-vouch.md) | A box that is cut off goes on vouching once its name has a new key | fixed |
 | [727](727-restored-box-founds-again.md) | A restored or wiped box founded the network again | fixed |
 | [728](728-phone-reinstalled-on-its-first-day.md) | A phone that is set up again from its issued credentials withdraws nothing | fixed |
 | [729](729-revoking-an-expired-phone.md) | Revoking a phone whose certificate has just ended leaves its deposits | fixed |
@@ -592,8 +592,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [767](767-new-certificate-deposits-late.md) | A phone with a new authority's certificate loses its deposits | fixed |
 | [768](768-unjoined-legs-were-hidden.md) | Scattered rows on roads that never meet were hidden as ends | fixed |
 | [800](800-volunteers-stand-idle.md) | Volunteers served almost nothing for the first 7 s of a rush | fixed |
-| [801](801-reinstalled-boxes-look-new.md) | Reinstalled boxes can pass for a new network | limit |
-| [802](802-wiped-boxes-wait-out-a-short-lease.md) | Wiped boxes with a shorter lease wait out only their own | limit |
+| [801](801-reinstalled-boxes-look-new.md) | Reinstalled boxes can pass for a new network | fixed |
+| [802](802-wiped-boxes-wait-out-a-short-lease.md) | Wiped boxes with a shorter lease wait out only their own | fixed |
 | [803](803-handover-swamps-slow-boxes.md) | Handing zones over swamped slow boxes after a mass wipe | fixed |
 | [810](810-slow-link-never-joins.md) | A phone with a round trip of 0.6 s never reaches a hub | fixed |
 | [820](820-refused-call-was-stored.md) | A call that got 507 had been stored | fixed |
@@ -680,7 +680,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1022](1022-stand-in-revives-wiped-phone.md) | A stand-in brings back the answers of a phone that lost its data | fixed |
 | [1023](1023-slow-check-in-delays-start.md) | A wiped phone waits 4.5 s to ask its wiped box for a roster again | fixed |
 | [1024](1024-volunteer-seed-names-no-box.md) | A new phone is never ready beside a seed that has become a volunteer | fixed |
-| [1025](1025-late-receipts-after-list-changes.md) | Receipts are late after some changes of the list | open |
+| [1025](1025-late-receipts-after-list-changes.md) | Receipts are late after some changes of the list | partly fixed |
 | [1060](1060-auto-pause-lost-red-lights.md) | A recorder that writes no fix while standing lost its red lights | partly fixed |
 | [1061](1061-stop-with-stray-fixes.md) | A stop with stray fixes was stored as travel time | partly fixed |
 | [1062](1062-stale-first-fix.md) | A stale first fix, or a repeated one that jitters, gave roads wrong times | fixed |
@@ -721,8 +721,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1207](1207-original-disk-returns.md) | A box's own disk came back after its backup had run, and revived an erase | fixed |
 | [1208](1208-edition-just-after-upgrade.md) | An edition that comes within seconds of the upgrade can stay labelled for a lease | open |
 | [1209](1209-first-boxes-after-relays.md) | The first boxes of a network of relays never served sleepers | fixed |
-| [1210](1210-retired-boxes-count-again.md) | After every disk is lost, boxes that were retired count again in spite of `--phones-know` | open |
-| [1211](1211-loss-declared-too-soon.md) | `ca lost` has no effect on wiped boxes that have only just started | open |
+| [1210](1210-retired-boxes-count-again.md) | After every disk is lost, boxes that were retired count again in spite of `--phones-know` | limit |
+| [1211](1211-loss-declared-too-soon.md) | `ca lost` has no effect on wiped boxes that have only just started | fixed |
 | [1212](1212-renewal-is-cut-down-with-its-table.md) | A renewal at a box with another origin can end a deposit | fixed |
 | [1220](1220-change-told-to-a-volunteer.md) | A change that only a volunteer heard never reaches the boxes | fixed |
 | [1221](1221-volunteers-offers-replace-deposits.md) | The offers that a volunteer was given replace a phone's deposits | fixed |
@@ -762,7 +762,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1308](1308-missing-label-between-two-cuts.md) | A label was missing as one cut gave way to another, during a change of list | fixed |
 | [1309](1309-probed-zone-seems-shared-for-three-days.md) | A new phone said that one zone's answers might be served for three days, whatever the lease | fixed |
 | [1400](1400-table-is-whole-without-what-it-skipped.md) | A table became whole without the deposits that it had passed over | fixed |
-| [1401](1401-old-loss-that-comes-late.md) | An old `ca lost` that reaches restored boxes late is taken for a new one | open |
+| [1401](1401-old-loss-that-comes-late.md) | An old `ca lost` that reaches restored boxes late is taken for a new one | fixed |
 | [1402](1402-list-during-the-upgrade-hides-sleepers.md) | A change of list during the upgrade hid sleepers for a lease | fixed |
 | [1403](1403-many-lists-at-once-freeze-a-box.md) | Many lists at once froze a box | fixed |
 | [1404](1404-heirs-that-were-down-and-one-new-disk.md) | One new disk can hide sleepers, if heirs were down during a handover | open |
@@ -787,6 +787,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1505](1505-replaced-answers-after-cuts.md) | Replaced answers are used for over 10 s in four schedules | fixed |
 | [1506](1506-judge-and-a-wiped-box-s-record.md) | `lab check` takes a wiped box's earlier record for a leak | fixed |
 | [1507](1507-blocked-phones-and-an-added-box.md) | A label is missing when phones are blocked from one of two boxes, and the other was added in a cut | open |
+| [1600](1600-switched-off-but-only-cut-off.md) | Boxes that are retired as switched off may only be cut off | limit |
 | [1680](1680-erased-trip-sent-again.md) | An erased trip that an app sent again was stored anew | fixed |
 | [1681](1681-two-logs-share-rows.md) | Two logs with no source lost the rows that they shared | fixed |
 | [1682](1682-plain-sync-on-apple.md) | On Apple's systems a power cut could undo a control | fixed |
