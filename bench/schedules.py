@@ -23,6 +23,7 @@ from typing import Final, NamedTuple
 
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.schedules import Schedule
+from hivewise.lab.sim.sickly import LEAST_BOXES, with_sickness
 from hivewise.lab.sim.sleepy import with_sleep
 
 _WIDTH: Final = 240
@@ -123,6 +124,12 @@ def surprises(games: list[Game], options: str, listed: Path = EXPECTED) -> list[
     return found
 
 
+def _with_enough_boxes(schedule: Schedule) -> Schedule:
+    added = sum(len(fault.names) for fault in schedule.faults if fault.kind == "add")
+    is_enough = schedule.boxes - added >= LEAST_BOXES
+    return schedule if is_enough else Schedule.draw(schedule.seed, LEAST_BOXES + 1)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("first", type=int, help="the first seed")
@@ -132,6 +139,7 @@ def main() -> int:
     parser.add_argument("--most-boxes", type=int, help="this many, for the seeds that draw more")
     parser.add_argument("--deposit-s", type=int, help="the lease. With 0, all are asked live")
     parser.add_argument("--sleep", action="store_true", help="add what tests deposits")
+    parser.add_argument("--sick", action="store_true", help="add a box that is not quite dead")
     parser.add_argument("--routes", action="store_true", help="riders ask in routes")
     parser.add_argument("--skip", type=int, nargs="+", default=[], help="faults to leave out")
     parser.add_argument("--shrink", action="store_true", help="find the faults that matter")
@@ -147,6 +155,9 @@ def main() -> int:
     if (most := args.most_boxes) is not None:
         schedules = [s if s.boxes <= most else Schedule.draw(s.seed, most) for s in schedules]
         options = f" --most-boxes {most}"
+    if args.sick:
+        schedules = [with_sickness(_with_enough_boxes(schedule)) for schedule in schedules]
+        options += " --sick"
     schedules = [replace(schedule, skipped=frozenset(args.skip)) for schedule in schedules]
     options += f" --boxes {args.boxes}" * (args.boxes is not None)
     if args.sleep:

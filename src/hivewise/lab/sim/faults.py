@@ -69,6 +69,8 @@ _CUTS: Final = "partition", *_BLOCKS
 _FOR_GOOD: Final = "lost", "retire", "switch_off"
 UNSTABLE_S: Final = 14.0
 """Too short for the checker to call the period stable."""
+_FULL_UPLINK: Final = Conditions(delay_s=1.5)
+"""Of the fault `slow`, which only schedules with sickness have."""
 _STALLS_S: Final = 0.1, 0.3, 1.0
 
 
@@ -144,6 +146,9 @@ class Fault:
             if self.kind == "burst":
                 burst = Conditions(loss=0.6, duplication=0.3, reordering=0.3, straggle_s=1.0)
                 city.at(self.at_s, partial(setattr, device, "conditions", burst))
+                city.at(self.end_s, partial(setattr, device, "conditions", usual))
+            elif self.kind == "slow":
+                city.at(self.at_s, partial(setattr, device, "conditions", _FULL_UPLINK))
                 city.at(self.end_s, partial(setattr, device, "conditions", usual))
             elif self.kind in ("roam", "new_address"):
                 city.at(self.at_s, partial(network.move, device))
