@@ -45,6 +45,7 @@ The error falls through the quick return alone, and the wrong share through the 
 In `rush-hour`, 48 of 116,401 answers have a false lull. The field takes one byte, and 11 in a lull.
 
 What is left: for two to four days after a quiet period of over three weeks, `seconds` is too quick with no label, and only the interval is right.
+Of eleven other shapes, such as holidays a week apart, nine left no wrong answer. A drop after only five days of history left 11%, and a gradual one 6% with a lone rider.
 
 ## What failed
 

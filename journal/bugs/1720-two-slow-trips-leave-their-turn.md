@@ -12,6 +12,7 @@ Generated worlds never showed it, since their legs follow each other to the seco
 **Fix.** An exit gets no such figures. Two stops by another known exit are left out of the whole until they have a third.
 
 **Cost.** None in labels or answers. In six generated worlds of 200 devices, with each leg's time moved by about 1.5 s, 10 of 130,000 phones' answers broke the checker's rule before, and none does now.
+On real processes, another such world of 100 devices had five breaches on 0.8.0, and has none.
 
 **What failed.** Nothing.
 
