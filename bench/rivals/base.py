@@ -53,6 +53,9 @@ class Rival:
     def notify(self, event: Event) -> None:
         pass
 
+    def refuse(self, hubs: list[str]) -> None:
+        pass
+
     def set_city(self, city: CityMap) -> None:
         self.host.city = city
 

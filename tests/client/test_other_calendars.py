@@ -3,6 +3,7 @@
 import asyncio
 import datetime as dt
 from contextlib import AsyncExitStack
+from functools import partial
 from importlib.resources import files
 from zoneinfo import ZoneInfo
 
@@ -56,13 +57,17 @@ async def warned(client, word):
     await eventually(check)
 
 
-async def ask(client, segment, date, **more):
-    return await client.ask(segment, "08:10", "rain", date=date, deadline_ms=2000, **more)
+async def refuses(client, count=1):
+    return (await client.status()).gauges["other_maps"] == count
 
 
-async def reply_that(holds, client, segment, date):
+async def ask(client, segment, date, hour=8, **more):
+    return await client.ask(segment, f"{hour:02}:10", "rain", date=date, deadline_ms=2000, **more)
+
+
+async def reply_that(holds, client, segment, date, hour=8):
     async def check():
-        reply = await ask(client, segment, date)
+        reply = await ask(client, segment, date, hour)
         return holds(reply) and reply
 
     return await eventually(check)
@@ -105,7 +110,7 @@ async def test_a_phone_s_trips_answer_for_the_hour_and_day_that_the_boxes_say(
 
 @MISFILED
 @pytest.mark.long
-async def test_boxes_that_differ_warn_and_vouch_for_no_other_hour_or_day(
+async def test_boxes_that_differ_refuse_each_other_and_give_no_other_hour_or_day(
     town, setting, hour, asked_on
 ):
     box, join = await boxes(town, init=False)
@@ -115,27 +120,31 @@ async def test_boxes_that_differ_warn_and_vouch_for_no_other_hour_or_day(
     await expert.observe(rush(FRIDAY, hour))
     await warned(expert, setting)
     await warned(box, setting)
-    await reply_that(lambda reply: reply.outcome == "answer", rider, 1, asked_on)
+    await eventually(partial(refuses, box))
     for asker in (box, rider, expert) * 5:
-        assert (await ask(asker, 1, asked_on)).reason not in (None, "unknown")
+        assert (await ask(asker, 1, asked_on)).reason is not None
         await asyncio.sleep(0.1)
 
     town.configure("expert", kind="fog", **join)
     assert not (await expert.reload()).warnings
+    await eventually(partial(refuses, box, count=0))
     for asker in (box, rider, expert):
-        await reply_that(lambda reply: reply.reason == "unknown", asker, 1, asked_on)
+        await reply_that(lambda reply: reply.node == "expert", asker, 1, MONDAY, hour)
 
 
 @pytest.mark.long
-async def test_a_holiday_to_come_that_one_box_lacks_labels_only_that_date(town):
+async def test_boxes_that_differ_in_a_holiday_work_together_once_one_is_published(town):
     box, join = await boxes(town, 1, init=False)
     _, other = await town.start("other", **join, kind="fog", holidays=(TUESDAY,))
-    await box.init()
-    _, rider = await town.start("rider", **join)
     await warned(box, str(TUESDAY))
-    for asker in (box, other, rider):
-        await reply_that(is_vouched, asker, 2, MONDAY)
-        assert (await ask(asker, 2, TUESDAY)).reason == "catching_up"
+    for each in (box, other):
+        await eventually(partial(refuses, each))
+    publish(town.authority, calendar=Calendar.of(zone="Europe/Copenhagen", holidays=[TUESDAY]))
+    await hand_to(town, "box", box)
+    await all_hold(1, box, other)
+    for each in (box, other):
+        await eventually(partial(refuses, each, count=0))
+    await reply_that(lambda reply: reply.node == "box", other, 2, MONDAY)
 
 
 @pytest.mark.parametrize("setting", OTHERS)

@@ -200,10 +200,15 @@ def test_a_phone_between_two_boxes_stays_with_one_and_doubts_their_dates(net):
     net.link("phone other", "box other", "bob ann")
     assert net.calendars("phone", "box") == {HOLIDAY} and net.calendars("other") == {LATER}
     both = {TODAY.toordinal(), TODAY.toordinal() + 1}
-    names = ("box", "other", "phone", "ann", "bob")
-    assert all(net.devices[name].router.notices.doubted == both for name in names)
-    net.unlink("box other")
-    assert not any(net.devices[name].router.notices.doubted for name in names)
+    notices = {name: device.router.notices for name, device in net.devices.items()}
+    assert {name: one.doubted for name, one in notices.items() if one.doubted} == {"phone": both}
+    rivals = {name: [link.name for link, _ in one.rivals()] for name, one in notices.items()}
+    assert {name: its for name, its in rivals.items() if its} == {
+        "box": ["other"],
+        "other": ["box"],
+    }
+    net.unlink("phone other", "box other")
+    assert not any(one.doubted or list(one.rivals()) for one in notices.values())
 
 
 def test_relays_that_have_stopped_relaying_have_no_say_and_keep_what_they_learn(net):

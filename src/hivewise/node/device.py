@@ -506,6 +506,12 @@ class Device:
         if (dating := (days, self.desk.calendar, self.editions.may_misfile())) != self._dating:
             self._dating = dating
             asyncio.get_running_loop().call_soon(self._tell_router, ())
+        asyncio.get_running_loop().call_soon(self._refuse_rivals)
+
+    def _refuse_rivals(self) -> None:
+        if self.desk.router is not None:
+            with self.driver:
+                self.desk.router.refuse(self.editions.rivals())
 
     def _tell_router(self, contexts: Iterable[Context]) -> None:
         if self.desk.router is not None:

@@ -266,6 +266,9 @@ class Router(Protocol):
     def set_city(self, city: CityMap) -> None:
         """Go on with a map that was built after the present one. Any other needs a new router."""
 
+    def refuse(self, hubs: list[str]) -> None:
+        """These neighbours, and no others, differ from this node in an unsigned map or calendar."""
+
     def published(self, contexts: Iterable[Context]) -> None:
         """The model has a new version, in which these contexts changed or were withdrawn."""
 

@@ -232,6 +232,9 @@ class Peer:
         self.parts.depositing.follow_map()
         self.parts.links.greet_all()
 
+    def refuse(self, hubs: list[str]) -> None:
+        self.parts.links.refuse(hubs)
+
     def published(self, contexts: Iterable[Context]) -> None:
         self.parts.depositing.published(contexts)
 

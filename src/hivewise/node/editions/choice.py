@@ -82,7 +82,7 @@ def choose(own: Held, held: Held, heard: Sequence[Held], has_boxes: bool = True)
         each if each.first_hand or each.standing <= highest else replace(each, standing=PHONE)
         for each in (held, *heard)
     )
-    # Two boxes that differ each keep their own, and label: neither can know which is mistaken.
+    # Two boxes that differ each keep their own, since neither can know which is mistaken.
     leads = held.first_hand or own.rank > held.rank
     mine = own if leads else held
     others = [each for each in heard if not leads or each.rank[:2] > own.rank[:2]]

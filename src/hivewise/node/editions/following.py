@@ -366,10 +366,8 @@ class Following:
                 odd.append(
                     f"the map is {held.map.digest} here and {other.map.digest:.12} on {name}"
                 )
-            is_outvoted = notices.prevails and other.map.digest == held.map.digest
-            which = "its answers" if is_outvoted else "answers"
-            remedy = "give both the same, or publish an edition"
-            found += [f"{text}, so {which} are labelled; {remedy}" for text in odd]
+            remedy = "publish an edition, or give both the same"
+            found += [f"{text}, so the two refuse each other; {remedy}" for text in odd]
         if notices.has_other_rules or notices.with_other_rules():
             found.append(
                 "this node and a neighbour have other rules for the time zone, so some answers are"

@@ -34,7 +34,7 @@ class Notice(Message, frozen=True, tag=100):
     so_far: Digest = ""
     """Of the calendar up to today. It shows at once that a new holiday is yet to come."""
     disputed: Disputed = frozenset()
-    """The days on which boxes differ, as ordinals."""
+    """Only 0.8.0 and earlier set it, and nothing reads it."""
     header: Annotated[bytes, Meta(max_length=1 << 16)] = b""
     """Once, for a neighbour that holds another edition."""
     other_rules: bool = False

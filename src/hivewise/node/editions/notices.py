@@ -23,7 +23,7 @@ from hivewise.node.editions.disputes import (
     disputed_days,
     rules_differ,
 )
-from hivewise.node.editions.messages import MAX_DISPUTED, Notice
+from hivewise.node.editions.messages import Notice
 from hivewise.pki.edition import Edition, MapName
 
 LINKS_A_TURN: Final = 32
@@ -56,9 +56,8 @@ class Notices:
         """False once the list of hubs shows that the network has none."""
         self.chosen = choose(own, held, [])
         """What this node should come to hold."""
-        self._disputed: frozenset[int] = frozenset()
         self.doubted: frozenset[int] = frozenset()
-        """The disputed days, and those on which this node's calendar is about to change."""
+        """The days on which its calendar is about to change, or is not that of one of its hubs."""
         self.on_change: Callable[[], None] = lambda: None
         self._verify, self._today = verify, today
         self._notice = self._describe()
@@ -82,21 +81,15 @@ class Notices:
         return ((each.link, each.held) for each in self._heeded.values() if each.held)
 
     def rivals(self) -> Iterator[tuple[Link, Held]]:
-        """The neighbours that go by their own files as this node does, and have other files."""
+        """The neighbours that go by their own files as this node does, and have other files.
+
+        Nothing shows which is mistaken, so they refuse each other until an edition is published.
+        """
         mine = self.held
         if mine.first_hand:
             for link, held in self.heard():
                 if held.first_hand and held.rank[:2] == mine.rank[:2] and held.name != mine.name:
                     yield link, held
-
-    @property
-    def prevails(self) -> bool:
-        """Whether two thirds of the boxes in sight have its calendar. The others go on doubting,
-        and so label whatever they have a part in.
-        """
-        mine = self.held
-        peers = [h for _, h in self.heard() if h.first_hand and h.rank[:2] == mine.rank[:2]]
-        return 3 * sum(held.calendar != mine.calendar for held in peers) <= len(peers) + 1
 
     @property
     def has_other_rules(self) -> bool:
@@ -186,19 +179,16 @@ class Notices:
             self.own, self.held, [held for _, held in self.heard()], self.has_boxes
         )
         calendar, today = self.held.calendar, self._today()
-        disputed: set[int] = set()
-        doubted = set(disputed_days(calendar, self.chosen.calendar, today))
-        for other in () if self.prevails else {held.calendar for _, held in self.rivals()}:
-            disputed |= disputed_days(calendar, other, today)
-        follows = not self.held.first_hand
+        others = {self.chosen.calendar}
+        for _, held in () if self.held.first_hand else self.heard():
+            if held.first_hand and held.rank[:2] == self.held.rank[:2]:
+                others.add(held.calendar)
+        doubted = {day for other in others for day in disputed_days(calendar, other, today)}
         for neighbour in self._heeded.values():
             if (notice := neighbour.notice) and self._awaits_calendar(neighbour, notice):
                 agrees_so_far = notice.so_far == digest_so_far(calendar, today)
                 doubted.add(LATER_DAYS if agrees_so_far else EVERY_DAY)
-            if notice and follows:  # only a box's own word is passed on, so none can circle
-                (disputed if notice.first_hand else doubted).update(notice.disputed)
-        self._disputed = frozenset(disputed if len(disputed) <= MAX_DISPUTED else {EVERY_DAY})
-        self.doubted = self._disputed | doubted
+        self.doubted = frozenset(doubted)
         if (notice := self._describe()) != self._notice:
             self._notice = notice
             if not self._untold:
@@ -221,9 +211,7 @@ class Notices:
         word = *held.rank, held.first_hand
         is_signed = held.signed.edition.calendar is not None
         odd = not is_signed and rules_differ(self.own.calendar, held.calendar, self._today())
-        return Notice(
-            held.name, held.calendar.digest, *word, disputed=self._disputed, other_rules=odd
-        )
+        return Notice(held.name, held.calendar.digest, *word, other_rules=odd)
 
     def _tell_some(self) -> None:
         some, self._untold = self._untold[:LINKS_A_TURN], self._untold[LINKS_A_TURN:]

@@ -45,14 +45,15 @@ class Role(Protocol):
 
 class Links:
     __slots__ = (
-        "_dialled_at", "_host", "_replaced", "_telling", "_ungreeted", "all", "endpoint", "member",
-        "role", "willing",
+        "_dialled_at", "_host", "_refused", "_replaced", "_telling", "_ungreeted", "all",
+        "endpoint", "member", "role", "willing",
     )  # fmt: skip
     role: Role
 
     def __init__(self, host: Host) -> None:
         self._host, self._telling = host, False
         self._replaced: Neighbour | None = None
+        self._refused: set[str] = set()
         self._ungreeted: list[Neighbour] = []
         self._dialled_at = [-inf] * _DIALS
         settings = host.settings
@@ -105,13 +106,22 @@ class Links:
         """Fellow hubs are greeted in turns, since all of them may have the same news at once."""
         for link in self.all.values():
             if link.hello is not None:
-                link.foreign = is_foreign(self._host.city, link.hello.map)
+                link.foreign = self._is_foreign(link, link.hello)
         self.greet_outsiders()
         under_way = bool(self._ungreeted)
         fellows = [link for link in self.all.values() if link.is_fellow]
         self._ungreeted = sorted(fellows, key=lambda link: link.seat < 0)
         if not under_way:
             self._greet_some()
+
+    def refuse(self, names: list[str]) -> None:
+        changed, self._refused = self._refused.symmetric_difference(names), set(names)
+        for name in sorted(changed):
+            if (link := self.all.get(name)) is not None and link.hello is not None:
+                self.on_hello(link, link.hello)
+
+    def _is_foreign(self, link: Neighbour, hello: Hello) -> bool:
+        return link.name in self._refused or is_foreign(self._host.city, hello.map)
 
     def _greet_some(self) -> None:
         some, self._ungreeted = self._ungreeted[:_GREETINGS], self._ungreeted[_GREETINGS:]
@@ -185,7 +195,7 @@ class Links:
         hello.willing &= role != "phone" and hello.address is not None
         own = member is not None and (member.name, member.alias_key) == (link.name, link.alias_key)
         news = link.hello is not None and link.hello.revocations != hello.revocations
-        link.foreign = is_foreign(self._host.city, hello.map)
+        link.foreign = self._is_foreign(link, hello)
         if link.foreign and member is not None and member.seat < FIRST_LISTED:
             member = None  # all hubs would label, and no operator can update a rider's phone
         link.hello, link.member = hello, member if own and role != "phone" else None
