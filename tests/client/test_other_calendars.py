@@ -140,8 +140,7 @@ async def test_boxes_that_differ_in_a_holiday_work_together_once_one_is_publishe
     for each in (box, other):
         await eventually(partial(refuses, each))
     publish(town.authority, calendar=Calendar.of(zone="Europe/Copenhagen", holidays=[TUESDAY]))
-    await hand_to(town, "box", box)
-    await all_hold(1, box, other)
+    await all_hold(await hand_to(town, "box", box), other)
     for each in (box, other):
         await eventually(partial(refuses, each, count=0))
     await reply_that(lambda reply: reply.node == "box", other, 2, MONDAY)
@@ -403,14 +402,16 @@ async def test_a_second_plan_asks_again_for_what_the_old_calendar_lost(town, mon
 
 @MISFILED
 @pytest.mark.long
-async def test_one_odd_box_of_four_has_only_its_own_answers_labelled(town, setting, hour, asked_on):
+async def test_an_odd_box_of_four_casts_doubt_only_on_its_own_offers(town, setting, hour, asked_on):
     box, join = await boxes(town, 3, init=False)
     _, odd = await town.start("odd", kind="fog", **join, **OTHERS[setting])
+    await warned(box, "the two refuse each other")
     await box.init()
-    await odd.observe(rush(FRIDAY, hour))
-    await warned(box, "its answers are labelled")
-    await reply_that(lambda reply: reply.outcome == "answer", box, 1, asked_on)
-    for asker in (box, odd) * 5:
-        assert (await ask(asker, 1, asked_on)).reason not in (None, "unknown")
     assert (await reply_that(is_vouched, box, 2, MONDAY)).node == "box"
     assert not is_vouched(await ask(odd, 2, MONDAY))
+    await odd.observe(rush(FRIDAY, hour))
+    await reply_that(lambda reply: reply.outcome == "answer", odd, 1, FRIDAY)
+    await reply_that(lambda reply: reply.reason != "unknown", box, 1, asked_on)
+    for _ in range(5):
+        assert (await ask(box, 1, asked_on)).outcome == "refusal"
+        assert (await ask(odd, 1, FRIDAY)).reason not in (None, "unknown")
