@@ -147,8 +147,10 @@ class Pacer:
             wait_s = REFRESH_S + (turn.share - LEAST_SHARE) * LIVE_S
         elif turn.rank == RENEWS and self.lasts_long and not turn.safe:
             wait_s = REFRESH_S * (turn.stagger + turn.spread / 2)
-            if turn.wanted_at <= turn.sent_at + RESEND_S:  # a keeper has no answer without it
-                return min(turn.sent_at + wait_s, self.strained_at + RESEND_S)
+            is_needed = turn.wanted_at <= turn.sent_at + RESEND_S  # a keeper may have no answer
+            # All phones saw the strain end together, so they must not all go on together.
+            calm_s = (RESEND_S if is_needed else REFRESH_S) * turn.stagger / 2
+            return min(turn.sent_at + wait_s, self.strained_at + calm_s)
         return min(turn.sent_at + wait_s, self.strained_at + REFRESH_S)
 
     # What happens to a record

@@ -486,7 +486,7 @@ class Hub:
         self._remember()
         self._sweep_at = now + _SWEEP_S
         depositing = self._parts.depositing
-        if (needy := self._riders.needy(list(depositing.zones))) != self._needy:
+        if (needy := self._riders.needy(list(depositing.zones), self._needy)) != self._needy:
             self._needy = needy
             depositing.hubs_changed(needy)
         self._riders.sweep()

@@ -26,7 +26,7 @@ from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import LEVEL, Account, CheckIn, Deposit, Receipt, Receipts, View
-from hivewise.routing.params import FULL_MESH, PRESENT_S, ROSTER_HUBS, TRUST_S
+from hivewise.routing.params import EPOCH_S, FULL_MESH, PRESENT_S, ROSTER_HUBS, TRUST_S
 from hivewise.routing.records import has_figures, seal_of
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rosters import better_roster, roster_of
@@ -37,6 +37,9 @@ from hivewise.routing.rule import Hearing
 
 LEAST_TO_OFFER: Final = 1
 """The oldest level of phone whose confidences can be ranked with today's."""
+_ASKING_GAP_S: Final = 3.0
+"""Between two phones that a nearly strained hub asks for all their deposits. One with room waits
+far less."""
 _VOIDINGS: Final = 1 << 28
 _SILENT_S: Final = 70.0
 """A phone's link is forgotten after this long. The phone has given it up by then."""
@@ -64,6 +67,8 @@ class Riders:
         self.recalled = b""
         """The roster that this hub had as a phone. A new phone may have no other way to it."""
         self.add_load: Callable[[View], None] = lambda view: None
+        self._asked_for_all: set[Neighbour] = set()
+        self._asks_next_at = self._agenda.now
         self._told: dict[Neighbour, list[int]] = {}
         """The needy zones in each phone's last view."""
         self.zones: dict[Neighbour, list[int]] = {}
@@ -91,7 +96,7 @@ class Riders:
         view.settled = hearing.lists.settled
         view.signed_list = self.gathering.exchange_lists(link, check_in.settled)
         view.born_ms = in_ms(now - hearing.born_at) if now < hearing.born_at + TRUST_S else None
-        view.steady, view.needy = hearing.is_steady(now), self.needy(zones)
+        view.steady, view.needy = hearing.is_steady(now), self._needy_for(link, zones)
         roster = self.roster(link.name)
         if not check_in.roster and members.seat < FIRST_LISTED:
             roster = better_roster(roster, self.recalled)
@@ -169,13 +174,28 @@ class Riders:
         known = {*[seat for seat, _ in roster_of(roster).hubs], *former}
         return sorted([seat for seat in known if absent >> seat & 1])
 
-    def needy(self, zones: list[int]) -> list[int]:
-        """Those with no keeper in reach that is whole, or may yet become so by merging."""
+    def _needy_for(self, link: Neighbour, zones: list[int]) -> list[int]:
+        """With no quorum every zone is needy, so a busy hub turns to one phone after another."""
+        now, needy = self._agenda.now, self.needy(zones, self._told.get(link, []))
+        if not needy or self._hearing.spell.lasts(now):
+            self._asked_for_all.discard(link)
+        elif link not in self._asked_for_all and not self._told.get(link):
+            if now < self._asks_next_at:
+                return []
+            gap_s = _ASKING_GAP_S * (self._members.load / STRAINED) ** 2
+            self._asks_next_at = max(self._asks_next_at, now - EPOCH_S) + gap_s
+            self._asked_for_all.add(link)
+        return needy
+
+    def needy(self, zones: list[int], told: list[int]) -> list[int]:
+        """Those with no keeper in reach that is whole, or may yet become so by merging. The device
+        was last `told` of some. At each change it deposits all that are named again.
+        """
         now, unsure = self._agenda.now, 0
         if self._agenda.listened_s(self._started_at) < PRESENT_S:
             return []  # it has yet to hear the others, and every phone would deposit all again
         if self._members.is_strained:
-            return []  # its own slowness may be why it misses them, and deposits would add to it
+            return told  # its own slowness may be why it misses them, and deposits would add to it
         if not self._hearing.spell.lasts(now):
             return zones
         for epoch in self._members.epochs_since(now - PRESENT_S):
@@ -221,6 +241,7 @@ class Riders:
                 del self._live.phones[alias]
         self.zones.pop(link, None)
         self._told.pop(link, None)
+        self._asked_for_all.discard(link)
         self._outspoken.discard(link)
         self._behind.discard(link)
 
@@ -239,7 +260,9 @@ class Riders:
         for link, zones in (
             self.zones.items() if behind or members.missing or members.troubled else ()
         ):
-            if link in behind or set(self.needy(zones)).difference(self._told.get(link, ())):
+            if link in behind or set(self._needy_for(link, zones)).difference(
+                self._told.get(link, ())
+            ):
                 self._host.wire.nudge(link.session.address, 0)
         for link in list(self._links.all.values()):
             if link.member is None and self._agenda.listened_s(link.heard_at) > _SILENT_S:
