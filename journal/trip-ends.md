@@ -99,6 +99,13 @@ and scattered rows cannot show a home's road.
 At first any leg in mid-journey counted as passing. `lab check` then found 3 ends on offer in one city of 1,000 devices: a second trip had begun within 5 minutes, so the phone took the two for one with a gap.
 A call at home would do the same. So legs round a gap, or in a loop of under 2 km, do not count as passing.
 
+The readers of homes gain nothing (`bench.privacy.homes --seed 211`, one run each):
+
+| | Answered | One alias | A sweep, joined | Every offer, joined |
+| --- | --- | --- | --- | --- |
+| Whole roads | 84.8% | 3.5% | 6.1% | 10.9% |
+| **Legs, where trips pass** | 84.9% | 3.6% | 6.1% | 10.8% |
+
 For a rider with 143,000 legs and 1,000 different errands, the withheld roads fall from 5,057 of 6,020 to 3,273. Finding the ends takes 2.9 s at a start in place of 1.5, and one more trip took 85 ms in place of 18 (one run each).
 
 The checker now lets an end's road be on offer in a context with three other legs, if three trips may pass along it. It no longer demands a step on a road within 1,000 m of an end, since its legs may be left out.
