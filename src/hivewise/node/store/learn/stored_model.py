@@ -302,7 +302,8 @@ class StoredModel:
         with self.roads.on_trial():
             followed = self.roads.follow(city, ids, now)
             ends = self._find_ends(self.state)
-            returned = chain(*self.table.on_roads(filter(self.roads.counts_for, lost)))
+            found = filter(self.roads.counts_for, lost)
+            returned = (t for key in found for some in self.table.on_roads([key]) for t in some)
             samples = samples_of(returned, self.roads, ends, self.calendar, city, self.state.mode)
         self.city, self.ids, self.model.roads = city, ids, city.segments
         self.timing.follow()
