@@ -53,6 +53,16 @@ def test_an_offer_that_only_it_has_is_labelled_in_that_zone_alone(seed, sickness
         assert not any(one.vouched for one in town.load([asker], [ROAD], 1, 20))
 
 
+def test_its_own_offers_are_asked_for_and_cost_no_label_where_they_are_poorer(seed):
+    town, box, _ = sick_town(seed, "half-alive")
+    town.publish(box, {ROAD: 0.3, ELSEWHERE: 0.99})
+    town.said_for(GRACE_S)
+    assert ("ann", None) in town.said_for(5)
+    assert town.said_for(5, context=ELSEWHERE) == {(box, "catching_up")}
+    town.pause(box)
+    assert not any(one.vouched for one in town.load(["cat"], [ELSEWHERE], 4, 10))
+
+
 def test_a_box_that_is_too_slow_for_a_link_warns_of_a_phone_that_has_no_other(seed):
     town, box, well = sick_town(seed, "slow")
     town.sever([box], well)

@@ -74,6 +74,12 @@ class Harbour:
         self._told = {teller: one for teller, one in self._told.items() if one[1] > now - TRUST_S}
         self.note(None, late, now)
 
+    def only_own(self) -> list[int]:
+        """The zones in which no other device is stranded."""
+        own = set(self._told[None][0] if None in self._told else ())
+        others = [zones for teller, (zones, _) in self._told.items() if teller is not None]
+        return sorted(own.difference(*others))
+
     def is_clear(self, now: float) -> bool:
         account = self.account(now)
         return account is not None and not account[1] and now > self._lost_at + TRUST_S
@@ -129,17 +135,13 @@ class Bearings(Whereabouts):
         self._accounts[seat] = now - for_s, asked_at + FRESH_S, zones
         if zones:
             self.was_warned(seat, now)
-        elif now - for_s <= max(
-            now - TRUST_S, self.born_at
-        ):  # what it warned of has been delivered
-            self._warned_at.pop(seat, None)
+        elif now - for_s <= max(now - TRUST_S, self.born_at):
+            self._warned_at.pop(seat, None)  # what it warned of has been delivered
 
     def enquires(self, seat: int, now: float) -> bool:
         """Whether to nudge that hub now. One that has lately warned need not be asked."""
-        if now < max(
-            self._enquired_at.get(seat, -inf) + EPOCH_S / 2,
-            self._warned_at.get(seat, -inf) + GRACE_S,
-        ):
+        asked_at, warned_at = self._enquired_at.get(seat, -inf), self._warned_at.get(seat, -inf)
+        if now < max(asked_at + EPOCH_S / 2, warned_at + GRACE_S):
             return False
         self._enquired_at = _lately(self._enquired_at, now) | {seat: now}
         return True
@@ -170,13 +172,15 @@ class Bearings(Whereabouts):
                 left[seat] = since, until
         return left
 
-    def may_relay(self, seat: int, zone: int, now: float) -> bool:
-        """Whether that hub can be sent a question with no label for it. Its whole past counts."""
+    def may_relay(self, seat: int, zone: int, own: list[int], now: float) -> bool:
+        """Whether that hub can be sent a question with no label for it. Its whole past counts.
+        In its `own` zones it hides nothing from a question that it replies to.
+        """
         if seat not in self._accounts or self._with_most.is_lost(now):
             return False
         began_at = max(now - TRUST_S, self.born_at)
         since, until, zones = self._accounts[seat]
-        return since <= began_at and now <= until and zone not in zones
+        return since <= began_at and now <= until and (zone not in zones or zone in own)
 
     def is_doubtful(self, now: float) -> bool:
         return self.is_lost(now) or bool(self.witnesses_in(None, now))

@@ -75,6 +75,8 @@ class Account(Part, frozen=True):
     zones: list[Zone] = []
     live: list[Zone] | None = None
     """Where it, or a phone of its own, is asked live. None if those are too many to name."""
+    own: list[Zone] = []
+    """Those of the `zones` in which it hides only offers of its own, which it gives if asked."""
 
 
 class View(Message, tag=65):

@@ -144,6 +144,10 @@ class Questions:
 
     def _ask_other_sides(self, tries: Tries, first: Neighbour, others: list[Home]) -> None:
         tries.plan_sides(len(others) + 1)
+        harmless = [home.view for home in others if self._is_harmless(home, self._zone(tries))]
+        seats, witnesses = [view.seat for view in harmless if view], tries.question.witnesses
+        tries.question.witnesses = [one for one in witnesses if one[0] not in seats]
+        tries.needs_all = any(view.account.own for view in harmless if view and view.account)
         for number, home in enumerate(others, 1):
             question = tries.add(number, first.name)
             self._race(tries, question, first.session.address, [home.link.session.address])
@@ -191,19 +195,17 @@ class Questions:
             tries.ended(refusal(reason))
             return
         link = heard[place]
-        view, zone = (
-            self._homes.all[link].view if link in self._homes.all else None,
-            self._zone(tries),
-        )
-        is_harmless = (
-            view is not None
-            and view.most_ms is None
-            and not view.steady  # so it vouches for nothing, whatever the first entry's past
-            and self._where.may_relay(view.seat, zone, self._agenda.now)
-        )
-        if reason and not is_harmless:  # the first entry has been dead, or on another side
+        # With a reason, the first entry has not been on this hub's side. It is dead, or cut off.
+        if reason and not self._is_harmless(self._homes.all.get(link), self._zone(tries)):
             tries.is_doubtful = partial(self._was_heard, first, tries.began_at)
         self._calls.make(link, question, tries.deadline, partial(self._replied, tries, link))
+
+    def _is_harmless(self, home: Home | None, zone: int) -> bool:
+        """Whether that is a lone box, which vouches for nothing and hides nothing from a question."""
+        view = None if home is None else home.view
+        if view is None or view.account is None or view.most_ms is not None or view.steady:
+            return False
+        return self._where.may_relay(view.seat, zone, view.account.own, self._agenda.now)
 
     def _was_heard(self, address: Address, since: float) -> bool:
         link = self._homes.link_at(address)

@@ -72,9 +72,11 @@ class Tries:
         """Begins the second try."""
         self.entry: Link | None = None
         """Of the first try, if that went on a link."""
+        self.needs_all = False
+        """Whether the answer is labelled unless every side has given its own."""
         self.race: Race | None = None
         self._done: Callable[[Reply], None] | None = done
-        self._out, self._later_hops, self._wants_all = 1, 0, False
+        self._out, self._later_hops, self._wants_all, self._has_all = 1, 0, False, True
         self._best: Reply | None = None
         self._timer: Timer | None = None
 
@@ -135,7 +137,7 @@ class Tries:
         finished = reply.reason not in _UNFINISHED
         if not finished:
             self._try_again()
-        self._out -= 1
+        self._out, self._has_all = self._out - 1, self._has_all and finished
         done = self._done
         if done is not None and (not self._out or (finished and not self._wants_all)):
             self._done, self.again = None, None
@@ -143,6 +145,7 @@ class Tries:
             if self.race is not None:
                 self.race.stop()
             doubtful = self.is_doubtful is not None and self.is_doubtful()
+            doubtful |= self.needs_all and not self._has_all
             if doubtful and self._best.reason in ("", "unknown"):
                 self._best.reason = "catching_up"
             done(self._best)
