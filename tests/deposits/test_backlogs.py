@@ -4,6 +4,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import context_of
+from hivewise.routing.hub.messages import Store
 from hivewise.routing.messages import Deposit
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
@@ -65,9 +66,11 @@ def test_a_phone_that_freezes_after_its_first_batch_costs_no_label(seed):
     story = ready_to_import(seed, 4)
     said = listen(story)
     story.publish("van", IMPORT)
-    story.run_until(lambda: any(isinstance(one, Deposit) for _, _, one in said), 2, 0.001)
+    story.run_until(
+        lambda: any(isinstance(getattr(m, "body", 0), Store) for *_, m in said), 2, 0.01
+    )
     story.pause("van")
-    assert [one for _, _, one in said if isinstance(one, Deposit) and one.backlog]
+    assert [one for *_, one in said if isinstance(one, Deposit)][-1].backlog
     assert all(one.vouched for one in story.load(["f1"], [ROAD, ELSEWHERE], 2, 30))
 
 

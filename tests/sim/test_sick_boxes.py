@@ -4,6 +4,7 @@ import pytest
 
 from bench.sick_boxes import MOST_POINTS, SICKNESSES, cost_of
 from hivewise.lab.sim.story import Story
+from hivewise.model.context import context_of
 from hivewise.routing.params import GRACE_S
 from tests.deposits.town import ROAD, Town
 from tests.sim.town import any_seed, entry_of
@@ -104,3 +105,16 @@ def test_a_box_that_turns_callers_away_spoils_only_itself(seed):
         town.run(0.5)
     assert town.says(box) == ("ann", "catching_up")
     assert {town.says(asker) for asker in well} == {("ann", None)}
+
+
+def test_a_keeper_that_is_still_fetching_passes_questions_on(seed):
+    town = Town(3, seed=seed)
+    town.rider("van", {context_of(road, slot): 0.5 for road in range(256) for slot in range(96)})
+    town.settle()
+    town.run(GRACE_S)
+    town.impair("f2", delay_s=0.15)
+    town.wipe("f2")
+    town.run(GRACE_S + 1)
+    assert town.status("f2").gauges["zones_catching_up"]
+    asked = town.load(["f2"], [context_of(road, 0) for road in range(256)], 20, 2)
+    assert {one.node for one in asked} == {"van"}

@@ -201,7 +201,7 @@ class Questions:
         self._calls.make(link, question, tries.deadline, partial(self._replied, tries, link))
 
     def _is_harmless(self, home: Home | None, zone: int) -> bool:
-        """Whether that is a lone box, which vouches for nothing and hides nothing from a question."""
+        """Whether that is a lone box that vouches for nothing, and hides nothing if asked."""
         view = None if home is None else home.view
         if view is None or view.account is None or view.most_ms is not None or view.steady:
             return False

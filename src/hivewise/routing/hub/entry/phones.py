@@ -142,9 +142,8 @@ class Riders:
         live = set(self._own_zones)
         for link in set(self._live.phones.values()):
             live.update(self.zones.get(link, ()))
-        return Account(
-            in_ms(account[0]), account[1], sorted(live) if len(live) <= MOST_ZONES else None
-        )
+        few = sorted(live) if len(live) <= MOST_ZONES else None
+        return Account(in_ms(account[0]), account[1], few, self._harbour.only_own())
 
     def on_enquiry(self, address: Address, list_number: int) -> None:
         is_clear = self.account() is not None and self._harbour.is_clear(self._agenda.now)
