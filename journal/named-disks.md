@@ -24,6 +24,7 @@ The network's "first list" went with them, from the heartbeats and from each rec
 - The first version kept a set of named disks, and used it only to begin a zone. `Pasts` broke it in four events: a box that was installed again after the loss counted as blank beside a named, sound one.
   Now the loss sets every disk's claim in its zones.
 - The second let that claim count in handovers too. A loss that was signed before two new boxes ran then kept them from inheriting, and cost the sleepers' deposits. Heirs now go by their own claim.
+- A wiped box that kept no zone counted as caught up. When a list gave it one, it waited out its own lease and vouched. Only a whole table counts now.
 - A patch that lowered the whole disk's claim when any loss named it was not taken. A later loss of one zone would have made an old loss of all zones count.
 - Keeping a network with no `init` whole, and only labelled, was weighed on paper. It needs a mark that follows each table through merges and restarts, which is a new rule in place of an old guess.
 

@@ -5,7 +5,9 @@ begin a zone. And no box is taken for dead because it has been away for long.
 import pytest
 from msgspec.structs import replace
 
+from hivewise.lab.sim.story import Story, grid_city
 from hivewise.pki.hublist import IN_USE_S, Contents, HubList
+from hivewise.routing.peer import Peer
 from hivewise.routing.ring import seating_of
 from hivewise.routing.rule import Succession
 from tests.deposits.operator import (
@@ -13,6 +15,7 @@ from tests.deposits.operator import (
     declare_lost,
     epochs,
     erase_while_down,
+    listed_keepers,
     reinstall,
     set_lease,
     sign,
@@ -195,3 +198,23 @@ def test_a_list_that_records_a_retirement_as_settled_outlasts_every_disk(is_reco
     town.publish("bob", {ROAD: 0.95})
     town.run(10)
     assert (town.status("bob").shared_s is None) == is_recorded
+
+
+@pytest.mark.long
+def test_a_wiped_box_that_kept_no_zone_does_not_wait_out_its_own_lease_when_it_gains_one():
+    story, boxes = Story(Peer, city=grid_city(2)), [f"f{n}" for n in range(8)]
+    story.boxes(boxes)
+    story.phone("ann", {(road := Story.context(1)): 0.8}, dialable=False)
+    story.settle()
+    story.run(10)
+    story.kill(*story.devices)
+    for box in boxes:
+        set_lease(story, box, 100)
+        story.wipe(box)
+    story.run(20)
+    for box in listed_keepers(story, road)[:2]:
+        story.retire(box, via="f0")
+    story.run(270)
+    assert {story.ask(box, road).outcome.reason for box in listed_keepers(story, road)} == {
+        "catching_up"
+    }

@@ -153,3 +153,30 @@ async def test_a_box_or_a_phone_has_every_metric_that_an_alert_reads(town, box):
 def test_promtool_accepts_the_alerts():
     said = subprocess.check_output(["promtool", "check", "rules", ALERTS], text=True)
     assert f"SUCCESS: {ALERTS.read_text().count('- alert:')} rules" in said
+
+
+@pytest.mark.long
+async def test_it_shows_each_disks_epoch_and_a_retired_box_until_that_has_handed_over(town):
+    async def shown():
+        return json.loads((await command(config, "--json")).stdout or "null")
+
+    async def is_handing_over():
+        return (found := await shown()) and [box["name"] for box in found["retiring"]] == ["b"]
+
+    async def is_over():
+        return (found := await shown()) and not found["retiring"] and found
+
+    first, client = await town.start("a")
+    config = town.folder / "a/node.toml"
+    _, other = await town.start("b", kind="fog", seeds=(first.peer,))
+    await client.init()
+    town.authority.list_hubs(["c"])  # its heirs cannot be whole before this one runs
+    town.authority.retire("a", "b")
+    town.authority.list_hubs(["a"])
+    shutil.copy(town.authority.folder / "revoked.pem", town.folder / "b/credentials")
+    await other.reload()
+    await eventually(is_handing_over, 30)
+    await town.start("c", kind="fog", seeds=(first.peer,))
+    found = await eventually(is_over, 60)
+    assert found["boxes"][0]["epoch"] == (await client.status()).epoch > 0
+    assert "handover: " in (await command(config)).stdout

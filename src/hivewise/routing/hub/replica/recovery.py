@@ -289,13 +289,14 @@ class Past:
         spell = self._hearing.spell
         return spell.lasts(self._agenda.now) and spell.heard_at >= spell.began_at + SETTLE_S
 
-    def review(self, unsure: list[Table], has_caught_up: bool) -> set[int]:
+    def review(self, unsure: list[Table], has_whole: bool) -> set[int]:
         """Call once the disk has been read. Returns the former keepers that it needs to merge."""
         annals, number = self.annals, self._members.seating.number
         if not self.has_quorum():
             return set()
-        if has_caught_up:
-            annals.past = _CAUGHT_UP
+        has_caught_up = has_whole or not unsure
+        if has_caught_up:  # with no zone it lacks nothing, but has learned nothing either
+            annals.past = _CAUGHT_UP if has_whole else annals.past or _NEW
         # Until a lost disk has caught up, an earlier one may have confirmed under a later list.
         if not annals.intact or (annals.past == _LOST and annals.intact_from):
             annals.intact, annals.intact_from = True, number + 1

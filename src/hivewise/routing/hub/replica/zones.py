@@ -260,8 +260,8 @@ class Tables:
             self.gave_up_at = inf
             number = self._host.hubs.current.contents.losses[-1].number
             self.filing.slices.start(self._give_up(lost, number))
-        caught_up = not self.unsure or len(self.unsure) + len(self.leaving) < len(self.all)
-        self.others |= past.review(self.unsure, caught_up)
+        has_whole = len(self.unsure) + len(self.leaving) < len(self.all)
+        self.others |= past.review(self.unsure, has_whole)
         for table in self.leaving:
             if table not in self._dropping and self.handover.is_done(table, lease_s):
                 self._dropping.add(table)
