@@ -23,10 +23,6 @@ from tests.witness import watching
 providers._get_local_constants = providers.Constants
 
 
-def pytest_configure(config):
-    config.addinivalue_line("markers", "real_clock: uses real time or sockets")
-
-
 def pytest_report_header():
     native = "native" if _build.native else "portable"
     return f"hivewise: {'compiled' if _build.compiled else 'source'} build, {native} packet path"
