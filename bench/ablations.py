@@ -21,8 +21,8 @@ from typing import Any, Final, NamedTuple
 
 from bench.ablations_variants import VARIANTS, Ablated
 from hivewise.lab.check import check_run
-from hivewise.lab.run.cluster.replay import replay
-from hivewise.lab.run.options import Options
+from hivewise.lab.cluster.options import Options
+from hivewise.lab.cluster.replay import replay
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.simulate import simulate

@@ -24,9 +24,9 @@ import polars as pl
 from bench.rivals.floor import floor_ms
 from bench.rivals.worlds import make_world
 from hivewise.lab.check import check_run
-from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.cluster.replay import play
-from hivewise.lab.run.cluster.site import Node
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.replay import play
+from hivewise.lab.cluster.site import Node
 from hivewise.lab.world import World, write_world
 
 START_S: Final = 3.0

@@ -41,11 +41,11 @@ from bench.rivals.results import (
 from bench.rivals.scoring import score
 from bench.rivals.sweep import RATES, sweep
 from bench.rivals.worlds import SHAPES, base_of, make_world
-from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.cluster.replay import replay
-from hivewise.lab.run.cluster.samples import write_sample
-from hivewise.lab.run.cluster.usage import cpu_s
-from hivewise.lab.run.options import Options
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.options import Options
+from hivewise.lab.cluster.replay import replay
+from hivewise.lab.cluster.samples import write_sample
+from hivewise.lab.cluster.usage import cpu_s
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.simulate import simulate

@@ -43,6 +43,7 @@ from bench import yardsticks
 from hivewise import Client
 from hivewise.files.maps import COLUMNS, read_map
 from hivewise.links.agenda import Agenda
+from hivewise.links.authority import Authority
 from hivewise.links.secure import SecureWire
 from hivewise.model.aliases import alias
 from hivewise.model.context import SLOT_BITS, context_of, split
@@ -53,7 +54,6 @@ from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.datagrams import open_socket
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.reactor import clock
-from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
 from hivewise.routing.interface import LONGEST_LEASE_S, Host, Settings
 from hivewise.routing.messages import LEVEL, Question, Reply

@@ -30,9 +30,9 @@ from bench.rivals.scoring import after_ramp
 from bench.rivals.worlds import RAMP_S, RAMPS, SHAPES, make_world
 from bench.targets_text import details, summary
 from hivewise.lab.check import check_run
-from hivewise.lab.run.cluster.part import Part
+from hivewise.lab.cluster.options import Options
+from hivewise.lab.cluster.part import Part
 from hivewise.lab.run.gather import gather
-from hivewise.lab.run.options import Options
 from hivewise.lab.run.plan import read_plan, write_plan
 from hivewise.lab.world import write_world
 from hivewise.lab.world.generate import SCENARIOS

@@ -24,9 +24,9 @@ from bench.rivals.scoring import score
 from bench.rivals.worlds import make_world
 from bench.targets_text import details, summary
 from hivewise import _build
-from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.cluster.replay import replay
-from hivewise.lab.run.options import Options
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.options import Options
+from hivewise.lab.cluster.replay import replay
 from hivewise.lab.world import write_world
 from hivewise.lab.world.generate import SCENARIOS
 

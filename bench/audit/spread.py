@@ -21,11 +21,11 @@ from bench.audit.__main__ import say
 from bench.audit.city import rows
 from bench.audit.machines import add_writes
 from hivewise import Client, HivewiseError
-from hivewise.lab.run.cluster.part import Part
-from hivewise.lab.run.cluster.site import Node, Site
-from hivewise.lab.run.options import Options
+from hivewise.lab.cluster.options import Options
+from hivewise.lab.cluster.part import Part
+from hivewise.lab.cluster.site import Node, Site
 from hivewise.lab.run.plan import write_plan
-from hivewise.pki.authority import Authority
+from hivewise.links.authority import Authority
 
 SECONDS = 430
 ACTS_S, GAP_S = (5, 190, 378), 7

@@ -24,8 +24,8 @@ from random import Random
 
 import hivewise
 from hivewise import BlockingClient, Client, Observation
+from hivewise.links.authority import Authority
 from hivewise.node.config import Config, write_config
-from hivewise.pki.authority import Authority
 
 ROADS, KNOWN = 50_000, 1000
 SECONDS = 1.0

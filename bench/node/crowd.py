@@ -17,13 +17,13 @@ from types import SimpleNamespace
 import uvloop
 
 from hivewise.links.agenda import Agenda
+from hivewise.links.authority import Authority
 from hivewise.links.handshake import MAX_ANSWERING
 from hivewise.links.secure import SecureWire
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.datagrams import open_socket
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.reactor import clock
-from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
 
 ROUND_TRIP_S = 0.05

@@ -23,8 +23,8 @@ import numpy as np
 import uvloop
 
 from hivewise import Client, Observation, Reply
+from hivewise.links.authority import Authority
 from hivewise.node.config import Config, write_config
-from hivewise.pki.authority import Authority
 
 HIVEWISE = (sys.executable, "-m", "hivewise")
 TODAY = dt.datetime(2027, 1, 4)

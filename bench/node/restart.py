@@ -14,8 +14,8 @@ import time
 from pathlib import Path
 from subprocess import DEVNULL
 
-from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.cluster.processes import confine
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.processes import confine
 
 PROMISE_S = 5.0
 AFTER_S = 8.0

@@ -12,11 +12,11 @@ from pathlib import Path
 from bench.node.transport import DIALS, FOG, PAYLOAD, End, resident_kib
 from hivewise.lab.citylinks import delay_s
 from hivewise.links.agenda import Agenda
+from hivewise.links.authority import Authority
 from hivewise.links.endpoint import Endpoint
 from hivewise.links.link import Link
 from hivewise.links.secure import REVIEW_S, SecureWire
 from hivewise.links.wire import Early
-from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
 from hivewise.pki.keys import make_request, new_key
 

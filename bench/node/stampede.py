@@ -10,7 +10,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from hivewise.pki.authority import Authority
+from hivewise.links.authority import Authority
 from tests.secure.harness import Device
 from tests.secure.slow import Stampede
 

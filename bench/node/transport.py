@@ -12,8 +12,8 @@ from pathlib import Path
 
 from hivewise.lab.citylinks import delay_s
 from hivewise.links.agenda import Agenda
+from hivewise.links.authority import Authority
 from hivewise.links.secure import SecureWire
-from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
 from hivewise.pki.keys import make_request, new_key
 from hivewise.pki.revocations import KnownRevocations

@@ -9,9 +9,9 @@ from collections import Counter
 from pathlib import Path
 from typing import Final
 
-from hivewise.lab.run.cluster.replay import replay
-from hivewise.lab.run.cluster.samples import read_samples
-from hivewise.lab.run.options import Options
+from hivewise.lab.cluster.options import Options
+from hivewise.lab.cluster.replay import replay
+from hivewise.lab.cluster.samples import read_samples
 from hivewise.lab.sim.waits import OUTCOMES, pace_of
 from hivewise.links.wire import Address
 from hivewise.node.runtime.driver import Driver

@@ -11,8 +11,8 @@ from tempfile import TemporaryDirectory
 
 from playwright.async_api import async_playwright
 
+from hivewise.lab.cluster.cluster import Cluster
 from hivewise.lab.console import serve
-from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.world import write_world
 from hivewise.lab.world.generate import generate
 

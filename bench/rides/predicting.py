@@ -23,6 +23,7 @@ from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
 from hivewise import BadRequest, Client, Fix
+from hivewise.links.authority import Authority
 from hivewise.maps.mapfile import write_map
 from hivewise.maps.osm import read_extract
 from hivewise.matching.course import finished
@@ -31,7 +32,6 @@ from hivewise.matching.roads import Roads
 from hivewise.matching.routes import match_line
 from hivewise.node.config import Config
 from hivewise.node.runtime.assembly import serve
-from hivewise.pki.authority import Authority
 
 BOXES = 5
 SHORTEST_S = 60

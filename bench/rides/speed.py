@@ -61,9 +61,9 @@ def match_alone(city: MapFile) -> None:
 
 async def on_a_node(path: Path, rides: list[list[Timed]], folder: Path) -> None:
     from hivewise import Client
+    from hivewise.links.authority import Authority
     from hivewise.node.config import Config
     from hivewise.node.runtime.assembly import serve
-    from hivewise.pki.authority import Authority
 
     Authority.create(folder / "ca").provision("box", folder / "box", role="fog")
     config = Config(

@@ -11,7 +11,7 @@ from typing import Any, Final, NamedTuple, TypeAlias
 
 from bench.rivals.base import Machines as Machines
 from bench.rivals.textbook.router import Textbook, Tuning
-from hivewise.lab.run.cluster.processes import processors
+from hivewise.lab.cluster.processes import processors
 from hivewise.routing.interface import Host
 
 CPUS_A_SHARD: Final = 4

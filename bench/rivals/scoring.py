@@ -15,7 +15,7 @@ from bench.rivals.worlds import RAMP_S, RAMPS
 from hivewise.lab.check import check_run
 from hivewise.lab.check.offers import Asked, Offers
 from hivewise.lab.check.run import Run
-from hivewise.lab.run.cluster.samples import read_samples
+from hivewise.lab.cluster.samples import read_samples
 from hivewise.lab.world import World
 from hivewise.model.context import Context, context_of, split
 

@@ -9,9 +9,9 @@ import pytest
 
 from hivewise import Client
 from hivewise.lab.check import broken, check_run
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.options import Options
 from hivewise.lab.recorder import Recorder
-from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.options import Options
 from hivewise.lab.sim import app
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.story import grid_city

@@ -1,4 +1,4 @@
-from hivewise.lab.run.cluster.board import Board
+from hivewise.lab.cluster.board import Board
 from tests.cluster.test_links import FOG, OTHER, PHONE, STATIONS, End
 
 

@@ -16,7 +16,7 @@ def test_an_embedded_node_has_all_the_source_but_the_commands_the_authority_and_
     left_out = {name.removeprefix("hivewise/") for name in left_out}
     assert left_out - {"__pycache__", "_compiled", "pki", "maps"} == {
         *("__main__.py", "_packets.c", "cli", "enrolment", "lab", "maps/overlaying.py"),
-        *(f"pki/{name}.py" for name in ("authority", "delegation", "ledger", "seating", "series")),
+        *(f"pki/{name}.py" for name in ("delegation", "ledger", "seating", "series")),
         *(f"maps/{name}.py" for name in ("building", "geojson", "publishing", "review")),
     }
     needs = {need.partition(";")[0] for need in EMBED["project"]["dependencies"]}

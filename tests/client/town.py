@@ -11,9 +11,9 @@ from contextlib import AsyncExitStack
 import aiohttp
 
 from hivewise import Client, Observation
+from hivewise.links.authority import Authority
 from hivewise.node.config import Config, load_config, write_config
 from hivewise.node.runtime.assembly import serve
-from hivewise.pki.authority import Authority
 
 MONDAY = dt.date(2027, 1, 4)
 FREE_FLOW_S = 30

@@ -7,8 +7,8 @@ from msgspec import msgpack
 
 from hivewise import Client, Observation
 from hivewise.lab.check import check_run
-from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.options import Options
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.options import Options
 from tests.client.town import eventually
 from tests.cluster.launch import hivewise, rows, small_world
 

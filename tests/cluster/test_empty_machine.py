@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from hivewise.lab.run.options import Options
+from hivewise.lab.cluster.options import Options
 from hivewise.lab.run.plan import write_plan
 from hivewise.lab.run.ports import reserve_ports
 from hivewise.lab.run.runner import play_part

@@ -10,8 +10,8 @@ from random import Random
 import pytest
 
 from hivewise.lab.citylinks import LOST, NAT_EXPIRY_S, PAGING_S, carrier, delay_s
-from hivewise.lab.run.cluster.board import Board
-from hivewise.lab.run.cluster.shim import Shim, Station
+from hivewise.lab.cluster.board import Board
+from hivewise.lab.cluster.shim import Shim, Station
 from hivewise.lab.run.cuts import Cuts
 
 FOG, PHONE, HIDDEN, OTHER = (("127.0.0.1", port) for port in range(4))

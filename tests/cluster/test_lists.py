@@ -2,8 +2,8 @@
 
 import pytest
 
-from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.options import Options
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.options import Options
 from hivewise.pki.certs import Credentials
 from tests.cluster.launch import small_world
 

@@ -11,9 +11,9 @@ import numpy as np
 import pytest
 
 from hivewise.lab.check import check_run
+from hivewise.lab.cluster.options import ClusterError, Options
 from hivewise.lab.run.gather import SAME_EVENT_S, gather
 from hivewise.lab.run.lives import PULSE_FILE, read_life
-from hivewise.lab.run.options import ClusterError, Options
 from hivewise.lab.run.plan import read_plan, write_plan
 from hivewise.lab.run.ports import reserve_ports
 from hivewise.lab.world import Observations

@@ -12,10 +12,10 @@ import pytest
 
 from hivewise import Client
 from hivewise.lab.check import check_run
-from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.cluster.replay import play, replay
-from hivewise.lab.run.cluster.samples import read_samples
-from hivewise.lab.run.options import ClusterError, Options
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.options import ClusterError, Options
+from hivewise.lab.cluster.replay import play, replay
+from hivewise.lab.cluster.samples import read_samples
 from hivewise.lab.world import Observations
 from hivewise.routing.peer import Peer
 from tests.client.town import eventually

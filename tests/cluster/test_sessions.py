@@ -4,9 +4,9 @@ import os
 
 import pytest
 
-from hivewise.lab.run.cluster import cluster, device
-from hivewise.lab.run.cluster.replay import replay
-from hivewise.lab.run.options import Options
+from hivewise.lab.cluster import cluster, device
+from hivewise.lab.cluster.options import Options
+from hivewise.lab.cluster.replay import replay
 from tests.cluster.launch import small_world
 
 

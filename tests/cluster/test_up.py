@@ -13,8 +13,8 @@ import pytest
 
 from hivewise.client import Client
 from hivewise.lab.check import check_run
-from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.options import Options
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.options import Options
 from tests.client.town import eventually as in_the_end
 from tests.cluster.launch import (
     HIVEWISE,

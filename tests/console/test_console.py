@@ -23,6 +23,8 @@ from hivewise import Client
 from hivewise.api.meanings import REASONS
 from hivewise.api.replies import Leg, Reply, Step, Trip
 from hivewise.cli.show import describe_reply
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.options import Options
 from hivewise.lab.console import serve
 from hivewise.lab.console import show as show_module
 from hivewise.lab.console.commutes import route_through
@@ -31,8 +33,6 @@ from hivewise.lab.console.layout import Layout
 from hivewise.lab.console.narration import about_labels
 from hivewise.lab.console.show import FRESH_S, Show
 from hivewise.lab.console.survey import Survey
-from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.options import Options
 from hivewise.lab.world import write_world
 from hivewise.lab.world.generate import generate
 from hivewise.model.context import slot_of

@@ -10,9 +10,9 @@ from itertools import cycle
 import pytest
 
 from hivewise import BadRequest, embed
+from hivewise.links.authority import Authority
 from hivewise.maps import mapfile
 from hivewise.node.editions import shelf
-from hivewise.pki.authority import Authority
 from hivewise.pki.edition import edition_in
 from tests.client.town import MONDAY, answered, eventually, rest, trips
 from tests.editions.publishing import (

@@ -20,9 +20,9 @@ from hivewise.cli.ca import app
 from hivewise.enrolment import server
 from hivewise.enrolment.issuer import Issuer
 from hivewise.enrolment.tokens import make_token
+from hivewise.links.authority import Authority
 from hivewise.node.keys import key_id
 from hivewise.node.runtime.kept import KeptFile
-from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import DAY_S, load_key, public_bytes, read_identities
 from hivewise.pki.keys import make_request, new_key

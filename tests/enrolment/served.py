@@ -10,8 +10,8 @@ import msgspec
 
 from hivewise.api.enrolment import Application
 from hivewise.enrolment.tokens import make_token
+from hivewise.links.authority import Authority
 from hivewise.node.keys import device_key_id, key_id
-from hivewise.pki.authority import Authority
 from hivewise.pki.identity import DAY_S, load_key, public_bytes
 from hivewise.pki.keys import make_request, new_key
 from tests.client.town import MONDAY, OWN_HOST, Town, eventually

@@ -14,9 +14,9 @@ from hivewise.api.errors import NotAllowed
 from hivewise.enrolment.issuer import Issuer
 from hivewise.enrolment.register import Register
 from hivewise.enrolment.tokens import AUDIENCE, load_secret
+from hivewise.links.authority import Authority
 from hivewise.node.config import MAX_DEPOSIT_S
 from hivewise.node.keys import key_id
-from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import verify_hubs
 from hivewise.pki.certs import Credentials
 from hivewise.pki.edition import Edition, sign_edition, verify_edition

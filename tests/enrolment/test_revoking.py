@@ -14,7 +14,7 @@ from aiohttp.test_utils import TestClient, TestServer
 from hivewise.enrolment.orders import Orders
 from hivewise.enrolment.register import Register
 from hivewise.enrolment.server import Service
-from hivewise.pki.authority import HANDED_OVER, Authority
+from hivewise.links.authority import HANDED_OVER, Authority
 from hivewise.pki.identity import DAY_S, dated_mark
 from hivewise.pki.keys import make_request, new_key
 from hivewise.pki.revocations import KnownRevocations

@@ -7,8 +7,8 @@ import msgspec
 import pytest
 
 from hivewise.enrolment.orders import Orders
+from hivewise.links.authority import Authority, service_key_in
 from hivewise.node.runtime.kept import read_bulletin
-from hivewise.pki.authority import Authority, service_key_in
 from hivewise.pki.bulletin import FOR_GOOD
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import SERVICE_SERIAL_BITS, CertificateError, key_mark

@@ -17,10 +17,10 @@ from hivewise import NotAllowed, Unavailable, embed
 from hivewise.api.enrolment import Application, News
 from hivewise.enrolment.issuer import Issuer
 from hivewise.enrolment.register import Register
+from hivewise.links.authority import HANDED_OVER
 from hivewise.node import enrolling
 from hivewise.node.config import ConfigError
 from hivewise.pki import identity
-from hivewise.pki.authority import HANDED_OVER
 from hivewise.pki.certs import Credentials
 from hivewise.pki.keys import make_request
 from tests.client.town import answered, confirmed, eventually, http, trips

@@ -14,12 +14,12 @@ from typer.testing import CliRunner
 
 from hivewise.cli.app import app
 from hivewise.files.maps import COLUMNS, read_map
+from hivewise.links.authority import Authority
 from hivewise.maps.mapfile import MapFile, write_map
 from hivewise.maps.publishing import publish
 from hivewise.maps.sources import open_map
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import Segment
-from hivewise.pki.authority import Authority
 from hivewise.pki.edition import signed_in, verify_edition
 from tests.maps.towns import streets
 

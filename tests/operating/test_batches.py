@@ -13,7 +13,7 @@ from bench.rollout import roll_out
 from hivewise.cli.app import app
 from hivewise.cli.batches import plan_restart
 from hivewise.lab.sim.story import grid_city
-from hivewise.pki.authority import Authority
+from hivewise.links.authority import Authority
 from hivewise.pki.hublist import Contents, HubList
 from hivewise.routing.ring import Seating, seats_in
 

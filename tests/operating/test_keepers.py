@@ -11,10 +11,10 @@ import pytest
 
 from hivewise import Client, Unavailable
 from hivewise.api.fleet import MOST_STUCK, Box, Fleet
-from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.options import Options
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.options import Options
+from hivewise.links.authority import Authority
 from hivewise.model.citymap import LINE
-from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
 from hivewise.pki.hublist import IN_USE_S
 from hivewise.pki.identity import key_mark

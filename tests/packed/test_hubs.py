@@ -5,8 +5,8 @@ from contextlib import closing
 import numpy as np
 import pytest
 
+from hivewise.lab.cluster.options import ClusterError, Options
 from hivewise.lab.records import VISIT
-from hivewise.lab.run.options import ClusterError, Options
 from hivewise.lab.run.packed.dealing import deal
 from hivewise.lab.run.packed.devices import Devices
 from hivewise.lab.run.packed.journal import Journal, Opening

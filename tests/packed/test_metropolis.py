@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from hivewise.lab.check import check_run
+from hivewise.lab.cluster.options import Options
 from hivewise.lab.run import runner
-from hivewise.lab.run.options import Options
 from hivewise.lab.run.packed.dealing import deal
 from hivewise.lab.run.plan import Packing, write_plan
 from hivewise.lab.run.ports import reserve_ports

@@ -11,9 +11,9 @@ import polars as pl
 import pytest
 
 from hivewise.lab.check import check_run
+from hivewise.lab.cluster.options import Options
 from hivewise.lab.records import replies_part
 from hivewise.lab.run import runner
-from hivewise.lab.run.options import Options
 from hivewise.lab.run.plan import Packing, write_plan
 from hivewise.lab.run.ports import reserve_ports
 from hivewise.lab.world.parts import load_part, write_parts

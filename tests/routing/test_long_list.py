@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
-from hivewise.pki.authority import Authority
+from hivewise.links.authority import Authority
 from hivewise.pki.certs import CertificateError, Credentials
 from hivewise.routing.peer import Peer
 

@@ -1,6 +1,6 @@
 import pytest
 
-from hivewise.pki.authority import Authority
+from hivewise.links.authority import Authority
 from tests.secure.harness import Device, Network
 from tests.secure.rigs import RealRig, SimRig
 

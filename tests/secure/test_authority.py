@@ -10,9 +10,9 @@ import pytest
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ed25519
 
+from hivewise.links.authority import Authority
 from hivewise.model.aliases import alias
 from hivewise.model.citymap import zone_at
-from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import DAY_S, CertificateError, Fault, read_identities
 from hivewise.pki.keys import make_request, new_key

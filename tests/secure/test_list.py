@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from hivewise.links.authority import Authority
 from hivewise.pki import seating
-from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import DAY_S, CertificateError
 from hivewise.pki.keys import make_request, new_key

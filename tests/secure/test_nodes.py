@@ -10,12 +10,12 @@ from dataclasses import replace
 import pytest
 
 from hivewise.api.errors import BadRequest
+from hivewise.links.authority import Authority
 from hivewise.links.tickets import Tickets
 from hivewise.node.config import ConfigError, load_config, split_address
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime import kept
 from hivewise.node.runtime.assembly import serve
-from hivewise.pki.authority import Authority
 from hivewise.pki.certs import DAY_S, Credentials
 from hivewise.routing.interface import Observer
 from hivewise.routing.peer import Peer

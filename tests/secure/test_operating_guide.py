@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from hivewise.links.authority import Authority
 from hivewise.node.runtime.kept import read_bulletin
-from hivewise.pki.authority import Authority
 from tests.secure.machines import NODES, Machines, eventually, needs_tools
 
 DOCS = Path(__file__).parents[2] / "docs"

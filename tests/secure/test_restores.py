@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
+from hivewise.links.authority import Authority
 from hivewise.links.wire import DIAL_TIMEOUT_S
 from hivewise.pki import ledger
-from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import Bulletin
 from hivewise.pki.identity import DAY_S, CertificateError, Fault
 from hivewise.pki.revocations import KnownRevocations

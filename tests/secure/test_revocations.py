@@ -7,8 +7,8 @@ import time
 import pytest
 from cryptography import x509
 
+from hivewise.links.authority import Authority
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PAYLOAD
-from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import LIST_ENTRIES, RevocationList
 from hivewise.pki.identity import DAY_S, CertificateError
 from hivewise.pki.revocations import KnownRevocations

@@ -5,8 +5,8 @@ import time
 
 import pytest
 
+from hivewise.links.authority import Authority
 from hivewise.node.runtime import kept
-from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import Bulletin
 from hivewise.pki.identity import DAY_S, CertificateError, Fault
 from hivewise.pki.ledger import Ledger
@@ -282,7 +282,7 @@ def test_a_successor_that_the_old_ledger_does_not_name_signs_nothing(authority, 
 
     def fail_from_the_commit_on(ledger):
         if ledger.successor:
-            failed.setattr("hivewise.pki.authority.open_ledger", refuse)
+            failed.setattr("hivewise.links.authority.open_ledger", refuse)
             refuse()
         return restamp(ledger)
 

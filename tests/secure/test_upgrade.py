@@ -16,8 +16,8 @@ from hivewise.api.enrolment import PROOF, Visit
 from hivewise.api.errors import NotAllowed
 from hivewise.enrolment.issuer import Issuer
 from hivewise.enrolment.register import Register
+from hivewise.links.authority import Authority
 from hivewise.links.wire import DIAL_TIMEOUT_S
-from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import Bulletin
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import BACKDATE_S

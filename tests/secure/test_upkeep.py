@@ -16,12 +16,12 @@ from typer.testing import CliRunner
 from hivewise.api.errors import Unavailable
 from hivewise.api.lag import Lag
 from hivewise.cli.app import app
+from hivewise.links.authority import Authority
 from hivewise.node.config import ConfigError, load_config
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime import driver, kept
 from hivewise.node.runtime.assembly import serve
 from hivewise.node.store.archive import Archive
-from hivewise.pki.authority import Authority
 from hivewise.pki.certs import DAY_S, CertificateError, Credentials, stamp_files
 from hivewise.routing.greetings import Revoked
 from tests.client.conftest import town  # noqa: F401

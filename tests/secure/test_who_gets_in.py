@@ -11,11 +11,11 @@ from hypothesis import strategies as st
 from OpenSSL import SSL
 
 from hivewise.links.answering import MAX_UNPROVEN
+from hivewise.links.authority import Authority
 from hivewise.links.handshake import HEADER_BYTES, VERSION, Kind, packet
 from hivewise.links.secure import REVIEW_S, SecureWire
 from hivewise.links.tls import Tls, make_context
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET
-from hivewise.pki.authority import Authority
 from hivewise.pki.certs import DAY_S, CertificateError, Credentials, load_key
 from tests.secure.harness import Device, Network, is_kind
 

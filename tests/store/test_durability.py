@@ -10,7 +10,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from hivewise.lab.run.cluster.site import write_history
+from hivewise.lab.cluster.site import write_history
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import mode_of, split

@@ -9,9 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from hivewise.links.authority import Authority
 from hivewise.node.store.sqlite.database import FILE_NAME
 from hivewise.pki import stamps
-from hivewise.pki.authority import Authority
 from hivewise.pki.stamps import is_original, note_original
 from tests.store.trips import ROAD, add, erase, replace_store, sharing, shown
 

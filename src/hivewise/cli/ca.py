@@ -21,6 +21,7 @@ from hivewise.enrolment.register import Register
 from hivewise.enrolment.retiring import Retiring
 from hivewise.files.numbers import DecimalMark
 from hivewise.files.table import FileError
+from hivewise.links import authority as ca
 from hivewise.maps import publishing
 from hivewise.maps.sources import import_map, open_edition, open_map
 from hivewise.model.aliases import ALIAS_MARK, alias
@@ -30,7 +31,6 @@ from hivewise.node.config import load_config
 from hivewise.node.editions.following import held_edition
 from hivewise.node.keys import device_key_id
 from hivewise.node.runtime.kept import read_bulletin
-from hivewise.pki import authority as ca
 from hivewise.pki.certs import Credentials
 from hivewise.pki.delegation import DELEGATION_FILE, SERVICE_KEY_FILE, TOKEN_SECRET_FILE
 from hivewise.pki.disk import make_folder, write_new

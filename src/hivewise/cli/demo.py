@@ -14,13 +14,13 @@ from hivewise.api.errors import Unavailable
 from hivewise.cli.lab import errors_reported, progress, run_until_signalled
 from hivewise.cli.map import read_extract
 from hivewise.cli.progress import progress_shown
-from hivewise.lab.run.options import Options
+from hivewise.lab.cluster.options import Options
 from hivewise.maps.sources import extract_format, open_map
 from hivewise.model.context import Weather
 from hivewise.routing.interface import MAX_DEADLINE_S
 
 if TYPE_CHECKING:
-    from hivewise.lab.run.cluster.cluster import Cluster
+    from hivewise.lab.cluster.cluster import Cluster
 
 QUESTION: Final[tuple[int, str, Weather]] = (8812, "08:10", "rain")
 _PATIENCE_MS: Final = round(1000 * MAX_DEADLINE_S)
@@ -36,7 +36,7 @@ def demo(
     ] = None,
 ) -> None:
     """Start a small city, ask it a question, and serve its console. Nothing is left behind."""
-    from hivewise.lab.run.cluster.processes import raise_open_file_limit
+    from hivewise.lab.cluster.processes import raise_open_file_limit
 
     with errors_reported(), TemporaryDirectory(prefix="hivewise-demo-") as folder:
         raise_open_file_limit()
@@ -49,8 +49,8 @@ def _program() -> list[str]:
 
 
 def _invent(folder: Path, devices: int, map: Path | None) -> "Cluster":
+    from hivewise.lab.cluster.cluster import Cluster
     from hivewise.lab.console.streets import ClusterOnStreets, streets_to_show
-    from hivewise.lab.run.cluster.cluster import Cluster
     from hivewise.lab.world import write_map, write_world
     from hivewise.lab.world.generate import generate
 

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Annotated, Final, Literal
 
 import typer
 
-from hivewise.lab.run.options import ClusterError, Options
+from hivewise.lab.cluster.options import ClusterError, Options
 from hivewise.node.config import MAX_DEPOSIT_S
 
 if TYPE_CHECKING:
@@ -166,7 +166,7 @@ def up(
     """Start a process for each device, with its history, and keep them up until SIGTERM."""
     from hivewise.cli.local import announce
     from hivewise.lab import console
-    from hivewise.lab.run.cluster.cluster import Cluster
+    from hivewise.lab.cluster.cluster import Cluster
 
     options = Options(links, lease_ms, hold_back, deposit_s, progress=progress)
 

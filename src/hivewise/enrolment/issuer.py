@@ -25,10 +25,10 @@ from hivewise.enrolment.orders import Orders
 from hivewise.enrolment.register import Phone, Register
 from hivewise.enrolment.retiring import Retiring
 from hivewise.enrolment.tokens import load_secret, read_token
+from hivewise.links.authority import read_request
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.node.keys import key_id
 from hivewise.pki import identity as ids
-from hivewise.pki.authority import read_request
 from hivewise.pki.bulletin import FOR_GOOD
 from hivewise.pki.delegation import TOKEN_SECRET_FILE
 from hivewise.pki.edition import EDITION_FILE, edition_in

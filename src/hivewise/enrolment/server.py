@@ -24,8 +24,8 @@ from hivewise.enrolment.gaps import REFUSAL
 from hivewise.enrolment.issuer import Issuer
 from hivewise.enrolment.orders import Orders
 from hivewise.enrolment.register import PAGE, REGISTER_FILE, Phone, Register, phones_after
+from hivewise.links.authority import service_key_in
 from hivewise.node.http.connections import connection_of
-from hivewise.pki.authority import service_key_in
 from hivewise.pki.delegation import DELEGATION_FILE, SERVICE_KEY_FILE, TOKEN_SECRET_FILE
 from hivewise.pki.edition import EDITION_FILE
 from hivewise.pki.identity import CertificateError

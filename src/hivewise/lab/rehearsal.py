@@ -12,13 +12,13 @@ from random import Random
 from typing import Final
 
 from hivewise.links.agenda import Agenda
+from hivewise.links.authority import Authority
 from hivewise.links.secure import SecureWire
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import context_of
 from hivewise.model.posterior import STEP
 from hivewise.model.publishing import Model
-from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
 from hivewise.pki.known_hubs import KnownHubs
 from hivewise.routing.interface import DEFAULT_CAPACITY, Host, Kind, Router, Settings

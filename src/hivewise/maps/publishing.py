@@ -1,5 +1,6 @@
 """The authority's side of an edition: what may follow the last one, and its file."""
 
+from hivewise.links.authority import Authority
 from hivewise.maps.body import write_body
 from hivewise.maps.mapfile import MapFile
 from hivewise.maps.sources import open_map
@@ -7,7 +8,6 @@ from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap, Segment, junctions
 from hivewise.model.comparing import Comparison, compare
 from hivewise.model.revising import publishing
-from hivewise.pki.authority import Authority
 from hivewise.pki.edition import EDITION_FILE, Edition, copy_with_header, edition_in
 from hivewise.pki.identity import CertificateError
 

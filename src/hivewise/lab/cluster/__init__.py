@@ -1,1 +1,4 @@
-"""The lab's public names, for scripts. The code is in `hivewise.lab.run`."""
+"""A world played on real processes. Start at `cluster.Cluster`.
+
+Node processes import this package, so it imports nothing itself.
+"""

@@ -12,10 +12,10 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from hivewise.api.errors import HivewiseError
+from hivewise.lab.cluster.cluster import Cluster
 from hivewise.lab.console.layout import Layout
 from hivewise.lab.console.show import Button, Seen, Show
 from hivewise.lab.console.survey import Survey
-from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.ports import LOOPBACK
 from hivewise.model.context import Weather
 

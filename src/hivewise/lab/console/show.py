@@ -18,12 +18,12 @@ import numpy as np
 from hivewise.api.errors import BadRequest, HivewiseError
 from hivewise.api.questions import DEADLINE_MS, time_of_day
 from hivewise.api.replies import Reply
+from hivewise.lab.cluster.cluster import Cluster
 from hivewise.lab.console.commutes import route_through
 from hivewise.lab.console.journey import describe, hops_of
 from hivewise.lab.console.layout import Layout
 from hivewise.lab.console.narration import about_a_route, about_labels, about_the_cut, about_trouble
 from hivewise.lab.console.survey import Survey
-from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.world import leases_s
 from hivewise.model.context import WEATHERS, Context, Weather, context_of, slot_of, split
 from hivewise.model.posterior import STEP

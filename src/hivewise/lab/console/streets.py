@@ -5,9 +5,9 @@ from heapq import nsmallest
 from pathlib import Path
 from typing import Final
 
-from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.cluster.site import Site
-from hivewise.lab.run.options import Options
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.options import Options
+from hivewise.lab.cluster.site import Site
 from hivewise.model.citymap import CityMap
 
 MOST_DRAWN: Final = 40_000

@@ -9,7 +9,7 @@ from typing import Final
 from hivewise.api.device import Status
 from hivewise.api.errors import HivewiseError
 from hivewise.client import Client
-from hivewise.lab.run.cluster.cluster import Cluster
+from hivewise.lab.cluster.cluster import Cluster
 from hivewise.model.context import Context, slot_of, split
 
 _LEAVES_A_ROUND: Final = 100

@@ -13,11 +13,11 @@ import polars as pl
 from hivewise.api.questions import DEADLINE_MS
 from hivewise.files.numbers import number
 from hivewise.files.table import FileError, read_table
+from hivewise.lab.cluster.options import ClusterError, refuse_if_used
 from hivewise.lab.merge import merge
 from hivewise.lab.names import Names
 from hivewise.lab.records import PARTS, Outage, RunInfo, RunLog, Tapes
 from hivewise.lab.run.lives import PULSE_S, Life, Row, added, find_lives
-from hivewise.lab.run.options import ClusterError, refuse_if_used
 from hivewise.lab.run.plan import Plan
 from hivewise.lab.world import CUTS, Action, World, leases_s, read_world
 from hivewise.lab.world.blocks import ARROW

@@ -14,10 +14,10 @@ import msgspec
 import numpy as np
 
 from hivewise.files.table import read_table
+from hivewise.lab.cluster.options import ClusterError
 from hivewise.lab.merge import read_keys, read_tapes
 from hivewise.lab.names import Names
 from hivewise.lab.records import PARTS, NodeRow, Tapes, replies_part, stalls_part
-from hivewise.lab.run.options import ClusterError
 from hivewise.lab.run.packed import journal
 
 PULSE_FILE: Final = "pulse.json"

@@ -11,13 +11,13 @@ from typing import Any, Final, Literal
 import msgspec
 
 from hivewise.lab.citylinks import Links
+from hivewise.lab.cluster.options import ClusterError, Options
 from hivewise.lab.records import Outage, RunInfo, world_digest
-from hivewise.lab.run.options import ClusterError, Options
 from hivewise.lab.world import Device, Event, read_roll
 from hivewise.lab.world.cast import Cast
 from hivewise.lab.world.parts import read_recipe
+from hivewise.links.authority import Authority
 from hivewise.links.wire import Address
-from hivewise.pki.authority import Authority
 from hivewise.pki.keys import make_request, new_key
 
 _FILE: Final = "plan.json"

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Final
 
-from hivewise.lab.run.options import ClusterError
+from hivewise.lab.cluster.options import ClusterError
 
 LOOPBACK: Final = "127.0.0.1"
 

@@ -8,12 +8,12 @@ from collections.abc import Sequence
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from hivewise.lab.cluster import replay as cluster
+from hivewise.lab.cluster.options import ClusterError, Options, refuse_if_used
+from hivewise.lab.cluster.part import Part
 from hivewise.lab.records import Outage
 from hivewise.lab.run import slices
-from hivewise.lab.run.cluster import replay as cluster
-from hivewise.lab.run.cluster.part import Part
 from hivewise.lab.run.gather import gather
-from hivewise.lab.run.options import ClusterError, Options, refuse_if_used
 from hivewise.lab.run.packed import launcher
 from hivewise.lab.run.packed.journal import JOURNAL_SUFFIX
 from hivewise.lab.run.plan import Packing, read_plan, write_plan

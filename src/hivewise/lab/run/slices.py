@@ -26,12 +26,12 @@ import polars as pl
 from hivewise.api.questions import DEADLINE_MS
 from hivewise.files.maps import read_map
 from hivewise.lab.check import check_slice
+from hivewise.lab.cluster.options import ClusterError
 from hivewise.lab.names import Names
 from hivewise.lab.records import NodeRow, Outage, RunInfo, RunLog
 from hivewise.lab.resolving import Resolver
 from hivewise.lab.run.gather import losses, write_run
 from hivewise.lab.run.lives import added, read_life
-from hivewise.lab.run.options import ClusterError
 from hivewise.lab.run.packed.journal import JOURNAL_SUFFIX
 from hivewise.lab.run.plan import Plan
 from hivewise.lab.world import Device, Ints, Observations, Questions, World, leases_s

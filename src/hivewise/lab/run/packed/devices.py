@@ -25,13 +25,13 @@ from hivewise.lab.world import CUTS, Action, Device, Ints
 from hivewise.lab.world.cast import SEEDS
 from hivewise.lab.world.parts import Part
 from hivewise.links.agenda import Agenda, Timer, cancel
+from hivewise.links.authority import Authority
 from hivewise.links.secure import SecureWire
 from hivewise.links.tickets import Tickets
 from hivewise.model.estimate import Estimate
 from hivewise.model.holdback import Leg
 from hivewise.model.observation import Sample
 from hivewise.node.runtime.peering import ANSWERING, GOODBYE_S
-from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import verify_hubs
 from hivewise.pki.certs import Credentials, Identity
 from hivewise.pki.hublist import NO_HUBS, KnownList

@@ -17,7 +17,7 @@ from typing import Final
 
 import msgspec
 
-from hivewise.lab.run.options import ClusterError
+from hivewise.lab.cluster.options import ClusterError
 from hivewise.lab.run.packed.switch import TO_THE_PROCESS
 from hivewise.lab.run.plan import Plan
 from hivewise.routing.params import GRACE_S, TRUST_S

@@ -12,13 +12,13 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import Final
 
+from hivewise.lab.cluster.options import ClusterError, Options
 from hivewise.lab.run import slices
-from hivewise.lab.run.options import ClusterError, Options
 from hivewise.lab.run.packed.director import Director
 from hivewise.lab.run.packed.worker import Job, Worker
 from hivewise.lab.run.plan import Plan
 from hivewise.lab.world.parts import load_part
-from hivewise.pki.authority import Authority
+from hivewise.links.authority import Authority
 from hivewise.routing.peer import Peer
 
 _FORK: Final = multiprocessing.get_context("fork")

@@ -17,9 +17,9 @@ import msgspec
 import numpy as np
 
 from hivewise.api.questions import DEADLINE_MS
-from hivewise.lab.run.cluster.replay import READY_S
+from hivewise.lab.cluster.options import ClusterError
+from hivewise.lab.cluster.replay import READY_S
 from hivewise.lab.run.forming import hub_lacks
-from hivewise.lab.run.options import ClusterError
 from hivewise.lab.run.packed.apps import Apps
 from hivewise.lab.run.packed.dealing import deal
 from hivewise.lab.run.packed.devices import Devices, Packed

@@ -11,12 +11,12 @@ from typing import Final, Literal, TypeAlias
 from hivewise.api.device import Status
 from hivewise.api.errors import HivewiseError
 from hivewise.client import Client
-from hivewise.lab.run.cluster.board import Board
-from hivewise.lab.run.cluster.device import run_device
-from hivewise.lab.run.cluster.processes import Child, Forker, confine
-from hivewise.lab.run.cluster.site import Node
+from hivewise.lab.cluster.board import Board
+from hivewise.lab.cluster.device import run_device
+from hivewise.lab.cluster.options import ClusterError
+from hivewise.lab.cluster.processes import Child, Forker, confine
+from hivewise.lab.cluster.site import Node
 from hivewise.lab.run.forming import hub_lacks
-from hivewise.lab.run.options import ClusterError
 
 State: TypeAlias = Literal["up", "ready", "settled", "formed"]
 

@@ -23,10 +23,10 @@ from hivewise.api.errors import HivewiseError
 from hivewise.api.questions import DEADLINE_MS
 from hivewise.api.replies import Reply
 from hivewise.client import Client
+from hivewise.lab.cluster.board import Board
+from hivewise.lab.cluster.processes import schedule_apart
+from hivewise.lab.cluster.site import Node
 from hivewise.lab.records import ReplyLog, StallLog
-from hivewise.lab.run.cluster.board import Board
-from hivewise.lab.run.cluster.processes import schedule_apart
-from hivewise.lab.run.cluster.site import Node
 from hivewise.lab.world import Ints, Observations, Questions, World
 from hivewise.model.context import WEATHERS
 from hivewise.model.observation import Observation

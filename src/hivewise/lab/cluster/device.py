@@ -12,12 +12,12 @@ from typing import Final
 from zlib import crc32
 
 from hivewise.lab.citylinks import Links
+from hivewise.lab.cluster.board import Board
+from hivewise.lab.cluster.processes import schedule_apart
+from hivewise.lab.cluster.samples import write_sample
+from hivewise.lab.cluster.shim import Shim, Station
 from hivewise.lab.recorder import Recorder
 from hivewise.lab.rehearsal import rehearse
-from hivewise.lab.run.cluster.board import Board
-from hivewise.lab.run.cluster.processes import schedule_apart
-from hivewise.lab.run.cluster.samples import write_sample
-from hivewise.lab.run.cluster.shim import Shim, Station
 from hivewise.links.wire import Address
 from hivewise.maps.mapfile import MapFile
 from hivewise.model.calendar import USUAL

@@ -12,8 +12,8 @@ from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from typing import Final
 
-from hivewise.lab.run.cluster import forkserver
-from hivewise.lab.run.options import ClusterError
+from hivewise.lab.cluster import forkserver
+from hivewise.lab.cluster.options import ClusterError
 
 MIN_OPEN_FILES: Final = 1024
 _AMPLE_FILES: Final = 10_240

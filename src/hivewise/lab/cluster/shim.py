@@ -14,7 +14,7 @@ from typing import Final, NamedTuple
 
 from hivewise.lab import citylinks
 from hivewise.lab.citylinks import LOST, Links, Nat
-from hivewise.lab.run.cluster.board import Board
+from hivewise.lab.cluster.board import Board
 from hivewise.links.session import AnyAddress
 from hivewise.links.wire import Address
 from hivewise.node.runtime import reactor

@@ -13,15 +13,15 @@ from typing import Final
 
 import msgspec
 
-from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.cluster.replay import play
-from hivewise.lab.run.cluster.site import Site
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.options import ClusterError, Options
+from hivewise.lab.cluster.replay import play
+from hivewise.lab.cluster.site import Site
 from hivewise.lab.run.lives import PULSE_FILE, PULSE_S, Pulse
-from hivewise.lab.run.options import ClusterError, Options
 from hivewise.lab.run.plan import read_plan
 from hivewise.lab.world import CUTS, STARTS
+from hivewise.links.authority import Authority
 from hivewise.node import folder
-from hivewise.pki.authority import Authority
 
 LEAD_S: Final = 3.0
 """The time that load generators get to start and connect."""

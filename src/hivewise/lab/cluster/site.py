@@ -11,13 +11,14 @@ from pathlib import Path
 from typing import Final
 from urllib.parse import quote
 
-from hivewise.lab.run.cluster.processes import Forker, processors
-from hivewise.lab.run.cluster.shim import Station
-from hivewise.lab.run.options import ClusterError
+from hivewise.lab.cluster.options import ClusterError
+from hivewise.lab.cluster.processes import Forker, processors
+from hivewise.lab.cluster.shim import Station
 from hivewise.lab.run.plan import Plan
 from hivewise.lab.run.ports import LOOPBACK
 from hivewise.lab.world import Device, Observations, World
 from hivewise.lab.world.cast import SEEDS, Cast
+from hivewise.links.authority import Authority
 from hivewise.links.wire import Address
 from hivewise.maps.mapfile import MapFile, write_map
 from hivewise.model.citymap import CityMap
@@ -25,7 +26,6 @@ from hivewise.model.observation import Observation
 from hivewise.node.config import Config, join_address, write_config
 from hivewise.node.folder import Folder
 from hivewise.node.store.store import Store, StoreError
-from hivewise.pki.authority import Authority
 from hivewise.pki.certs import CERTIFICATE_FILE, read_identities
 from hivewise.pki.disk import write_over
 from hivewise.pki.identity import REVOKED_FILE

@@ -12,16 +12,16 @@ from typing import Any, Final, Self
 from hivewise.api.device import Status
 from hivewise.api.errors import Unavailable
 from hivewise.client import Client
+from hivewise.lab.cluster import device, load
+from hivewise.lab.cluster.board import Board
+from hivewise.lab.cluster.fleet import Fleet
+from hivewise.lab.cluster.options import Options, refuse_if_used
+from hivewise.lab.cluster.processes import fork_server, processors, raise_open_file_limit
+from hivewise.lab.cluster.site import Node, Site
 from hivewise.lab.merge import merge
 from hivewise.lab.names import Names
 from hivewise.lab.records import NodeRow, RunLog, record_alias_key
-from hivewise.lab.run.cluster import device, load
-from hivewise.lab.run.cluster.board import Board
-from hivewise.lab.run.cluster.fleet import Fleet
-from hivewise.lab.run.cluster.processes import fork_server, processors, raise_open_file_limit
-from hivewise.lab.run.cluster.site import Node, Site
 from hivewise.lab.run.cuts import Cuts
-from hivewise.lab.run.options import Options, refuse_if_used
 from hivewise.lab.run.plan import write_plan
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.world import BLOCKS, CUTS, STARTS, Action, World, leases_s, read_world
