@@ -16,7 +16,8 @@ A log with new rows from before either is refused until `--map` says whose ids t
 **What failed.** The first fix noted only the day, so rows of that very day passed. And it knew only of roads with trips.
 
 **In 0.9.0.** The sample and its threshold are deleted. Any map that was not built after the last puts a file's earlier new rows in doubt, those with ids too.
-The last map's digest is all that this needs, so it also holds if the map changed with the upgrade. It costs a `--map` after a harmless edit of a CSV.
-To spare that, the store would need the whole of the last map.
+As first built, that refused old rows even on a road that had just been added to a CSV, which an earlier guide has its reader do.
+So the store keeps 8 bytes for each road of a CSV, up to 100,000, and a map that leaves every shared id its junctions and place raises no doubt.
+A map that changed with the upgrade, or in which one road was redrawn, costs a `--map`.
 
 **Test.** `tests/store/test_logs_and_new_ids.py::test_nor_one_where_only_two_ids_changed_places`, and the tests around it.

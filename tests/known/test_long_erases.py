@@ -11,7 +11,7 @@ from hivewise.model import publishing
 from hivewise.node.store.upgrade import conversion
 from tests.known.issues import known_issue, should
 from tests.store.conftest import city, data, start, stop
-from tests.store.trips import MORNING, trip
+from tests.store.trips import MORNING, add_again, trip
 
 __all__ = ["city", "data", "start", "stop"]
 
@@ -24,7 +24,7 @@ def test_no_step_of_an_erase_grows_with_the_contexts_that_stay(start):
         store.add(
             [[trip(s + t.hour / 99, n, t) for n in roads for t in times for s in (58, 60, 62)]]
         )
-        store.add([[trip(60, 9)]])
+        add_again(store, 60, segment=9)
         store.renew_prior()
         with patch.object(publishing, "shown", wraps=publishing.shown) as judged:
             store.begin_erase(Erasure(segments=[9]))

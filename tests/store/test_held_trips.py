@@ -11,7 +11,18 @@ from msgspec.structs import replace
 from hivewise.model.calendar import Calendar
 from hivewise.node.store.learn.freshness import Freshness
 from tests.store.commutes import STREET, drive, roads_of
-from tests.store.trips import MORNING, OTHER_ROAD, ROAD, TODAY, add, erase, files_of, shown, trip
+from tests.store.trips import (
+    MORNING,
+    OTHER_ROAD,
+    ROAD,
+    TODAY,
+    add,
+    add_again,
+    erase,
+    files_of,
+    shown,
+    trip,
+)
 
 ENDED = MORNING.replace(tzinfo=UTC).timestamp() + 65
 LAST_WEEK = MORNING - timedelta(7)
@@ -65,7 +76,7 @@ def test_learning_everything_again_does_not_let_it_out(phone):
     store = phone(calendar=Calendar.of(["fri"]))
     add(store, 99, time=LAST_WEEK - timedelta(hours=1))
     erase(store, ids=[trip(99).id, trip(55).id])
-    add(store, 55, time=LAST_WEEK)
+    add_again(store, 55, time=LAST_WEEK)
     assert (shown(store), store.held_back) == ({}, 1)
 
 

@@ -293,3 +293,14 @@ def test_an_old_log_needs_no_map_if_the_new_one_was_built_after_the_last(
     old_log = [(6, n - 9000, 40) for n in range(30)]
     assert observe(store, old_log) == ((30, 0) if is_built_after else REFUSED)
     assert observe(store, [(6, n, 40) for n in range(30)]) == (30, 0)
+
+
+@pytest.mark.parametrize("is_reused", [False, True])
+def test_nor_if_a_csv_only_gains_and_loses_roads(start, city, observe, is_reused):
+    start()
+    roads = [replace(road, free_flow_s=21.0) for n, road in city.segments.items() if n != 6]
+    start(city=CityMap(roads))
+    new = Segment(6 if is_reused else 99, 98, 99, 0.0, 5000.0, 200.0, 20.0)
+    old_log = [(new.segment, n - 9000, 40) for n in range(30)]
+    outcome = observe(start(city=CityMap([*roads, new])), old_log)
+    assert outcome == (REFUSED if is_reused else (30, 0))

@@ -493,7 +493,8 @@ def test_publications_alone_keep_a_reader_in_step_with_the_disk(start, seed):
     for _ in range(60):
         segment, action = random.randint(1, 3), random.random()
         if action < 0.6:
-            add(store, *random.choices(range(40, 90), k=random.randint(1, 4)), segment=segment)
+            seconds = random.choices(range(40, 90), k=random.randint(1, 4))
+            add_again(store, *seconds, segment=segment)
         elif action < 0.7:
             erase(store, ids=[trip(s, segment).id for s in range(40, 50)])
         elif action < 0.8:

@@ -5,6 +5,7 @@ map is such a one. Only the rest are compared with the map, by the function that
 """
 
 import zlib
+from array import array
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from hashlib import blake2s
@@ -28,6 +29,8 @@ RULES: Final = 2
 _ALL: Final = 0.999
 _MOST_IDS: Final = 8
 _LANDMARKS: Final = 32
+_MOST_LISTED: Final = 100_000
+"""The roads of a larger CSV would take too much of the store, at 8 bytes each."""
 
 
 class AppIds(Protocol):
@@ -122,10 +125,11 @@ class LastMap(msgspec.Struct, frozen=True):
     """Roads from all over it. A store may have too few of its own to show how the next differs."""
     rules: int = 0
     renumbered_on: float = 0
-    """When the apps last took a map that was not built after their last. Any id may then have gone
-    to another road, and the store has too little of the last map to tell which."""
+    """When the apps last took a map that may have given some id to another road."""
     changed_on: float = 0
     frame: Frame = Frame()
+    apps_ids: bytes = b""
+    """For each id of the apps' CSVs since then: a hash of it, and one of its road."""
 
     def then(self, city: CityMap, ids: AppIds | None, now: float) -> "LastMap":
         own, marks, was = ids.map if ids else city, city.sample(_LANDMARKS), self.landmarks
@@ -133,6 +137,13 @@ class LastMap(msgspec.Struct, frozen=True):
             keeps_ids = self.apps_map in ("", *own.lineage)
         else:  # a converted store knows only the network's map
             keeps_ids = was.map in city.lineage
+        listed = self.apps_ids
+        if own.digest != self.apps_map or not listed:
+            before, after = set(array("Q", listed)), _listed(own)
+            taken = {entry >> 32 for entry in before}
+            if before and after and not any(entry >> 32 in taken for entry in after - before):
+                keeps_ids, after = True, after | before
+            listed = array("Q", sorted(after)).tobytes()
         carry: Carry | None = STAYS
         if was is not None and was.map != name_of_frame(city):
             roads = dict.fromkeys([was.road, *unpacked(was.witnesses)])
@@ -149,7 +160,19 @@ class LastMap(msgspec.Struct, frozen=True):
             self.renumbered_on if keeps_ids else now,
             self.changed_on if was is None or self.lineage[-1:] == (city.digest,) else now,
             self.frame.on(city, carry),
+            listed,
         )
+
+
+def _listed(city: CityMap) -> set[int]:
+    """Nothing for a map that later ones are built after, since their lineage says as much."""
+    if city.lines or len(city.lineage) > 1 or len(city.segments) > _MOST_LISTED:
+        return set()
+    return {
+        zlib.crc32(b"%d" % road.segment) << 32
+        | zlib.crc32(b"%d %d %d %d" % (*junctions(road), road.x, road.y))
+        for road in city.segments.values()
+    }
 
 
 def is_part(heir: Successor) -> bool:
