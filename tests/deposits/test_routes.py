@@ -170,3 +170,20 @@ def test_a_box_with_no_capacity_refuses_nothing_that_it_has_the_time_for():
     town.run(10)
     route = [Town.context(road, hour) for road in range(256) for hour in range(24)]
     assert "busy" not in {leg.outcome.reason for leg in ask(town, route=route)}
+
+
+def test_single_questions_that_share_a_packet_count_as_legs():
+    town = town_with_route(1, links="none")
+    town.devices["f0"].settings = replace(town.devices["f0"].settings, capacity=2 * len(ROUTE))
+    town.start("f0")
+    town.run(140)
+    ask(town)
+    town.run(1.1)
+    asked = []
+    for _ in range(4):
+        town.network.call(
+            town.devices["cat"], lambda _: asked.extend(town.send("cat", road) for road in ROUTE)
+        )
+        town.run(0.2)
+    town.run(0.4)
+    assert {one.node for one in asked} == {"ann"}

@@ -14,6 +14,8 @@ from hivewise.routing.rpc.pressure import NEW, STRAINED, Load, Spacing
 _REMEMBERED_S: Final = 3 * MAX_DEADLINE_S
 MOST_REMEMBERED = 120_000
 """In that time. A hub that serves flat out needs longer than any deadline to take so many."""
+_LEG_COST: Final = 1 / 8
+"""Most of a question's cost is its packet. A further query in it costs a box this much."""
 _PINGS: Final = 0.01
 _PING_BURST_S: Final = 6.0
 """Sessions for pings may be this share of a hub's capacity, which is about 3% of its processor,
@@ -51,6 +53,9 @@ class Visits:
         self.on_request: Callable[[Neighbour, Request], None] | None = None
         self.served = self.busy = 0
         self._recent: Recent[Visit] = Recent()
+        self._is_box = host.settings.kind == "fog"
+        self._last_link: Neighbour | None = None
+        self._last_at, self._last_cost = host.agenda.now, 1.0
         self._turn_at = self._pinged_until = host.agenda.now
         self._pings_a_second = max(_PINGS * host.settings.rating, 1.0)
 
@@ -98,14 +103,22 @@ class Visits:
         visit = self._recent.new[request.id] = Visit(self, link, request)
         return visit
 
-    def count(self, visit: Visit, query: int, reserve: float, cost: float = 1.0) -> bool:
+    def count(self, visit: Visit, query: int, reserve: float) -> bool:
         """Once for each query in a request. Returns whether to serve it."""
-        served = not visit.is_given_up() and self.load.admit(reserve, cost)
+        shares_a_packet = visit.link is self._last_link and self.agenda.now == self._last_at
+        self._last_link, self._last_at = visit.link, self.agenda.now
+        self._last_cost = _LEG_COST if shares_a_packet and self._is_box else 1.0
+        served = not visit.is_given_up() and self.load.admit(reserve, self._last_cost)
         self.served += served
         self.busy += not served
         if self._observer is not None:
             self._observer.visited(query, served)
         return served
+
+    def charge_in_full(self) -> None:
+        """For a query of the present packet that has no ready reply, and is served by itself."""
+        if self.agenda.now == self._last_at:
+            self.load.charge(1 - self._last_cost)
 
     def note(self, visit: Visit, request: Request, reserve: float, served: bool) -> None:
         """Once for each request, since phones are paced by those."""

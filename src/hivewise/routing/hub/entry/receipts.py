@@ -326,7 +326,8 @@ class Intake:
         anew. But the marks of many would be taken for others'.
         """
         now, hearing = self._agenda.now, self._hearing
-        overdue = now > one.stuck_since + PRESENT_S + _SILENT_S and not self._agenda.behind
+        # Under strain the keeper is probably only slow too, and would then have to merge.
+        overdue = now > one.stuck_since + PRESENT_S + _SILENT_S and not self._members.is_strained
         few = (
             overdue and hearing.has_listened(now) and self._members.missing.bit_count() <= FEW_HUBS
         )

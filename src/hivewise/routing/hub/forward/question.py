@@ -159,6 +159,7 @@ class Serving:
             )
             if made is not None:
                 return done(replace(made.reply, reached=[]))
+        self._visits.charge_in_full()
         passed.known = [answer for answer in passed.known if is_sound(answer)]
         query = self._query(passed, zone, deadline, done)
         table, chosen = self._tables.kept(zone), bool(passed.seats) and passed.to == own

@@ -28,8 +28,6 @@ from hivewise.routing.rpc.pressure import NEW, PASSED_ON
 
 _BESIDE_BODY: Final = 9
 """The most bytes that a leg's place and framing add to its reply."""
-_LEG_COST: Final = 1 / 8
-"""Of a question's processor time, at a box that answers or passes on a packet's legs together."""
 
 
 class _Taken:
@@ -111,7 +109,6 @@ class Splitting:
         self._host, self._agenda, self._expert = parts.host, parts.host.agenda, parts.expert
         self._calls, self._visits = parts.calls, parts.visits
         self._members, self._serving = members, serving
-        self._leg_cost = _LEG_COST if parts.host.settings.kind == "fog" else 1.0
         self._open: dict[int, _Taken] = {}
         self._by_age: deque[_Taken] = deque()
         self._has_copy, self._register = has_copy, register_of(parts.host.city)
@@ -152,8 +149,7 @@ class Splitting:
         by_zone: dict[int, list[PlacedLeg]] = {}
         for leg in route.legs:
             zone = zone_of.get(leg[1])
-            cost = self._leg_cost if by_zone else 1.0  # the first one pays for the packet
-            if not visits.count(visit, id_of(first, leg[0]), reserve, cost):
+            if not visits.count(visit, id_of(first, leg[0]), reserve):
                 all_served = False
                 if not visit.is_given_up():
                     taken.reply(leg[0], refusal("busy"))
@@ -184,7 +180,6 @@ class Splitting:
         return self._serving.ready.zone(zone, relays, taken.common.witnesses, path)
 
     def _serve_alone(self, taken: _Taken, leg: PlacedLeg) -> None:
-        self._visits.load.charge(1 - self._leg_cost)
         done = partial(taken.reply, leg[0])
         self._serving.begin(self._passed(taken, leg), taken.visit.deadline, done)
 
