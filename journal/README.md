@@ -63,6 +63,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [ends-of-records](ends-of-records.md) | The sender fixes when a record ends | |
 | [slices](slices.md) | A keeper's work in slices | |
 | [ledger](ledger.md) | One ledger of what a device has out | |
+| [sick-boxes](sick-boxes.md) | Boxes that are sick, and not dead | |
 | [pacing](pacing.md) | Pacing a device's records | |
 | **Links and certificates** | | |
 | [transport](transport.md) | UDP, a TLS handshake, then bare AES-GCM | In part, by resumption |

@@ -11,6 +11,7 @@ SCHEDULES: Final = [
     (22000, 400, "--most-boxes 40 --sleep"),
     (23000, 200, "--most-boxes 40 --sleep --routes"),
     (24000, 400, "--most-boxes 40 --deposit-s 0"),
+    (25000, 80, "--most-boxes 12 --sick"),
 ]
 """Each range's first seed, count and options. None may break a promise, unless
 tests/known/schedules.toml lists it under an open bug."""

@@ -62,7 +62,7 @@ A rolled-back image also shares erased trips again: `tests/store/test_known_limi
 that hub's own spell, and an entry marks a keeper that it cannot get to. Both are told in `tests/sim/test_piled_up_faults.py`. An offer that has a receipt counts whatever becomes of its device.
 
 One case remains among over 100 boxes: the only box that an expert can reach is too busy to take its call. That box cannot tell which zones its caller knows,
-so it can label all of them or none. On a shorter list it labels all. Among thousands, some box is always that busy.
+so it can label all of them or none. On a shorter list it labels all, if [that caller says that it is stranded](1621-shut-door-labels-every-box.md). Among thousands, some box is always that busy.
 
 **Blocked from each home is mended, among up to 100 boxes.** Once two hubs have taken a phone's call and then fallen silent on its change, it tries three more at a time for each further one.
 Stalled hubs set that off too, at up to 6.6 dials a second, so it is rationed once a silent link has come back. Its story is in `tests/deposits/test_delivery.py`, with one box left of 20 or 100.

@@ -788,6 +788,11 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1506](1506-judge-and-a-wiped-box-s-record.md) | `lab check` takes a wiped box's earlier record for a leak | fixed |
 | [1507](1507-blocked-phones-and-an-added-box.md) | A label is missing when phones are blocked from one of two boxes, and the other was added in a cut | open |
 | [1600](1600-switched-off-but-only-cut-off.md) | Boxes that are retired as switched off may only be cut off | limit |
+| [1620](1620-half-alive-box-labels-everything.md) | A box that only phones could reach had every answer labelled | fixed |
+| [1621](1621-shut-door-labels-every-box.md) | One box that turned callers away stopped all the others vouching | fixed |
+| [1622](1622-frozen-phone-labels-other-zones.md) | A phone that froze during a deposit had other riders' answers labelled | fixed |
+| [1623](1623-sick-boxes-that-give-no-account.md) | Some sick boxes still cost more than a dead one | open |
+| [1624](1624-loading-keeper-refuses.md) | A large keeper that restarted refused what its fellow could answer | fixed |
 | [1680](1680-erased-trip-sent-again.md) | An erased trip that an app sent again was stored anew | fixed |
 | [1681](1681-two-logs-share-rows.md) | Two logs with no source lost the rows that they shared | fixed |
 | [1682](1682-plain-sync-on-apple.md) | On Apple's systems a power cut could undo a control | fixed |

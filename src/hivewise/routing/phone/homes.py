@@ -329,7 +329,7 @@ class Homes:
             needless &= link.session.address not in self._wanted(live)
             needless &= not live or now > self._moved_at + PRESENT_S  # keepers still ask through it
             carries = self.carrying.needs(link.session.address) or self.carrying.awaits(link)
-            in_use = link.calls or (link.usable and carries)
+            in_use = link.calls or (link.usable and (carries or home.stranded))
             if not in_use and (needless or link.silent_s > (PRESENT_S if live else _STALL_S)):
                 self._links.close(link)
 
@@ -375,7 +375,7 @@ class Homes:
 
     def take_back_stranded(self, live: bool) -> None:
         """After receipts. It may now fall silent, and its zones would be doubted for minutes."""
-        for home in [home for home in self.usable() if home.stranded]:
+        for home in [home for home in self.all.values() if home.stranded]:
             if home.stranded.isdisjoint(self._parts.depositing.unreceipted()):
                 self.check_in(home, live)
 
