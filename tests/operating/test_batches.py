@@ -7,13 +7,15 @@ from random import Random
 import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
+from msgspec import structs
 from typer.testing import CliRunner
 
 from bench.rollout import roll_out
 from hivewise.cli.app import app
-from hivewise.cli.batches import plan_restart
+from hivewise.cli.batches import plan_new_map, plan_restart
 from hivewise.lab.sim.story import grid_city
 from hivewise.links.authority import Authority
+from hivewise.model.revising import revise
 from hivewise.pki.hublist import Contents, HubList
 from hivewise.routing.ring import Seating, seats_in
 
@@ -76,10 +78,20 @@ def test_every_batch_leaves_keepers_and_a_supermajority(boxes, side, down_share,
     assert reached(seating, staying) == staying
 
 
+def test_a_changed_map_with_no_edition_goes_to_all_at_once():
+    city, hubs = CITIES[16], listed(30)
+    slower = [structs.replace(road, free_flow_s=30.0) for road in city.segments.values()]
+    assert plan_new_map(city, city, hubs) == plan_restart(city, hubs)
+    assert len(plan_new_map(city, revise(city, slower, edition=1), hubs).batches) == 1
+    plan = plan_new_map(city, grid_city(17), hubs, ["f3"])
+    assert plan.batches == [sorted(hubs.seat_of.keys() - {"f3"})] and not plan.vouches
+
+
 def test_the_command_prints_names_alone_and_says_the_rest_apart(tmp_path):
     Authority.create(tmp_path / "ca").list_hubs(["a", "b", "c", "d"])
     roads = "segment,from_node,to_node,x,y,length_m,free_flow_s\n1,1,2,250,0,500,36\n"
     (tmp_path / "old.csv").write_text(roads)
+    (tmp_path / "new.csv").write_text(roads + "2,2,3,750,0,500,36\n")
 
     def run(*words):
         start = ["ca", "batches", str(tmp_path / "ca"), "--map", str(tmp_path / "old.csv")]
@@ -91,9 +103,12 @@ def test_the_command_prints_names_alone_and_says_the_rest_apart(tmp_path):
     few = run("--down", "a", "--down", "b").stderr
     assert "will be labelled" in few
     assert json.loads(run("--json").stdout)["wait_s"] == 140
+    together = run("--new-map", str(tmp_path / "new.csv"))
+    assert together.stdout == "a b c d\n" and "140 s after the last" in together.stderr
+    assert "ca lost" in together.stderr
     for words, cause in [
         (["--down", "e"], "not on the list of hubs: e"),
-        (["--map", "gone.csv"], "gone.csv"),
+        (["--new-map", "gone.csv"], "gone.csv"),
         ([word for name in "abcd" for word in ("--down", name)], "no listed hub"),
     ]:
         failed = run(*words)

@@ -3,6 +3,8 @@
 A restarted keeper labels for two minutes, and questions go to a fellow keeper that kept running. So
 batches part the keepers of each zone. The hubs outside a batch should also be two thirds of the
 list, or phones get no receipts meanwhile.
+
+Batches cannot help with a map that has no edition, since boxes that differ refuse each other.
 """
 
 from collections import defaultdict
@@ -32,6 +34,14 @@ class Plan(NamedTuple):
     """Whether the hubs that stay up are two thirds, during every batch."""
     vouches: bool
     """Whether they also go on vouching."""
+
+
+def plan_new_map(old: CityMap, new: CityMap, hubs: HubList, down: Collection[str] = ()) -> Plan:
+    restart = plan_restart(old, hubs, down)
+    if old.digest == new.digest:
+        return restart
+    everyone = sorted(name for batch in restart.batches for name in batch)
+    return Plan([everyone], PAUSE_S, supermajority=False, vouches=False)
 
 
 def plan_restart(city: CityMap, hubs: HubList, down: Collection[str] = ()) -> Plan:

@@ -12,7 +12,7 @@ from typing import Annotated, Final
 import typer
 
 from hivewise.api.errors import BadRequest, HivewiseError, Unavailable
-from hivewise.cli.batches import Plan, plan_restart
+from hivewise.cli.batches import Plan, plan_new_map, plan_restart
 from hivewise.cli.calendars import read_calendar
 from hivewise.cli.list_changes import epochs_to_name, must_stay, read_fleet, stuck_zones
 from hivewise.cli.local import find_config
@@ -393,6 +393,7 @@ def hubs(authority: AuthorityFolder, as_json: AsJson = False) -> None:
 def batches(
     authority: AuthorityFolder,
     map: Annotated[Path, typer.Option(help="The map that the boxes have now.")],
+    new_map: Annotated[Path | None, typer.Option(help="The map to give them.")] = None,
     down: Annotated[
         list[str] | None, typer.Option(help="A listed box that is not running. Repeat for each.")
     ] = None,
@@ -400,10 +401,13 @@ def batches(
     ragged: Ragged = False,
     as_json: AsJson = False,
 ) -> None:
-    """Work out which hubs may restart together: a line for each batch."""
+    """Work out which hubs may restart, or load a new map, together: a line for each batch."""
     with _authority(authority, tells_service=False) as signer:
         city, listed = open_map(map, map_decimal, ragged), signer.hubs()
-        plan = plan_restart(city, listed, down or ())
+        if new_map is None:
+            plan = plan_restart(city, listed, down or ())
+        else:
+            plan = plan_new_map(city, open_map(new_map, map_decimal, ragged), listed, down or ())
     if as_json:
         return typer.echo(json.dumps(plan._asdict(), indent=2))
     for batch in plan.batches:
@@ -412,8 +416,15 @@ def batches(
 
 
 def _advice(plan: Plan) -> str:
-    count = len(plan.batches)
+    count, hubs = len(plan.batches), sum(map(len, plan.batches))
     wait = f"wait {plan.wait_s:.0f} s, or until `hivewise wait` returns on each of its hubs"
+    if count == 1 and hubs > 1:
+        return (
+            "Publish it as an edition if you can, since hubs whose maps differ refuse each other. "
+            f"Or copy it to all {hubs} hubs first, and then reload them together. Labels end "
+            f"{plan.wait_s:.0f} s after the last has it, when `hivewise wait` returns. But if "
+            "phones have deposited, labels last until `hivewise ca lost`."
+        )
     advice = f"Restart a batch. Then {wait}. In all: {count * plan.wait_s / 60:.0f} min."
     if not plan.vouches:
         return f"{advice}\nwarning: too few hubs stay up to vouch, so answers will be labelled"
