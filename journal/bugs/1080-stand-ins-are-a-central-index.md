@@ -14,7 +14,9 @@
 | 20728, `24028 --deposit-s 0` | After a heal, a box kept the live offers that it had stood in for, for 20 s. No keeper pulls those. | It drops them after 4 s. |
 | 20279 | `held.csv` counted a box's own offers. The contract counts only others'. | They are left out. |
 | 20069, 20079 | There was no fault. With 24 contexts and 263 boxes the bound is 1.9, and three lay in neighbouring zones. | [No placing by a list avoids that.](../excuses.md#7-offers-that-lie-in-one-boxs-listed-zones-1080) `lab check` still fails such a run. |
-| 20189, 21577 | A stand-in is chosen by the ring, with no regard to what it holds. With so few contexts, one or two zones decide. | Open |
+| 20189, 20659 | The nearest present box stood in, however much of the ring that gave it. | [Stand-ins share the ring evenly](../no-added-work.md#eight-keepers-within-the-cap), on lists of up to 256. |
+| 20559, 21109 | The 24 contexts lie in few zones. In 21109 a box holds 14 of 145 zones, where the cap is a sixth, but those have 7 of the contexts. | Open |
+| Generated cities of 20 to 30 boxes | There was no fault. One box's zones lay together in the busy centre, and had 53% of the offers. | The city is wound round the ring. |
 
 **Fix.** As in the table. Of 29 of those seeds that were played again, four still failed. With one or two boxes on a side, [no fix is possible](../excuses.md#6-too-few-boxes-on-a-side-to-share-the-offers-1080).
 
@@ -23,3 +25,4 @@
 **What failed.** Choosing stand-ins by what they hold was not built. Every hub of a side would have to agree on each zone's offers before it could place any.
 
 **Test.** `tests/deposits/test_stand_ins.py`. `tests/known/test_islands.py` is expected to fail, as are the seeds under this number in `tests/known/schedules.toml`.
+`tests/routing/test_ring.py` checks the shares of a busy district, and of stand-ins.

@@ -70,5 +70,23 @@ Going by the link's usual round trip, and not its last, broke both limits again.
 
 **What is left.** Boxes that all lose most packets do not hear two thirds of each other, as in 21518. 20064 and 20385, in which most boxes do, still have late receipts on some draws. No number of tries makes any row impossible.
 
-On one draw 20385 also misses a label. A phone publishes at 157.93 s, while it, its entry and three of the zone's four keepers lose most packets. It sends its deposit to that entry at 159.09 s,
-and no keeper has been given it by 167.96 s, when one of them vouches for a poorer answer. The grace had ended 0.02 s earlier.
+## The missing label of 20385
+
+A phone publishes while it and four of five boxes lose most packets. No box had its deposit 10 s later, when a keeper vouched for a poorer answer.
+One delayed reply had made both its links seem slow, so it pressed neither. And it presses only hubs that it has happened to hear, which need not include the sound one.
+
+It now presses a slow link if two of the hub's last 16 packets are missing, since a hub that is only slow leaves no gaps. While no keeper has the change it also pings up to eight hubs in turn,
+and presses the three that answer most often. 20385 then has its label, and one receipt is still late. The same story on 200 seeds:
+
+| | Missing labels | Late receipts | Limits on packets and repeats |
+| --- | ---: | ---: | --- |
+| Before | 15 | 142 | Kept |
+| Press a slow link once it is silent | 10 | 132 | Not tried |
+| Press every slow link, for twice as long | 5 | 107 | Broken |
+| Press a slow link only for news, and ping the others | 4 | 107 | Broken |
+| **Press a slow link that has gaps, and ping the others** | 3 | 101 | Kept |
+
+With only the phone lossy, none of 200 missed a label before. In two of the three that are left, no box answered a ping for 4 s or more: a round trip succeeds one time in six at best.
+More pings would break the limit for a phone that is merely cut off, which it cannot tell from this.
+
+A keeper could instead label while most of its own links lose most packets. That was not built. Such a link delivers under one packet a second, which is too few to tell 60% of loss from 20% within the grace.

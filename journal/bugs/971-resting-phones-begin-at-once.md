@@ -1,6 +1,6 @@
 # 971. Answers are missed when resting phones all begin to ask
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the project's own measurements of 0.7.0
 
@@ -18,6 +18,7 @@
 | And quick repeats of a dial | 75% |
 | And check-ins for the first 1.5 s | 74% |
 
+The overload lasted a second, but the client's throttle then refused questions for three more. [It now ends with the lag](../no-added-work.md#the-clients-throttle).
 What is left to try is a cheaper resumption. The misses are explicit refusals.
 
 **Test.** `tests/known/test_overload.py::test_resting_phones_that_all_begin_to_ask_are_answered` is expected to fail. Slow simulated boxes answer 70% of a rate that they can serve once the phones have links.

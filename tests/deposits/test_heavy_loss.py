@@ -2,6 +2,7 @@
 
 import pytest
 
+from hivewise.links.link import Link
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.phone.urgent_change import Pressing
 from tests.deposits.test_delivery import HEAVY_LOSS
@@ -58,3 +59,19 @@ def test_a_phone_that_can_get_no_receipt_through_its_loss_soon_stops_pressing(se
     town.publish("bob", {ROAD: 0.95})
     town.run(300)
     assert 600 < sum(presses) <= 600 + 300 + 1
+
+
+@pytest.mark.source
+@pytest.mark.parametrize("loss", [0.0, 0.6])
+def test_a_link_that_seems_slow_is_pressed_only_if_it_loses_packets(seed, monkeypatch, loss):
+    presses = []
+    monkeypatch.setattr(Link, "press", lambda link: presses.append(link.resend_s))
+    for draw in range(5):
+        town = Town(1, seed=5 * seed + draw, links="none")
+        town.impair("bob", delay_s=0.4)
+        town.said_for(10, "bob")
+        town.impair("bob", delay_s=0.4, loss=loss)
+        town.said_for(5, "bob")
+        town.publish("bob", {ROAD: 0.95})
+        town.said_for(GRACE_S, "bob")
+    assert any(resend_s > 0.5 for resend_s in presses) == bool(loss)

@@ -226,3 +226,23 @@ def test_on_a_long_list_an_asker_pings_few_of_the_missing_hubs(seed):
     town.network.on_send = lambda by, to, _: by.name == "cat" and pinged.append(to.name in dead)
     town.said_for(15)
     assert 0 < sum(pinged) <= 45
+
+
+@pytest.mark.long
+def test_a_waking_phone_is_answered_in_time_by_the_last_of_ten_spares(seed):
+    town = Town(32, seed=seed, links="none")
+    town.run(10)
+    town.ask("cat", ROAD)
+    entry = town.devices[entry_of(town, "cat")]
+    names = {town.devices[box].address: box for box in town.all_boxes}
+    spares = [names[to] for to in town.devices["cat"].router.role._spares.besides(entry.address)]
+    dead = [entry.name, *spares[:9]]
+    road = next(c for c in map(town.context, range(256)) if spares[9] in town.keepers(c))
+    town.publish("ann", {road: 0.8})
+    town.pause("cat")
+    town.run(70)
+    town.kill(*dead)
+    town.run(5)
+    town.resume("cat")
+    asked = town.ask("cat", road)
+    assert asked.node == "ann" and asked.wait_s < 0.2
