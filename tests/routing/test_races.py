@@ -10,6 +10,7 @@ from hivewise.routing.messages import Deposit, Question
 from hivewise.routing.params import GRACE_S, TRUST_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.records import LIVE_S
+from tests.deposits.operator import declare_lost
 from tests.sim.town import (
     any_seed,
     both_ways,
@@ -323,6 +324,7 @@ def test_a_new_keeper_allows_for_an_expert_that_is_cut_off_before_it_can_offer()
     story.partition("ann")
     story.run(119)
     assert story.ask("bob", EIGHT).degraded
+    declare_lost(story, "new")  # it has never met a whole table
     story.run(296 - 119)
     assert vouched_for(story.load(["bob"], [EIGHT], 5, 1)) == {"bob"}
 

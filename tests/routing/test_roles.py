@@ -159,13 +159,17 @@ def test_a_new_network_vouches_as_soon_as_it_is_told_that_it_is_new(seed, wait_s
 @pytest.mark.parametrize("first", ["fog", "phone"])
 @any_seed
 @both_ways
-def test_a_new_network_that_is_not_told_answers_with_labels_and_later_without(
+def test_a_new_network_that_is_not_told_answers_with_labels_until_it_is_or_has_no_box(
     seed, first, deposit_s
 ):
     story = three_nodes(seed, first, deposit_s)
     asked = story.load(["bob"], [SPARE], 1, TRUST_S - 10)
     assert {(one.node, one.outcome.reason) for one in asked} == {("ann", "catching_up")}
     story.run(296 - TRUST_S + 10)
+    if first == "fog":
+        assert all(one.degraded for one in story.load(["bob"], [SPARE], 5, 1))
+        story.init()
+        story.run(2)
     assert all(one.vouched for one in story.load(["bob"], [SPARE], 5, 1))
 
 

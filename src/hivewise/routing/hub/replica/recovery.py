@@ -97,7 +97,7 @@ class Past:
         remarks.forgetful = has_lost_disk and host.settings.kind == "fog"
         self._where = Whereabouts(self._started_at, remarks.forgetful)
         self._quorum_in: Spell | None = None
-        """The spell in which it had a quorum under `quorum_list`."""
+        """The last spell in which it had a quorum, and no word of a new loss."""
         self._writes: dict[int, tuple[int, int]] = {}
         """For each disk that it has met: the run in which that had taken most, and how many."""
         self._writes_at_start = disk.writing.count
@@ -112,6 +112,8 @@ class Past:
     def save(self) -> None:
         annals = self.annals
         self._follow_list()
+        if self.has_quorum() and not self.has_news_of_loss():  # even with its disk unread
+            self._quorum_in = self._hearing.spell
         annals.succession = self._hearing.lists.told()
         self._remarks.lacks_past = annals.past == _LOST
         self._remarks.forgetful &= not self._hearing.spell.lasts(self._agenda.now)
@@ -306,7 +308,7 @@ class Past:
             remembered = has_caught_up and not any(epoch.lacks_past for epoch in epochs)
             if remembered and annals.newest_map <= revision_of(self._host.city):
                 annals.mapped_list, self._mapped_at = number, self._agenda.now
-            annals.quorum_list, self._quorum_in = number, self._hearing.spell
+            annals.quorum_list = number
         return self._begin(unsure)
 
     def _begin(self, unsure: list[Table]) -> set[int]:
