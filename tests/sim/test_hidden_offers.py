@@ -97,9 +97,14 @@ def test_hubs_with_different_maps_label_until_all_have_had_one_for_long_enough(s
     edited = CityMap(MAPS["turned"].segments.values())  # an unpublished file, so another register
     story.remap("f9", edited)
     story.run(GRACE_S)
+    asked = story.load(boxes[:9], ROADS, 2, 2 * GRACE_S)  # one alone gives an account
+    assert vouched_for(asked) == {"best"} and sum(one.vouched for one in asked) > 0.9 * len(asked)
+    assert not vouched_for(story.load(["f9"], ROADS, 10, 2))
+    story.remap("f8", edited)
+    story.run(GRACE_S)
     asked = story.load(boxes, ROADS, 2, TRUST_S + GRACE_S)
     assert shares(asked)["best"] and not vouched_for(asked)
-    for name in boxes[:9]:
+    for name in boxes[:8]:
         story.remap(name, edited)
         assert not vouched_for(story.load(boxes, ROADS, 10, 2))
     for name in "best", "low":  # real phones fetch it
