@@ -6,6 +6,7 @@ import sqlite3
 import tarfile
 import time
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -93,14 +94,31 @@ async def test_only_a_whole_copy_refills_a_lost_register(city, is_whole):
     await city.box_visits()
     if not is_whole:
         (copy / "enrolled.db").unlink()
-    other, own = Service(copy, ("a:1",), DAY_S), Service(city.service, ("a:1",), DAY_S)
-    with closing(other._register), closing(own._register):
-        async with TestClient(TestServer(other.app())) as client:
-            await own._follow(client.session, str(client.make_url("")), lambda: True)
+    await follow(city.service, copy)
     await city.box_visits()
     assert bool(await city.enrol(Install("van", new_key()))) == is_whole
     await city.box_visits()
     assert is_out(city, old) == is_whole
+
+
+async def follow(folder, copy):
+    other, own = Service(copy, ("a:1",), DAY_S), Service(folder, ("a:1",), DAY_S)
+    with closing(other._register), closing(own._register):
+        async with TestClient(TestServer(other.app())) as client:
+            await own._follow(client.session, str(client.make_url("")), lambda: True)
+
+
+async def test_two_copies_that_were_both_restored_do_not_vouch_for_each_other(city):
+    backups = city.new_folder(), city.new_folder()
+    for number, backup in enumerate(backups):
+        await depositor(city, f"other{number}")
+        await city.serve(city.service, partial(shutil.copytree, city.service, backup))
+    await depositor(city)
+    for own, other in backups, backups[::-1]:  # a box reaches one of them before the other
+        await city.serve(own)
+        await city.box_visits()
+        await follow(own, other)
+        assert not await city.enrol(Install("van", new_key()))
 
 
 async def test_a_replaced_services_phones_go_and_a_revoked_key_stays_out(city):

@@ -3,7 +3,8 @@
 A reinstall must shut out the name's old key, and only the register knows that. So one with a gap
 enrols only names that are new. Two things show a gap. A file beside the register says that it has
 had phones. And each hub is told how far the register has got, and repeats that at its next visit,
-which also shows a restored backup or a new folder. A copy that has no gap can fill one.
+which also shows a restored backup or a new folder. A copy can fill a gap if it has none of its own,
+and has the rows that are missing. It may have been restored too, and not yet have heard of that.
 """
 
 from typing import Final
@@ -53,8 +54,22 @@ class Gaps:
         """What `hear` would write nothing for."""
         return {key: row for key, row in read_to.items() if not key.startswith(self._prefix)}
 
-    def fill(self) -> None:
-        """It has read all of a copy that has no gap."""
+    def wanted(self) -> dict[str, int]:
+        """What a copy must have to fill this one, in the form in which hubs repeat it."""
+        return {self._prefix + id: row for id, row in self._missing().items()}
+
+    def can_fill(self, wanted: dict[str, int]) -> bool:
+        """Whether this copy can fill one that wants those rows."""
+        register = self._register
+        for key, row in wanted.items():
+            id = key.removeprefix(self._prefix)
+            if id != key and id != register.id and register.had_of(id) < row:
+                return False
+        return not self and wanted.get(self._prefix + register.id, 0) <= register.latest()
+
+    def fill(self, wanted: dict[str, int]) -> None:
+        """It has read all of a copy that can fill those."""
         self._register.refilled()
         for id, row in self._missing().items():
-            self._register.note_read(id, row)
+            if row <= wanted.get(self._prefix + id, 0):
+                self._register.note_read(id, row)

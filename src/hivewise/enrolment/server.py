@@ -238,11 +238,16 @@ class Service:
         if not hmac.compare_digest(given, f"Bearer {self._issuer.password}".encode()):
             return _reply(Failure("only a copy of this service may read that"), 403)
         own, after = self._register.id, self._register.after
-        has_gaps = bool(self._issuer.gaps)
-        response = await self._call(
-            dict[str, int], lambda _, read_to: (own, after(read_to.get(own, 0))), request
-        )
-        if has_gaps:
+        can_fill = False
+
+        def read(issuer: Issuer, read_to: dict[str, int]) -> tuple[str, list[Phone]]:
+            nonlocal can_fill
+            issuer.gaps.hear(read_to)
+            can_fill = issuer.gaps.can_fill(read_to)
+            return own, after(read_to.get(own, 0))
+
+        response = await self._call(dict[str, int], read, request)
+        if not can_fill:
             response.headers[_HAS_GAPS] = "yes"
         return response
 
@@ -251,9 +256,9 @@ class Service:
     ) -> None:
         headers = {"Authorization": f"Bearer {self._issuer.password}"}
         while True:
-            read_to = self._register.read_to()
+            read_to, wanted = self._register.read_to(), self._issuer.gaps.wanted()
             async with session.post(
-                f"{url}/v1/signed", json=read_to, headers=headers, ssl=trust()
+                f"{url}/v1/signed", json=read_to | wanted, headers=headers, ssl=trust()
             ) as reply:
                 reply.raise_for_status()
                 copy, phones = msgspec.json.decode(await reply.read(), type=tuple[str, list[Phone]])
@@ -263,7 +268,7 @@ class Service:
                 # A copy that is empty may have lost its whole folder, and not know yet.
                 is_whole = _HAS_GAPS not in reply.headers and (phones or copy in read_to)
                 if is_whole and self._issuer.gaps:
-                    await self._durably(self._issuer.gaps.fill)
+                    await self._durably(partial(self._issuer.gaps.fill, wanted))
                 return
 
     def _hear(self, copy: str, phones: list[Phone]) -> None:
