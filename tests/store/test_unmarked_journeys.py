@@ -66,6 +66,31 @@ def test_the_end_of_another_app_s_journey_does_not_end_it(phone, set_clock):
     assert held_after(phone, set_clock, 3000)[0] >= 15
 
 
+@pytest.mark.parametrize("how", ["with its last leg", "afterwards"])
+@pytest.mark.parametrize(("ended", "left"), [(["app"], 15), (["app", "watch"], 0)])
+def test_journeys_whose_legs_came_by_turns_each_end_whole(phone, set_clock, ended, left, how):
+    watched = [replace(leg, source="watch") for leg in drive(range(40, 55), MORNING)]
+    journeys, store = (
+        {"app": LEGS, "watch": [replace(o, id=str(o.segment)) for o in watched]},
+        phone(),
+    )
+    for number in range(15):
+        for name, legs in journeys.items():
+            is_end = number == 14 and name in ended and how == "with its last leg"
+            store.add([(list if is_end else unmarked)([legs[number]])])
+    for name in ended:
+        store.add([journeys[name][-1:]])
+    assert held_after(phone, set_clock, 299, 901) == [30, left]
+
+
+def test_unmarked_legs_that_each_have_their_own_name_wait_from_the_last(phone, set_clock):
+    legs = drive(range(10, 25), MORNING, 240)
+    for number, leg in enumerate(unmarked(legs), 1):
+        set_clock(ENDED + 240 * number)
+        phone().add([[replace(leg, journey=str(number))]])
+    assert held_after(phone, set_clock, 5800, 1400) == [15, 0]
+
+
 def test_later_trips_do_not_prolong_its_wait(phone, set_clock):
     for hour in range(3):
         set_clock(ENDED + 3600 * hour)

@@ -44,8 +44,6 @@ NEXT_PIECE_S: Final = 1.25
 FEWEST_LEGS: Final = 3
 """Of a trip that has ends to hide, and a shift."""
 HOUR_S: Final = 3600.0
-_SEVERAL: Final = 0
-"""The name of unmarked journeys that wait together. The end of one does not end the others."""
 
 
 class Leg(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -120,12 +118,12 @@ class HoldBack:
         arrived = [_arrived(leg, now, app_now) for leg in legs]
         trips, old, new = [], set[int](), set(_keys(arrived))
         held = (_with_a_name(trip, arrived) for trip in self._on_clock(now))
-        for trip in _in_trips([*held, *arrived], now):
+        for trip, parts in _waiting_together(_in_trips([*held, *arrived], now)):
             is_long_over = trip.waits_from < now - FRESH_S and not trip.last.ongoing
             if is_long_over and new.issuperset(keys := _keys([trip])):
                 old.update(keys)
             else:
-                trips.append(trip)
+                trips += parts
         # Trips ahead of the clock show that it is wrong. Only the latest of them can be fresh.
         stale_before = max((trip.last.ends_at for trip in trips), default=0) - LATEST_S
         self.trips = tuple(
@@ -164,20 +162,20 @@ class HoldBack:
     def release(self, now: float) -> Released:
         """Gives each key only once."""
         released, left = Released([], []), []
-        for trip in self._on_clock(now):
+        for trip, parts in _waiting_together(self._on_clock(now)):
             if due := {zone for zone, at in self._due_at(trip).items() if at <= now}:
                 released.free.extend(key for zone in due for key in trip.keys[zone])
                 released.ended.extend(() if trip.has_ended else _keys([trip]))
                 keys = {zone: keys for zone, keys in trip.keys.items() if zone not in due}
                 left += [replace(trip, keys=keys, has_ended=True)] if keys else []
             else:
-                left.append(trip)
+                left += parts
         self.trips = tuple(left)
         return released
 
     def next_at(self, now: float) -> float:
         """When to call `release`. Infinite if nothing is held."""
-        trips = self._on_clock(now)
+        trips = (trip for trip, _ in _waiting_together(self._on_clock(now)))
         return min((at for trip in trips for at in self._due_at(trip).values()), default=inf)
 
     def forget(self, keys: Container[int]) -> None:
@@ -268,33 +266,42 @@ def _wait_s(trip: HeldTrip, share: float) -> float:
 
 
 def _in_trips(parts: list[HeldTrip], now: float) -> list[HeldTrip]:
-    """First each journey by itself. Unless ongoing, like ones then join whatever their names."""
+    """First each journey by itself. Those that are over then join, whatever their names."""
     by_journey: defaultdict[int | None, list[HeldTrip]] = defaultdict(list)
     for part in parts:
         by_journey[part.last.journey].append(part)
-    journeys = [one for some in by_journey.values() for one in _chained(some, now)]
-    over, unmarked, ongoing = (
-        [one for one in journeys if one.last.ongoing is mark] for mark in (False, None, True)
-    )
-    return [*_chained(over, now), *_chained(unmarked, now), *ongoing]
+    journeys = [one.whole() for some in by_journey.values() for one in _chained(some, now)]
+    over = _chained([one for one in journeys if one.last.ongoing is False], now)
+    return [*(one.whole() for one in over), *(j for j in journeys if j.last.ongoing is not False)]
 
 
-def _chained(parts: list[HeldTrip], now: float) -> Iterator[HeldTrip]:
+def _waiting_together(trips: list[HeldTrip]) -> list[tuple[HeldTrip, list[HeldTrip]]]:
+    """Each trip with its parts. Unmarked journeys that follow each other wait as one.
+
+    They are stored apart, so that an app can still end its own journey, and all of it.
+    """
+    unmarked = [trip for trip in trips if trip.last.ongoing is None]
+    chains = _chained(unmarked, max((trip.held_since for trip in unmarked), default=0))
+    marked = [(trip, [trip]) for trip in trips if trip.last.ongoing is not None]
+    return marked + [(chain.whole(), chain.parts) for chain in chains]
+
+
+def _chained(parts: list[HeldTrip], now: float) -> Iterator["_Chain"]:
     chain: _Chain | None = None
     for part in sorted(parts, key=lambda part: part.starts_at):
         if chain and chain.leads_to(part, now):
             chain.add(part)
         else:
-            yield from [chain.whole()] if chain else ()
+            yield from [chain] if chain else ()
             chain = _Chain(part)
-    yield from [chain.whole()] if chain else ()
+    yield from [chain] if chain else ()
 
 
 class _Chain:
     """The parts of one trip, which are added in the order in which they began."""
 
     def __init__(self, first: HeldTrip) -> None:
-        self._parts, self._final, self._is_mixed = [first], first, False
+        self.parts, self._final = [first], first
         self._has_marks = bool(first.last.ongoing)
         self._ends_at, self._held_since = first.last.ends_at, first.held_since
 
@@ -304,33 +311,31 @@ class _Chain:
             stop_s, longest_s = ONGOING_S, LONGEST_JOURNEY_S
         # Cutting an upload would let its first part out as it arrives, which is when it ended.
         is_one_upload = now - self._held_since < STOP_S
-        has_room = is_one_upload or part.last.ends_at - self._parts[0].starts_at <= longest_s
+        has_room = is_one_upload or part.last.ends_at - self.parts[0].starts_at <= longest_s
         return has_room and part.starts_at < self._ends_at + stop_s
 
     def add(self, part: HeldTrip) -> None:
-        if part.last.ongoing is None:
-            if self._has_marks:  # an app that marks its legs may end a journey by leaving it off
-                part = replace(part, last=replace(part.last, ongoing=False))
-            self._is_mixed |= part.last.journey != self._final.last.journey
+        # An app that marks its legs may end a journey by leaving the mark off.
+        if part.last.ongoing is None and self._has_marks:
+            part = replace(part, last=replace(part.last, ongoing=False))
         self._has_marks |= bool(part.last.ongoing)
-        self._parts.append(part)
+        self.parts.append(part)
         self._final = max(self._final, part, key=_lateness)
         self._ends_at = max(self._ends_at, part.last.ends_at)
         self._held_since = min(self._held_since, part.held_since)
 
     def whole(self) -> HeldTrip:
-        if len(parts := self._parts) == 1:
+        if len(parts := self.parts) == 1:
             return parts[0]
         keys: defaultdict[int, list[int]] = defaultdict(list)
         for part in parts:
             for zone, some in part.keys.items():
                 keys[zone] += some
-        journey = _SEVERAL if self._is_mixed else self._final.last.journey
         return HeldTrip(
             dict(keys),
             sum(part.size for part in parts),
             parts[0].starts_at,
-            replace(self._final.last, ends_at=self._ends_at, journey=journey),
+            replace(self._final.last, ends_at=self._ends_at),
             max(part.waits_from for part in parts),
             self._final.not_before,
             held_since=self._held_since,
