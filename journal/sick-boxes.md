@@ -47,4 +47,5 @@ Its sizes in CI have links or nudges, and not both. Both together hold in 128,51
 The accounts between hubs of two protocols, a box's own zones, and backlogs have only stories.
 
 A phone whose only box is too slow for any handshake has no receipt, and boxes that ask do not label for it. That is so without accounts too, and is [bug 85](bugs/85-labels-assumed-away.md).
-The schedule `25066 --most-boxes 12 --sick` showed it, alike before and after, when `--sick` still stranded phones on a slow box. It no longer does.
+While `--sick` still stranded phones on a slow box, four of its 80 schedules failed so. Three failed alike without accounts: 25066 and 25077, each with a missing label, and 25003. Seed 25004 had two late receipts, and passed without accounts.
+It no longer strands them there.

@@ -12,6 +12,9 @@
 
 A box of 0.8.0 among later ones has all answers labelled. A later one on another protocol has the zones of its own offers labelled.
 
+Among four boxes, one that is starved or 6 s away has 1.3 to 1.5% labelled, so `bench.sick_boxes` exits 1. In the one run that was traced, a phone of 40 had been out of touch for over 6.6 s before it left that entry.
+Leaving an entry whose view is overdue, and not only one whose view came late, has not been tried.
+
 **Cause.** An account rests on each stranded device telling that very box. An old roster may lack a new box, and in a group a device may tell only another. A warning is one bit, and names no zones.
 
 **Fix.** None yet. A group could gather its accounts through its heartbeats, and a warning could name zones if nudges had a body.
