@@ -215,16 +215,20 @@ class Tables:
         return False
 
 
+def counted(rule: Rule, lag_s: int) -> slice:
+    """The ages of the words that make a hub present. One that comes later counts as it arrives."""
+    return slice(lag_s, max(int(rule.PRESENT_S), lag_s + 1))
+
+
 class Races:
     """A second at a time, a keeper comes and goes while another gives a receipt without it. Word
-    of the first takes up to two seconds to reach the giver. Either may restart. If the keeper is
+    of the first takes up to `late_s` to reach the giver. Either may restart. If the keeper is
     `deaf`, the giver may pass it over instead, and word of that is as late.
 
     The claim: a keeper that the receipt left out does not stay whole for the grace.
     """
 
     modules = (RULE,)
-    LAG_S = 2
 
     class State(NamedTuple):
         keeper: int
@@ -232,26 +236,27 @@ class Races:
         in_touch: tuple[bool, ...]
         """In each of the seconds that still count toward presence, the latest first."""
         receipt_age_s: int = -1
-        passed: tuple[bool, ...] = (False,) * 4
+        passed: tuple[bool, ...] = ()
         """Whether the giver's heartbeats said so, in each epoch that others still carry."""
         told: bool = False
         """Whether the keeper will hear so if it has a quorum again before its spell ends."""
 
-    def __init__(self, rule: Rule, deaf: bool = False) -> None:
-        self.rule, self.deaf = rule, deaf
+    def __init__(self, rule: Rule, deaf: bool = False, late_s: int = 2) -> None:
+        self.rule, self.deaf, self.late_s = rule, deaf, late_s
         boxes = Box(rule, watched=False), Giver(rule)
         for box in boxes:
             box.run(2 * GRACE_S, 0b11, True, True)
-        self.keeper, self.giver = (Machine(box, GRACE_S - 3) for box in boxes)
+        self.keeper, self.giver = (Machine(box, rule.LISTEN_S + 2) for box in boxes)
         whole = self.keeper.do(self.keeper.start, "make_whole")
-        self.start = self.State(whole, self.giver.start, (True,) * int(rule.PRESENT_S))
+        in_touch = (True,) * counted(rule, late_s).stop
+        self.start = self.State(whole, self.giver.start, in_touch, passed=(False,) * (late_s + 2))
 
     def after(self, s: State):
         keeper, giver = self.keeper, self.giver
         age_s = s.receipt_age_s if s.receipt_age_s < 0 else min(s.receipt_age_s + 1, GRACE_S)
-        for here, lag_s in product((True, False), (0, self.LAG_S)):
+        for here, lag_s in product((True, False), (0, self.late_s)):
             in_touch = (here, *s.in_touch[:-1])
-            present = 0b01 | any(in_touch[lag_s:]) << 1
+            present = 0b01 | any(in_touch[counted(self.rule, lag_s)]) << 1
             ran = giver.do(s.giver, "run", 1, present, True, True) if age_s < 0 else giver.start
             # The giver may die as it gives the receipt, and take with it what has yet to spread.
             passed = (age_s < 0 and giver.ask(ran, "is_passing"), *s.passed[:-1])
@@ -273,7 +278,7 @@ class Races:
                     merged = keeper.do(s.keeper, "merge", *told, 3)
                     yield f"it merges {name}", s._replace(keeper=merged)
             if giver.ask(s.giver, "gives_receipt", (0, 1), (0,)):
-                told = s.passed[self.LAG_S]
+                told = s.passed[self.late_s]
                 yield "a receipt is given without it", s._replace(receipt_age_s=0, told=told)
             if self.deaf:
                 yield "it is passed over", s._replace(giver=giver.do(s.giver, "pass_over", 1))

@@ -4,7 +4,7 @@ from itertools import product
 from typing import NamedTuple
 
 from spec.machines import Machine
-from spec.receipts import Box
+from spec.receipts import Box, counted
 from spec.shipped import GRACE_S, RULE, Rule
 
 ENTRY, KEEPER = range(2)
@@ -28,7 +28,6 @@ class Sides:
     """
 
     modules = (RULE,)
-    LAG_S = 2
 
     class State(NamedTuple):
         keeper: int
@@ -38,27 +37,29 @@ class Sides:
         polled_s: int = -1
         receipt_age_s: int = -1
 
-    def __init__(self, rule: Rule) -> None:
+    def __init__(self, rule: Rule, late_s: int = 2) -> None:
+        self.rule, self.late_s = rule, late_s
         keeper, entry = Box(rule, watched=False), Entry(rule)
         for box in keeper, entry:
             box.run(2 * GRACE_S, 0b11, True, False)
         keeper.make_whole()
         self.keeper, self.entry = Machine(keeper, rule.PRESENT_S + 1), Machine(entry, rule.LISTEN_S)
         self.poll_s = int(rule.POLL_S) if rule.takes("poll") else GRACE_S
-        places = (0,) * int(rule.PRESENT_S)
+        places = (0,) * counted(rule, late_s).stop
         self.start = self.State(self.keeper.start, (self.entry.start,) * 2, places)
 
     def after(self, s: State):
         entry = self.entry
-        for place, lag_s in product((0, 1, None), (0, self.LAG_S)):
+        for place, lag_s in product((0, 1, None), (0, self.late_s)):
             keeper = self.keeper.do(s.keeper, "run", 1, 0, place is not None, False)
             places, event = (place, *s.places[:-1]), f"a second on side {place}, late by {lag_s}"
             if s.receipt_age_s >= 0:
                 age_s = min(s.receipt_age_s + 1, GRACE_S)
                 yield event, self.start._replace(keeper=keeper, receipt_age_s=age_s)
                 continue
+            heard = places[counted(self.rule, lag_s)]
             entries = tuple(
-                entry.do(one, "run", 1, 1 | (side in places[lag_s:]) << KEEPER, True, False)
+                entry.do(one, "run", 1, 1 | (side in heard) << KEEPER, True, False)
                 for side, one in enumerate(s.entries)
             )
             polled_s = s.polled_s + 1 if 0 <= s.polled_s < self.poll_s else -1
