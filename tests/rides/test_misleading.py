@@ -11,8 +11,10 @@ from msgspec.structs import replace
 from hivewise import Fix
 from hivewise.maps.osm import read_extract
 from tests.maps.extracts import way, write_extract
-from tests.rides.grid import BLOCK_M, HOME, START, drive, place, segment
+from tests.rides.grid import BLOCK_M, HOME, START, drive, grid, place, segment
 from tests.rides.test_matching import CITY, EAST, legs_of, marked, matched
+
+ROUND = [*EAST, (7, 2), (7, 3), *[(x, 3) for x in range(6, -1, -1)]]
 
 
 def town(path, *ways):
@@ -145,15 +147,13 @@ def in_bursts(fixes, sizes, step_s, jitter_s):
 def test_fixes_that_are_stamped_in_bursts_give_true_times(
     mode, block_s, every_s, sizes, step_s, jitter_s
 ):
-    corners = [*EAST, (7, 2), (7, 3), *[(x, 3) for x in range(6, -1, -1)]]
-    fixes = in_bursts(drive(corners, block_s, every_s, 1), sizes, step_s, jitter_s)
+    fixes = in_bursts(drive(ROUND, block_s, every_s, 1), sizes, step_s, jitter_s)
     timed = list(filter(None, matched(fixes, mode=mode)[1]))
     assert len(timed) >= 9 and timed == pytest.approx([block_s] * len(timed), rel=0.12)
 
 
 def test_bursts_that_are_minutes_apart_give_no_wrong_time():
-    corners = [*EAST, (7, 2), (7, 3), *[(x, 3) for x in range(6, -1, -1)]]
-    seconds = matched(in_bursts(drive(corners, 40), [200], 0.1, 0))[1]
+    seconds = matched(in_bursts(drive(ROUND, 40), [200], 0.1, 0))[1]
     assert all(abs(one - 40) < 5 for one in seconds if one)
 
 
@@ -162,3 +162,34 @@ def test_a_quick_recorder_that_pauses_has_no_bursts():
     moving = [b for a, b in pairwise(fixes) if dist((a.lon, a.lat), (b.lon, b.lat))]
     assert moving[0].time > START
     assert matched(moving)[1][1:6] == pytest.approx([20, 20, 220, 20, 20], abs=1)
+
+
+def by_turns(fixes, live, batched):
+    """An app gets so many fixes live, and then so many at once, as it goes to the background."""
+    for first in range(0, len(fixes), live + batched):
+        yield from fixes[first : first + live]
+        yield from in_bursts(fixes[first + live : first + live + batched], [batched], 0.002, 0)
+
+
+@pytest.mark.parametrize("every_s", [0.25, 0.5, 1])
+@pytest.mark.parametrize(("live_s", "batched_s"), [(50, 30), (30, 30), (70, 15)])
+def test_a_burst_that_live_fixes_follow_gives_no_wrong_time(every_s, live_s, batched_s):
+    fixes = drive(ROUND, 23, every_s, 1)
+    seconds = matched(by_turns(fixes, int(live_s / every_s), int(batched_s / every_s)))[1]
+    timed = list(filter(None, seconds))
+    assert timed and timed == pytest.approx([23] * len(timed), rel=0.12)
+
+
+def test_nor_does_one_with_which_the_ride_begins():
+    fixes = drive(ROUND, 23, 1, 1)
+    first = list(in_bursts(fixes[:60], [60], 0.05, 0))
+    timed = list(filter(None, matched(first + fixes[62:])[1]))
+    assert len(timed) >= 11 and timed == pytest.approx([23] * len(timed), rel=0.15)
+
+
+@pytest.mark.parametrize(("every_s", "block_s"), [(0.5, 8), (0.25, 8), (1, 6)])
+def test_a_short_spell_of_fixes_between_two_tunnels_is_no_burst(every_s, block_s):
+    fixes = drive([(0, 0), (30, 0)], block_s, every_s)
+    seen = [f for f in fixes if (f.time - START).seconds % 60 < 19]
+    timed = list(filter(None, matched(seen, grid(31, 1))[1]))
+    assert len(timed) >= 4 and timed == pytest.approx([block_s] * len(timed), abs=0.5)

@@ -4,7 +4,8 @@ The rider then seems to stand, and to leap. Only the newest fix of each burst ha
 which is when the burst began to come.
 """
 
-from itertools import pairwise
+from bisect import bisect_left
+from itertools import accumulate, pairwise
 from math import dist
 from typing import Final
 
@@ -19,8 +20,13 @@ _APART: Final = 2.0
 """The silence beside a burst is at least so many times as long as the burst."""
 _LONGEST_S: Final = 20.0
 """A longer row is a burst only at twice the hurried speed. A quick recorder may simply pause."""
+_STAMPING_S: Final = 0.15
+"""Fixes that come more slowly, at a speed that a rider could keep, may be a quick recorder's."""
+_COVERED: Final = 0.75
+"""A row ends in live fixes if so many, at their pace, would fill this share of its time."""
 _ERROR_M: Final = 5.0
 _MOST_AHEAD: Final = 16
+_MOST_STEPS: Final = 4096
 _FIXES_A_STEP: Final = 1024
 
 
@@ -37,15 +43,24 @@ def without_bursts(
         if not fix % _FIXES_A_STEP:
             yield
     true = list[tuple[int, float]]()
-    starts += len(times), len(times)
+    for first, end in pairwise([*starts, len(times)]):
+        if end - first > 2:
+            starts += _first_live(times, first, end)
+            yield
+    starts = [*sorted(starts), len(times), len(times)]
     for count, (first, end) in enumerate(pairwise(starts[:-1])):
         row, lasts_s = range(first, end), times[end - 1] - times[first]
         silence_s = max(
             times[first] - times[max(first - 1, 0)],
             times[min(end, len(times) - 1)] - times[end - 1],
         )
-        is_leap = dist(points[first], points[end - 1]) > 2 * hurried_m_s * lasts_s
-        if len(row) > 1 and _APART * lasts_s < silence_s and (lasts_s <= _LONGEST_S or is_leap):
+        way_m, hurried_m = dist(points[first], points[end - 1]), hurried_m_s * lasts_s
+        step_s = _AT_ONCE_S if way_m > hurried_m else _STAMPING_S
+        is_brief = lasts_s <= min(max(_HURRIED_S, step_s * len(row)), _LONGEST_S)
+        is_leap = way_m > 2 * hurried_m
+        # The silence before a ride's first burst is not on record.
+        is_apart = _APART * lasts_s < silence_s or (is_leap and not first and 3 < end < len(times))
+        if len(row) > 1 and is_apart and (is_brief or is_leap):
             true.append((_newest(points, row, range(end, starts[count + 2])), times[first]))
             yield
         else:
@@ -55,6 +70,20 @@ def without_bursts(
         if not count % _FIXES_A_STEP:
             yield
     return [points[fix] for fix, _ in true], [time for _, time in true]
+
+
+def _first_live(times: list[float], first: int, end: int) -> list[int]:
+    """Where a burst ends, if the live fixes of a quick recorder follow it in the same row."""
+    steps_s = [b - a for a, b in pairwise(times[first : min(end, first + _MOST_STEPS)])]
+    ordered = sorted(steps_s)
+    sums_s = list(accumulate(ordered))
+    live_s = ordered[bisect_left(sums_s, sums_s[-1] / 2)]  # most of the time passes in such steps
+    beside = first or min(end, len(times) - 1)  # a ride's first row has none before it
+    silence_s = times[beside] - times[beside - 1]
+    if live_s * (len(steps_s) + 1) < _COVERED * (silence_s + sums_s[-1]):
+        return []
+    hurried = next(count for count, step_s in enumerate(steps_s) if step_s >= live_s / 2)
+    return [first + hurried + 1] if hurried else []
 
 
 def _newest(points: list[Point], burst: range, following: range) -> int:
