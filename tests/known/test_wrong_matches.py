@@ -1,5 +1,10 @@
 """Legs that get the wrong road or time."""
 
+from datetime import timedelta
+from itertools import pairwise
+
+from msgspec.structs import replace
+
 from hivewise.maps.osm import read_extract
 from hivewise.matching.roads import Roads
 from tests.known.issues import known_issue, should, unless_spared
@@ -15,7 +20,7 @@ from tests.rides.test_matching import (
     paused_at_lights,
     with_a_ferry,
 )
-from tests.rides.test_misleading import along, twins
+from tests.rides.test_misleading import ROUND, along, in_bursts, town, twins
 from tests.store.conftest import data, start, stop
 from tests.store.test_logs_and_new_ids import city, observe
 
@@ -73,3 +78,41 @@ def test_a_detour_along_the_street_below_is_no_jam(tmp_path, struck):
     corners = [(-500, 0), (0, 0), (100, seen_m), (2900, seen_m), (3000, 0), (3500, 0)]
     timed = [leg.road.segment for leg in legs_of(along(corners), city) if leg.seconds]
     should([1] not in [city.lines[road].ways() for road in timed], "the viaduct has its time")
+
+
+@unless_spared("a late batch has the stamps of a wait, by a recorder that goes by distance (1764)")
+def test_a_batch_that_comes_late_gives_no_wrong_time(struck):
+    fixes = list(in_bursts(drive(ROUND, 23), [30], 0.002, 0))
+    late = timedelta(seconds=15 * struck)
+    fixes[120:150] = [replace(fix, time=fix.time + late) for fix in fixes[120:150]]
+    timed = list(filter(None, matched(fixes)[1]))
+    assert timed
+    should(max(timed) < 26, timed)
+
+
+@unless_spared("a wait whose fixes are pushed aside has those of a stop off the road (1765)")
+def test_a_wait_between_tall_buildings_is_timed(struck):
+    aside = 1 + struck / 10
+    corners = [*EAST[:4], (3.2, aside), (3.9, aside), (4.3, aside), *EAST[5:]]
+    seconds = matched(drive(corners, waits={(3.9, aside): 60}))[1][3]
+    should(seconds is not None, "the leg with the wait is not timed")
+
+
+@unless_spared("a short stop on the road's own line has the fixes of a queue (1766)")
+def test_a_stop_on_a_service_road_is_not_its_time(tmp_path, struck):
+    street = [(x, 0) for x in (0, 400, 800, 1000, 1400, 1800)]
+    loop = [(800, 0), (800, 35), (900, 35), (1000, 35), (1000, 0)]
+    city = town(tmp_path, (street, {}), (loop, {"highway": "service"}))
+    fixes = along([*street[:2], *loop, *street[4:]], waits={(900, 35): 180 if struck else 400})
+    timed = list(filter(None, matched(fixes, city)[1]))
+    should(max(timed, default=0) < 60, timed)
+
+
+@unless_spared("maps do not read drives, parking aisles or private roads (1767)")
+def test_a_ferry_whose_ramps_are_drives_is_timed(tmp_path, struck):
+    points = [(x, 0) for x in (0, 400, 800, 1050, 2050, 2300, 2700, 3100)]
+    ramp = {"highway": "service"} | ({"service": "driveway"} if struck else {})
+    kinds = [{}, {}, ramp, {"route": "ferry"}, ramp, {}, {}]
+    city = town(tmp_path, *zip(pairwise(points), kinds, strict=True))
+    legs = legs_of(along(points, 5), city)
+    should(any(leg.seconds for leg in legs if leg.road.ferry), "the ferry is not timed")

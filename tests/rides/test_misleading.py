@@ -79,6 +79,22 @@ def test_a_ferry_is_timed_with_the_queue_on_its_ramp(tmp_path):
     assert [leg.seconds for leg in legs if leg.road.ferry] == [pytest.approx(1700, abs=15)]
 
 
+@pytest.mark.parametrize("every_s", [1, 10])
+@pytest.mark.parametrize("ramp_m", [60, 250])
+@pytest.mark.parametrize("back_m", [30, 110])
+def test_and_so_it_is_if_the_map_does_not_join_the_ramp_to_the_street(
+    tmp_path, back_m, ramp_m, every_s
+):
+    street, ramp = [(x, 0) for x in (0, 400, 800)], [(1200 - ramp_m, 0), (1200, 0)]
+    points = [(x, 0) for x in (1200, 2200, 2600, 3000)]
+    ways = zip(pairwise(points), [{"route": "ferry"}, {}, {}], strict=True)
+    shore = [street[-1], (900, 0), (900, 500)]
+    city = town(tmp_path, (street, {}), (shore, {}), (ramp, {"highway": "service"}), *ways)
+    queue = 1200 - back_m, 0
+    legs = legs_of(along([*street, queue, *points], 5, {queue: 1500}, every_s=every_s), city)
+    assert [leg.seconds for leg in legs if leg.road.ferry] == [pytest.approx(1700, abs=20)]
+
+
 def twins(path, main, other, apart_m):
     """Two roads side by side, with a link each way every 600 m. The first runs on at both ends."""
     xs = range(0, 3001, 600)

@@ -83,7 +83,8 @@ def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[D
     unsure = yield from route.beside_others(kept)
     trace, legs = _Trace(points, times, kept, stays, is_batched), list[Driven]()
     for run in runs:
-        more = yield from _legs(trace, run, route, unsure, mode)
+        arriving_s = legs[-1].enters_s if legs else None
+        more = yield from _legs(trace, run, route, unsure, mode, arriving_s)
         comes_back = bool(legs and more) and legs[-1].road == more[0].road
         legs += more[comes_back:]
     return legs
@@ -195,7 +196,7 @@ def _along(anchor: tuple[int, float]) -> float:
 
 
 def _legs(
-    trace: _Trace, run: Run, route: Route, unsure: set[Road], mode: Mode
+    trace: _Trace, run: Run, route: Route, unsure: set[Road], mode: Mode, arriving_s: float | None
 ) -> Steps[list[Driven]]:
     legs: list[Driven] = []
     if len(run.anchors) < 2:  # one fix may lie on a road by chance
@@ -207,7 +208,9 @@ def _legs(
         yield
     junctions.append((max(trace.time_of(run.anchors[-1]), junctions[-1][0]), False))
     passed_s = [at_s for at_s, _ in junctions]
-    queued, in_doubt = yield from queues(run, passed_s, trace.time_of, trace.stops_in, mode)
+    queued, in_doubt = yield from queues(
+        run, passed_s, trace.time_of, trace.stops_in, mode, arriving_s
+    )
     trace.stays = [stay for stay in trace.stays if stay not in queued]
     in_doubt |= yield from route.left(run, passed_s)
     waited_s = [0.0] * len(junctions)  # by each junction, for what lies ahead

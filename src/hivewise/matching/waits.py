@@ -85,13 +85,16 @@ def queues(
     time_of: Callable[[tuple[int, float]], float],
     stops_in: Callable[[float, float], list[Stay]],
     mode: Mode,
+    arriving_s: float | None,
 ) -> Steps[tuple[dict[Stay, int], set[int]]]:
     """The stops that were for a ferry, a train or an open bridge, each with the number of its pass.
     Then the ferries before which too few fixes show whether a stop was their queue.
 
-    `passed_s` is when the rider entered each pass, and left the last.
+    `passed_s` is when the rider entered each pass, and left the last. `arriving_s` is when they
+    entered the last road of the run before, if any: the map may lack the way to a ferry's ramp.
     """
-    found, along, onward_s = dict[Stay, int](), 0.0, passed_s[0]
+    found, along = dict[Stay, int](), 0.0
+    onward_s = passed_s[0] if arriving_s is None else arriving_s
     in_doubt = set[int]()
     for number, one in enumerate(run.passes):
         road, before = one.road, run.passes[max(number - 1, 0)].road
@@ -118,7 +121,8 @@ def queues(
                     elif creeps is None:
                         in_doubt.add(number)
             yield
-        if one.start > 0 or road is before.back:  # the rider has turned round
+        is_arriving = not number and arriving_s is not None
+        if (one.start > 0 and not is_arriving) or road is before.back:  # they have turned round
             onward_s = passed_s[number + 1]
         along += one.end - one.start
     return found, in_doubt
