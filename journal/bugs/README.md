@@ -644,7 +644,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [967](967-late-receipts.md) | Receipts are late when faults follow each other | partly fixed |
 | [968](968-erases-beyond-a-cut.md) | A side serves what phones have erased beyond a cut | limit |
 | [969](969-unexplained-asks.md) | After a surge, a repeat seemed to have started an ask that no hop counts | fixed |
-| [971](971-resting-phones-begin-at-once.md) | Answers are missed when resting phones all begin to ask | open |
+| [971](971-resting-phones-begin-at-once.md) | Answers are missed when resting phones all begin to ask | partly fixed |
 | [972](972-overload-misses-its-aims.md) | Overloaded networks miss their aims | open |
 | [975](975-replacing-all-keepers.md) | Replacing all of a zone's keepers labelled it for three days | fixed |
 | [977](977-needless-labels-linger.md) | Labels begin or linger with no need | partly fixed |
