@@ -1,7 +1,6 @@
 """Legs that get the wrong road or time."""
 
 from datetime import timedelta
-from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -106,13 +105,3 @@ def test_a_stop_on_a_service_road_is_not_its_time(tmp_path, struck):
     fixes = along([*street[:2], *loop, *street[4:]], waits={(900, 35): 180 if struck else 400})
     timed = list(filter(None, matched(fixes, city)[1]))
     should(max(timed, default=0) < 60, timed)
-
-
-@unless_spared("maps do not read drives, parking aisles or private roads (1767)")
-def test_a_ferry_whose_ramps_are_drives_is_timed(tmp_path, struck):
-    points = [(x, 0) for x in (0, 400, 800, 1050, 2050, 2300, 2700, 3100)]
-    ramp = {"highway": "service"} | ({"service": "driveway"} if struck else {})
-    kinds = [{}, {}, ramp, {"route": "ferry"}, ramp, {}, {}]
-    city = town(tmp_path, *zip(pairwise(points), kinds, strict=True))
-    legs = legs_of(along(points, 5), city)
-    should(any(leg.seconds for leg in legs if leg.road.ferry), "the ferry is not timed")

@@ -50,6 +50,15 @@ def test_a_service_road_that_only_motors_use_changes_no_street(built, modes, tag
     assert before.items() < after.items()
 
 
+@pytest.mark.parametrize(("ferry", "ramps"), [({}, {(2, 4)}), ({"motor_vehicle": "no"}, set())])
+def test_a_drive_is_read_only_as_the_ramp_of_a_car_ferry(built, ferry, ramps):
+    nodes, drive = STREET | SIDES | {6: (500, 900)}, {"highway": "service", "service": "driveway"}
+    ways = {7: way(1, 2, 3), 8: way(4, 6, route="ferry", **ferry)}
+    before = built(nodes, ways)
+    after = built(nodes, ways | {9: way(2, 4, oneway="yes", **drive), 10: way(2, 5, **drive)})
+    assert before.items() <= after.items() and after.keys() - before.keys() == ramps
+
+
 @pytest.mark.parametrize(
     ("tracks", "holds"),
     [
@@ -81,3 +90,9 @@ def test_a_crossings_lights_stop_those_on_the_path(built, tags, stops):
     assert {ends for ends, road in roads.items() if road.signal} == (
         {(4, 2), (5, 2)} if stops else set()
     )
+
+
+def test_a_ramp_keeps_its_ways_id(tmp_path):
+    ramp = way(1, 2, highway="service", service="driveway")
+    path = write_extract(tmp_path / "town.osm", STREET, {7: ramp, 8: way(2, 3, route="ferry")})
+    assert {abs(*line.ways()) for line in read_extract(path).lines.values()} == {7, 8}

@@ -71,9 +71,13 @@ def test_parking_off_the_road_by_a_crossing_is_a_stop():
     assert legs[-1].stops == 1 and all((leg.seconds or 0) < 25 for leg in legs)
 
 
-def test_a_ferry_is_timed_with_the_queue_on_its_ramp(tmp_path):
+@pytest.mark.parametrize(
+    "tags", [{}, {"service": "driveway"}, {"service": "parking_aisle"}, {"access": "private"}]
+)
+def test_a_ferry_is_timed_with_the_queue_on_its_ramp(tmp_path, tags):
+    ramp = {"highway": "service"} | tags
     points = [(x, 0) for x in (0, 400, 800, 1050, 2050, 2300, 2700, 3100)]
-    kinds = [{}, {}, {"highway": "service"}, {"route": "ferry"}, {"highway": "service"}, {}, {}]
+    kinds = [{}, {}, ramp, {"route": "ferry"}, ramp, {}, {}]
     city = town(tmp_path, *zip(pairwise(points), kinds, strict=True))
     legs = legs_of(along(sorted([*points, (1000, 0)]), 5, {(1000, 0): 1500}), city)
     assert [leg.seconds for leg in legs if leg.road.ferry] == [pytest.approx(1700, abs=15)]

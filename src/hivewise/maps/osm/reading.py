@@ -14,11 +14,13 @@ from hivewise.maps.osm.markup import markup_of
 from hivewise.maps.osm.tags import (
     BARRIERS,
     TRACK_KEYS,
+    Rank,
     Use,
     can_hold_traffic,
     is_out_of_use,
     keys_read,
     kinds_for,
+    ramp_of,
     stopped_by,
     use_of,
     without,
@@ -188,6 +190,20 @@ def _read(
     versions: dict[int, int] = {}
     drawn: dict[int, _Node] | None = None
     keys, usable = keys_read(), osmium.filter.TagFilter(*kinds_for(modes))
+
+    def add(way: Any, use: Use) -> None:
+        nonlocal drawn
+        nodes = [(node.ref, node.x, node.y) for node in way.nodes]
+        if sum(not node[0] for node in nodes) > 1:
+            raise _Refused(_NO_IDS)
+        if min(nodes, default=(0,))[0] < 0:
+            drawn = _drawn(file) if drawn is None else drawn
+            nodes = [drawn.get(node[0], node) for node in nodes]
+        parts = [list(part) for is_placed, part in groupby(nodes, _is_placed) if is_placed]
+        for part in parts:
+            extract.add(way.id, use, part, len(part) == len(nodes))
+
+    unread = set[int]()
     for way in _objects(file, osmium.osm.WAY, usable, *[places] * by_nodes):
         if ("way", way.id) in deleted:
             continue
@@ -198,18 +214,24 @@ def _read(
         versions[id] = way.version
         if not len(versions) % 10_000:
             progress(f"{len(versions):,} ways read")
-        if (use := use_of(tuple((k, v) for k, v in way.tags if k in keys), modes)) is None:
-            continue
-        nodes = [(node.ref, node.x, node.y) for node in way.nodes]
-        if sum(not node[0] for node in nodes) > 1:
-            raise _Refused(_NO_IDS)
-        if min(nodes, default=(0,))[0] < 0:
-            drawn = _drawn(file) if drawn is None else drawn
-            nodes = [drawn.get(node[0], node) for node in nodes]
-        parts = [list(part) for is_placed, part in groupby(nodes, _is_placed) if is_placed]
-        for part in parts:
-            extract.add(id, use, part, len(part) == len(nodes))
+        if use := use_of(tuple((k, v) for k, v in way.tags if k in keys), modes):
+            add(way, use)
+        else:
+            unread.add(id)
+    if quays := _quays(extract):
+        service = osmium.filter.TagFilter(("highway", "service"))
+        for way in _objects(file, osmium.osm.WAY, service, *[places] * by_nodes):
+            if way.id in unread and any(node.ref in quays for node in way.nodes):
+                unread.remove(way.id)
+                if use := ramp_of(tuple((k, v) for k, v in way.tags), modes):
+                    add(way, use)
     return extract
+
+
+def _quays(extract: Extract) -> set[int]:
+    """The nodes at which cars board a ferry. Its ramp may be drawn as a drive, or as private."""
+    ferries = [way for way in extract.ways if way.use.is_ferry and way.use.rank == Rank.STREET]
+    return {extract.nodes[at] for way in ferries for at in (way.first, way.last)}
 
 
 def _without_trains(file: osmium.io.File, deleted: set[tuple[str, int]]) -> set[int]:

@@ -186,6 +186,12 @@ def use_of(pairs: tuple[tuple[str, str], ...], wanted: frozenset[Mode]) -> Use |
     )
 
 
+def ramp_of(pairs: tuple[tuple[str, str], ...], wanted: frozenset[Mode]) -> Use | None:
+    """For a service road that is not otherwise read, but leads on to a ferry for those modes."""
+    kept = tuple(pair for pair in pairs if pair[0] in ("highway", "area", "oneway", "maxspeed"))
+    return use_of(kept, wanted.intersection(_MOTORS))
+
+
 def _may_go(mode: Mode, side: str, tags: dict[str, str], is_usual: bool) -> bool:
     """The most specific tag decides, and one for a direction comes before that for both."""
     invited = _INVITED.get(mode, ()) + _INVITED_ON_TRACKS * (tags.get("highway") == "track")
