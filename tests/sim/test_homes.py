@@ -9,6 +9,7 @@ from hivewise.routing.greetings import Hello
 from hivewise.routing.messages import CheckIn, Deposit
 from hivewise.routing.params import ACTIVE_S, EPOCH_S, GRACE_S, HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.peer import Peer
+from hivewise.routing.phone.spares import SPARES
 from tests.sim.town import (
     any_seed,
     both_ways,
@@ -79,7 +80,11 @@ def test_a_resting_phone_whose_home_has_died_is_answered_by_a_spare(seed):
     called = set()
     story.network.on_send = lambda by, to, _: by.name == "ann" and called.add(to.name)
     asked = story.ask("ann", MAIN_ROAD)
-    assert asked.vouched and asked.wait_s < 0.2 and entry in called and len(called) <= 1 + HOMES
+    assert asked.vouched and asked.wait_s < 0.2 and entry in called and len(called) <= 1 + SPARES
+    assert len(asked.visits) <= 3
+    story.run(GRACE_S)
+    called.clear()
+    assert story.ask("ann", MAIN_ROAD).vouched and len(called) <= 1 + HOMES
 
 
 @any_seed
