@@ -30,3 +30,23 @@
 **What failed.** Waiting does not settle the hot zone. Over 16 s, 9 of 40 runs still had 2 s at 95% or less after the first four.
 
 **Test.** Those stories, with more seeds. Each change to routing moves the seeds that fail. The hot zone's is expected to fail where it answers 95% or less.
+
+## The silent keeper
+
+Repeats with no back-off are meant for lossy links, but a dead keeper gets them too. We tried backing off unless the keeper has been heard since the batch left, directly or in an epoch. It is not in yet.
+
+| | Seeds | Today | With back-off |
+| --- | ---: | --- | --- |
+| Batches for a paused keeper, mean and most | 40 | 10.6, 18 | 3.0, 3 |
+| Mean wait for a receipt, with 60% loss at the only whole keeper of three | 199 | 4.81 s | 4.85 s |
+| The same at one of two boxes | 200 | 2.31 s, and one over 10 s | 2.40 s, and none |
+| The same at the entry, among six | 100 | 2.19 s | 2.19 s |
+
+With it, storm 48 of `test_due_receipts.py` has its receipt 1.2 s late. A live phone between two sides changes its homes each second, and takes a new number each time, which undoes what keepers have confirmed ([967](967-late-receipts.md)).
+That happens without the back-off too, but there a receipt happens to come first. So the phone must be mended first.
+
+Two other forms lost. Repeating as soon as a heard keeper was 0.75 s late took the third row to 2.1 s, but sent a keeper that was only slow each batch twice.
+Choosing the next wait at each repeat, and not cutting it short when the keeper is heard, took that row to 2.5 s.
+
+Schedule 21350 is no measure of this. Its first three faults, with 40 other draws, gave late receipts 18 times without back-off and 18 times with the first of those forms. In the two that were traced the lossy box had no link:
+once a handshake took 9 s, and once a crossed call ended 5 s late and replaced a link that worked.
