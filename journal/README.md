@@ -86,6 +86,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [exporting-speeds](exporting-speeds.md) | Exporting speeds | |
 | [matching](matching.md) | Matching GPS on the device | |
 | [misleading-rides](misleading-rides.md) | Stops off the road, roads alongside and fixes in bursts | |
+| [second-test-of-rides](second-test-of-rides.md) | Other ways into the faults of rides, hold-back and lost registers | |
 | [openstreetmap](openstreetmap.md) | Segments from OpenStreetMap | |
 | **The model** | | |
 | [confidence](confidence.md) | What the confidence score means | In part, by history |

@@ -60,4 +60,8 @@ Each makes answers worse, and none brings both cases down to chance.
 One lead was not followed: where two maps differ on the zones, a phone has aliases by both, and
 the zones overlap. That may help to join them.
 
+**Second reader.** The cases for homes and aliases hold. Both use only which roads must be on offer, and leaving out an end's legs changes nothing beyond 1,000 m.
+They show that no rule keeps the promise on every map, and not that 12.4% is the least on a real one. The case for two answers shows only that some trip moves an answer.
+That a trip can be timed within 2% rests on the attempts above, and has no proof. The list of limits claims no more than that.
+
 **Test.** The three in `tests/known/test_readers.py`, which are long and expected to fail.
