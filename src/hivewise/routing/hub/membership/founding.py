@@ -82,7 +82,9 @@ class Calm:
     def see(self, is_failing: bool, are_others_restless: bool) -> None:
         """A hub `is_failing` once it has kept some caller or record waiting for seconds."""
         now, hearing, turned_away = self._agenda.now, self._hearing, self._wire.turned_away
-        if now < self._started_at + GRACE_S:  # too young to tell a brief refusal from a lasting one
+        # A young hub cannot tell a brief refusal from a lasting one. But one that begins after
+        # `init` has found the hubs calm is no older than the network, and so has its grace.
+        if now < self._started_at + GRACE_S and not (hearing.is_calm and hearing.born_at > -inf):
             is_failing |= turned_away != self._turned_away
             is_failing |= self._agenda.dropped_at > max(self._restless_at, self._started_at)
         self._turned_away = turned_away
