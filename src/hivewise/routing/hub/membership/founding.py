@@ -14,7 +14,7 @@ from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Wire
 from hivewise.routing.greetings import Heartbeat, in_ms
 from hivewise.routing.interface import AlreadyInitialised
-from hivewise.routing.params import GRACE_S, TRUST_S
+from hivewise.routing.params import GRACE_S, PRESENT_S, TRUST_S
 from hivewise.routing.rule import Hearing
 
 _DRIFT_S: Final = 7.0
@@ -90,6 +90,6 @@ class Calm:
         self._turned_away = turned_away
         if is_failing:
             self._restless_at = now
-        # `init` excuses no trouble after its first grace, so from then on calm need not last.
-        if not (hearing.is_calm and now > hearing.born_at + GRACE_S > -inf):
+        # `init` excuses no trouble that lasts past this, so from then on calm need not last.
+        if not (hearing.is_calm and now > hearing.born_at + GRACE_S - PRESENT_S > -inf):
             hearing.is_calm = not (self.is_restless or are_others_restless)
