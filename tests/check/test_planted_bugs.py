@@ -83,13 +83,13 @@ def tampering(change):
     """A router that changes answers for its app alone. Sent to a peer, they would break privacy."""
 
     class Tamperer(Peer):
-        def ask(self, query_id, context, deadline_s, hop_limit, done, explain=False, exit=None):
+        def ask(self, query_id, context, deadline_s, hop_limit, done, *more):
             def changed(outcome):
                 if outcome.answer:
                     change(outcome)
                 done(outcome)
 
-            super().ask(query_id, context, deadline_s, hop_limit, changed, explain)
+            super().ask(query_id, context, deadline_s, hop_limit, changed, *more)
 
     return Tamperer
 

@@ -38,7 +38,7 @@ class Probe:
     def receive(self, payload):
         self.heard.append((self.age_s, payload))
 
-    def ask(self, query_id, context, deadline_s, hop_limit, done, explain=False, exit=None):
+    def ask(self, query_id, context, deadline_s, hop_limit, done, *more):
         self.pending.append(done)
 
 
