@@ -5,7 +5,9 @@ import pytest
 from bench.sick_boxes import MOST_POINTS, SICKNESSES, cost_of
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import context_of
-from hivewise.routing.params import GRACE_S
+from hivewise.routing.params import GRACE_S, TRUST_S
+from hivewise.routing.records import LIVE_S
+from tests.deposits.operator import LABELS_S, declare_lost
 from tests.deposits.town import ROAD, Town
 from tests.sim.town import any_seed, entry_of
 
@@ -83,6 +85,50 @@ def test_labels_end_once_the_stranded_phone_has_its_receipt(seed):
     mend()
     town.said_for(GRACE_S)
     assert town.said_for(5) == {("ann", None)}
+
+
+@pytest.mark.parametrize("sleep", ["pause", "kill"])
+def test_a_phone_whose_receipt_a_loss_has_voided_is_stranded(seed, sleep):
+    town = Town(4, seed=seed)
+    *well, box = town.all_boxes
+    town.run(GRACE_S)
+    getattr(town, sleep)("ann")
+    town.kill(*town.all_boxes)
+    for name in town.all_boxes:
+        town.wipe(name)
+    town.run(30)
+    declare_lost(town, box)
+    town.run(LABELS_S)
+    town.sever([box, "ann"], well)
+    town.said_for(2 * GRACE_S)
+    assert town.said_for(3) == {("bob", None)}
+    town.resume("ann") if sleep == "pause" else town.start("ann")
+    town.said_for(GRACE_S)
+    assert not any(one.vouched for one in town.load(["cat"], [ROAD], 1, 20))
+
+
+def test_a_live_phone_is_stranded_two_minutes_before_its_keepers_forget_it(seed):
+    """Its offer counts for so long after the asker last reached it, and leaves no mark."""
+    town = Town(4, seed=seed, live=True)
+    *well, box = town.all_boxes
+    town.run(GRACE_S)
+    town.sever([box, "ann"], well)
+    town.said_for(LIVE_S - TRUST_S + GRACE_S)
+    town.run(TRUST_S)
+    assert town.says() == ("bob", "catching_up")
+
+
+def test_a_box_on_another_protocol_does_not_answer_for_a_box_that_only_it_reaches(seed):
+    town = Town(7, seed=seed)
+    odd, behind, *well = town.all_boxes
+    town.run(GRACE_S)
+    SICKNESSES["other-protocol"](town, odd)
+    town.run(GRACE_S)
+    assert town.said_for(3, well[0]) == {("ann", None)}
+    town.sever([behind], well)
+    town.publish(behind, {ROAD: 0.99})
+    town.run(GRACE_S)
+    assert not any(one.vouched for one in town.load(well, [ROAD], 1, 10))
 
 
 def test_a_box_that_was_added_lately_may_be_unknown_to_an_expert_and_is_not_excused(seed):

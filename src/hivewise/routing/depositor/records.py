@@ -35,7 +35,7 @@ from hivewise.routing.depositor.send_queue import (
 from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import LEVEL, Deposit, Item, Leased, Offered, Receipt, Record
-from hivewise.routing.params import GRACE_S, LAST_RESORT_S, SOONEST_S
+from hivewise.routing.params import GRACE_S, LAST_RESORT_S, SOONEST_S, TRUST_S
 from hivewise.routing.records import LEAST_SHARE, LIVE_S, seal_of, size_of
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.rpc.neighbours import Links
@@ -79,7 +79,7 @@ class Own:
         self.matters_until = -inf
         """Till then a keeper that missed the last change may serve what that replaced."""
         self.safe_until = -inf
-        """When its last receipt ends."""
+        """Till then the keepers have its offers, and would label for them two minutes later."""
 
 
 class Depositing:
@@ -377,8 +377,8 @@ class Depositing:
         host, now, ledger, zone = self._host, self._agenda.now, self._ledger, own.turn.zone
         entry, lasts_s = ledger.entry(zone), own.share * (lease_s or LIVE_S)
         number, entry.numbered_by = entry.number, inf
-        if not own.turn.safe:
-            self.unsettled.add(zone)  # a renewal has gone unanswered
+        if not own.turn.safe or (own.contexts and own.safe_until < now):
+            self.unsettled.add(zone)  # a renewal has gone unanswered, or the receipt is void
         own.tries = dict([*own.tries.items(), (number, (now, lease_s))][-_TRIES_KEPT:])
         self._unsent.discard(zone)
         replaces = zone in ledger.owed and now < entry.until
@@ -421,12 +421,22 @@ class Depositing:
         """Keepers that have given this device up ask it again once they have its records anew."""
         self._bring_forward(self._ledger.entries, 0.0)
 
+    def lost(self) -> None:
+        """The operator has given zones up, or replaced the signer, so no receipt may hold."""
+        self._for_each(() if self.refused else self._ledger.entries, self._distrust)
+        self._work()
+
+    def _distrust(self, zone: int) -> None:
+        if (own := self.zones.get(zone)) is not None:
+            own.safe_until = -inf
+            self._pacer.want_within(own.turn, 0.0)
+
     def voided(self, at: float) -> None:
         """Deposits from before then, by the hubs' clock, may be gone in spite of their receipts."""
 
         def send_if_earlier(zone: int) -> None:
             if (own := self.zones.get(zone)) and own.turn.sent_at + self._ahead_s < at + _SOONEST_S:
-                self._pacer.want_within(own.turn, 0.0)
+                self._distrust(zone)
 
         if at > self._voided_at:
             self._voided_at = at
@@ -541,7 +551,9 @@ class Depositing:
             self._host.observer.receipted(zone, number, sent_at + kept_s - self._agenda.now)
         if zone in self._ledger.owed and not (own.is_blind or zone == self._ledger.probe):
             own.matters_until = self._agenda.now + LAST_RESORT_S
-        own.safe_until = sent_at + lasts_s - min(AGREED_S, lasts_s / 20)
+        # Keepers mark the lapse of a deposit for that long, but forget a live offer at once.
+        unmarked_s = 0.0 if lease_s else TRUST_S - GRACE_S
+        own.safe_until = sent_at + lasts_s - min(AGREED_S, lasts_s / 20) - unmarked_s
         renew_at = sent_at + (own.renewal * lease_s or REFRESH_S) if own.contexts else inf
         self._pacer.was_receipted(turn, turn.due_at if own.tries else renew_at)
         stands = lease_s > 0 and all(later_s == lease_s for _, later_s in own.tries.values())

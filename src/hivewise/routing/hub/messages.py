@@ -46,6 +46,8 @@ class Speaks(Message, tag=96):
     """Whether the link is only for questions and deposits, and has no heartbeats."""
     account: Account | None = None
     """From a hub that has no fellows. It then says this again and again."""
+    has_most: bool = False
+    """Whether it hears two thirds of the hubs. It says this again when that changes."""
 
 
 class Passed(Request, tag=97):

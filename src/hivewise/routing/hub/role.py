@@ -263,7 +263,11 @@ class Hub:
         if self._ways.dialled_direct(link):
             self._direct.add(link)
         if link.session.role != "phone":
-            link.send(h.Speaks(self._parts.protocol, link in self._direct, self._lone_account()))
+            account, has_most = self._lone_account(), self._has_most()
+            link.send(h.Speaks(self._parts.protocol, link in self._direct, account, has_most))
+
+    def _has_most(self) -> bool:
+        return self._agenda.now <= self.hearing.most_at + PRESENT_S
 
     def _lone_account(self) -> m.Account | None:
         return self._riders.account() if self.mesh.present == 1 << self.mesh.seat else None
@@ -438,8 +442,10 @@ class Hub:
             mesh.listening.harbour.note_own(self._parts.depositing.unreceipted(), now)
             for link in [*[one for one in mesh.peers if one.foreign], *self._versions.mended()]:
                 self.greeted(link)  # this hub has taken another map
-            self._versions.tell(self._lone_account())
-            self._hidden = self._versions.hidden(now <= self.hearing.most_at + PRESENT_S)
+            if self._versions.joins_another_side() and not self._has_most():
+                mesh.listening.harbour.lose_track(now)
+            self._versions.tell(self._lone_account(), self._has_most())
+            self._hidden = self._versions.hidden(self._has_most())
             mesh.of_other_protocol = self._versions.seats()
             self._remember()
         if now >= self._sweep_at:

@@ -201,7 +201,7 @@ class Phone:
             self._parts.depositing.voided(views[0].voided_ms / 1000)
         if views[0].loss > self._loss:
             self._loss, self._loss_at = views[0].loss, self._agenda.now
-            self._parts.depositing.send_again()
+            self._parts.depositing.lost()
         for home in self.homes.usable() if records and self._live else ():
             if home.told != (self._parts.depositing.zones_version, True):
                 self.homes.check_in(home, True)  # it must know the new aliases

@@ -22,12 +22,17 @@ class Versions:
         self._host, self._directory, self._protocol = host, directory, protocol
         self._others: dict[Neighbour, tuple[Account | None, float]] = {}
         """Each with its latest account, and when that came."""
-        self._told: list[Neighbour] = []
+        self._apart: set[Neighbour] = set()
+        """Those that have said that they lack two thirds."""
+        self._told: dict[Neighbour, Speaks] = {}
 
     def hear(self, link: Neighbour, speaks: Speaks) -> None:
         link.same_protocol = speaks.protocol == self._protocol
         if link.foreign or not link.same_protocol:
             self._others[link] = speaks.account, self._host.agenda.now
+        self._apart = {one for one in self._apart if one.open and one is not link}
+        if link in self._others and not speaks.has_most:
+            self._apart.add(link)
 
     def greeted(self, link: Neighbour) -> None:
         """Either end may have taken another map. An account of it is given a moment to come."""
@@ -39,12 +44,18 @@ class Versions:
     def mended(self) -> list[Neighbour]:
         return [link for link in self._others if link.same_protocol and not link.foreign]
 
-    def tell(self, account: Account | None) -> None:
-        """The first word that it has no account goes once, and a silent link is sent nothing."""
-        for link in self._linked():
-            if link.usable and (account is not None or link in self._told):
-                link.send(Speaks(self._protocol, False, account))
-        self._told = [] if account is None else list(self._others)
+    def tell(self, account: Account | None, has_most: bool) -> None:
+        """An account goes each time, and other news once. A silent link is sent nothing."""
+        speaks, linked = Speaks(self._protocol, False, account, has_most), self._linked()
+        self._told = {link: said for link, said in self._told.items() if link in self._others}
+        for link in linked:
+            if link.usable and (account is not None or self._told.get(link) != speaks):
+                self._told[link] = speaks
+                link.send(speaks)
+
+    def joins_another_side(self) -> bool:
+        """Whether it reaches a hub that is apart too. It cannot account for what that one hides."""
+        return any(link in self._apart and link.usable for link in self._linked())
 
     def hidden(self, has_most: bool) -> set[int] | None:
         """The zones in which those hubs may have offers that these lack. None if that is any. A
