@@ -82,7 +82,7 @@ FIELDS = {
     "Epoch": "number age_ms hubs oldest_list newest_list owed troubled passed_over "
     "lacks_past oldest_map forgetful behind has_start given_up zones restless",
     "Piece": "first hubs echoed",
-    "Speaks": "protocol direct account",
+    "Speaks": "protocol direct account has_most",
     "Account": "for_ms zones live own",
     "Passed": "id left_ms to question path seats known",
     "Carried": "id left_ms node ask onward",

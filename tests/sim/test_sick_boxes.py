@@ -87,6 +87,7 @@ def test_labels_end_once_the_stranded_phone_has_its_receipt(seed):
     assert town.said_for(5) == {("ann", None)}
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("sleep", ["pause", "kill"])
 def test_a_phone_whose_receipt_a_loss_has_voided_is_stranded(seed, sleep):
     town = Town(4, seed=seed)
@@ -107,6 +108,7 @@ def test_a_phone_whose_receipt_a_loss_has_voided_is_stranded(seed, sleep):
     assert not any(one.vouched for one in town.load(["cat"], [ROAD], 1, 20))
 
 
+@pytest.mark.long
 def test_a_live_phone_is_stranded_two_minutes_before_its_keepers_forget_it(seed):
     """Its offer counts for so long after the asker last reached it, and leaves no mark."""
     town = Town(4, seed=seed, live=True)
