@@ -33,7 +33,7 @@ Nine more schedules failed while the phone itself lost 60% of its packets. One a
 The changes were measured mostly together. Passing over the only whole keeper took the first row from 22 to 0.
 
 **Cost.** A moving phone holds two links until its receipt. A keeper that is back from a short absence may hear that it was passed over, and label for a few seconds longer.
-A dead keeper is sent up to 32 packets a second by each entry that has records for it, for 3 s.
+Repeats to a keeper that is not heard at all [back off](1083-stories-that-fail-on-some-seeds.md#the-silent-keeper).
 
 **What failed.**
 

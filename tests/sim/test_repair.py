@@ -7,14 +7,12 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.lab.sim.wire import SimWire
-from hivewise.routing.hub.membership.mesh import TICK_S
 from hivewise.routing.hub.membership.pinging import PINGS_A_SECOND
 from hivewise.routing.hub.messages import Store, Stored
 from hivewise.routing.messages import Deposit
 from hivewise.routing.params import (
     GRACE_S,
     PING_S,
-    PRESENT_S,
 )
 from hivewise.routing.peer import Peer
 from hivewise.routing.rosters import roster_of
@@ -107,7 +105,7 @@ def test_a_silent_keeper_is_sent_a_few_batches_and_nothing_once_it_is_absent(see
         seat = mesh_of(story, keeper).seat
         return sent([one for one in said if getattr(one[2], "to", None) == seat], Store, agent)
 
-    assert 0 < len(batches()) <= PRESENT_S / TICK_S  # its link may only be lossy
+    assert 0 < len(batches()) <= 4
     said.clear()
     story.run(3)
     assert not batches()

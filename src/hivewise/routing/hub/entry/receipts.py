@@ -99,6 +99,8 @@ class Outbox:
         """Those that go first, since they must be there within the grace."""
         self.sent_at = self.due_at = -inf
         """When the batch that is under way was first sent, and when it is next."""
+        self.press_at = inf
+        """When a scattered batch goes again, if its keeper is heard and so is lossy, not dead."""
         self.tries = 0
         self.has_more = False
         """Whether the last batch left some out."""
@@ -347,14 +349,23 @@ class Intake:
         for seat, outbox in list(self._outboxes.items()):
             if not (outbox.since and (is_present(seat) or is_fitful)):
                 del self._outboxes[seat]
-            elif now >= outbox.due_at and is_present(seat):
+            elif is_present(seat) and (now >= outbox.due_at or self._presses(seat, outbox)):
                 link = self._ways.link_to(seat)
                 if self._may_be_lossy(seat):
                     self._scatter(seat, outbox)
                 elif not outbox.tries or link is None or link.delivered:  # or it is on its way
                     self._send(seat, outbox)
 
+    def _presses(self, seat: int, outbox: Outbox) -> bool:
+        if self._agenda.now < outbox.press_at:
+            return False
+        link = self._members.any_link_to(seat)
+        since = outbox.sent_at + self._round_trip.counts_s / 2  # what came before was on its way
+        is_heard = link is not None and link.heard_at > since
+        return is_heard or bool(self._members.heard_since(since) >> seat & 1)
+
     def _send(self, seat: int, outbox: Outbox) -> None:
+        outbox.press_at = inf
         now, store = self._agenda.now, self._batch(outbox)
         outbox.has_more, link = len(store.records) < len(outbox.since), self._ways.link_to(seat)
         if link is not None and link.window <= _BULK_CHUNKS:
@@ -368,10 +379,11 @@ class Intake:
         self._post(seat, outbox, store)
 
     def _scatter(self, seat: int, outbox: Outbox) -> None:
-        """Repeats a few packets with no back-off. Each is of use, whichever others are lost."""
-        store, room = self._batch(outbox, _PACKETS * _PACKET_BYTES), 0
+        """Repeats a few packets. Each is of use, whichever others are lost."""
+        store, room, parts = self._batch(outbox, _PACKETS * _PACKET_BYTES), 0, list[Store]()
         outbox.tries += 1
-        outbox.due_at, parts = self._agenda.now + self._round_trip.counts_s / 2, list[Store]()
+        outbox.due_at = self._agenda.now + self._round_trip.wait_s(outbox.tries)
+        outbox.press_at = self._agenda.now + self._round_trip.counts_s / 2
         for leased in store.records:
             if (size := size_of(leased[0])) <= _PACKET_BYTES:
                 if size > room:
