@@ -310,7 +310,7 @@ class Depositing:
         pacer.strained_at, pacer.lasts_long = self.strained_at, lease_s > _LONGEST_WAIT_S
         self._ahead_s = ahead_s
         if terms != self._terms:
-            self._bring_forward(self._ledger.entries, _SOONEST_S)
+            self._hurry(self._ledger.entries, pacer.want_with_back_off, _SOONEST_S)
             if self._terms is None and lease_s:
                 self._for_each(self._ledger.entries, partial(self._recall, lease_s))
             self._terms = terms

@@ -217,6 +217,10 @@ class Pacer:
         turn.wanted_at = min(turn.wanted_at, turn.sent_at + gap_s)
         self._place(turn)
 
+    def want_with_back_off(self, turn: Turn, gap_s: float) -> None:
+        """A new number undoes what keepers have confirmed, so a receipt needs a pause between."""
+        self.want_within(turn, gap_s * min(max(turn.repeats, 1), 3))
+
     def start_over(self) -> None:
         """What is under way went to another entry."""
         self._flight, self._flying = {}, 0
