@@ -215,9 +215,12 @@ class Tables:
         return False
 
 
-def counted(rule: Rule, lag_s: int) -> slice:
-    """The ages of the words that make a hub present. One that comes later counts as it arrives."""
-    return slice(lag_s, max(int(rule.PRESENT_S), lag_s + 1))
+def still_to_count(rule: Rule, words: tuple, lag_s: int, none: object) -> tuple:
+    """The words are by age. Those that are `lag_s` old have arrived, and count until they are too
+    old for presence. So one that comes later than that counts for one second.
+    """
+    kept = max(int(rule.PRESENT_S) - 1, lag_s)
+    return (*words[:kept], *[none] * (len(words) - kept))
 
 
 class Races:
@@ -248,15 +251,16 @@ class Races:
             box.run(2 * GRACE_S, 0b11, True, True)
         self.keeper, self.giver = (Machine(box, rule.LISTEN_S + 2) for box in boxes)
         whole = self.keeper.do(self.keeper.start, "make_whole")
-        in_touch = (True,) * counted(rule, late_s).stop
+        in_touch = still_to_count(rule, (True,) * (late_s + 1), 0, False)
         self.start = self.State(whole, self.giver.start, in_touch, passed=(False,) * (late_s + 2))
 
     def after(self, s: State):
         keeper, giver = self.keeper, self.giver
         age_s = s.receipt_age_s if s.receipt_age_s < 0 else min(s.receipt_age_s + 1, GRACE_S)
-        for here, lag_s in product((True, False), (0, self.late_s)):
+        for here, lag_s in product((True, False), (0, *range(2, self.late_s + 1))):
             in_touch = (here, *s.in_touch[:-1])
-            present = 0b01 | any(in_touch[counted(self.rule, lag_s)]) << 1
+            present = 0b01 | any(in_touch[lag_s:]) << 1
+            in_touch = still_to_count(self.rule, in_touch, lag_s, False)
             ran = giver.do(s.giver, "run", 1, present, True, True) if age_s < 0 else giver.start
             # The giver may die as it gives the receipt, and take with it what has yet to spread.
             passed = (age_s < 0 and giver.ask(ran, "is_passing"), *s.passed[:-1])

@@ -4,7 +4,7 @@ from itertools import product
 from typing import NamedTuple
 
 from spec.machines import Machine
-from spec.receipts import Box, counted
+from spec.receipts import Box, still_to_count
 from spec.shipped import GRACE_S, RULE, Rule
 
 ENTRY, KEEPER = range(2)
@@ -45,19 +45,19 @@ class Sides:
         keeper.make_whole()
         self.keeper, self.entry = Machine(keeper, rule.PRESENT_S + 1), Machine(entry, rule.LISTEN_S)
         self.poll_s = int(rule.POLL_S) if rule.takes("poll") else GRACE_S
-        places = (0,) * counted(rule, late_s).stop
+        places = still_to_count(rule, (0,) * (late_s + 1), 0, None)
         self.start = self.State(self.keeper.start, (self.entry.start,) * 2, places)
 
     def after(self, s: State):
         entry = self.entry
-        for place, lag_s in product((0, 1, None), (0, self.late_s)):
+        for place, lag_s in product((0, 1, None), (0, *range(2, self.late_s + 1))):
             keeper = self.keeper.do(s.keeper, "run", 1, 0, place is not None, False)
             places, event = (place, *s.places[:-1]), f"a second on side {place}, late by {lag_s}"
             if s.receipt_age_s >= 0:
                 age_s = min(s.receipt_age_s + 1, GRACE_S)
                 yield event, self.start._replace(keeper=keeper, receipt_age_s=age_s)
                 continue
-            heard = places[counted(self.rule, lag_s)]
+            heard, places = places[lag_s:], still_to_count(self.rule, places, lag_s, None)
             entries = tuple(
                 entry.do(one, "run", 1, 1 | (side in heard) << KEEPER, True, False)
                 for side, one in enumerate(s.entries)
