@@ -4,8 +4,17 @@ import argparse
 import sys
 from concurrent.futures import ProcessPoolExecutor
 
-from spec.checks import SIZES, check
-from spec.clauses import CLAUSES, check_without
+from spec import checks, clauses
+from spec.cells import checks as proposed
+from spec.checks import check
+from spec.explore import Verdict
+
+SIZES = checks.SIZES | proposed.SIZES
+CLAUSES = clauses.CLAUSES | proposed.CLAUSES
+
+
+def check_without(clause: str) -> Verdict:
+    return (proposed if clause in proposed.CLAUSES else clauses).check_without(clause)
 
 
 def show(clause: str) -> int:
@@ -40,7 +49,9 @@ def check_all(processes: int | None) -> int:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(prog="python -m spec", description=__doc__)
-    parser.add_argument("--without", choices=CLAUSES, metavar="CLAUSE", help="from clauses.py")
+    parser.add_argument(
+        "--without", choices=CLAUSES, metavar="CLAUSE", help="as a full run names it"
+    )
     parser.add_argument("--processes", type=int, help="by default, one for each core")
     arguments = parser.parse_args()
     sys.exit(show(arguments.without) if arguments.without else check_all(arguments.processes))
