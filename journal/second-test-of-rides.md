@@ -8,14 +8,14 @@ ran the earlier scripts on an installed build, and then tried other ways into th
 Of 49, 43 passed, among them all six for misleading rides.
 
 - Four could not run, for want of libfaketime or OSRM. So the export has still met no real router.
-- One sends an unmarked journey and expects it on offer after 40 minutes. Such a journey now waits 2 hours, on purpose.
+- One sends an unmarked journey and expects it on offer after 40 minutes. Such a journey now waits 2 hours, on purpose. It passes with the last leg marked as over.
 - One looks for five places where a rider's knowledge begins round a private area, and found two. The wider area probably hides the rest.
 
 ## Other ways in
 
 | Tried | How | Result |
 | --- | --- | --- |
-| Two copies of the service, restored to different times | Two services over HTTP, in one process | [1760](bugs/1760-restored-copies-vouch-for-each-other.md), fixed |
+| Two copies of the service, restored to different times | Over HTTP in one process, and after the fix on real processes | [1760](bugs/1760-restored-copies-vouch-for-each-other.md), fixed. With only one restored, the other refills it. |
 | Two apps that send unmarked legs by turns | A store, with a false clock | [1761](bugs/1761-joined-journeys-cannot-end.md), fixed |
 | Bursts among live fixes | Made-up rides | [1762](bugs/1762-bursts-among-live-fixes.md), fixed |
 | Six kinds of ramp, on maps for all modes and for cars | `map build` and `map match` | [1763](bugs/1763-ferry-without-its-queue.md) and [1767](bugs/1767-ramps-drawn-as-drives.md), fixed |
@@ -40,7 +40,7 @@ A car takes 23 s a road, and its app has live fixes and bursts by turns. Each ro
 | 0.5 s | 2 ms | 5 to 59, and 10 to 59 | 39 of 74 | 0 of 55 |
 | 0.5 s | 2 ms | 100 and 60 | 48 of 72 | 0 of 36 |
 | 0.2 s | 2 ms | 100 and 60 | 48 of 84 | 0 of 84 |
-| 1 s | 50 ms | 100 and 60 | 6 of 54 | None |
+| 1 s | 50 ms | 100 and 60 | 6 of 54 | 0 of 48 |
 
 Four such legs are left in 72 kinds of ride. All are with two fixes a second, stamps 50 ms apart, and live stamps that jitter by 0.4 s. The worst is 8 s out.
 Kubička's held-out tracks keep their mismatch of 1.06, 1.29 and 0.80%, with 95% of their legs timed.
