@@ -105,6 +105,24 @@ def test_the_weather_may_be_shifted_by_10_minutes_and_no_more(play, monkeypatch,
     assert (play(world) == set()) == is_sound
 
 
+@pytest.mark.parametrize(("passes", "is_caught"), [(2, True), (3, False)])
+def test_the_road_of_an_end_may_be_on_offer_only_by_three_trips_that_pass(
+    play, monkeypatch, passes, is_caught
+):
+    """Three errands end on road 30. Only the legs that end the other trips are left out."""
+    trips = [range(31)] * 3 + [range(60)] * passes
+    week, leg = np.array([(n, road) for n, trip in enumerate(trips) for road in trip]).T
+    world = on_the_street(
+        np.full(len(leg), np.nan), week * WEEK_S + leg * 30, np.full(len(leg), 30)
+    )
+    world.observations.segment[:-1] = leg
+    hidden = ends.Ends._hidden
+    monkeypatch.setattr(
+        ends.Ends, "_hidden", lambda e, legs, m: () if legs[0][1] == 30 else hidden(e, legs, m)
+    )
+    assert ("end_shown" in play(world)) == is_caught
+
+
 def test_a_trip_that_leaves_out_short_links_may_have_its_ends_hidden(play):
     week, leg = np.divmod(np.arange(180), 60)
     world = on_the_street(np.ones(180), week * WEEK_S + leg * 30, np.full(180, 29))

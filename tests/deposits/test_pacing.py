@@ -104,13 +104,14 @@ def test_a_batch_for_a_keeper_is_bounded_in_bytes():
 
 
 @pytest.mark.source
-def test_a_full_entry_takes_only_news_and_has_the_keepers_label(monkeypatch):
+@pytest.mark.parametrize("roads", [128, 224])
+def test_a_full_entry_takes_only_news_and_has_the_keepers_label(monkeypatch, roads):
     monkeypatch.setattr(intake, "MOST_BYTES", 20_000)
     story = city()
     story.phone("bob", {(last := context_of(255, 0)): 0.3}, dialable=False)
     story.settle()
     story.run(GRACE_S)
-    knows = {context_of(road, slot): 0.9 for road in range(32, 256) for slot in range(96)}
+    knows = {context_of(road, slot): 0.9 for road in range(256 - roads, 256) for slot in range(96)}
     story.publish("van", knows)
     entries = [story.devices[box].router.role._intake for box in ("f0", "f1")]
     for _ in range(100):
@@ -119,7 +120,10 @@ def test_a_full_entry_takes_only_news_and_has_the_keepers_label(monkeypatch):
     story.publish("van", {ROAD: 0})
     story.run(2)
     assert story.ask("f0", ROAD).node is None
-    assert story.status("van").shared_s and not story.ask("f0", last).vouched
+    if roads == 128 and not story.status("van").shared_s:  # this backlog may be over by now
+        assert story.ask("f0", last).node == "van"
+    else:
+        assert story.status("van").shared_s and not story.ask("f0", last).vouched
     receipts(story, "van", 400)
 
 

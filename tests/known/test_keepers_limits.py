@@ -92,6 +92,26 @@ def test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_r
     should(town.status("bob").shared_s is None, "no receipt")
 
 
+@unless_spared("1210, boxes take a phone's word of a retirement only for its own receipts")
+def test_one_phone_that_knows_of_a_retirement_gets_another_its_receipt(struck):
+    town = Town(2)
+    town.run(10)
+    town.pause(*["bob"] * struck)
+    town.retire("f1", via="f0")
+    town.run(20)
+    town.kill("f1")
+    for phone in "ann", *["bob"] * (not struck):
+        town.said_for(5, phone)
+    town.wipe("f0")
+    town.run(15)
+    town.resume("bob")
+    for phone in "ann", "bob":
+        town.publish(phone, {ROAD: 0 if phone == "bob" else 0.7})
+    town.run(15)
+    assert town.status("ann").shared_s is None
+    should(town.status("bob").shared_s is None, "no receipt")
+
+
 @unless_spared("1600, no box can tell off from cut off")
 def test_an_erase_holds_though_a_box_that_is_said_to_be_off_is_only_cut_off(struck):
     town = Town(2)

@@ -10,7 +10,6 @@ from statistics import fmean
 import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
-from msgspec.structs import replace
 
 from hivewise.model.cells import EMPTY, after, counted_in, with_none_waiting
 from hivewise.model.confidence import NO_PRIOR
@@ -71,7 +70,7 @@ def test_the_same_trips_give_the_same_model_in_any_order_and_any_batches(samples
         assert held(model) == held(expected)
         for context, cell in model.cells.items():
             assert model.own_estimate(context) == expected.estimates.get(context)
-            if not (cell.waiting or cell.weekdays):
+            if not cell.waiting:
                 assert model.estimates.get(context) == expected.estimates.get(context)
 
 
@@ -84,15 +83,8 @@ def test_at_any_moment_all_trips_are_published_but_the_few_that_wait(samples, se
         for sample in batch:
             arrived[sample[0]].append(sample)
         taken = [s for c, own in arrived.items() for s in own[: len(own) - model.cells[c].waiting]]
-        expected = taught([taken], prior).estimates
-        assert model.estimates.keys() == expected.keys()
+        assert model.estimates == taught([taken], prior).estimates
         for context, cell in model.cells.items():
-            if cell.weekdays:  # each group of days has its own few that wait
-                stepped = replace(cell, waiting=0, waiting_history=b"")
-                own = Model(TODAY, cells={context: stepped}, prior=prior).own_estimate(context)
-                assert own == expected[context]
-            else:
-                assert model.estimates.get(context) == expected.get(context)
             if cell.history and cell.waiting > 2:
                 before, after = (counted(trips_of(h)) for h in (cell.history, held(model)[context]))
                 assert not is_a_step(before, after)

@@ -107,8 +107,9 @@ def test_legs_that_come_at_their_own_pace_wait_though_the_apps_clock_is_behind(
     for leg in sent(legs[:-1]) + legs[-1:]:
         store.add([[leg]])
         wait(store, set_clock, 30)
-    assert held_after(phone, set_clock, 269)[0] >= 14
-    assert held_after(phone, set_clock, 7200 if behind_s < 10**4 else 901) == [0]
+    # The first call has nothing to be compared with, so beyond these it is taken for an old trip.
+    is_first_held = behind_s <= {list: 600, unmarked: 3600, under_way: 43_200}[sent]
+    assert held_after(phone, set_clock, 269, 901) == [14 + is_first_held, 0]
 
 
 def arrives(store, set_clock, day, behind_s):

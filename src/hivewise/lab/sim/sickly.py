@@ -25,10 +25,7 @@ def with_sickness(schedule: Schedule) -> Schedule:
     at_s, box = random.uniform(5, 40), random.choice(boxes)
     well = tuple(d.name for d in schedule.devices if d.kind == "fog" and d.name != box)
     for_s = random.uniform(20, 70)
-    sickness = list(_sicken(random, box, well, at_s, for_s))
-    if sickness[0].kind != "slow":  # no handshake ends there, yet the checker counts it in reach
-        sickness += _strand(random, phones, well, at_s)
-    for drawn in sickness:
+    for drawn in *_sicken(random, box, well, at_s, for_s), *_strand(random, phones, well, at_s):
         if (fault := without_clashes(drawn.rounded(), faults)).names:
             faults.append(fault)
     return replace(schedule, faults=sorted(faults, key=lambda fault: fault.at_s))
