@@ -34,7 +34,7 @@ The network's "first list" went with them, from the heartbeats and from each rec
 
 After 31 days a list is closed for phones only. Boxes count it until a later one is settled. Only boxes know when that is, so the authority cannot free a retired box's seat by the calendar.
 `ca publish --fleet` records the settled list in the signed one. That is a fact which boxes reported, and not the operator's guess, so it is safe during a cut. It costs one command for each round of retirements,
-and the authority warns if it is a month overdue. `--keep-seat` is gone, and `--switched-off` has [a proof](bugs/1600-switched-off-but-only-cut-off.md).
+and the authority warns if it is a month overdue. `--keep-seat` is gone, and `--switched-off` stays as [bug 1600](bugs/1600-switched-off-but-only-cut-off.md).
 
 An authority with no phone used to forget a retired box at once. That was the same guess, and is gone. It still forgets the shorter lists while boxes are only added, or a new city would begin with thousands of them.
 
@@ -49,7 +49,7 @@ Six schedules had late receipts after boxes were wiped or restored (1025, 1210):
 | It also gives back the list, if that is short and has lost a box | 4 |
 | A box also takes that word for its own live offers | 5 |
 
-The wrong guess was that the boxes lacked only the number. Most had gone back to the old list itself. In 954366 the late receipts fell from 60 to 2. The first of those is a phone that was restored too, which is [a limit](bugs/1210-retired-boxes-count-again.md).
+The wrong guess was that the boxes lacked only the number. Most had gone back to the old list itself. In 954366 the late receipts fell from 60 to 2. The first of those is a phone that was restored too, which is left of [bug 1210](bugs/1210-retired-boxes-count-again.md).
 Believing any phone for every phone's receipts would have been simpler, but one lie during a cut could then revive another rider's erase. A box that no informed phone calls still gets no receipt for its own offers.
 
 ## What `init` waives

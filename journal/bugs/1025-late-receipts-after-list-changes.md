@@ -13,11 +13,14 @@ And a list is settled only by an epoch in which every hub that is heard holds ju
 stopped them all, and one a second did in half of the stories. The two large seeds were not traced to that, and have no late receipt since other changes.
 
 **Fix.** Phones remember the last settled list, and a short list itself, and give both back. See [Named disks](../named-disks.md). The boxes alone cannot do it: take a run in which the other two boxes never heard of the new list, and are cut off.
-They are two of five, so they vouch, and the three have the same files and packets. A phone that knows no better is [a limit](1210-retired-boxes-count-again.md). The second cause has no fix.
+They are two of five, so they vouch, and the three have the same files and packets. A phone that knows no better is [bug 1210](1210-retired-boxes-count-again.md). The second cause has no fix.
 
 **Cost.** A number in each check-in and view. After a retirement among up to 100 boxes, each phone fetches and saves up to 2 kB once.
 
 **What failed.** Phones' word was rejected in 0.8.0, since any phone could lie. It now bears on no other phone's records. For the second cause, nothing was built. A receipt beside hubs with
 another list is what the model check's clause on agreed lists rules out.
+
+**A second reader's verdict.** The argument that boxes alone cannot do it holds. But the story that first showed this bug still fails. Its phone is running and idle for 40 s after the retirement,
+and the passing story has it ask first. The first one is back in `tests/known/test_late_receipts.py`, expected to fail. The second cause has neither a proof nor an attempt: the model's clause rules out one design, and not all.
 
 **Test.** `tests/deposits/test_remembered_lists.py`. `tests/known/test_keepers_limits.py::test_a_receipt_comes_though_new_lists_keep_coming` is expected to fail.

@@ -1,6 +1,6 @@
 # 1600. Boxes that are retired as switched off may only be cut off
 
-**Status:** limit
+**Status:** open
 
 **Found by:** the project's own review of 0.8.0
 
@@ -8,7 +8,7 @@
 
 **Cause.** The flag strikes a box from every list's quorums. It is the operator's word, and here that was false.
 
-**Fix.** None can keep the promises. Take boxes A and B, a phone P beside A, and an asker Q beside B. P has a deposit with a receipt, and Q has asked nothing yet.
+**Fix.** None. This was given as a proof that there can be none. Take boxes A and B, a phone P beside A, and an asker Q beside B. P has a deposit with a receipt, and Q has asked nothing yet.
 
 | Run | What happens at time 0 | What the promises require |
 | --- | --- | --- |
@@ -29,5 +29,10 @@ Run 3 is harmless if the struck boxes that still run, with those that are cut of
 - The authority asks for `fleet`'s word. That shows `down` in runs 1 and 3 alike.
 
 What could be done is to need the flag less. An orderly retirement ends with `ca publish --fleet`, which records what the boxes have confirmed, and needs no trust.
+
+**A second reader's verdict.** The proof fails, so this is open and no limit. The runs do look alike as it says, and runs 1 and 3 follow from the promises. Run 2 does not.
+P is dead there, so no question is answerable by its deposit, and a receipt asks only that a poorer answer be labelled. B may label, and stop serving sleepers after 3 minutes, as a side with a third does today.
+That lowers the fleet share, and breaks no promise. So with a quorum of over half, all three runs of two boxes keep the promises. The first design above is safe for any number, though its receipts wait for T.
+What is proved is a trade-off: boxes cannot both go on serving sleepers by themselves and be struck at once by a false word. Neither design has been built or measured.
 
 **Test.** `tests/known/test_keepers_limits.py::test_an_erase_holds_though_a_box_that_is_said_to_be_off_is_only_cut_off` is expected to fail.

@@ -49,4 +49,7 @@ Asking the keepers is what the fix above does, and it ends where their memory do
 
 So this is a limit of today's promises, and not of every design. The zones that only the forgotten run knew are no part of this proof: a sweep would reach them, at the cost given above.
 
+**A second reader's verdict.** The proof is about phones. For a box it holds only while no fellow that met its later disk is in reach: it is then as if it had been switched off, and must be ready in 5 s.
+Nothing covers the 3 s before a fellow tells it. A box could wait that long before it shares, and still be ready in time. That has not been tried, and stays open.
+
 **Test.** `tests/deposits/test_rolled_back_images.py`, on simulated and real nodes. What is left has expected failures there and in `tests/store/test_known_limits.py`.

@@ -12,4 +12,6 @@ Another likely cause is an `init` that came while the weak hubs were still keepi
 
 **What failed.** Six simulated runs of `weak-hubs`, with 300 devices and 3,000 questions a second for 45 s, broke no promise. That does not show that the cause is gone.
 
+**A second reader's verdict.** There is no proof and no trace, so it stays open. It was seen on real processes, and the six runs since were simulated.
+
 **Test.** None can show it. It was seen in one run, whose timing no seed repeats, and there is no known way to bring it about.

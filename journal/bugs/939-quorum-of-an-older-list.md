@@ -24,5 +24,8 @@ every other hub's spell.
 packets of a network whose list never changed, and whose other boxes were restored. Only ending all waiting would mend that, and then any zone that lost half of its disks would label until the operator acted.
 A phone that has heard of a later, short list with fewer boxes brings it to them.
 
+**A second reader's verdict.** The two networks do look alike to that box, but this is no proof of a limit, since the entry names a design that is safe. Ending all waiting would cost only labels,
+as it already does where every disk is lost. It has not been built or measured, so the bug stays open.
+
 **Test.** `tests/deposits/test_forgetting.py::test_restored_boxes_do_not_vouch_with_one_that_missed_a_new_list`, `tests/deposits/test_lost_disks.py::test_restored_boxes_do_not_vouch_by_a_list_that_has_been_replaced`
 and `test_boxes_that_never_heard_of_their_retirement_go_on_counting`. What is left is expected to fail in `tests/known/test_keepers_limits.py`.

@@ -721,7 +721,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1207](1207-original-disk-returns.md) | A box's own disk came back after its backup had run, and revived an erase | fixed |
 | [1208](1208-edition-just-after-upgrade.md) | An edition that comes within seconds of the upgrade can stay labelled for a lease | open |
 | [1209](1209-first-boxes-after-relays.md) | The first boxes of a network of relays never served sleepers | fixed |
-| [1210](1210-retired-boxes-count-again.md) | After every disk is lost, boxes that were retired count again in spite of `--phones-know` | limit |
+| [1210](1210-retired-boxes-count-again.md) | After every disk is lost, boxes that were retired count again in spite of `--phones-know` | partly fixed |
 | [1211](1211-loss-declared-too-soon.md) | `ca lost` has no effect on wiped boxes that have only just started | fixed |
 | [1212](1212-renewal-is-cut-down-with-its-table.md) | A renewal at a box with another origin can end a deposit | fixed |
 | [1220](1220-change-told-to-a-volunteer.md) | A change that only a volunteer heard never reaches the boxes | fixed |
@@ -787,7 +787,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1505](1505-replaced-answers-after-cuts.md) | Replaced answers are used for over 10 s in four schedules | fixed |
 | [1506](1506-judge-and-a-wiped-box-s-record.md) | `lab check` takes a wiped box's earlier record for a leak | fixed |
 | [1507](1507-blocked-phones-and-an-added-box.md) | A label is missing when phones are blocked from one of two boxes, and the other was added in a cut | open |
-| [1600](1600-switched-off-but-only-cut-off.md) | Boxes that are retired as switched off may only be cut off | limit |
+| [1600](1600-switched-off-but-only-cut-off.md) | Boxes that are retired as switched off may only be cut off | open |
 | [1620](1620-half-alive-box-labels-everything.md) | A box that only phones could reach had every answer labelled | fixed |
 | [1621](1621-shut-door-labels-every-box.md) | One box that turned callers away stopped all the others vouching | fixed |
 | [1622](1622-frozen-phone-labels-other-zones.md) | A phone that froze during a deposit had other riders' answers labelled | fixed |
@@ -816,3 +816,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1765](1765-waits-with-poor-fixes.md) | A wait whose fixes are pushed aside is taken for a stop off the road | open |
 | [1766](1766-short-stop-on-the-line.md) | A stop of under 5 minutes on a mapped road counts as its time | open |
 | [1767](1767-ramps-drawn-as-drives.md) | A ferry whose ramps were drives or private roads was never timed | fixed |
+| [1820](1820-phone-behind-a-slow-box.md) | A phone that reaches only a very slow box is missed with no label | open |
