@@ -19,6 +19,7 @@ from hivewise.node.runtime import planning
 from hivewise.node.runtime.assembly import serve
 from hivewise.node.runtime.desk import Batch, Desk
 from hivewise.routing import rule
+from hivewise.routing.params import GRACE_S
 from hivewise.routing.rpc.calls import Calls
 from hivewise.routing.rpc.neighbours import Links
 from tests.client.town import MONDAY, answered, confirmed, eventually, rest, trips
@@ -121,8 +122,10 @@ async def test_boxes_that_differ_refuse_each_other_and_give_no_other_hour_or_day
     await warned(expert, setting)
     await warned(box, setting)
     await eventually(partial(refuses, box))
+    await reply_that(lambda reply: reply.outcome == "answer", expert, 1, FRIDAY)
+    await asyncio.sleep(GRACE_S)
     for asker in (box, rider, expert) * 5:
-        assert (await ask(asker, 1, asked_on)).reason is not None
+        assert (await ask(asker, 1, asked_on)).reason not in (None, "unknown")
         await asyncio.sleep(0.1)
 
     town.configure("expert", kind="fog", **join)
@@ -414,4 +417,5 @@ async def test_an_odd_box_of_four_casts_doubt_only_on_its_own_offers(town, setti
     await reply_that(lambda reply: reply.reason != "unknown", box, 1, asked_on)
     for _ in range(5):
         assert (await ask(box, 1, asked_on)).outcome == "refusal"
-        assert (await ask(odd, 1, FRIDAY)).reason not in (None, "unknown")
+        for asker, date in (box, asked_on), (odd, asked_on), (odd, FRIDAY):
+            assert (await ask(asker, 1, date)).reason not in (None, "unknown")
