@@ -90,3 +90,6 @@ With only the phone lossy, none of 200 missed a label before. In two of the thre
 More pings would break the limit for a phone that is merely cut off, which it cannot tell from this.
 
 A keeper could instead label while most of its own links lose most packets. That was not built. Such a link delivers under one packet a second, which is too few to tell 60% of loss from 20% within the grace.
+
+**A second reader's verdict.** That no number of tries is enough holds, since random loss can take every packet. That is [limit 85](85-labels-assumed-away.md). It does not show that 3 missing labels in 200 is the least.
+The case against labelling under heavy loss rests on today's rate of packets, and the late receipts of 20385, 20959 and 21518 have no proof. So the rest stays open.
