@@ -136,7 +136,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [stalls-and-tests](stalls-and-tests.md) | A stall of the machine is no overload | |
 | [rows-alone](rows-alone.md) | Offers and erases from the rows alone | |
 | **The lab** | | |
-| [replaced-tests](replaced-tests.md) | An independent check of the tests that 0.8.0's fixes changed | |
+| [replaced-tests](replaced-tests.md) | Independent checks of the tests that 0.8.0 and 0.9.0 changed | |
 | [failing-schedules](failing-schedules.md) | What the schedules that failed on 0.7.0 were showing | |
 | [cluster](cluster.md) | A thousand processes on one machine | |
 | [packed](packed.md) | Many devices to a process, on real sockets | Its pacing of joins and its estimate for the city; in part, by runner |

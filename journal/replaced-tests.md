@@ -1,8 +1,8 @@
-# Are the tests that changed after 0.7.0 as strict?
+# Are the tests that changed since 0.7.0 as strict?
 
 A fault test may be replaced only by one as strict, checked by a reader who did not write the change. So every change to an existing
 test, mutation, judge or the simulator was read, by a model that wrote none. In doubt, the old form was played on both releases,
-and stories on up to ten seeds. Added assertions, renamed functions and new fields are left out here.
+and stories on up to ten seeds. Added assertions, renamed functions and new fields are left out here. The changes of [0.9.0](#090) come last.
 
 ## Replaced
 
