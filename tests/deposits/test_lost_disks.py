@@ -218,3 +218,20 @@ def test_a_wiped_box_that_kept_no_zone_does_not_wait_out_its_own_lease_when_it_g
     assert {story.ask(box, road).outcome.reason for box in listed_keepers(story, road)} == {
         "catching_up"
     }
+
+
+@pytest.mark.long
+def test_an_answer_that_a_loss_has_dropped_is_labelled_for_those_who_were_just_given_it():
+    town = Town(4)
+    kept, *wiped = town.all_boxes
+    town.run(10)
+    town.kill("ann", *wiped)
+    town.run(10)
+    for box in wiped:
+        town.wipe(box)
+    town.run(60)
+    assert town.says(kept) == ("ann", "catching_up")
+    declare_lost(town, kept)
+    assert not any(one.vouched for one in town.load([kept], [ROAD], 1, 120))
+    town.run(30)
+    assert town.says(kept) == ("bob", None)

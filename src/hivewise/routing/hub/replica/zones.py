@@ -27,7 +27,7 @@ from hivewise.routing.hub.storage.table import Held, Table, is_cut
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Record
 from hivewise.routing.origin import Origin
-from hivewise.routing.params import GRACE_S, PRESENT_S
+from hivewise.routing.params import GRACE_S, PRESENT_S, TRUST_S
 from hivewise.routing.records import LIVE_S
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import EVERYTHING, NOTHING
@@ -291,6 +291,11 @@ class Tables:
             return held.told_at < since and (bool(held.record.items) or is_cut(held.record))
 
         for table, since in lost.items():
+            # An asker that it has lately given such a deposit would take its end for a withdrawal.
+            now, held = self._agenda.now, table.all_held()
+            told_at = [one.told_at for one in held if is_unproved(since, one)]
+            if told_at and table.standing.serves(max(told_at), now - TRUST_S):
+                table.standing.missed_at = now
             yield from self.filing.dropping(table, partial(is_unproved, since))
             self.past.give_up(table)
             self.origins.begin_anew(table)
