@@ -161,3 +161,89 @@ The same reader checked these, and played the old forms of the last three on the
 | `store/test_rider_control.py` | Two expected failures must pass. Rows are marked as a file's are. | Stricter. Unmarked, they are an app's trips, which are stored again by design. |
 | `store/test_rows_like_erased_ones.py` | Has three more cases, and expects eight marks for an erased row where it had two | Stricter. The old form passes. |
 | `known/test_stops_of_a_route.py`, a van that stops | Must pass on 20 roads, and be labelled only if it is slowed. Four unmarked roads are expected to fail. | Stricter. The old form passes. |
+
+## 0.9.0
+
+Every change since the new layout to an existing test, model, mutation, judge or the gate was read, by a model that wrote none. Where in doubt, the old form was played.
+Added assertions, markers, renamed functions and new fields are left out. *Forced* means that the old form required behaviour which was changed on purpose, and is documented.
+
+### Weaker without need, and restored
+
+| Test | What had changed | With it undone |
+| --- | --- | --- |
+| `lab/sim/sickly.py` | Stranded no phone on a slow box, once four seeds had failed so | **Three still fail,** one with a missing label: [bug 1820](bugs/1820-phone-behind-a-slow-box.md) |
+| `known/test_late_receipts.py`, a restore after a retirement | The expected failure gave way to a story in which the phone asks first | **It still fails,** and is back: [bug 1025](bugs/1025-late-receipts-after-list-changes.md) |
+| `client/test_other_calendars.py`, boxes that differ | Accepted the refusal `unknown` | That hid a missing label, which lasted all 45 s that it was watched. It was gone after later changes to accounts, and the strict form passes. It waits out the grace first. |
+| The same, an odd box of four | Did not look for `unknown` again, nor ask the odd box about that date | Passes |
+| `model/test_order.py`, two properties | Did not look at what is published where days of the week are parted | Pass, on four draws and on 700 examples |
+| `store/test_unmarked_journeys.py`, a slow clock | Let the first leg out at any lag, and the rest wait 2 hours | Passes with exact counts and 20 minutes. An unmarked first leg that seems 2 hours old gets out ([1740](bugs/1740-first-call-of-a-slow-clock.md)). The old test held it on a daily route, and that case is not played now. |
+| `deposits/test_pacing.py`, a full entry | The backlog grew from 128 roads to 224 | With 128 it is over too soon for a label, which is no fault. Both sizes are played. |
+
+### The four that 0.8.0 had weakened
+
+| Test | As strict as it once was? |
+| --- | --- |
+| `model/test_order.py` | Yes. Seed 37117 is an example, and CI plays three more draws. Hypothesis's constants stay pinned, so that a failure repeats. |
+| Stalls on real processes | Nearly. Only a stall that an idle outside process saw excuses misses, up to a fifth. In `test_metropolis.py` and for `poor_stable_period` such a stall has no cap. |
+| `sim/test_repair.py`, a silent keeper | Stricter: four batches, by any way |
+| The guides and examples | Yes for `hivewise ask` and the Python examples, at 400 ms, with one more try after a witnessed stall. The guides' `curl` still gets 5 s. |
+
+### The judge and the simulator
+
+| Change | Does it excuse only what the contract does? |
+| --- | --- |
+| `news.py`: a hub that met no other since a receipt was not told | Yes. A device tells only until its receipt. The 3 minutes and the label are still required, and planted breaches show it. |
+| `timeline.py`: old tables count as another disk | Yes. That bears on who knew of a change, and not on receipts. |
+| `privacy.py`: a wiped box may pass on its earlier record | Yes. It must have published that very confidence, and phones get no such excuse. |
+| `one_reply.py`: the reason `stale` | Yes |
+| `durability.py`: no step is due near an end, even on a road that is on offer | Yes, since legs may be hidden |
+| `trip_ends.py`: an end's road may be on offer, by three legs that pass | Yes, but it sees less. It cannot tell whether the end's own legs are in that answer, and counts passes of any time. `store/test_ends_on_other_routes.py` checks the first. It had no planted breach, and now has one. |
+| `offers.py`: a reply may have a weekday's figures | Yes, since they were published. It does not check that they are the right day's. |
+| `network.py`: a box with no capacity has a load ratio of 0 | Forced. In a generated world, `max_load_ratio` now speaks only of phones. Schedules and triggers keep their boxes' capacities. |
+| `schedules.py`: late starts after a chain of cuts, or with files from before joining | No, but they are limit 79: no seed in reach knows the network. They are counted under that name, as its other cases were. |
+| `processor.py`: short buffers are charged by size | Yes. It uses the product's own sizes. |
+| `bad-day` | Harder |
+| `spec`: `Pasts` | Forced, since a zone now begins only at a loss. It has two more faults, and loses no clause. |
+| `spec`: `Races` and `Sides` | The same states at the shipped sizes |
+
+### The gate
+
+It plays the same four ranges of schedules and a fifth, every trigger, mutation and model, the installs, every test once and the quick ones again uncompiled. Only the long tests' uncompiled run is gone.
+A job fails if it ends badly, writes no outcome or leaves out a test that it was given. So does a listing that cannot load a file. This was read, and not run.
+
+### The rest
+
+| Test | What changed | As strict? |
+| --- | --- | --- |
+| `known/test_keepers_limits.py`: 618, 801, 802, 939, 1211, 1401 | Moved to `deposits/test_lost_disks.py` | Yes. The old forms of 618, 801, 802 and 939 were played, and pass. |
+| The same, 1210 | A smaller story, in which every phone slept | Narrower. One in which another phone knows is added, and is expected to fail. |
+| `known/test_fresh_schedules.py` | Two expected failures became eight whole schedules | Yes, by the judge's changes above |
+| `known/schedules.toml` | Three seeds pass, and 20385 has its label | Stricter |
+| `known/test_wrong_matches.py` (950), `store/test_held_trips.py` (47), `enrolment/test_roles.py` (726), `files/test_sound_logs.py` (108) | Expected failures now pass | Stricter |
+| `known/test_other_readers.py` (958), `store/test_ends_on_other_routes.py` | Nothing may be withdrawn, and answers must equal those without the errands | Stricter |
+| `store/test_known_limits.py` (246) | No answer may be one or two trips from the last | Forced. It asks less, and all that promise 3 does. |
+| `store/test_rows_like_erased_ones.py` | Five cases of 1504 pass, and a narrower one is expected to fail | Stricter |
+| `enrolment/test_revoking.py`, `machine.py` (922) | A reinstall is refused until the service is replaced | Forced. The old key must still be out. |
+| `deposits/test_pasts.py`, `test_standing.py`, `routing/test_roles.py`, `test_races.py` | Require labels until `init` or `ca lost`. One waits 260 s, and not 135. | Forced. [Named disks](named-disks.md) has each cost. |
+| `deposits/test_forgetting.py` | Needs a mistaken `init` to make tables forget | Forced, with the same assertions |
+| `deposits/test_real_midnights.py`, `enrolment/served.py`, `test_running.py` | Call `init` | Forced |
+| `secure/test_list.py`, `operating/test_keepers.py`, `bench/audit/ordeals.py` | The new `ca lost`, and no `--keep-seat` | Forced |
+| `operating/test_batches.py`, `editions/test_carrying.py`, the holiday in `client/test_other_calendars.py` | Boxes that differ refuse each other | Forced |
+| `sim/test_hidden_offers.py` | One foreign box costs no label | Forced. The old assertions hold for two. |
+| `deposits/test_backlogs.py` | Its road is in the import's zones | Forced. Another test has the other zones. |
+| `deposits/test_wire.py` | No longer starts from a disk of 0.6.0 | Forced, with the same assertions |
+| `sim/test_homes.py` | A waking phone may call all its spares | Forced. The old limit holds for its next question. |
+| `client/test_shedding.py`, three tests | The node stays behind | Forced, with the same bounds |
+| `deposits/test_shelf.py`, `store/test_originals.py` | A copy is made by rewriting the note | Forced. Where room cannot be reserved either, that kill now counts as a restore. |
+| `files/test_observation_files.py`, `client/test_commands.py` | A last line with no line break is named | Forced by bug 108 |
+| `store/test_logs_and_new_ids.py` | An old log needs its map unless the new one was built after it | Forced by bug 950 |
+| Tests of the store that add erased trips again | Say `if_erased="store"` | Forced. Without it some would check nothing. |
+| `store/trips.py`, `commutes.py`, `rides/test_one_drive.py`, `client/test_rider_controls.py` | Journeys are marked as over | Yes. The contract gives others 2 hours. |
+| `store/test_held_trips.py`, `test_trip_ends.py` | The ends are on roads that fewer than three trips pass | Forced by bug 958 |
+| `store/test_area_edges.py`, `machine.py` | Areas are widened | Forced by bug 1741 |
+| `model/test_turns.py` | Two stops may show in no figure | Stricter |
+| `model/test_known_truth.py`, `store/test_jams.py` | Ask by date, and jam every sixth day | Forced, with the same limits |
+| `world/test_bad_day.py`, `test_world_files.py`, `client/test_export.py`, `rivals/test_compare.py` | Follow a new world, default, column and floor | Yes |
+| `console/test_console.py` | No case for `stale` | Forced |
+| `routing/test_presence.py`, `test_ring.py`, `check/test_disclosures.py` | More fields and sizes | Stricter |
+| Mutations | Two went with their lines, one is new, and five quote new lines | Yes, by reading |
