@@ -817,3 +817,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1766](1766-short-stop-on-the-line.md) | A stop of under 5 minutes on a mapped road counts as its time | open |
 | [1767](1767-ramps-drawn-as-drives.md) | A ferry whose ramps were drives or private roads was never timed | fixed |
 | [1820](1820-phone-behind-a-slow-box.md) | A phone that reaches only a very slow box is missed with no label | open |
+| [1840](1840-handover-waits-out-a-back-off.md) | A handover waited out a back-off whose cause had ended | fixed |

@@ -60,6 +60,8 @@ class Fellow:
         self.pulled_at = -inf
         self.tries = 0
         """The pulls since it last got anywhere."""
+        self.is_put_off = False
+        """Whether its last page was left unused, since other records were on their way."""
         self.has_more = True
         self.fetching: Changes | None = None
         self.guest_until = -inf
@@ -296,9 +298,10 @@ class Merging:
                 wanted.append((zone, node))
             elif is_doubted and zone in foreign:
                 fellow.foreign.add(zone)
+        fellow.is_put_off = bool(wanted) and self._agenda.now < self._fetch_at
         if not wanted:
             self._merged(seat, changes)
-        elif self._agenda.now >= self._fetch_at:  # or each fellow would send the same records
+        elif not fellow.is_put_off:  # or each fellow would send the same records
             self._fellow(seat).fetching, self._fetch_at = changes, self._agenda.now + self._fetch_s
             self._fetch_s = min(2 * self._fetch_s, 2 * _PULL_S)  # a slow fellow is still sending
             self._ways.post(seat, Fetch(changes.stamp, wanted))
@@ -360,6 +363,9 @@ class Merging:
         if changes is not None and (changes.stamp, changes.run) == (fetched.stamp, fetched.run):
             self._fetch_at, self._fetch_s = -inf, _UNSURE_PULL_S
             self._merged(seat, changes)
+            for fellow in () if changes.more else self._fellows.values():
+                if fellow.is_put_off:  # its page is of use now, and a handover may wait for that
+                    fellow.tries = min(fellow.tries, 1)
 
     def _merged(self, seat: int, changes: Changes) -> None:
         """It now has all that those changes named. Times count from when it asked for them."""
