@@ -109,7 +109,7 @@ class Seating:
         self.lists = self.lists_since(self.oldest)
         self._wide_from = hubs.contents.wide_from
         self.keepers_a_zone = keepers_among(self.count, self._is_wide(self.number))
-        self.turns = self._turns(self.count, self.number)
+        self.turns = self.turns_by(self.count, self.number)
         self.names = {seat + FIRST_LISTED: name for seat, name in hubs.names.items()}
         self.seat_of = {name: seat for seat, name in self.names.items()}
         self.order = sorted(self.names, key=place_of)
@@ -132,16 +132,12 @@ class Seating:
     def _is_wide(self, number: int) -> bool:
         return 0 < self._wide_from <= number
 
-    def _turns(self, hubs: int, number: int) -> int:
+    def turns_by(self, hubs: int, number: int) -> int:
         return _TURNS if _SHORT_LIST < hubs < 2 * _COPIES and self._is_wide(number) else 1
 
     def on_ring(self, place: int) -> int:
         """Where the zone at that place on the city's line lies among the hubs of this list."""
         return place * self.turns % LINE
-
-    def order_from(self, place: int) -> list[int]:
-        """Zones for which this is the same have had the same keepers by every list."""
-        return [*self.nearest(place, -1), *self.nearest(place * _TURNS % LINE, -1)]
 
     def sector_at(self, seat: int, number: int) -> str:
         """By the list with that number."""
@@ -169,7 +165,7 @@ class Seating:
         sector, and then the next of each. An earlier list has its `number`.
         """
         hubs, at = members.bit_count(), self.number if number is None else number
-        return self.keepers_at(place * self._turns(hubs, at) % LINE, members, number)
+        return self.keepers_at(place * self.turns_by(hubs, at) % LINE, members, number)
 
     def keepers_at(self, spot: int, members: int, number: int | None = None) -> list[int]:
         """The same for a place on the ring."""

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from itertools import islice
 from typing import Final
 
+from hivewise.model.citymap import LINE
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.membership.volunteers import volunteers_for
 from hivewise.routing.hub.placement import stand_ins
@@ -16,6 +17,8 @@ from hivewise.routing.params import FULL_MESH
 from hivewise.routing.ring import VOLUNTEERS, candidates_among, live_keepers, place_of
 
 _FEW_LISTS: Final = 3
+_MOST_SEATS: Final = 1 << 16
+"""In all the orders of seats that are remembered."""
 
 
 class Keepers:
@@ -24,7 +27,7 @@ class Keepers:
         self._listed: dict[int, list[int]] = {}
         self._seating = self._told_by = members.ring.seating
         self._histories: dict[int, list[tuple[int, int]]] = {}
-        self._last = self._seating, -1, list[int](), list[tuple[int, list[int]]]()
+        self._by_order: dict[tuple[int, tuple[int, ...]], dict[int, list[int]]] = {}
 
     def listed(self, zone: int) -> list[int]:
         """By the list alone, so every hub that has it names the same, in the same order."""
@@ -95,7 +98,7 @@ class Keepers:
     def history(self, number: int) -> list[tuple[int, int]]:
         seating = self._members.ring.seating
         if seating is not self._told_by:
-            self._histories, self._told_by = {}, seating
+            self._histories, self._by_order, self._told_by = {}, {}, seating
         if number not in self._histories:
             self._histories[number] = seating.history(number)
         return self._histories[number]
@@ -109,15 +112,23 @@ class Keepers:
         if zone not in ring.place_of:
             return found
         place, history = ring.place_of[zone], self.history(number)
-        order = ring.seating.order_from(place) if len(history) > _FEW_LISTS else [zone]
-        if self._last[:3] == (ring.seating, number, order):
-            return self._last[3]
-        self._last = ring.seating, number, order, found
+        alike: dict[int, dict[int, list[int]]] = {}
         for at, members in history:
-            seats = sorted(ring.seating.keepers(place, members, at))
+            turns = ring.seating.turns_by(members.bit_count(), at)
+            if turns not in alike:
+                alike[turns] = self._placed(place, turns) if len(history) > _FEW_LISTS else {}
+            if (seats := alike[turns].get(at)) is None:
+                seats = alike[turns][at] = sorted(ring.seating.keepers(place, members, at))
             if not found or seats != found[-1][1]:
                 found.append((at, seats))
         return found
+
+    def _placed(self, place: int, turns: int) -> dict[int, list[int]]:
+        """The keepers that have been worked out, by each list, for any zone in the same order."""
+        order = tuple(self._members.ring.seating.nearest(place * turns % LINE, -1))
+        if len(self._by_order) * len(order) > _MOST_SEATS:
+            self._by_order = {}
+        return self._by_order.setdefault((turns, order), {})
 
     def work_since(self, number: int) -> int:
         return 1 + len(self.history(number))
