@@ -170,6 +170,9 @@ class HubCopies:
             for link in self._members.peers if self._load.is_full else ():
                 if link.usable and load_of(link, now) >= FILLING:
                     self._refer(link)
+        elif self._referrals.pop(seat := self._members.seat, None) is not None:
+            for link in self._members.peers:  # or they would go on naming its former volunteers
+                link.cast(Refer([Referral(seat, [], [])]))
         if now < self._review_at:
             return
         self._review_at = now + WANT_S
