@@ -98,6 +98,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [sketch](sketch.md) | One sketch of a road's stops, and why equal slices lost | |
 | [pool](pool.md) | A pool of 16, chosen by count and age | |
 | [turns](turns.md) | Exits in the estimate, and not in the context | |
+| [second-test-of-files](second-test-of-files.md) | Other ways into the faults of imports, erases, restores, lulls and days of the week | |
 | [weekdays](weekdays.md) | A day of the week that differs gets its own figures | |
 | [lulls](lulls.md) | A drop that may be school holidays | |
 | [keys](keys.md) | Slots for trams and coarse answers | |

@@ -26,6 +26,8 @@ The earlier level is known, so a return needs less proof than a change. Each day
 
 Dates that the calendar makes holidays go to the weekend's context. There they are [parted from Saturday and Sunday](weekdays.md) if they differ.
 
+[A second test](bugs/1802-longest-summers-and-ended-roadworks.md) lengthened a lull to 15 weeks, and took the label off the end of long roadworks.
+
 ## What it gains and costs
 
 `python -m bench.model.dates`, with three riders and a spread of 0.08. A *wrong* answer has no label, is over 20% off, and has the truth outside its interval.

@@ -16,8 +16,9 @@ A shopping street took 150 s on Saturdays and 60 s on Sundays, and Sunday was an
 
 **The device** parts its days if the dates' medians differ by a fifth, and by 3.2 deviations of the rank sum, or 2.6 between just two days. Four Wednesdays cannot reach that, so groups that lie wholly and widely apart count too,
 if luck at a light would do that under 3 times in 100. Days with under three dates go together, since the side that one fell on would show its trip. A device with over three dates, nearly all on one day, names that day.
+The latest weeks are [also compared by themselves](bugs/1800-new-market-day-is-missed.md).
 
-**Promise 3.** No trip is in two groups, and turns are of the usual days alone. A group keeps its earlier trips until it differs by a step from every group that was last published, and so do all of them together.
+**Promise 3.** No trip is in two groups, and turns are of the usual days alone. A group keeps its earlier trips until it differs by a step from every group that was last published, and so does [every sum of them](bugs/1801-regrouped-days-show-two-trips.md).
 `tests/model/test_weekdays.py` compares every sum of groups from one step to the next. `lab check` counts the trips behind `weekdays.csv`.
 
 **The keeper** pools each expert's figures for the question's date. It leaves out riders of another day who differ. It labels if nobody else is left, if the most confident is left out and is 35% off, or if all who know the day contradict the pool.

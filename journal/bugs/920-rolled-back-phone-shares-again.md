@@ -52,4 +52,8 @@ So this is a limit of today's promises, and not of every design. The zones that 
 **A second reader's verdict.** The proof is about phones. For a box it holds only while no fellow that met its later disk is in reach: it is then as if it had been switched off, and must be ready in 5 s.
 Nothing covers the 3 s before a fellow tells it. A box could wait that long before it shares, and still be ready in time. That has not been tried, and stays open.
 
+**A second reader's verdict.** The argument holds for the keepers that we have, if the lease is counted from the forgotten run's last record. It is not a proof that the contract forces the fault.
+Promise 3 forbids figures and names, but not an alias's number, so the first row of that table is allowed, and would catch most cases. One case is beyond every design: an erase made offline,
+with the image put back before any packet is sent. The misses of the step, and the zones of the forgotten run, have no proof. So the bug rightly stays among the known issues.
+
 **Test.** `tests/deposits/test_rolled_back_images.py`, on simulated and real nodes. What is left has expected failures there and in `tests/store/test_known_limits.py`.

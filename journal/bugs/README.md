@@ -816,5 +816,9 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1765](1765-waits-with-poor-fixes.md) | A wait whose fixes are pushed aside is taken for a stop off the road | open |
 | [1766](1766-short-stop-on-the-line.md) | A stop of under 5 minutes on a mapped road counts as its time | open |
 | [1767](1767-ramps-drawn-as-drives.md) | A ferry whose ramps were drives or private roads was never timed | fixed |
+| [1800](1800-new-market-day-is-missed.md) | A day that began to differ was missed for up to ten weeks | fixed |
+| [1801](1801-regrouped-days-show-two-trips.md) | Days that were grouped anew could show two trips by difference | fixed |
+| [1802](1802-longest-summers-and-ended-roadworks.md) | A lull lapsed as the longest summers ended, and ended roadworks were labelled | fixed |
+| [1803](1803-resent-after-erasing-everything.md) | After an erase of everything, a trip that an app sends again is stored | open |
 | [1820](1820-phone-behind-a-slow-box.md) | A phone that reaches only a very slow box is missed with no label | open |
 | [1840](1840-handover-waits-out-a-back-off.md) | A handover waited out a back-off whose cause had ended | fixed |

@@ -59,13 +59,20 @@ def test_no_day_after_a_quiet_period_gets_a_wrong_time_with_no_warning(quiet_day
         assert verdict.consensus.seconds == pytest.approx(120, rel=0.1) and not verdict.disputed
 
 
+@pytest.mark.parametrize("weeks", [13, 14])
+def test_nor_any_after_the_longest_summers(weeks):
+    back = 30 + 5 * weeks
+    days = commute(lambda n: 70 if 30 <= n < back else 120, range(back, back + 8), riders=1)
+    assert not any(is_wrong(*case) for day in days for case in day)
+
+
 def test_a_summer_that_empties_the_road_in_two_stages_keeps_its_usual_time_in_the_interval():
     (day,) = commute(lambda n: 120 if n < 30 or n >= 70 else 85 if n < 50 else 55, range(70, 71))
     assert all(verdict.consensus.high_s >= 120 for verdict, _ in day)
 
 
 def test_a_drop_that_lasts_is_followed_and_comes_to_be_trusted():
-    days = commute(lambda n: 120 if n < 30 else 70, range(37, 101))
+    days = commute(lambda n: 120 if n < 30 else 70, range(37, 111))
     for verdict, _ in [case for day in days for case in day]:
         assert verdict.consensus.seconds == pytest.approx(70, rel=0.1)
     assert not any(verdict.disputed for day in days[13:] for verdict, _ in day)
@@ -80,3 +87,9 @@ def test_one_bad_day_does_not_undo_a_drop():
 def test_the_end_of_roadworks_is_no_lull():
     (day,) = commute(lambda n: 270 if 30 <= n < 40 else 90, range(50, 51))
     assert not any(verdict.disputed or verdict.consensus.high_s > 110 for verdict, _ in day)
+
+
+def test_the_end_of_long_roadworks_gets_no_label():
+    days = commute(lambda n: 240 if 40 <= n < 60 else 120, range(66, 76))
+    for verdict, _ in [case for day in days for case in day]:
+        assert verdict.consensus.seconds == pytest.approx(120, rel=0.1) and not verdict.disputed

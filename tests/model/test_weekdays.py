@@ -51,6 +51,13 @@ def test_each_day_has_its_own_time(times_s, weeks):
         assert said(day, *riders) == (seconds, False)
 
 
+@pytest.mark.parametrize(("wednesday_s", "weeks"), [(150, 4), (80, 7)])
+def test_a_day_that_begins_to_differ_shows_however_long_the_roads_history(wednesday_s, weeks):
+    alike = [t for t in driven(MARKET | {WED: 60}, 24) if t[1] < MONDAY - 7 * weeks]
+    model = Model.from_history(alike + driven(MARKET | {WED: wednesday_s}, weeks, 1, 0.05), TODAY)
+    assert (said(WED, model), said(THU, model)) == ((wednesday_s, False), (60, False))
+
+
 def test_an_answer_for_a_day_keeps_the_confidence_that_is_offered():
     whole = rider(MARKET).estimates[0]
     wednesday = on_day(1 << WED, whole)
@@ -99,9 +106,22 @@ def test_days_that_are_alike_are_seldom_parted(share):
 @pytest.mark.parametrize("seed", range(6))
 def test_no_two_sets_of_published_days_differ_by_one_or_two_trips(seed):
     """Nor do any sums of them, from one step to the next. The trips come in order, or shuffled."""
-    trips, model, before = driven(MARKET | {FRI: 35}, 16, seed, 0.12), Model(TODAY), []
+    trips = driven(MARKET | {FRI: 35}, 16, seed, 0.12)
     if seed % 2:
         Random(seed).shuffle(trips)
+    assert len(published_in_steps(trips)) == 3
+
+
+def test_nor_when_days_are_grouped_anew():
+    """A rider who skips days has groups of a few trips, which part and join as more come."""
+    for seed in range(40):
+        random = Random(seed)
+        trips = driven(MARKET | {FRI: 35}, 14, seed, 0.15)
+        published_in_steps([trip for trip in trips if random.random() < 0.6])
+
+
+def published_in_steps(trips):
+    model, before = Model(TODAY), []
     for trip in trips:
         model.apply(model.learn([trip], 1))
         if (cell := model.cells[0]).history:
@@ -111,7 +131,7 @@ def test_no_two_sets_of_published_days_differ_by_one_or_two_trips(seed):
                     (was - one).total() + (one - was).total() not in (1, 2) for one in sums(now)
                 )
             before = now
-    assert len(before) == 3
+    return before
 
 
 def sums(groups):

@@ -15,7 +15,7 @@ from hivewise.model.observation import Observation
 from hivewise.model.revising import revise
 from hivewise.node.store.rows.ride_legs import leg_id
 from hivewise.node.store.store import Receipt
-from tests.known.issues import should, unless_spared
+from tests.known.issues import known_issue, should, unless_spared
 from tests.store.trips import MORNING, erase, files_of
 
 UTC, BERLIN = ZoneInfo("UTC"), ZoneInfo("Europe/Berlin")
@@ -275,6 +275,14 @@ def test_an_erased_trip_that_an_app_sends_again_is_left_out(start, id, filters):
     assert [store.add([[trip]])[0] for _ in range(2)] == [[Receipt(0, 1, erased=[0])]] * 2
     assert store.add([[replace(trip, if_erased="store")]])[0] == STORED
     assert store.add([[replace(trip, seconds=41.0, id=id and "trip-2")]])[0] == STORED
+
+
+@known_issue("an erase of everything leaves nothing to know a trip by (1803)")
+def test_nor_is_one_stored_after_an_erase_of_everything(start):
+    start().add([[trip := Observation(3, MORNING, "rain", 40.0, "trip-1", source="app")]])
+    store = start()
+    assert erase(store, everything=True).erased == 1
+    should(store.add([[trip]])[0] != STORED, "the app's retry is stored")
 
 
 def test_a_log_with_ids_that_is_erased_whole_begins_anew_too(start):

@@ -160,7 +160,8 @@ def erase(
 ) -> None:
     """Erase the observations that match every filter, from the disk and the network.
 
-    No command undoes it. A backup, or an app that sends them again, may still bring them back.
+    No command undoes it. A backup may still bring them back. After --everything, so may an app
+    that sends them again.
     The exit status is 1 if some may still be on the disk.
     """
     with connect(config, api, token) as client:

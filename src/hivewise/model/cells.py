@@ -1,7 +1,7 @@
 """All that a model holds about one context, and which of its observations count."""
 
 from collections import Counter
-from itertools import product
+from itertools import combinations, product
 from typing import Final, TypeAlias
 
 import msgspec
@@ -243,7 +243,7 @@ def _learned(
 
 
 def _weekdays(before: Cell, every: list[Trip], masks: list[int]) -> list[tuple[int, list[Trip]]]:
-    """Each group moves by a step or not at all, and so do all of them together."""
+    """Each group moves by a step or not at all, and so does any sum of them."""
     was = _by_weekday(before) if before.history else []
     groups = []
     for mask, now in zip(masks, counted_apart([made_on(m, every) for m in masks]), strict=True):
@@ -251,11 +251,16 @@ def _weekdays(before: Cell, every: list[Trip], masks: list[int]) -> list[tuple[i
             groups.append((mask, next((one for one in was if _held(one, now) != now), now)))
     if not groups or groups[0][0] != masks[0]:
         return []
-    old = sorted({trip for one in was for trip in one})
-    new = sorted({trip for _, one in groups for trip in one})
-    if before.weekdays and _held(old, new) != new:
-        return [(mask, one) for (mask, _), one in zip(before.weekdays, was, strict=True)]
+    pairs = product(_sums(was), _sums([one for _, one in groups]))
+    if any(_held(old, new) != new for old, new in pairs):
+        return [(mask, trips_of(trips)) for mask, trips in before.weekdays]
     return groups
+
+
+def _sums(groups: list[list[Trip]]) -> list[list[Trip]]:
+    """A reader can add figures up, and so compare days that have been grouped anew."""
+    chosen = [some for n in range(len(groups)) for some in combinations(groups, n + 1)]
+    return [sorted({trip for one in some for trip in one}) for some in chosen]
 
 
 def _have_ended(own: list[Trip], history: bytes) -> bool:

@@ -29,7 +29,7 @@ _LEAP: Final = log(1.4)
 _LEAP_DISTANCES: Final = 6.0  # times the earlier days' median distance, or four deviations
 _BEFORE_A_LEAP: Final = 5  # days. Among twice as many, one may have been as far off
 # A lull is a drop that may be a quiet period, such as school holidays. See journal/lulls.md.
-_LONGEST_LULL_DAYS: Final = 91  # a long summer
+_LONGEST_LULL_DAYS: Final = 105  # a summer of 14 weeks, and a week in which to see its end
 _NEW_LULL_DAYS: Final = 21  # most holidays are over by then
 _LEAST_LULL: Final = log(1.2)
 _LULL_GRID: Final = 0.1  # in log time. No one trip shows on it
@@ -153,7 +153,10 @@ def lull_of(every: list[Trip], now: list[Trip]) -> Lull | None:
         # A short spell of roadworks is not the usual time, and nor is the lull's own beginning.
         usual = min([median(sorted(by_day(one)[1][-_USUAL_DAYS:])) for one in (earlier, now)])
         if usual - level >= _LEAST_LULL:
-            most, is_new = max(most, usual - level), is_new or lasted < _NEW_LULL_DAYS
+            # Long roadworks end at the time that most days have had. That needs no label.
+            is_unusual = median(sorted(by_day(earlier)[1])) - level >= _LEAST_LULL
+            most = max(most, usual - level)
+            is_new = is_new or (is_unusual and lasted < _NEW_LULL_DAYS)
     factor = round(exp(ceil(most / _LULL_GRID + 0.5) * _LULL_GRID), 2)
     return Lull(factor, is_new) if most else None
 
@@ -269,14 +272,14 @@ def _change_back(earlier: Sequence[float], days: Sequence[float]) -> int:
         level, now = median(spell), median(since)
         is_back = abs(now - level) >= max(_PLAIN_CHANGE, 2 * abs(now - usual))
         lasts = sum([abs(day - now) < abs(day - level) for day in since]) >= _DAYS_BACK
-        if is_back and lasts and _is_odd(level, earlier) and _is_odd(level, since):
+        if is_back and lasts and is_odd(level, earlier) and is_odd(level, since):
             ranks = abs(rank_sum(spell, since))
             if ranks > best:
                 first, best = start, ranks
     return first
 
 
-def _is_odd(level: float, days: Sequence[float]) -> bool:
+def is_odd(level: float, days: Sequence[float]) -> bool:
     """Whether nearly all of the days lie to one side of it. A run of red lights is not odd."""
     above = sum([value > level for value in days])
     return min(above, len(days) - above) <= _ODD * len(days)

@@ -3,14 +3,15 @@
 Each date counts once, by its median, so one bad Wednesday proves nothing however many saw it.
 """
 
+from bisect import bisect_left
 from collections import Counter
-from math import comb, log
+from math import comb, inf, log
 from typing import Final
 
 from hivewise.model.estimate import EVERY_DAY, MOST_ODD_DAYS
 from hivewise.model.history import Trip
 from hivewise.model.posterior import STEP
-from hivewise.model.sifting import by_day, median, rank_sum
+from hivewise.model.sifting import by_day, is_odd, median, rank_sum
 
 _LEAST_GAP: Final = log(1.2)
 _RANKS: Final = (2.6, 3.2)
@@ -19,6 +20,7 @@ _RANKS: Final = (2.6, 3.2)
 _WIDE_GAP: Final = log(1.4)
 _WIDE_DISTANCES: Final = 6.0  # times the dates' mean distance from their own day's median
 _LUCK: Final = 0.03
+_RECENT_DAYS: Final = (56, 28)
 _LATELY: Final = 10  # dates, which decide whose figures are the usual ones
 
 
@@ -49,11 +51,25 @@ def unlike_days(every: list[Trip], current: list[Trip]) -> list[int]:
     """Masks that part the week, with the usual days first, or none if the days are alike.
 
     A change of the road may hide a difference among `every` trip, and the `current` may be few.
+    A day that has only begun to differ shows in the latest weeks alone.
     """
-    return _parted(every) or (_parted(current) if len(current) < len(every) else [])
+    odd = _odd_days(every, []) or (_odd_days(current, []) if len(current) < len(every) else [])
+    for days in _RECENT_DAYS:
+        usual = made_on(EVERY_DAY - sum(odd), every)
+        first = bisect_left(usual, (every[-1][0] - days + 1, -inf))
+        if first >= 2 * STEP:
+            recent = usual[first:]
+            odd += [m for m in _odd_days(recent, odd) if _is_new(made_on(m, recent), usual[:first])]
+    return [EVERY_DAY - sum(odd), *odd] if odd else []
 
 
-def _parted(trips: list[Trip]) -> list[int]:
+def _is_new(trips: list[Trip], earlier: list[Trip]) -> bool:
+    """On a road that has had such times all along, a few on one day are luck at its lights."""
+    return is_odd(median(sorted(by_day(trips)[1])), by_day(earlier)[1])
+
+
+def _odd_days(trips: list[Trip], known: list[int]) -> list[int]:
+    """Masks of further groups of days, beside the `known` ones, of which it is given no trips."""
     if len(trips) < 2 * STEP:
         return []
     starts, levels = by_day(trips)
@@ -65,15 +81,15 @@ def _parted(trips: list[Trip]) -> list[int]:
     rare = [level for own in units.values() if len(own) < STEP for level in own]
     units = {bit: own for bit, own in units.items() if len(own) >= STEP}
     if len(rare) >= STEP:
-        units[EVERY_DAY - sum(units)] = rare
+        units[EVERY_DAY - sum(known) - sum(units)] = rare
     odd: list[int] = []
-    while len(odd) < MOST_ODD_DAYS and (side := _plainest_side(units)):
+    while len(known) + len(odd) < MOST_ODD_DAYS and (side := _plainest_side(units)):
         other = sum(units) - side
         lately = sum([bool(bit & side) - bool(bit & other) for bit in bits[-_LATELY:]])
         in_all = sum([bool(bit & side) - bool(bit & other) for bit in bits])
         odd.append(other if (lately or in_all) > 0 else side)
         units = {mask: own for mask, own in units.items() if not mask & odd[-1]}
-    return [EVERY_DAY - sum(odd), *odd] if odd else []
+    return odd
 
 
 def _plainest_side(units: dict[int, list[float]]) -> int:
