@@ -68,7 +68,8 @@ It costs a phone up to 600 packets at once, and one a second in the long run.
 It now spares a link whose last reply took over 0.4 s. But heavy loss delays packets too, so that gave back part of the gain: an expert with 12 changes queued again misses its label on some of 800 seeds, where it had on none.
 Going by the link's usual round trip, and not its last, broke both limits again. Dialling further boxes while one link works, and pressing for 10 s after the last sign, made no clear difference.
 
-**What is left.** Boxes that all lose most packets do not hear two thirds of each other, as in 21518. 20064 and 20385, in which most boxes do, still have late receipts on some draws. No number of tries makes any row impossible.
+**What is left.** Boxes that all lose most packets do not hear two thirds of each other, as in 21518. 20064 and 20385, in which most boxes do, still have late receipts on some draws.
+In 20064 all three boxes lose 60% for 9.4 s of a change's 10. The keepers' replies to each other and the polls that the phone carries are lost, and the receipts that were traced come 0.1 s and 0.3 s late, just after the burst. No number of tries makes any row impossible.
 
 ## The missing label of 20385
 
