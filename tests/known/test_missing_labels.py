@@ -83,7 +83,7 @@ def test_an_expert_s_uplink_loses_nearly_every_packet(struck):
 @pytest.mark.long
 @known_issue("now and then, a loss of 60% takes every resend in a grace")
 def test_an_expert_with_changes_queued_loses_most_packets():
-    for seed in range(1, 801):
+    for seed in range(1501, 6501):  # about one in 1,300 fails, and the first ends the test
         story = town(seed, boxes=2)
         story.impair("ann", loss=0.6, duplication=0.3, reordering=0.3, straggle_s=1.0)
         for n in range(12):
