@@ -204,10 +204,11 @@ class HubList:
         self.in_use = self.since(contents.oldest)
         """The members of each list that a phone may still hold, this one included."""
 
-    def since(self, number: int) -> list[int]:
-        """The members of the list with that number, and of each later one."""
+    def since(self, number: int, until: float = inf) -> list[int]:
+        """The members of the list with that number, and of each later one up to `until`."""
         first = max(sum(at <= number for at, _ in self.versions) - 1, 0)
-        return [hubs for hubs in dict.fromkeys(hubs for _, hubs in self.versions[first:]) if hubs]
+        found = (hubs for at, hubs in self.versions[first:] if hubs and at <= until)
+        return list(dict.fromkeys(found))
 
     def history(self, number: int) -> list[tuple[int, int]]:
         """That list and each later change as they were signed, in use or not: the number and the

@@ -11,6 +11,7 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from functools import lru_cache
 from itertools import islice
+from math import inf
 from typing import Final
 from zlib import crc32
 
@@ -177,9 +178,9 @@ class Seating:
             sectors.append(sector)
         return [seat for _, _, seat in sorted(ranked)[:count]]
 
-    def lists_since(self, number: int) -> list[int]:
-        """The members of that list and of each later one. The newest is first."""
-        return [members << FIRST_LISTED for members in reversed(self._hubs.since(number))]
+    def lists_since(self, number: int, until: float = inf) -> list[int]:
+        """The members of that list and of each later one up to `until`. The newest is first."""
+        return [members << FIRST_LISTED for members in reversed(self._hubs.since(number, until))]
 
     def history(self, number: int) -> list[tuple[int, int]]:
         """See `HubList.history`."""
