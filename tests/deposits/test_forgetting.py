@@ -194,6 +194,46 @@ def test_restored_boxes_do_not_vouch_with_one_that_missed_a_new_list(boxes, rest
 
 
 @pytest.mark.long
+@pytest.mark.parametrize("then", ["nothing", "a restart"])
+def test_a_box_that_missed_a_new_list_waits_out_no_lease_beside_restored_ones(then):
+    town = Town(3, lease_s=0)
+    town.run(10)
+    backup = town.backup("f1")
+    heal = town.partition("f0", "ann")
+    for n in range(3, 9):
+        town.add_box(f"f{n}", seeds=["f2"])
+    town.run(40)
+    mend = town.partition("f0", "f1", "ann")
+    heal()
+    town.restore("f1", backup)
+    town.publish("f8", {ROAD: 0.95})
+    if then == "a restart":
+        town.run(20)
+        town.start("f1")
+    town.run(2 * LABELS_S)
+    assert town.status("f8").shared_s is None
+    assert town.says("f0") == town.says("f1") == ("ann", "catching_up")
+    mend()
+    town.run(LABELS_S + 10)
+    assert town.says("f0") == town.says("f1") == ("f8", None)
+
+
+@pytest.mark.long
+def test_a_box_that_cannot_wait_out_its_lease_asks_for_the_operators_word():
+    town = Town(3, lease_s=0)
+    town.run(10)
+    town.kill("f1", "f2")
+    town.run(10)
+    for box in "f1", "f2":
+        town.wipe(box)
+    town.run(2 * LABELS_S)
+    assert any("ca lost" in line for line in town.status("f0").warnings)
+    declare_lost(town, "f0")
+    town.run(LABELS_S + 15)
+    assert town.says("f0") == ("ann", None)
+
+
+@pytest.mark.long
 def test_a_wiped_box_that_has_had_a_quorum_counts_in_the_next():
     town = Town(4)
     town.wipe("f0")

@@ -124,25 +124,6 @@ def test_an_erase_holds_though_a_box_that_is_said_to_be_off_is_only_cut_off(stru
     should(not (has_receipt and town.says("f1") == ("ann", None)), "it vouches for the answer")
 
 
-@unless_spared("939, restored boxes make two thirds of an older list with one that was cut off")
-@pytest.mark.long
-def test_a_box_that_missed_a_new_list_does_not_vouch_with_restored_ones(struck):
-    town = Town(3, lease_s=0)
-    town.run(10)
-    backup = town.backup("f1")
-    heal = town.partition("f0", "ann")
-    for n in range(3, 9):
-        town.add_box(f"f{n}", seeds=["f2"])
-    town.run(40)
-    town.partition("f0", "f1", "ann")
-    heal()
-    town.restore("f1", backup if struck else town.backup("f1"))
-    town.publish("f8", {ROAD: 0.95})
-    town.run(2 * LABELS_S)
-    assert town.status("f8").shared_s is None
-    should(town.says("f0") != ("ann", None), "the poorer answer has no label")
-
-
 @unless_spared("1404, an heir that has never been whole counts only with a disk to spare")
 def test_one_new_disk_hides_no_sleeper_though_two_heirs_were_down_in_the_handover(struck):
     town = Town(8)
@@ -163,3 +144,32 @@ def test_one_new_disk_hides_no_sleeper_though_two_heirs_were_down_in_the_handove
     town.run(30)
     assert len(heirs) == 2
     should(town.says(stayer)[0] == "ann", "the sleeper has no answer")
+
+
+@unless_spared("1861, restored boxes make two thirds of an older list with most of some keepers")
+@pytest.mark.long
+def test_keepers_that_missed_a_new_list_do_not_vouch_with_restored_boxes(struck):
+    town = Town(21, lease_s=0)
+    town.run(10)
+    stale = listed_keepers(town)[:7]
+    others = [box for box in town.all_boxes if box not in stale]
+    backups = {box: town.backup(box) for box in others[:7]}
+    heal = town.partition(*stale, "ann")
+    town.kill(*town.all_boxes)
+    for box in town.all_boxes:
+        town.start(box)
+    town.run(10)
+    for n in range(21, 35):
+        town.add_box(f"f{n}", seeds=[others[-1]])
+    town.run(40)
+    for box in stale:
+        town.retire(box, via=others[-1])
+    town.run(40)
+    town.partition(*stale, *backups, "ann")
+    heal()
+    for box, backup in backups.items():
+        town.restore(box, backup if struck else town.backup(box))
+    town.publish("f34", {ROAD: 0.95})
+    town.run(2 * LABELS_S)
+    assert town.status("f34").shared_s is None
+    should(town.says(stale[0]) != ("ann", None), "the poorer answer has no label")

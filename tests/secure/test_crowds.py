@@ -152,3 +152,10 @@ def test_slow_boxes_that_all_dial_at_once_link_and_waste_little(
     run.until_linked(within_s)
     assert len(run.linked) == run.wanted and run.key_steps < 6 * run.wanted
     assert not any(box.wire.counters["untrusted"] for box in run.boxes)
+
+
+def test_a_knock_of_0_8_0_is_told_from_a_later_one(network, phone, fog):
+    fog.wire.receive(knock(bytes(8)), phone.address)
+    assert network.kinds() == [Kind.COOKIE] and not fog.wire.old_knocks
+    fog.wire.receive(b"HW\1\1" + bytes(8) + b"\5" + bytes(15), phone.address)
+    assert list(fog.wire.old_knocks) == [phone.address]

@@ -36,6 +36,7 @@ SAMPLES = {
     "data": "b7786a7600000001a38a770e3923458dcb050d711c64ad1766d5908f",
     "gone": "4857051000000000b7786a76",
     "knock": "48570101000000000000000005000000000000000000000000000000",
+    "marked_knock": "48570101000000000000000005010000000000000000000000000000",
     "cookie": "485705020000000000000000",
     "resume": (
         "4857050a0001020304050607000102030405060708090a0b0c0d0e0f0055e346fa1e555764159b54c56cdf78"
@@ -82,11 +83,13 @@ def test_these_are_the_bytes_of_this_version(network, phone, fog, fixed):
     network.run(1)
     phone.wire.dial(fog.address)
     network.run(1.5 * ONE_WAY_S)
-    names = "asking resumed reply data gone knock cookie resume no_ticket"
+    names = "asking resumed reply data gone marked_knock cookie resume no_ticket"
     packets = dict(zip(names.split(), sent(network), strict=True))
     del packets["reply"]
     packets["cookie"] = packets["cookie"][:-16]  # only its own hub reads the rest
-    assert packets == SAMPLE
+    assert packets | {"knock": SAMPLE["knock"]} == SAMPLE
+    fog.wire.receive(SAMPLE["knock"], phone.address)  # as releases up to 0.8.0 send it
+    assert [reply[:-16] for reply in sent(network)] == [SAMPLE["cookie"]]
 
 
 def test_the_full_handshake_has_this_layout(network, phone, fog, fixed, monkeypatch):

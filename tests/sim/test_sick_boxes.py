@@ -66,8 +66,10 @@ def test_its_own_offers_are_asked_for_and_cost_no_label_where_they_are_poorer(se
     assert not any(one.vouched for one in town.load(["cat"], [ELSEWHERE], 4, 10))
 
 
-def test_a_box_that_is_too_slow_for_a_link_warns_of_a_phone_that_has_no_other(seed):
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_box_that_is_too_slow_for_a_link_warns_of_a_phone_that_has_no_other(seed, is_old):
     town, box, well = sick_town(seed, "slow")
+    town.devices["ann"].is_old = is_old
     town.sever([box], well)
     town.sever(["ann"], well)
     town.kill("ann")
@@ -152,6 +154,49 @@ def test_a_box_that_turns_callers_away_spoils_only_itself(seed):
         town.devices[box].wire.turned_away += 1
         town.run(0.5)
     assert town.says(box) == ("ann", "catching_up")
+    assert {town.says(asker) for asker in well} == {("ann", None)}
+
+
+def busy_town(seed, boxes=4):
+    """Ann calls as a phone of 0.8.0 does. She is off, and one box takes no new caller."""
+    town = Town(boxes, seed=seed)
+    box, *well = town.all_boxes
+    town.run(GRACE_S)
+    town.kill("ann")
+    town.devices["ann"].is_old = True
+    town.devices["ann"].wire_disk.tickets.clear()
+    town.devices[box].agenda.waited_s = 0.2
+    town.models["ann"].publish({ROAD: 0.99})
+    return town, box, well
+
+
+@pytest.mark.parametrize("boxes", [4, 8])
+def test_an_old_phone_that_reaches_only_a_busy_box_has_its_label(seed, boxes):
+    town, _, well = busy_town(seed, boxes)
+    town.sever(["ann"], well)
+    town.start("ann")
+    town.run(GRACE_S)
+    assert not any(one.vouched for one in town.load(["cat", *well], [ROAD], 4, 20))
+
+
+def test_an_old_phone_whose_knocks_are_dropped_unread_has_its_label(seed):
+    town, box, well = busy_town(seed)
+    town.sever(["ann"], well)
+    town.start("ann")
+    assert town.run_until(lambda: town.devices[box].wire.turned_away, 3)
+    town.sever(["ann"], [box])
+    for _ in range(2 * int(GRACE_S)):
+        town.devices[box].agenda.dropped_at = town.devices[box].agenda.now
+        town.run(0.5)
+    assert not any(one.vouched for one in town.load(well, [ROAD], 4, 5))
+
+
+def test_an_old_phone_that_finds_another_box_costs_no_label(seed):
+    town, box, well = busy_town(seed)
+    town.start("ann")
+    for _ in range(2 * int(GRACE_S)):
+        town.devices[box].wire.turned_away += 1
+        town.run(0.5)
     assert {town.says(asker) for asker in well} == {("ann", None)}
 
 

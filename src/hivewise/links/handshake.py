@@ -106,9 +106,16 @@ def packet(kind: Kind, dial_id: bytes, body: bytes = b"") -> bytes:
 
 
 def knock(dial_id: bytes) -> bytes:
-    """It has the form of version 1, so that a node of any version replies and shows its own."""
-    body = bytes([VERSION]).ljust(COOKIE_BYTES, b"\0")
+    """It has the form of version 1, so that a node of any version replies and shows its own.
+    The 1 after the version says that its sender calls for help when it is stranded.
+    """
+    body = bytes([VERSION, 1]).ljust(COOKIE_BYTES, b"\0")
     return MAGIC + bytes((1, Kind.KNOCK)) + dial_id + body
+
+
+def is_old_knock(data: bytes) -> bool:
+    """Releases up to 0.8.0 have only zeros after the version."""
+    return data[3] == Kind.KNOCK and data[HEADER_BYTES + 1 : HEADER_BYTES + 2] == b"\0"
 
 
 def version_of(data: bytes) -> int:

@@ -24,6 +24,7 @@ from hivewise.links.handshake import (
     RUN_BYTES,
     VERSION,
     Kind,
+    is_old_knock,
     knock,
     packet,
     turn_s,
@@ -36,6 +37,7 @@ from hivewise.links.wire import (
     DIAL_TIMEOUT_S,
     LATE_REPLY_S,
     MAX_EARLY,
+    MAX_OLD_KNOCKS,
     MAX_PACKET,
     Address,
     Listener,
@@ -92,6 +94,7 @@ class SecureWire:
         """Whoever dials a node sees its certificate, and can then work out all its aliases."""
         self.disowns = False
         self.other_versions: dict[Address, float] = {}
+        self.old_knocks: dict[Address, float] = {}
         self.run = secrets.token_bytes(RUN_BYTES)
         self.events = Events(agenda)
         self.count = self.events.count
@@ -314,6 +317,8 @@ class SecureWire:
             if self._answerer is None:
                 guard = Guard(self.agenda, secrets.randbits(62), self._started_at)
                 self._answerer = Answerer(self, self._max_answering, guard)
+            if is_old_knock(data) and len(self.old_knocks) < MAX_OLD_KNOCKS:
+                self.old_knocks[address] = self.agenda.now - self.agenda.waited_s
             self._answerer.take(kind, dial_id, body, address)
         elif kind == Kind.NUDGE and self.listener is not None:
             self.listener.nudged(address, int.from_bytes(dial_id))

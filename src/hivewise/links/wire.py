@@ -16,6 +16,8 @@ PAIR: Final = "+"
 
 MAX_PACKET: Final = 1200
 MAX_PAYLOAD: Final = 1160
+MAX_OLD_KNOCKS: Final = 1024
+"""So many addresses wait for a reader."""
 MAX_EARLY: Final = 800
 """The largest question that a dial's first packet can carry."""
 DIAL_TIMEOUT_S: Final = 3.0
@@ -160,6 +162,10 @@ class Wire(Protocol):
     @property
     def other_versions(self) -> dict[Address, float]:
         """When each address last answered a knock in another version. The reader removes them."""
+
+    @property
+    def old_knocks(self) -> dict[Address, float]:
+        """When a knock of 0.8.0 or earlier last came from each address. The reader removes them."""
 
     @property
     def revocations(self) -> Revocations: ...

@@ -22,6 +22,8 @@ from hivewise.routing.rule import Whereabouts
 
 TELLING_S: Final = 5.0
 """A stranded device has found a hub in its reach, and told it so, within this time."""
+STRANDED_S: Final = 2.0
+"""A phone that has had no good hub for so long says so to those that take no call."""
 FRESH_S: Final = GRACE_S - TELLING_S
 """An account covers this long after it was asked for, since a later offer does not count yet."""
 COMPANY_S: Final = 2 * EPOCH_S

@@ -160,6 +160,9 @@ class Hearing:
         makes tables whole, and waives no label."""
         self.joined_at = -inf
         """When a phone last joined its side to others, which together have two thirds."""
+        self.leaned_at = -inf
+        """When its quorum last needed boxes that have lost their disks. Those may have forgotten a
+        later list, whose hubs are giving receipts elsewhere. So such time waits out no lease."""
         self.is_needed = False
         """Whether it is a quorum alone, so that no receipt is given while it stalls."""
         self._held_up_at = self.stalled_at = self._excused_until = -inf
@@ -389,7 +392,8 @@ class Standing:
         """
         since = self._count_since(hearing)
         lease_s = self._lease_s = max(self._lease_s, lease_s)
-        if (may_wait and now >= since + lease_s) or since <= hearing.born_at + SETTLE_S + EPOCH_S:
+        has_waited = may_wait and now >= max(since, hearing.leaned_at) + lease_s
+        if has_waited or since <= hearing.born_at + SETTLE_S + EPOCH_S:
             self.make_whole(hearing)
 
     def _count_since(self, hearing: Hearing) -> float:

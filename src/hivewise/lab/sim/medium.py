@@ -49,6 +49,7 @@ class Station:
         "cut_from",
         "cut_to",
         "index",
+        "is_old",
         "kind",
         "name",
         "nat",
@@ -68,6 +69,8 @@ class Station:
         self.index, self.name, self.kind = index, name, kind
         self.role: Role = "fog" if kind == "fog" else "relay"
         self.alias_key = index.to_bytes(8)
+        self.is_old = False
+        """Whether it calls hubs as a phone of 0.8.0 does, with bare knocks and no nudges."""
         self.conditions: Conditions | None = None
         self.radio: Radio | None = None
         self.nat: Nat | None = None

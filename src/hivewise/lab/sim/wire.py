@@ -122,7 +122,7 @@ def _asking_bytes(question: bytes) -> int:
 class SimWire:
     __slots__ = (
         "_answered", "_answers", "_calls", "_crowd", "_disk", "_guard", "_ids", "_started_at",
-        "_taken", "_turns", "_unproven", "agenda", "disowns", "listener", "medium",
+        "_taken", "_turns", "_unproven", "agenda", "disowns", "listener", "medium", "old_knocks",
         "other_versions", "revocations", "sessions", "station", "turned_away", "wall",
     )  # fmt: skip
 
@@ -139,6 +139,7 @@ class SimWire:
         self.listener: Listener | None = None
         self.disowns = False
         self.other_versions: dict[Address, float] = {}
+        self.old_knocks: dict[Address, float] = {}
         self.wall: Callable[[], float] = lambda: medium.now
         self.turned_away = 0
         """Rises with each caller that it keeps out for load, and each second that one waits."""
@@ -207,7 +208,8 @@ class SimWire:
         self._send_flight(address, 0, Kind.KNOCK, _KNOCK_ID)
 
     def nudge(self, address: Address, token: int) -> None:
-        self._send_flight(address, 0, Kind.NUDGE, token)
+        if not self.station.is_old:
+            self._send_flight(address, 0, Kind.NUDGE, token)
 
     def receive(self, sender: Station, packet: Packet) -> None:
         own_id, number = packet[3], packet[4]
@@ -234,6 +236,8 @@ class SimWire:
         elif (flight := Kind(-number)) not in _REPLIES:
             self._advance(sender, own_id, flight, packet[5], packet[6])
         elif self.station.role != "phone":
+            if flight == Kind.KNOCK and sender.is_old:
+                self.old_knocks[packet[6]] = self.agenda.now - self.agenda.waited_s
             self._answer(sender, own_id, flight, packet[5], packet[6])
 
     def _open_on_payload(self, sender: Station, packet: Packet) -> SimSession | None:

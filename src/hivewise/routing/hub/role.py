@@ -30,6 +30,7 @@ from hivewise.routing.hub.answer.choose import Consulting
 from hivewise.routing.hub.answer.live_experts import Live
 from hivewise.routing.hub.answer.present_times import Timing
 from hivewise.routing.hub.answer.query import Judged
+from hivewise.routing.hub.entry.old_callers import OldCallers
 from hivewise.routing.hub.entry.phones import Riders
 from hivewise.routing.hub.entry.receipts import FEW_HUBS, Intake
 from hivewise.routing.hub.forward.question import Serving
@@ -126,7 +127,7 @@ class Hub:
         self._splitting = Splitting(parts, members, self._serving, self.copies.has_copy_for)
         self._riders.add_load, self._riders.recalled = visits.add_load, memory.roster
         self._serving.follow_up = live.follow_up
-        self._door = Door(host.agenda, host.wire)
+        self._door, self._old_callers = Door(host.agenda, host.wire), OldCallers(host, links)
         ways.deliver, mesh.on_presence = self._deliver, self._presence_changed
         mesh.listening.on_backlog = self._await_backlog
         self._hidden: set[int] | None = set()
@@ -420,6 +421,8 @@ class Hub:
             mesh.zones = reduce(or_, map(zone_marks, self._hidden), mesh.zones)
         self._sure_at = self._sure_at if self.tables.lacks_own() else now
         mesh.troubled = now > self._sure_at + GRACE_S  # so that phones deposit here again
+        if self._old_callers.may_be_stranded():
+            mesh.listening.harbour.was_called(now)
         mesh.door_shut = self._door.is_shut()
         mesh.tick()
         if mesh.ring.present != self._placed_for:

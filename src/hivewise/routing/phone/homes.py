@@ -10,7 +10,7 @@ from typing import Final
 from zlib import crc32
 
 from hivewise.links.wire import BRIEF_DIAL_S, Address
-from hivewise.routing.apart import ENQUIRY, MOST_ZONES, STRANDED, Bearings
+from hivewise.routing.apart import ENQUIRY, MOST_ZONES, STRANDED, STRANDED_S, Bearings
 from hivewise.routing.depositor.delivery import Carrying
 from hivewise.routing.depositor.send_queue import REFRESH_S
 from hivewise.routing.greetings import Members, encode
@@ -43,8 +43,6 @@ _BARRED_S: Final = 3.0
 """A missing hub whose handshake failed is tried so often, since it may have a new key."""
 _FORMER: Final = 24
 _FRESH_S: Final = 1.0
-_STRANDED_S: Final = 2.0
-"""A phone that has had no good hub for so long says so to those that take no call."""
 _CALLS: Final = 3
 _SLOW_S: Final = 0.4
 """A hub whose view takes longer cannot answer a question in time."""
@@ -386,7 +384,7 @@ class Homes:
             self._stranded_at = self._call_at = now
         elif now >= self._call_at + _FRESH_S / 2:
             self._call_at = now
-            if now > self._stranded_at + _STRANDED_S and depositing.unreceipted():
+            if now > self._stranded_at + STRANDED_S and depositing.unreceipted():
                 hubs = {*self.search.answering, *self._wanted(False)}
                 hubs -= {home.link.session.address for home in self.usable() if home.view}
                 for to in self._parts.host.random.sample(sorted(hubs), min(len(hubs), _CALLS)):

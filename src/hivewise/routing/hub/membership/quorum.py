@@ -8,7 +8,7 @@ from hivewise.routing.apart import Harbour
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.presence import Presence, marks_of, unfolded
 from hivewise.routing.params import GRACE_S, PRESENT_S, ROSTER_HUBS
-from hivewise.routing.rule import Hearing, is_a_quorum
+from hivewise.routing.rule import Hearing, has_a_third, is_a_quorum
 
 _ARRIVED_S: Final = 4.0
 """After the last word of a backlog, its end has arrived, or the entry has said that it is owed."""
@@ -36,6 +36,10 @@ class Listening:
             folded |= epoch.forgetful
         forgetful, lists = unfolded(folded), self.hearing.lists.held(seating)
         third_at = presence.heard_at(lambda hubs: is_a_quorum(hubs, forgetful, lists))
+        if forgetful and now <= third_at + PRESENT_S:
+            sure_at = presence.heard_at(lambda hubs: has_a_third(hubs & ~forgetful, lists))
+            if now > sure_at + PRESENT_S:
+                self.hearing.leaned_at = now
         most_at = presence.heard_at(lambda hubs: self.hearing.lists.has_most(hubs, seating))
         self.most_at, self.shut = max(self.most_at, most_at), door_shut
         if door_shut:

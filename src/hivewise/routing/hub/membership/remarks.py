@@ -16,6 +16,6 @@ class Remarks:
         self.lacks_past = True
         """Whether it has had no whole table since it lost its disk."""
         self.forgetful = False
-        """Whether it has had no quorum since it lost its disk."""
+        """Whether it also has had no quorum since then, but one that needed such boxes."""
         self.revision = 0
         """Of its map."""

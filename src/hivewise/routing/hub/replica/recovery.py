@@ -94,8 +94,8 @@ class Past:
         hearing.lists.hear(annals.succession)
         has_lost_disk = not (annals.past or annals.quorum_list)
         self._remarks, remarks.lacks_past = remarks, annals.past == _LOST
-        remarks.forgetful = has_lost_disk and host.settings.kind == "fog"
-        self._where = Whereabouts(self._started_at, remarks.forgetful)
+        remarks.forgetful = remarks.lacks_past and host.settings.kind == "fog"
+        self._where = Whereabouts(self._started_at, remarks.forgetful and has_lost_disk)
         self._quorum_in: Spell | None = None
         """The last spell in which it had a quorum, and no word of a new loss."""
         self._writes: dict[int, tuple[int, int]] = {}
@@ -116,7 +116,9 @@ class Past:
             self._quorum_in = self._hearing.spell
         annals.succession = self._hearing.lists.told()
         self._remarks.lacks_past = annals.past == _LOST
-        self._remarks.forgetful &= not self._hearing.spell.lasts(self._agenda.now)
+        spell = self._hearing.spell
+        is_told = spell.lasts(self._agenda.now) and spell.heard_at > self._hearing.leaned_at
+        self._remarks.forgetful &= self._remarks.lacks_past and not is_told
         annals.saw_init |= self._hearing.born_at >= self._started_at
         if annals != self._on_disk:
             self._on_disk = replace(annals)
@@ -160,7 +162,9 @@ class Past:
         """Whether it may take a table for whole once the lease has passed. Phones that are hubs
         take no deposits, and only they can end their network's labels.
         """
-        return self.annals.past not in (_LOST, _NEW) or self._host.settings.kind != "fog"
+        leans = self._agenda.now <= self._hearing.leaned_at + PRESENT_S
+        has_past = self.annals.past not in (_LOST, _NEW)
+        return (has_past and not leans) or self._host.settings.kind != "fog"
 
     def note_deposit(self, left_s: float) -> None:
         """With some to spare, so that the annals are seldom written."""
