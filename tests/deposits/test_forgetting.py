@@ -218,6 +218,49 @@ def test_a_box_that_missed_a_new_list_waits_out_no_lease_beside_restored_ones(th
     assert town.says("f0") == town.says("f1") == ("f8", None)
 
 
+def stale_keepers_meet_restored_boxes():
+    """Seven of a zone's twelve keepers miss a new list. With seven more they are two thirds."""
+    town = Town(21, lease_s=0)
+    town.run(10)
+    stale = listed_keepers(town)[:7]
+    others = [box for box in town.all_boxes if box not in stale]
+    backups, expert = {box: town.backup(box) for box in others[:7]}, others[-1]
+    heal = town.partition(*stale, "ann")
+    town.run(10)
+    for box in [*stale, *backups]:
+        town.retire(box, via=expert)
+    town.run(30)
+    town.partition(*stale, *backups, "ann")
+    heal()
+    for box, backup in backups.items():
+        town.restore(box, backup)
+    town.publish(expert, {ROAD: 0.95})
+    town.run(LABELS_S + 10)
+    assert town.status(expert).shared_s is None
+    return town, stale[0]
+
+
+@pytest.mark.long
+def test_most_of_a_zones_keepers_do_not_vouch_by_an_old_list_beside_restored_boxes():
+    town, keeper = stale_keepers_meet_restored_boxes()
+    assert town.says(keeper) == ("ann", "catching_up")
+
+
+@pytest.mark.long
+def test_sound_keepers_vouch_again_at_the_operators_word_though_most_boxes_were_wiped():
+    town = Town(21)
+    town.run(10)
+    kept = listed_keepers(town)[:7]
+    town.kill(*town.all_boxes)
+    for box in town.all_boxes:
+        town.start(box) if box in kept else town.wipe(box)
+    town.run(40)
+    assert any("ca lost" in line for line in town.status(kept[0]).warnings)
+    declare_lost(town, kept[0])
+    town.run(LABELS_S + 20)
+    assert town.says(kept[0]) == ("ann", None)
+
+
 @pytest.mark.long
 def test_a_box_that_cannot_wait_out_its_lease_asks_for_the_operators_word():
     town = Town(3, lease_s=0)

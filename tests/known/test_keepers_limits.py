@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.routing.greetings import encode
+from hivewise.routing.hub.membership import quorum
 from hivewise.routing.hub.messages import PROTOCOL, Annals
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import Seating, seating_of
@@ -20,6 +21,7 @@ from tests.deposits.operator import (
     zone_of,
 )
 from tests.deposits.test_disks_of_0_7_0 import SAMPLE, stopped_town
+from tests.deposits.test_forgetting import stale_keepers_meet_restored_boxes
 from tests.deposits.test_pacing import city
 from tests.deposits.town import ROAD, Town
 from tests.known.issues import known_issue, should, unless_spared
@@ -146,30 +148,10 @@ def test_one_new_disk_hides_no_sleeper_though_two_heirs_were_down_in_the_handove
     should(town.says(stayer)[0] == "ann", "the sleeper has no answer")
 
 
-@unless_spared("1861, restored boxes make two thirds of an older list with most of some keepers")
+@known_issue("1861, on a long list restored boxes make two thirds with most of a zone's keepers")
 @pytest.mark.long
-def test_keepers_that_missed_a_new_list_do_not_vouch_with_restored_boxes(struck):
-    town = Town(21, lease_s=0)
-    town.run(10)
-    stale = listed_keepers(town)[:7]
-    others = [box for box in town.all_boxes if box not in stale]
-    backups = {box: town.backup(box) for box in others[:7]}
-    heal = town.partition(*stale, "ann")
-    town.kill(*town.all_boxes)
-    for box in town.all_boxes:
-        town.start(box)
-    town.run(10)
-    for n in range(21, 35):
-        town.add_box(f"f{n}", seeds=[others[-1]])
-    town.run(40)
-    for box in stale:
-        town.retire(box, via=others[-1])
-    town.run(40)
-    town.partition(*stale, *backups, "ann")
-    heal()
-    for box, backup in backups.items():
-        town.restore(box, backup if struck else town.backup(box))
-    town.publish("f34", {ROAD: 0.95})
-    town.run(2 * LABELS_S)
-    assert town.status("f34").shared_s is None
-    should(town.says(stale[0]) != ("ann", None), "the poorer answer has no label")
+@pytest.mark.source
+def test_keepers_that_missed_a_long_list_do_not_vouch_with_restored_boxes(monkeypatch):
+    monkeypatch.setattr(quorum, "_TOLD_APART", 16)  # in place of over 64 boxes
+    town, keeper = stale_keepers_meet_restored_boxes()
+    should(town.says(keeper) != ("ann", None), "the poorer answer has no label")

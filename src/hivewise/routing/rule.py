@@ -163,6 +163,9 @@ class Hearing:
         self.leaned_at = -inf
         """When its quorum last needed boxes that have lost their disks. Those may have forgotten a
         later list, whose hubs are giving receipts elsewhere. So such time waits out no lease."""
+        self.leans_until = -inf
+        """Till then no majority of disks counts either. That is only on a list so short that it is
+        known which boxes lost theirs, or a few such boxes could keep every zone from being whole."""
         self.is_needed = False
         """Whether it is a quorum alone, so that no receipt is given while it stalls."""
         self._held_up_at = self.stalled_at = self._excused_until = -inf
@@ -327,7 +330,7 @@ class Standing:
         table is sound on this list. The list has so many `keepers` for the zone.
         """
         since = self._count_since(hearing)
-        if asked_at >= since:
+        if asked_at >= max(since, hearing.leans_until):
             self._disks |= disk
         if watermark >= since or 2 * self._disks.bit_count() > keepers:
             self.make_whole(hearing)
@@ -372,6 +375,8 @@ class Standing:
     def inherit(self, hearing: Hearing, lists: list[tuple[int, list[int]]]) -> None:
         """`lists` is as in `begin`, since the sound tables that it has merged were last whole."""
         self._count_since(hearing)
+        if hearing.spell.heard_at < hearing.leans_until:
+            return None
         sound = set(seats_in(self._disks))
         for place in range(len(lists) - 1, 0, -1):
             number, keepers = lists[place]

@@ -8,10 +8,13 @@ from hivewise.routing.apart import Harbour
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.presence import Presence, marks_of, unfolded
 from hivewise.routing.params import GRACE_S, PRESENT_S, ROSTER_HUBS
+from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rule import Hearing, has_a_third, is_a_quorum
 
 _ARRIVED_S: Final = 4.0
 """After the last word of a backlog, its end has arrived, or the entry has said that it is owed."""
+_TOLD_APART: int = 64
+"""On a longer list, several seats share the bit that says that a box has lost its disk."""
 
 
 class Listening:
@@ -40,6 +43,8 @@ class Listening:
             sure_at = presence.heard_at(lambda hubs: has_a_third(hubs & ~forgetful, lists))
             if now > sure_at + PRESENT_S:
                 self.hearing.leaned_at = now
+                if max(lists).bit_length() <= FIRST_LISTED + _TOLD_APART:
+                    self.hearing.leans_until = now + PRESENT_S
         most_at = presence.heard_at(lambda hubs: self.hearing.lists.has_most(hubs, seating))
         self.most_at, self.shut = max(self.most_at, most_at), door_shut
         if door_shut:

@@ -301,8 +301,10 @@ class Past:
         if not self.has_quorum():
             return set()
         has_caught_up = has_whole or not unsure
-        if has_caught_up:  # with no zone it lacks nothing, but has learned nothing either
-            annals.past = _CAUGHT_UP if has_whole else annals.past or _NEW
+        if has_whole:
+            annals.past = _CAUGHT_UP
+        elif has_caught_up and self._agenda.now > self._hearing.leans_until:
+            annals.past = annals.past or _NEW  # with no zone it lacks nothing, and learns nothing
         # Until a lost disk has caught up, an earlier one may have confirmed under a later list.
         if not annals.intact or (annals.past == _LOST and annals.intact_from):
             annals.intact, annals.intact_from = True, number + 1
