@@ -165,7 +165,7 @@ class Hearing:
         later list, whose hubs are giving receipts elsewhere. So such time waits out no lease."""
         self.leans_until = -inf
         """Till then no majority of disks counts either. That is only on a list so short that it is
-        known which boxes lost theirs, or a few such boxes could keep every zone from being whole."""
+        known which boxes lost theirs. On another, a few could keep every zone from being whole."""
         self.is_needed = False
         """Whether it is a quorum alone, so that no receipt is given while it stalls."""
         self._held_up_at = self.stalled_at = self._excused_until = -inf
