@@ -40,6 +40,27 @@ These are from one story of 4 boxes and 16 phones, as the share of answers label
 - Leaving a new network's hubs because they lacked two thirds. Live phones then had eight links, and closed some under an ask.
 - Closing a link before taking a zone back. One phone of 40 left a zone in an account, and that box's warnings then labelled 74% of the answers.
 
+## Old phones
+
+A phone of 0.8.0 cannot say that it is stranded, and the first version left out its label ([1860](bugs/1860-old-phone-at-a-busy-box.md)). A box now takes an old caller that keeps knocking, and gets no link, for a stranded one.
+A knock shows its age by one byte of its padding, which no earlier release reads.
+
+No rule at that box can be exact. An old phone that has a good box pings a missing one just as a stranded phone does. The label was preferred.
+These are the shares labelled for new phones and well boxes, from 10 to 60 s after the fault. There are 4 boxes and 40 phones, and two seeds gave the same figures.
+
+| The box is | No old phone | 20 old phones |
+| --- | ---: | ---: |
+| Half alive, 3 s away, starved, or too busy for new handshakes | 0% | 0% |
+| Frozen for 4 s in every 5 | 0% | 100% |
+
+The old phones there are today's, with bare knocks and no nudges. They still leave a sick entry, so real ones may cost more.
+
+| Option | Result |
+| --- | --- |
+| The old rule whenever any old phone is known | Rejected on paper. A real fleet always has one. |
+| A new phone sends a nudge to show that it is new | Rejected on paper. It adds packets for a box that is already busy, and losing one would label everything. |
+| Boxes tell each other which addresses they serve | Not tried. It could end the needless labels, but spreads riders' addresses. |
+
 ## What the model does not show
 
 It takes a stranded device to have told the box within 5 s, and a warning to get through wherever a ping's answer does. It has one expert and one zone.

@@ -10,7 +10,7 @@
 
 **Fix.** It does so only while such a caller says so. A phone that has offers with no receipt, and has had no hub with two thirds for 2 s, nudges the boxes that answer its pings and take no call.
 
-**Cost.** A phone of 0.8.0 sends no such nudge. If it can reach only one box, and that box is too busy for calls, its new offers have no label. That was already so among over 100 boxes ([bug 85](85-labels-assumed-away.md)).
+**Cost.** A phone of 0.8.0 sends no such nudge. That cost it its label, which was [bug 1860](1860-old-phone-at-a-busy-box.md). Among over 100 boxes no phone has that label ([bug 85](85-labels-assumed-away.md)).
 
 **What failed.** Never marking the others was rejected, since it leaves that label out for every phone.
 

@@ -1,6 +1,6 @@
 # 939. Boxes that go back to an older list vouch without the rest
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the assumptions of [the model checker](../../spec/README.md)
 
@@ -20,12 +20,16 @@ or are retired with `--switched-off`.
 **What failed.** Having such a box claim that there is a newer list was rejected on paper. When the cut healed, that word would end
 every other hub's spell.
 
-**What is left.** Restored boxes may make two thirds of the old list together with one that kept its disk, and has been cut off since before the list changed. That box may wait out a lease. It has the very files and
-packets of a network whose list never changed, and whose other boxes were restored. Only ending all waiting would mend that, and then any zone that lost half of its disks would label until the operator acted.
-A phone that has heard of a later, short list with fewer boxes brings it to them.
+**The last part.** Restored boxes could still make two thirds of the old list with one that kept its disk, and had been cut off since before the list changed. That box then waited out a lease.
+It has the very files and packets of a network whose list never changed, and whose other boxes were restored. So both must label.
+A quorum that needs boxes with lost disks now waits out no lease, and counts no majority of disks. Such a box stays marked, through restarts too, until it has a whole table or a quorum that needs none of its kind.
 
-**A second reader's verdict.** The two networks do look alike to that box, but this is no proof of a limit, since the entry names a design that is safe. Ending all waiting would cost only labels,
-as it already does where every disk is lost. It has not been built or measured, so the bug stays open.
+That costs labels only where at most a third of the boxes run with their disks. Those zones wait for `ca lost`, where they took a lease, or seconds if over half of their keepers had disks.
+The command then drops their sleepers' deposits until each phone next runs. The second case needs over 18 boxes.
 
-**Test.** `tests/deposits/test_forgetting.py::test_restored_boxes_do_not_vouch_with_one_that_missed_a_new_list`, `tests/deposits/test_lost_disks.py::test_restored_boxes_do_not_vouch_by_a_list_that_has_been_replaced`
-and `test_boxes_that_never_heard_of_their_retirement_go_on_counting`. What is left is expected to fail in `tests/known/test_keepers_limits.py`.
+Ending all waiting would have labelled every zone that lost half of its disks. It would not have been enough either: among 21 boxes, seven stale keepers of twelve made a table whole with no wait.
+Phones' memory of lists was not taken further, since no informed phone need be on that side. [Bug 1861](1861-older-list-among-many-boxes.md) has what is left on long lists.
+
+**Test.** `tests/deposits/test_forgetting.py::test_restored_boxes_do_not_vouch_with_one_that_missed_a_new_list`, `test_a_box_that_missed_a_new_list_waits_out_no_lease_beside_restored_ones`
+and `test_most_of_a_zones_keepers_do_not_vouch_by_an_old_list_beside_restored_boxes`. Also `tests/deposits/test_lost_disks.py::test_restored_boxes_do_not_vouch_by_a_list_that_has_been_replaced`
+and `test_boxes_that_never_heard_of_their_retirement_go_on_counting`.

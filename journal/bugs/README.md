@@ -627,7 +627,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [936](936-gaps-in-a-block-hide-an-offer.md) | Brief gaps in a block hide a box's new offer | fixed |
 | [937](937-two-missing-labels-in-weak-hubs.md) | One run of `weak-hubs` had two missing labels | open |
 | [938](938-false-tags-among-4000-boxes.md) | The run of 4,000 boxes has false tags that nobody has explained | open |
-| [939](939-quorum-of-an-older-list.md) | Boxes that go back to an older list vouch without the rest | partly fixed |
+| [939](939-quorum-of-an-older-list.md) | Boxes that go back to an older list vouch without the rest | fixed |
 | [940](940-queue-reaches-back.md) | A turn's queue that reaches back past one road is pooled over both turns | partly fixed |
 | [944](944-confidence-of-the-luckiest.md) | Confidence is too high for the best of a crowd, and too low on a first day | open |
 | [948](948-ragged-row-takes-the-next-cell.md) | With `--ragged`, a row that lost its seconds takes the next column's number | limit |
@@ -822,3 +822,5 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1803](1803-resent-after-erasing-everything.md) | After an erase of everything, a trip that an app sends again is stored | open |
 | [1820](1820-phone-behind-a-slow-box.md) | A phone that reaches only a very slow box is missed with no label | open |
 | [1840](1840-handover-waits-out-a-back-off.md) | A handover waited out a back-off whose cause had ended | fixed |
+| [1860](1860-old-phone-at-a-busy-box.md) | A phone of 0.8.0 whose only box was busy or slow had no label | fixed |
+| [1861](1861-older-list-among-many-boxes.md) | Among over 64 boxes, restored ones let stale keepers vouch | open |

@@ -122,7 +122,7 @@ class Epoch(Part, frozen=True):
     """Whether some hub has had no whole table since it lost its disk."""
     oldest_map: Count = 0
     forgetful: Folded = b""
-    """Hubs that have had no quorum since they lost their disks."""
+    """Hubs that have lost their disks, and may not know of the latest list."""
     behind: Marks = b""
     """Keepers for which some device is still sending a long backlog."""
     has_start: bool = False
