@@ -16,4 +16,4 @@ The stale keepers' disks make their table whole. It vouches for a poorer answer,
 - The same rule on any list. About 70 wiped boxes of 1,000 set two thirds of the bits. After a power cut every zone would then need `ca lost`, which drops all sleepers' deposits.
 - A bit for each seat. It doubles an epoch's seats, and a heartbeat of a long list already fills its packet. It could be sent in pieces, as the seats are.
 
-**Test.** `tests/known/test_keepers_limits.py`, expected to fail. It has 21 boxes, and lowers the 64 to 16.
+**Test.** `tests/known/test_keepers_limits.py`, expected to fail. It has 9 boxes, and lowers the 64 to 8.

@@ -25,9 +25,9 @@ It has the very files and packets of a network whose list never changed, and who
 A quorum that needs boxes with lost disks now waits out no lease, and counts no majority of disks. Such a box stays marked, through restarts too, until it has a whole table or a quorum that needs none of its kind.
 
 That costs labels only where at most a third of the boxes run with their disks. Those zones wait for `ca lost`, where they took a lease, or seconds if over half of their keepers had disks.
-The command then drops their sleepers' deposits until each phone next runs. The second case needs over 18 boxes.
+The command then drops their sleepers' deposits until each phone next runs. The second case needs at least 9 boxes.
 
-Ending all waiting would have labelled every zone that lost half of its disks. It would not have been enough either: among 21 boxes, seven stale keepers of twelve made a table whole with no wait.
+Ending all waiting would have labelled every zone that lost half of its disks. It would not have been enough either: among 9 boxes, three stale keepers of four made a table whole with no wait.
 Phones' memory of lists was not taken further, since no informed phone need be on that side. [Bug 1861](1861-older-list-among-many-boxes.md) has what is left on long lists.
 
 **Test.** `tests/deposits/test_forgetting.py::test_restored_boxes_do_not_vouch_with_one_that_missed_a_new_list`, `test_a_box_that_missed_a_new_list_waits_out_no_lease_beside_restored_ones`

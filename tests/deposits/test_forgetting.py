@@ -219,12 +219,12 @@ def test_a_box_that_missed_a_new_list_waits_out_no_lease_beside_restored_ones(th
 
 
 def stale_keepers_meet_restored_boxes():
-    """Seven of a zone's twelve keepers miss a new list. With seven more they are two thirds."""
-    town = Town(21, lease_s=0)
+    """Three of a zone's four keepers miss a new list. With three more they are two thirds."""
+    town = Town(9, lease_s=0)
     town.run(10)
-    stale = listed_keepers(town)[:7]
+    stale = listed_keepers(town)[:3]
     others = [box for box in town.all_boxes if box not in stale]
-    backups, expert = {box: town.backup(box) for box in others[:7]}, others[-1]
+    backups, expert = {box: town.backup(box) for box in others[:3]}, others[-1]
     heal = town.partition(*stale, "ann")
     town.run(10)
     for box in [*stale, *backups]:
@@ -248,9 +248,9 @@ def test_most_of_a_zones_keepers_do_not_vouch_by_an_old_list_beside_restored_box
 
 @pytest.mark.long
 def test_sound_keepers_vouch_again_at_the_operators_word_though_most_boxes_were_wiped():
-    town = Town(21)
+    town = Town(9)
     town.run(10)
-    kept = listed_keepers(town)[:7]
+    kept = listed_keepers(town)[:3]
     town.kill(*town.all_boxes)
     for box in town.all_boxes:
         town.start(box) if box in kept else town.wipe(box)

@@ -18,12 +18,13 @@ def test_a_wiped_box_waits_out_the_longest_lease_that_it_hears_of():
 
 
 def test_a_phones_guess_at_its_past_gives_no_lease_to_a_network_with_no_deposits():
-    town = Town(3, lease_s=0)
+    town = Town(4, lease_s=0)
     town.restore("bob", town.backup("bob"))
     town.run(20)
-    town.wipe("f1")
     town.wipe("f2")
+    town.wipe("f3")
     town.start("f0")
+    town.start("f1")
     town.run(270)
     assert town.says("f0") == ("ann", None)
 

@@ -235,3 +235,15 @@ def test_an_answer_that_a_loss_has_dropped_is_labelled_for_those_who_were_just_g
     assert not any(one.vouched for one in town.load([kept], [ROAD], 1, 120))
     town.run(30)
     assert town.says(kept) == ("bob", None)
+
+
+@pytest.mark.long
+def test_wiped_keepers_do_not_wait_out_their_lease_though_other_boxes_are_a_quorum():
+    town = Town(8, lease_s=0)
+    town.run(10)
+    keepers = listed_keepers(town)
+    town.kill(*town.devices)
+    for box in town.all_boxes:
+        town.wipe(box) if box in keepers else town.start(box)
+    town.run(270)
+    assert {town.says(box) for box in keepers} == {UNKNOWN_AND_LABELLED}

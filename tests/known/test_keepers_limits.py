@@ -152,6 +152,6 @@ def test_one_new_disk_hides_no_sleeper_though_two_heirs_were_down_in_the_handove
 @pytest.mark.long
 @pytest.mark.source
 def test_keepers_that_missed_a_long_list_do_not_vouch_with_restored_boxes(monkeypatch):
-    monkeypatch.setattr(quorum, "_TOLD_APART", 16)  # in place of over 64 boxes
+    monkeypatch.setattr(quorum, "_TOLD_APART", 8)  # in place of over 64 boxes
     town, keeper = stale_keepers_meet_restored_boxes()
     should(town.says(keeper) != ("ann", None), "the poorer answer has no label")
