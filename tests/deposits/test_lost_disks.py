@@ -238,12 +238,13 @@ def test_an_answer_that_a_loss_has_dropped_is_labelled_for_those_who_were_just_g
 
 
 @pytest.mark.long
-def test_wiped_keepers_do_not_wait_out_their_lease_though_other_boxes_are_a_quorum():
-    town = Town(8, lease_s=0)
+def test_boxes_that_are_installed_again_do_not_wait_out_a_shorter_lease():
+    """They take themselves for new, so their quorum needs no box that is known to be wiped."""
+    town = Town(2)
     town.run(10)
-    keepers = listed_keepers(town)
     town.kill(*town.devices)
     for box in town.all_boxes:
-        town.wipe(box) if box in keepers else town.start(box)
+        set_lease(town, box, 100)
+        reinstall(town, box)
     town.run(270)
-    assert {town.says(box) for box in keepers} == {UNKNOWN_AND_LABELLED}
+    assert town.says("f0") == UNKNOWN_AND_LABELLED
