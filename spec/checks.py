@@ -50,6 +50,7 @@ GROWN, EDITION = pasts("0", "0", "01", "12", begins="new"), pasts("012", begins=
 MOVED, LOST = pasts("01", "12", "23"), pasts("012", "012")
 REINSTALLED = pasts("01", "02", faults=("reinstall",))
 NAMED = pasts("01", "01", begins="new", faults=("wipe", "restore", "reinstall any"))
+UNEVEN = {"boxes": 1, "changes": 2, "uneven": True}
 RESTORED = {"boxes": 4, "changes": 1, "restores": True}
 DEAF = {"deaf": True}
 
@@ -65,6 +66,7 @@ SIZES: dict[type, list[Size]] = {
         {"boxes": 3, "changes": 2},
         {"boxes": 4, "changes": 2},
         RESTORED,
+        UNEVEN,
         {"boxes": 3, "changes": 2, "carried": True},
     ],
     Tables: [TWO, THREE, SWAPPED, LEASE],

@@ -25,6 +25,7 @@ from spec.checks import (
     SWAPPED,
     THREE,
     TWO,
+    UNEVEN,
     Size,
     apart,
     check,
@@ -57,6 +58,9 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     "a roster covers every list": (Rosters, Without("members in lists:", "members in ():"), {}),
     "a list counts until a later one is settled": (
         Successions, Without("s = seating.lists_since(self.settled)", "s = seating.lists[:1]"), {},
+    ),
+    "so does a list between, once phones have left those before it": (
+        Successions, Without("*bare, ", ""), UNEVEN,
     ),
     "a retired box counts until it knows": (
         Successions, Without("if self._left.get(s, 0) >= number", ""), {},
@@ -98,7 +102,7 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     "nor is a receipt given under one": (Tables, Without(step="agreed list"), SWAPPED),
     "sleepers are served for three minutes": (Tables, Without(") + SERVE_S", ") + 99"), TWO),
     "a keeper alone waits out the lease": (
-        Tables, Without("since + lease_s", "since + lease_s / 2"), LEASE,
+        Tables, Without("leaned_at) + lease_s", "leaned_at) + lease_s / 2"), LEASE,
     ),
     "a receipt waits for every keeper that is heard": (Races, Without("not waiting", "True"), {}),
     "and for one that has only just gone": (Races, Without(" + AWAITED_S", ""), {}),
@@ -108,7 +112,9 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     "a merge counts once the keeper is heard": (
         Races, Without("self.kept_at) + SETTLE_S", "self.kept_at)"), {},
     ),
-    "and so does a disk": (Races, Without("if asked_at >= since:", "if True:"), {}),
+    "and so does a disk": (
+        Races, Without("if asked_at >= max(since, hearing.leans_until):", "if True:"), {},
+    ),
     "blank disks must be over half": (Pasts, Without("> len(keepers) // 2", "> 0"), LOST),
     "they add up with sound ones only with one to spare": (
         Pasts, Without("count - 1 > len", "count > len"), NEW,

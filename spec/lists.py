@@ -144,12 +144,16 @@ class Successions:
         """For each: the number of its list, and the two parts of `Succession.told`."""
 
     def __init__(
-        self, rule: Rule, boxes: int, changes: int, restores: bool = False, carried: bool = False
-    ) -> None:
+        self, rule: Rule, boxes: int, changes: int, restores: bool = False, carried: bool = False,
+        uneven: bool = False,
+    ) -> None:  # fmt: skip
         """With `restores`, any of the others may also have gone back to its first list. With
-        `carried`, a phone or the operator may take a settled list from any box to any other.
+        `carried`, a phone or the operator may take a settled list from any box to any other. With
+        `uneven`, a cut may end a meeting when only one of its boxes knows that the list is settled.
+        Nothing is then claimed of holding up, which depends on whom a box has heard in the meeting.
         """
         self.rule, self.changes, self.restores, self.carried = rule, changes, restores, carried
+        self.uneven = uneven
         self.start = self.State((_founded(rule, boxes),), ((1, 1, ()),) * boxes)
         self._seating = cache(lambda contents: rule.Seating(rule.HubList(contents)))
         self._meet = cache(self._meet)
@@ -175,9 +179,15 @@ class Successions:
         return after, rule.has_a_third(hubs, succession.held(seating)), most
 
     def after(self, s: State):
-        for group, known, _, _ in self._groups(s):
+        for group, known, _, most in self._groups(s):
             boxes = tuple(known if n in group else box for n, box in enumerate(s.boxes))
             yield f"{group} meet", s._replace(boxes=boxes)
+            for first in group if self.uneven and most else ():
+                boxes = tuple(
+                    known if n == first else (known[0], *box[1:]) if n in group else box
+                    for n, box in enumerate(s.boxes)
+                )
+                yield f"{group} meet, and only {first} learns of it", s._replace(boxes=boxes)
         for word in {box[1] for box in s.boxes} if self.carried else ():
             for n, (held, settled, left) in enumerate(s.boxes):
                 told = max(held, word), max(settled, word), left
@@ -199,7 +209,7 @@ class Successions:
     def broken(self, s: State) -> bool:
         groups = list(self._groups(s))
         quorums = [set(group) for group, _, third, _ in groups if third]
-        for group, (number, settled, _), _, _ in groups:
+        for group, (number, settled, _), _, _ in () if self.uneven else groups:
             (succession := self.rule.Succession()).hear((settled, {}))
             hubs = sum(1 << n + self.rule.FIRST_LISTED for n in group)
             if succession.is_held_up_by(hubs, self._seating(s.lists[number - 1])):

@@ -84,7 +84,9 @@ class Succession:
 
     A quorum of any list is one of each earlier list too, and no spell goes on beside a hub with a
     newer list. So once two thirds of the last *settled* list hold this one, it is settled in turn,
-    and two thirds need be counted on no other.
+    and two thirds need be counted on no other. But a list between the two may have been settled
+    unknown to this side. Once phones have left those before it, it is *bare*: it can have a quorum
+    without them, so it counts too.
     """
 
     def __init__(self) -> None:
@@ -97,7 +99,8 @@ class Succession:
     def _follow(self, seating: Seating) -> None:
         if seating is not self._seating:
             lists = seating.lists_since(self.settled)
-            self._seating, self._lists = seating, lists[:1] + lists[1:][-1:]
+            bare = seating.lists_since(self.settled, until=seating.oldest)
+            self._seating, self._lists = seating, list({*lists[:1], *bare, *lists[-1:]})
             self._held = max(seating.lists, lists, key=len)
             retired = seating.retired.items()
             self._gone = sum([1 << s for s, number in retired if self._left.get(s, 0) >= number])

@@ -1,0 +1,72 @@
+"""A list that one side passes over may have been settled on another."""
+
+import pytest
+
+from tests.deposits.operator import LABELS_S, sign
+from tests.deposits.town import ROAD, Town
+
+OLD, NEW = ["f0", "f1", "f2"], ["f3", "f4", "f5", "f6"]
+
+
+def grow(town):
+    """Four boxes join three, and the operator says that phones know them."""
+    sign(town, "f0", lambda contents, number: contents.adding(NEW, number).closing(number))
+    for box in NEW:
+        town.add_box(box)
+
+
+def settled(town, boxes):
+    return {town.devices[box].router.role.hearing.lists.settled for box in boxes}
+
+
+def replace_the_new_boxes(town):
+    def change(contents, number):
+        for box in NEW:
+            contents = contents.retiring(box, number)
+        return contents.adding(["f7"], number)
+
+    sign(town, "f0", change)
+    town.add_box("f7")
+
+
+@pytest.mark.long
+def test_an_erase_has_no_receipt_while_a_list_that_restored_boxes_forgot_has_a_quorum():
+    town = Town(3)
+    town.run(10)
+    backups = {box: town.backup(box) for box in OLD}
+    grow(town)
+    town.run(LABELS_S)
+    heal = town.partition(*NEW)
+    town.kill(*OLD)
+    for box, backup in backups.items():
+        town.restore(box, backup)
+    replace_the_new_boxes(town)
+    town.publish("ann", {ROAD: 0})
+    town.run(30)
+    assert town.says("f3") == ("ann", None)
+    assert town.status("ann").shared_s is not None
+    heal()
+    town.until_receipt("ann", 30)
+    town.run(10)
+    assert "ann" not in {town.says(box)[0] for box in OLD + NEW}
+
+
+@pytest.mark.long
+def test_no_receipt_comes_while_only_the_new_boxes_know_that_their_list_is_settled():
+    town = Town(3, lease_s=0)
+    town.run(10)
+    grow(town)
+    town.run(1)
+    mend = town.cut(NEW, OLD)
+    town.run(4)
+    heal = town.partition(*NEW, "bob")
+    mend()
+    town.run(5)
+    assert max(settled(town, OLD)) < min(settled(town, NEW))
+    replace_the_new_boxes(town)
+    town.publish("ann", {ROAD: 0.95})
+    town.run(2 * LABELS_S)
+    assert town.says("f3") == ("bob", None)
+    assert town.status("ann").shared_s is not None
+    heal()
+    town.until_receipt("ann", 30)
