@@ -4,8 +4,9 @@ They may have pulled off into a car park or a drive, which no map need have. Or 
 a road alongside. journal/misleading-rides.md has the measurements.
 """
 
-from bisect import bisect_right
-from itertools import groupby, pairwise
+from bisect import bisect_left, bisect_right
+from itertools import accumulate, groupby, pairwise
+from operator import itemgetter
 from statistics import median
 from typing import Final
 
@@ -18,6 +19,10 @@ _VERGE_M: Final = 10.0
 _ERRORS: Final = 2.0
 _LOST_S: Final = 10.0
 """A road is not timed if the rider lost more time than this beside it."""
+_LINE_M: Final = 80.0
+"""A rider who stands so close before a junction may be waiting to cross it."""
+_BEYOND_M: Final = 60.0
+"""Fixes so far past a junction show the receiver's error there."""
 _SLOWEST_M_S: Final = 0.5
 _SAMPLES: Final = 32
 
@@ -48,6 +53,22 @@ class Route:
         offs_m = [spot.off for spot in spots if spot.road in taken or spot.road.back in taken]
         return min(offs_m, default=REACH_M)
 
+    def _verge_at(self, run: Run, ends_m: list[float], along: float) -> float:
+        """It is wider before a junction where the fixes are poor, as between tall buildings.
+
+        A car park or a drive ends before the junction, but a receiver's error goes on past it.
+        """
+        ahead = bisect_left(ends_m, along - _VERGE_M)
+        if ahead >= len(ends_m) - 1 or ends_m[ahead] - along > _LINE_M:
+            return self._verge_m
+        since_m = max(along, ends_m[ahead]) + _VERGE_M
+        first, end = (
+            bisect_right(run.anchors, since_m + metres, key=itemgetter(1))
+            for metres in (0.0, _BEYOND_M)
+        )
+        offs_m = [self._off_m(self._points[fix]) for fix, _ in run.anchors[first:end]]
+        return max(self._verge_m, _VERGE_M + _ERRORS * max(offs_m, default=0.0))
+
     def left(self, run: Run, passed_s: list[float]) -> Steps[set[int]]:
         """The numbers of the passes beside which the rider lost time.
 
@@ -57,14 +78,15 @@ class Route:
         times, lost_s = self._times, dict[int, float]()
         steps = [(a, b, end - start) for (a, start), (b, end) in pairwise(run.anchors)]
         pace_m_s = max(median([m / (times[b] - times[a]) for a, b, m in steps]), _SLOWEST_M_S)
-        for first, last, metres in steps:
+        ends_m = list(accumulate(one.end - one.start for one in run.passes))
+        for (first, last, metres), (_, start_m) in zip(steps, run.anchors, strict=False):
             all_s = times[last] - times[first]
             if (idle_s := all_s - metres / pace_m_s) < max(all_s / 3, 1.0):
                 continue
-            aside_s = dict[int, float]()
+            aside_s, verge_m = dict[int, float](), self._verge_at(run, ends_m, start_m)
             for sample in range(count := min(_SAMPLES, 2 * (last - first))):
                 at_s = times[first] + all_s * (sample + 0.5) / count
-                if self.is_aside(self._points[bisect_right(times, at_s) - 1]):
+                if self._off_m(self._points[bisect_right(times, at_s) - 1]) > verge_m:
                     place = bisect_right(passed_s, at_s) - 1
                     aside_s[place] = aside_s.get(place, 0.0) + idle_s / count
             if 2 * sum(aside_s.values()) > idle_s:  # fewer are a standing receiver's wandering

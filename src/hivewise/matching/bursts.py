@@ -1,12 +1,13 @@
 """Fixes that an app got many at once, and stamped as they came.
 
 The rider then seems to stand, and to leap. Only the newest fix of each burst has a known time,
-which is when the burst began to come.
+which is when the burst began to come. If the burst came late, none has.
 """
 
 from bisect import bisect_left
 from itertools import accumulate, pairwise
 from math import dist
+from statistics import fmean, median
 from typing import Final
 
 from hivewise.matching.course import Point, Steps
@@ -25,6 +26,12 @@ _STAMPING_S: Final = 0.15
 _COVERED: Final = 0.75
 """A row ends in live fixes if so many, at their pace, would fill this share of its time."""
 _ERROR_M: Final = 5.0
+_LATE_S: Final = 3.0
+_LAGS: Final = 6
+"""A burst's stamp is compared with those of so many others."""
+_MADE_UP: Final = 2.5
+"""Over 4 bursts, the square of the time lost is 4 times that over 1 if the rider lost it, and no
+more than over 1 if it was only a late delivery."""
 _MOST_AHEAD: Final = 16
 _MOST_STEPS: Final = 4096
 _FIXES_A_STEP: Final = 1024
@@ -42,7 +49,7 @@ def without_bursts(
             starts.append(fix)
         if not fix % _FIXES_A_STEP:
             yield
-    true = list[tuple[int, float]]()
+    true, bursts = list[tuple[int, float]](), dict[int, int]()
     for first, end in pairwise([*starts, len(times)]):
         if end - first > 2:
             starts += _first_live(times, first, end)
@@ -61,6 +68,7 @@ def without_bursts(
         # The silence before a ride's first burst is not on record.
         is_apart = _APART * lasts_s < silence_s or (is_leap and not first and 3 < end < len(times))
         if len(row) > 1 and is_apart and (is_brief or is_leap):
+            bursts[len(true)] = end - 1
             true.append((_newest(points, row, range(end, starts[count + 2])), times[first]))
             yield
         else:
@@ -69,7 +77,37 @@ def without_bursts(
             ]
         if not count % _FIXES_A_STEP:
             yield
+    if bursts:
+        stamps = [(bursts.get(place, fix), time) for place, (fix, time) in enumerate(true)]
+        late = yield from _late(stamps, list(bursts))
+        true = [one for place, one in enumerate(true) if place not in late]
     return [points[fix] for fix, _ in true], [time for _, time in true]
+
+
+def _late(stamps: list[tuple[int, float]], bursts: list[int]) -> Steps[set[int]]:
+    """Those of the bursts that came late. Each stamp has the count of fixes before it.
+
+    A recorder that goes by the clock writes at one rate, so the bursts after a late one seem to
+    make up the time. Time that a rider lost while a recorder paused is never made up.
+    """
+    if len(stamps) <= _LAGS:
+        return set()
+    firsts = range(0, len(stamps) - 1, len(stamps) // _FIXES_A_STEP + 1)
+    pairs = [(stamps[n], later) for n in firsts for later in stamps[n + 1 : n + 1 + _LAGS]]
+    tick_s = median([(to_s - from_s) / (to - first) for (first, from_s), (to, to_s) in pairs])
+    behind_s = [time - count * tick_s for count, time in stamps]
+    yield
+    near, far = (
+        fmean([(behind_s[n + lag] - behind_s[n]) ** 2 for n in firsts if n + lag < len(stamps)])
+        for lag in (1, 4)
+    )
+    late = set[int]()
+    for place in bursts if far < _MADE_UP * near else ():
+        first = min(place, len(stamps) - _LAGS)  # the last have too few after them
+        if behind_s[place] - min(behind_s[first : first + _LAGS]) > _LATE_S:
+            late.add(place)
+        yield
+    return late
 
 
 def _first_live(times: list[float], first: int, end: int) -> list[int]:

@@ -15,6 +15,7 @@ from hivewise.matching.paths import FASTEST_M_S, REACH_M, SPACING_M
 from hivewise.matching.roads import Road, Roads
 from hivewise.matching.stops import find_stops, middle_of, pace_around, without_frozen
 from hivewise.matching.waits import Stay, has_lights, queues, waited_before
+from hivewise.matching.yards import stopped_on
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Mode
 from hivewise.model.observation import MAX_SECONDS
@@ -108,7 +109,7 @@ class _Trace:
         is_batched: bool,
     ) -> None:
         self.stays = stays
-        self._points, self._times, self._kept = points, times, kept
+        self._points, self.times, self._kept = points, times, kept
         some = range(1, len(times), len(times) // _AT_ONCE + 1)
         steps_s = [times[number] - times[number - 1] for number in some]
         usual_s = median(steps_s)
@@ -123,7 +124,7 @@ class _Trace:
         self._step_m = SPACING_M + _EVEN * median(ways_m) if has_steps else 0.0
 
     def time_of(self, anchor: tuple[int, float]) -> float:
-        return self._times[anchor[0]]
+        return self.times[anchor[0]]
 
     def passing(self, run: Run, number: int, along: float) -> tuple[float, bool]:
         """When the rider left that pass, which ends so far along, and whether fixes show it."""
@@ -139,7 +140,7 @@ class _Trace:
             close = _past(road, onward, points) if points else []
         else:  # a gap follows them, in which the road may bend
             close = [start - along + dist(self._points[first], point) for point in points]
-        times = [*self._times[first:following], self._times[last]]
+        times = [*self.times[first:following], self.times[last]]
         gap_s = self._gap_s if following == last else _GAP_S[0]
         # A receiver that had lost its way leaps when it finds it.
         leap_m = dist(self._points[following - 1], self._points[last])
@@ -158,7 +159,7 @@ class _Trace:
             ):
                 # A recorder may write nothing while the rider waits.
                 at = bisect_left(self._kept, following)
-                pace_m_s = pace_around(self._points, self._times, self._kept, at)
+                pace_m_s = pace_around(self._points, self.times, self._kept, at)
                 moving_s = min((other_m - one_m) / pace_m_s, to_s - from_s)
                 waited = waited_before(run.passes, number, -one_m, other_m)
                 time_s += moving_s * one_m / (one_m - other_m) + waited * (to_s - from_s - moving_s)
@@ -213,6 +214,7 @@ def _legs(
     )
     trace.stays = [stay for stay in trace.stays if stay not in queued]
     in_doubt |= yield from route.left(run, passed_s)
+    in_doubt |= yield from stopped_on(run, trace.times, passed_s, mode)
     waited_s = [0.0] * len(junctions)  # by each junction, for what lies ahead
     for stay, place in queued.items():
         for number in range(bisect_right(passed_s, stay.came_s), place + 1):

@@ -1,0 +1,73 @@
+"""Stops on service roads, which carry no through traffic that could hold a rider up.
+
+A map does not name them, but gives them 20 km/h. A street that is as slow is treated alike.
+"""
+
+from bisect import bisect_left, bisect_right
+from itertools import accumulate, pairwise
+from statistics import median
+from typing import Final
+
+from hivewise.matching.course import Run, Steps
+from hivewise.matching.paths import SPACING_M
+from hivewise.matching.roads import Road
+from hivewise.model.context import Mode
+
+_SERVICE_M_S: Final = 20.5 / 3.6  # a map's lengths and times are rounded
+_CRAWL: Final = 0.5
+"""Time that this share of the usual pace does not explain was spent standing."""
+_SLOWEST_M_S: Final = 0.25
+_STOOD_S: Final = 10.0
+_GIVING_WAY_S: Final = 30.0
+"""A rider may stand so much longer at a road's end, to join the next."""
+_QUEUE_M: Final = 100.0
+_FERRY_QUEUE_M: Final = 500.0
+
+
+def stopped_on(run: Run, times: list[float], passed_s: list[float], mode: Mode) -> Steps[set[int]]:
+    """The numbers of the service roads' passes on which the rider stood, with nothing to wait for.
+
+    `passed_s` is when the rider entered each pass, and left the last. A bus's stops are its time.
+    """
+    places = [place for place, one in enumerate(run.passes) if _is_service(one.road)]
+    if mode == "bus" or not places:
+        return set()
+    ends_m = list(accumulate(one.end - one.start for one in run.passes))
+    seen = [(times[fix], along) for fix, along in run.anchors]
+    pace_m_s = median([(to - at) / (to_s - at_s) for (at_s, at), (to_s, to) in pairwise(seen)])
+    seen_s, stopped = [at_s for at_s, _ in seen], set[int]()
+    for place in places:
+        one, (from_s, to_s) = run.passes[place], passed_s[place : place + 2]
+        crawl_m_s = max(_CRAWL * min(pace_m_s, one.road.free_m_s), _SLOWEST_M_S)
+        within = seen[bisect_right(seen_s, from_s) : bisect_left(seen_s, to_s)]
+        way = [(from_s, ends_m[place] - (one.end - one.start)), *within, (to_s, ends_m[place])]
+        stood_s = at_end_s = 0.0
+        for (since_s, since_m), (until_s, until_m) in pairwise(way):
+            idle_s = until_s - since_s - (until_m - since_m) / crawl_m_s
+            if idle_s <= 0 or _is_queue(run, ends_m, place, until_m):
+                continue
+            if ends_m[place] - until_m < SPACING_M / 2:
+                at_end_s += idle_s
+            else:
+                stood_s += idle_s
+        if stood_s + max(at_end_s - _GIVING_WAY_S, 0.0) > _STOOD_S:
+            stopped.add(place)
+        yield
+    return stopped
+
+
+def _is_service(road: Road) -> bool:
+    return road.free_m_s <= _SERVICE_M_S and "car" in road.segment.modes and not road.segment.ferry
+
+
+def _is_queue(run: Run, ends_m: list[float], place: int, along: float) -> bool:
+    """Whether the map has lights, a level crossing or a ferry close ahead."""
+    for ahead in range(place, len(ends_m)):
+        segment = run.passes[ahead].road.segment
+        to_start_m = ends_m[ahead - 1] - along if ahead > place else 0.0
+        if to_start_m > _FERRY_QUEUE_M:
+            break
+        at_lights = segment.signal and ends_m[ahead] - along <= _QUEUE_M
+        if segment.ferry or at_lights or (segment.crossing and to_start_m <= _QUEUE_M):
+            return True
+    return False
