@@ -53,7 +53,7 @@ class Route:
         offs_m = [spot.off for spot in spots if spot.road in taken or spot.road.back in taken]
         return min(offs_m, default=REACH_M)
 
-    def _verge_at(self, run: Run, ends_m: list[float], along: float) -> float:
+    def _verge_at(self, run: Run, ends_m: list[float], along: float, idle: set[int]) -> float:
         """It is wider before a junction where the fixes are poor, as between tall buildings.
 
         A car park or a drive ends before the junction, but a receiver's error goes on past it.
@@ -66,8 +66,9 @@ class Route:
             bisect_right(run.anchors, since_m + metres, key=itemgetter(1))
             for metres in (0.0, _BEYOND_M)
         )
-        offs_m = [self._off_m(self._points[fix]) for fix, _ in run.anchors[first:end]]
-        return max(self._verge_m, _VERGE_M + _ERRORS * max(offs_m, default=0.0))
+        moving = [run.anchors[n][0] for n in range(first, end) if not {n - 1, n} & idle]
+        off_m = max([self._off_m(self._points[fix]) for fix in moving], default=0.0)
+        return _VERGE_M + _ERRORS * off_m if off_m > self._verge_m / 2 else self._verge_m
 
     def left(self, run: Run, passed_s: list[float]) -> Steps[set[int]]:
         """The numbers of the passes beside which the rider lost time.
@@ -79,11 +80,17 @@ class Route:
         steps = [(a, b, end - start) for (a, start), (b, end) in pairwise(run.anchors)]
         pace_m_s = max(median([m / (times[b] - times[a]) for a, b, m in steps]), _SLOWEST_M_S)
         ends_m = list(accumulate(one.end - one.start for one in run.passes))
-        for (first, last, metres), (_, start_m) in zip(steps, run.anchors, strict=False):
+        idles_s = {
+            number: idle_s
+            for number, (first, last, metres) in enumerate(steps)
+            for all_s in [times[last] - times[first]]
+            if (idle_s := all_s - metres / pace_m_s) >= max(all_s / 3, 1.0)
+        }
+        standing = {number for number, idle_s in idles_s.items() if idle_s > _LOST_S}
+        for number, idle_s in idles_s.items():
+            (first, start_m), (last, _) = run.anchors[number : number + 2]
             all_s = times[last] - times[first]
-            if (idle_s := all_s - metres / pace_m_s) < max(all_s / 3, 1.0):
-                continue
-            aside_s, verge_m = dict[int, float](), self._verge_at(run, ends_m, start_m)
+            aside_s, verge_m = dict[int, float](), self._verge_at(run, ends_m, start_m, standing)
             for sample in range(count := min(_SAMPLES, 2 * (last - first))):
                 at_s = times[first] + all_s * (sample + 0.5) / count
                 if self._off_m(self._points[bisect_right(times, at_s) - 1]) > verge_m:

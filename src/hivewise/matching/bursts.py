@@ -1,7 +1,7 @@
 """Fixes that an app got many at once, and stamped as they came.
 
 The rider then seems to stand, and to leap. Only the newest fix of each burst has a known time,
-which is when the burst began to come. If the burst came late, none has.
+which is when the burst began to come. If it came late, the count of fixes shows by how much.
 """
 
 from bisect import bisect_left
@@ -26,7 +26,6 @@ _STAMPING_S: Final = 0.15
 _COVERED: Final = 0.75
 """A row ends in live fixes if so many, at their pace, would fill this share of its time."""
 _ERROR_M: Final = 5.0
-_LATE_S: Final = 3.0
 _LAGS: Final = 6
 """A burst's stamp is compared with those of so many others."""
 _MADE_UP: Final = 2.5
@@ -79,19 +78,22 @@ def without_bursts(
             yield
     if bursts:
         stamps = [(bursts.get(place, fix), time) for place, (fix, time) in enumerate(true)]
-        late = yield from _late(stamps, list(bursts))
-        true = [one for place, one in enumerate(true) if place not in late]
+        late_s, stamped, true = (yield from _lateness(stamps, list(bursts))), true, []
+        for place, (fix, time) in enumerate(stamped):
+            time -= late_s.get(place, 0.0)
+            if not true or time > true[-1][1]:
+                true.append((fix, time))
     return [points[fix] for fix, _ in true], [time for _, time in true]
 
 
-def _late(stamps: list[tuple[int, float]], bursts: list[int]) -> Steps[set[int]]:
-    """Those of the bursts that came late. Each stamp has the count of fixes before it.
+def _lateness(stamps: list[tuple[int, float]], bursts: list[int]) -> Steps[dict[int, float]]:
+    """How late those bursts came, in seconds. Each stamp has the count of fixes before it.
 
     A recorder that goes by the clock writes at one rate, so the bursts after a late one seem to
     make up the time. Time that a rider lost while a recorder paused is never made up.
     """
     if len(stamps) <= _LAGS:
-        return set()
+        return {}
     firsts = range(0, len(stamps) - 1, len(stamps) // _FIXES_A_STEP + 1)
     pairs = [(stamps[n], later) for n in firsts for later in stamps[n + 1 : n + 1 + _LAGS]]
     tick_s = median([(to_s - from_s) / (to - first) for (first, from_s), (to, to_s) in pairs])
@@ -101,13 +103,12 @@ def _late(stamps: list[tuple[int, float]], bursts: list[int]) -> Steps[set[int]]
         fmean([(behind_s[n + lag] - behind_s[n]) ** 2 for n in firsts if n + lag < len(stamps)])
         for lag in (1, 4)
     )
-    late = set[int]()
+    late_s = dict[int, float]()
     for place in bursts if far < _MADE_UP * near else ():
         first = min(place, len(stamps) - _LAGS)  # the last have too few after them
-        if behind_s[place] - min(behind_s[first : first + _LAGS]) > _LATE_S:
-            late.add(place)
+        late_s[place] = behind_s[place] - min(behind_s[first : first + _LAGS])
         yield
-    return late
+    return late_s
 
 
 def _first_live(times: list[float], first: int, end: int) -> list[int]:
