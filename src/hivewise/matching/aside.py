@@ -23,6 +23,7 @@ _LINE_M: Final = 80.0
 """A rider who stands so close before a junction may be waiting to cross it."""
 _BEYOND_M: Final = 60.0
 """Fixes so far past a junction show the receiver's error there."""
+_WANDER: Final = 2.0
 _SLOWEST_M_S: Final = 0.5
 _SAMPLES: Final = 32
 
@@ -53,22 +54,14 @@ class Route:
         offs_m = [spot.off for spot in spots if spot.road in taken or spot.road.back in taken]
         return min(offs_m, default=REACH_M)
 
-    def _verge_at(self, run: Run, ends_m: list[float], along: float, idle: set[int]) -> float:
-        """It is wider before a junction where the fixes are poor, as between tall buildings.
-
-        A car park or a drive ends before the junction, but a receiver's error goes on past it.
-        """
-        ahead = bisect_left(ends_m, along - _VERGE_M)
-        if ahead >= len(ends_m) - 1 or ends_m[ahead] - along > _LINE_M:
-            return self._verge_m
-        since_m = max(along, ends_m[ahead]) + _VERGE_M
+    def _past_m(self, run: Run, since_m: float, standing: set[int]) -> float:
+        """How far off the road the fixes were as the rider drove on from there."""
         first, end = (
-            bisect_right(run.anchors, since_m + metres, key=itemgetter(1))
+            bisect_right(run.anchors, since_m + _VERGE_M + metres, key=itemgetter(1))
             for metres in (0.0, _BEYOND_M)
         )
-        moving = [run.anchors[n][0] for n in range(first, end) if not {n - 1, n} & idle]
-        off_m = max([self._off_m(self._points[fix]) for fix in moving], default=0.0)
-        return _VERGE_M + _ERRORS * off_m if off_m > self._verge_m / 2 else self._verge_m
+        moving = [run.anchors[n][0] for n in range(first, end) if not {n - 1, n} & standing]
+        return max([self._off_m(self._points[fix]) for fix in moving], default=0.0)
 
     def left(self, run: Run, passed_s: list[float]) -> Steps[set[int]]:
         """The numbers of the passes beside which the rider lost time.
@@ -90,10 +83,20 @@ class Route:
         for number, idle_s in idles_s.items():
             (first, start_m), (last, _) = run.anchors[number : number + 2]
             all_s = times[last] - times[first]
-            aside_s, verge_m = dict[int, float](), self._verge_at(run, ends_m, start_m, standing)
-            for sample in range(count := min(_SAMPLES, 2 * (last - first))):
-                at_s = times[first] + all_s * (sample + 0.5) / count
-                if self._off_m(self._points[bisect_right(times, at_s) - 1]) > verge_m:
+            count = min(_SAMPLES, 2 * (last - first))
+            samples_s = [times[first] + all_s * (sample + 0.5) / count for sample in range(count)]
+            offs_m = [self._off_m(self._points[bisect_right(times, s) - 1]) for s in samples_s]
+            verge_m, ahead = self._verge_m, bisect_left(ends_m, start_m - _VERGE_M)
+            if ahead < len(ends_m) - 1 and ends_m[ahead] - start_m <= _LINE_M:
+                # A receiver's error goes on past the junction, or wanders. A car park does neither.
+                past_m = self._past_m(run, max(start_m, ends_m[ahead]), standing)
+                middle_m = median(offs_m)
+                error_m = max(past_m, _WANDER * median([abs(m - middle_m) for m in offs_m]))
+                if error_m > verge_m / 2:
+                    verge_m = _VERGE_M + _ERRORS * error_m
+            aside_s = dict[int, float]()
+            for at_s, off_m in zip(samples_s, offs_m, strict=True):
+                if off_m > verge_m:
                     place = bisect_right(passed_s, at_s) - 1
                     aside_s[place] = aside_s.get(place, 0.0) + idle_s / count
             if 2 * sum(aside_s.values()) > idle_s:  # fewer are a standing receiver's wandering

@@ -1,16 +1,16 @@
 """Fixes that an app got many at once, and stamped as they came.
 
 The rider then seems to stand, and to leap. Only the newest fix of each burst has a known time,
-which is when the burst began to come. If it came late, the count of fixes shows by how much.
+which is when the burst began to come.
 """
 
 from bisect import bisect_left
 from itertools import accumulate, pairwise
-from math import dist
-from statistics import fmean, median
+from math import dist, inf
 from typing import Final
 
 from hivewise.matching.course import Point, Steps
+from hivewise.matching.lateness import Span, lateness
 from hivewise.model.context import Mode
 
 _AT_ONCE_S: Final = 0.8
@@ -26,11 +26,6 @@ _STAMPING_S: Final = 0.15
 _COVERED: Final = 0.75
 """A row ends in live fixes if so many, at their pace, would fill this share of its time."""
 _ERROR_M: Final = 5.0
-_LAGS: Final = 6
-"""A burst's stamp is compared with those of so many others."""
-_MADE_UP: Final = 2.5
-"""Over 4 bursts, the square of the time lost is 4 times that over 1 if the rider lost it, and no
-more than over 1 if it was only a late delivery."""
 _MOST_AHEAD: Final = 16
 _MOST_STEPS: Final = 4096
 _FIXES_A_STEP: Final = 1024
@@ -38,8 +33,8 @@ _FIXES_A_STEP: Final = 1024
 
 def without_bursts(
     points: list[Point], times: list[float], mode: Mode
-) -> Steps[tuple[list[Point], list[float]]]:
-    """The fixes whose times can be believed. No two of those share a time."""
+) -> Steps[tuple[list[Point], list[float], list[Span]]]:
+    """The fixes whose times can be believed. No two share a time. Then the spans in doubt."""
     hurried_m_s, starts = _HURRIED_M_S[mode], [0]
     for fix in range(1, len(times)):
         seconds = times[fix] - times[fix - 1]
@@ -76,39 +71,16 @@ def without_bursts(
             ]
         if not count % _FIXES_A_STEP:
             yield
-    if bursts:
-        stamps = [(bursts.get(place, fix), time) for place, (fix, time) in enumerate(true)]
-        late_s, stamped, true = (yield from _lateness(stamps, list(bursts))), true, []
-        for place, (fix, time) in enumerate(stamped):
-            time -= late_s.get(place, 0.0)
-            if not true or time > true[-1][1]:
-                true.append((fix, time))
-    return [points[fix] for fix, _ in true], [time for _, time in true]
-
-
-def _lateness(stamps: list[tuple[int, float]], bursts: list[int]) -> Steps[dict[int, float]]:
-    """How late those bursts came, in seconds. Each stamp has the count of fixes before it.
-
-    A recorder that goes by the clock writes at one rate, so the bursts after a late one seem to
-    make up the time. Time that a rider lost while a recorder paused is never made up.
-    """
-    if len(stamps) <= _LAGS:
-        return {}
-    firsts = range(0, len(stamps) - 1, len(stamps) // _FIXES_A_STEP + 1)
-    pairs = [(stamps[n], later) for n in firsts for later in stamps[n + 1 : n + 1 + _LAGS]]
-    tick_s = median([(to_s - from_s) / (to - first) for (first, from_s), (to, to_s) in pairs])
-    behind_s = [time - count * tick_s for count, time in stamps]
-    yield
-    near, far = (
-        fmean([(behind_s[n + lag] - behind_s[n]) ** 2 for n in firsts if n + lag < len(stamps)])
-        for lag in (1, 4)
-    )
-    late_s = dict[int, float]()
-    for place in bursts if far < _MADE_UP * near else ():
-        first = min(place, len(stamps) - _LAGS)  # the last have too few after them
-        late_s[place] = behind_s[place] - min(behind_s[first : first + _LAGS])
-        yield
-    return late_s
+    stamps = [(bursts.get(place, fix), time) for place, (fix, time) in enumerate(true) if bursts]
+    late_s, doubts = yield from lateness(stamps, list(bursts))
+    fixes, times = list[int](), []
+    for place, (fix, time) in enumerate(true):
+        if (time := time - late_s.get(place, 0.0)) > (times[-1] if times else -inf):
+            fixes.append(fix)
+            times.append(time)
+        if not place % _FIXES_A_STEP:
+            yield
+    return [points[fix] for fix in fixes], times, doubts
 
 
 def _first_live(times: list[float], first: int, end: int) -> list[int]:

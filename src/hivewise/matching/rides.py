@@ -11,6 +11,7 @@ from typing import Final, NamedTuple, TypeAlias
 from hivewise.matching.aside import Route
 from hivewise.matching.bursts import without_bursts
 from hivewise.matching.course import Point, Run, Steps, follow, spaced
+from hivewise.matching.lateness import Span
 from hivewise.matching.paths import FASTEST_M_S, REACH_M, SPACING_M
 from hivewise.matching.roads import Road, Roads
 from hivewise.matching.stops import find_stops, middle_of, pace_around, without_frozen
@@ -66,7 +67,7 @@ def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[D
         points += [(roads.x_of(lon), roads.y_of(lat)) for _, lat, lon in some]
         times += [fix[0] for fix in some]
         yield
-    points, times = yield from without_bursts(points, times, mode)
+    points, times, doubts = yield from without_bursts(points, times, mode)
     is_batched = 2 * len(times) <= len(set(fixes))
     if len(true := (yield from without_frozen(points, times))) < len(points):
         points, times = [points[n] for n in true], [times[n] for n in true]
@@ -88,7 +89,12 @@ def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[D
         more = yield from _legs(trace, run, route, unsure, mode, arriving_s)
         comes_back = bool(legs and more) and legs[-1].road == more[0].road
         legs += more[comes_back:]
-    return legs
+    return [_unless_within(doubts, leg) for leg in legs] if doubts else legs
+
+
+def _unless_within(doubts: list[Span], leg: Driven) -> Driven:
+    last = bisect_left(doubts, leg.enters_s + (leg.seconds or 0.0), key=itemgetter(0)) - 1
+    return leg._replace(seconds=None) if last >= 0 and doubts[last][1] > leg.enters_s else leg
 
 
 def off_the_map(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> str:
