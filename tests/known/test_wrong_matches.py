@@ -19,7 +19,7 @@ from tests.rides.test_matching import (
     paused_at_lights,
     with_a_ferry,
 )
-from tests.rides.test_misleading import ROUND, along, in_bursts, town, twins
+from tests.rides.test_misleading import ROUND, along, in_bursts, round_the_loop, twins, with_a_loop
 from tests.store.conftest import data, start, stop
 from tests.store.test_logs_and_new_ids import city, observe
 
@@ -79,29 +79,26 @@ def test_a_detour_along_the_street_below_is_no_jam(tmp_path, struck):
     should([1] not in [city.lines[road].ways() for road in timed], "the viaduct has its time")
 
 
-@unless_spared("a late batch has the stamps of a wait, by a recorder that goes by distance (1764)")
-def test_a_batch_that_comes_late_gives_no_wrong_time(struck):
-    fixes = list(in_bursts(drive(ROUND, 23), [30], 0.002, 0))
+@unless_spared("a few batches cannot show that one was late, and no wait (1764)")
+def test_a_late_batch_in_a_short_ride_gives_no_wrong_time(struck):
+    fixes = list(in_bursts(drive(ROUND[:8], 23), [30], 0.002, 0))
     late = timedelta(seconds=15 * struck)
-    fixes[120:150] = [replace(fix, time=fix.time + late) for fix in fixes[120:150]]
+    fixes[90:120] = [replace(fix, time=fix.time + late) for fix in fixes[90:120]]
     timed = list(filter(None, matched(fixes)[1]))
     assert timed
     should(max(timed) < 26, timed)
 
 
-@unless_spared("a wait whose fixes are pushed aside has those of a stop off the road (1765)")
-def test_a_wait_between_tall_buildings_is_timed(struck):
+@unless_spared("a few fixes that are pushed aside are those of a stop off the road (1765)")
+def test_a_wait_between_tall_buildings_is_timed_from_few_fixes(struck):
     aside = 1 + struck / 10
-    corners = [*EAST[:4], (3.2, aside), (3.9, aside), (4.3, aside), *EAST[5:]]
-    seconds = matched(drive(corners, waits={(3.9, aside): 60}))[1][3]
+    corners = [*EAST[:4], (3.7, 1), (3.9, aside), *EAST[4:]]
+    seconds = matched(drive(corners, every_s=15, waits={(3.9, aside): 60}))[1][3]
     should(seconds is not None, "the leg with the wait is not timed")
 
 
-@unless_spared("a short stop on the road's own line has the fixes of a queue (1766)")
-def test_a_stop_on_a_service_road_is_not_its_time(tmp_path, struck):
-    street = [(x, 0) for x in (0, 400, 800, 1000, 1400, 1800)]
-    loop = [(800, 0), (800, 35), (900, 35), (1000, 35), (1000, 0)]
-    city = town(tmp_path, (street, {}), (loop, {"highway": "service"}))
-    fixes = along([*street[:2], *loop, *street[4:]], waits={(900, 35): 180 if struck else 400})
-    timed = list(filter(None, matched(fixes, city)[1]))
+@unless_spared("a map tells a service road from a street only by its speed (1766)")
+def test_a_stop_on_a_quick_service_road_is_not_its_time(tmp_path, struck):
+    city = with_a_loop(tmp_path, {"highway": "service", "maxspeed": 30 if struck else 20})
+    timed = list(filter(None, matched(round_the_loop((900, 35), 180), city)[1]))
     should(max(timed, default=0) < 60, timed)

@@ -58,6 +58,89 @@ def test_so_is_one_on_a_road_that_is_drawn_in_the_wrong_place():
     assert seconds[3] == pytest.approx(140, abs=3)
 
 
+def test_so_is_one_between_tall_buildings():
+    corners = [*EAST[:4], (3.2, 1.1), (3.9, 1.1), (4.3, 1.1), *EAST[5:]]
+    assert matched(drive(corners, waits={(3.9, 1.1): 60}))[1][3] == pytest.approx(80, abs=4)
+
+
+def poor_at_the_junction(fixes, seed):
+    """They drift by 3 m, but by 20 m within 100 m of it."""
+    random = Random(seed)
+    off = complex(random.gauss(0, 1), random.gauss(0, 1))
+    for fix in fixes:
+        off = 0.98 * off + complex(random.gauss(0, 0.2), random.gauss(0, 0.2))
+        blocks = (20 if place((3.5, 1))[0] < fix.lon < place((4.5, 1))[0] else 3) / BLOCK_M
+        lon, lat = place((blocks * off.real, blocks * off.imag))
+        yield replace(fix, lon=fix.lon + lon - HOME[0], lat=fix.lat + lat - HOME[1])
+
+
+def test_nine_in_ten_waits_are_timed_where_fixes_wander():
+    fixes = drive(sorted([*EAST, (3.9, 1)]), waits={(3.9, 1): 60})
+    rides = [dict(zip(*matched(poor_at_the_junction(fixes, n)), strict=True)) for n in range(40)]
+    assert sum(bool(ride.get(segment((3, 1), (4, 1)))) for ride in rides) >= 36
+
+
+@pytest.mark.parametrize("wait_s", [45, 180])
+def test_a_stop_on_an_unmapped_loop_just_before_a_junction_is_no_wait(wait_s):
+    loop = [(3.2, 1), (3.2, 1.12), (3.85, 1.12), (3.95, 1.12), (3.95, 1)]
+    fixes = drive([*EAST[:4], *loop, *EAST[4:]], error_m=2, waits={loop[2]: wait_s})
+    assert matched(fixes)[1][2:4] == pytest.approx([20, None], abs=1)
+
+
+STREET = [(x, 0) for x in (0, 400, 800, 1000, 1400, 1800)]
+LOOP = [(800, 0), (800, 35), (900, 35), (1000, 35), (1000, 8), (1000, 0)]
+
+
+def with_a_loop(path, tags):
+    return town(path, (STREET, {}), (LOOP, tags))
+
+
+def round_the_loop(spot, wait_s, m_s=10, **how):
+    return along([*STREET[:2], *LOOP, *STREET[4:]], m_s, {spot: wait_s}, **how)
+
+
+def on_the_loop(fixes, city, mode="car"):
+    legs = legs_of(fixes, city, mode=mode)
+    (seconds,) = [leg.seconds for leg in legs if city.lines[leg.road.segment].ways() == [2]]
+    return seconds
+
+
+@pytest.mark.parametrize("every_s", [1, 5, 15])
+@pytest.mark.parametrize(
+    ("spot", "wait_s"), [((800, 35), 45), ((900, 35), 45), ((900, 35), 180), ((1000, 8), 180)]
+)
+@pytest.mark.parametrize("mode", ["car", "bike"])
+def test_a_stop_on_a_service_road_is_not_its_time(tmp_path, mode, spot, wait_s, every_s):
+    city = with_a_loop(tmp_path, {"highway": "service"})
+    fixes = round_the_loop(spot, wait_s, 5, every_s=every_s, error_m=1)
+    assert on_the_loop(fixes, city, mode) is None
+
+
+@pytest.mark.parametrize(
+    ("highway", "mode", "spot", "wait_s", "m_s"),
+    [
+        ("service", "car", (900, 35), 0, 1.5),
+        ("service", "car", (1000, 8), 25, 5),
+        ("service", "bus", (900, 35), 60, 5),
+        ("residential", "car", (900, 35), 60, 5),
+    ],
+)
+def test_but_a_crawl_giving_way_a_bus_stop_and_a_streets_queue_are(
+    tmp_path, highway, mode, spot, wait_s, m_s
+):
+    city = with_a_loop(tmp_path, {"highway": highway})
+    seconds = on_the_loop(round_the_loop(spot, wait_s, m_s), city, mode)
+    assert seconds == pytest.approx(270 / m_s + wait_s, abs=5)
+
+
+@pytest.mark.parametrize("mark", ["signal", "crossing", "ferry"])
+def test_and_so_is_a_queue_for_what_the_map_marks(tmp_path, mark):
+    city = with_a_loop(tmp_path, {"highway": "service"})
+    legs = legs_of(round_the_loop((1000, 35), 0, 5), city)
+    city = marked(city, [legs[-2 + (mark != "signal")].road.segment], **{mark: True})
+    assert on_the_loop(round_the_loop((1000, 35), 90, 5), city) == pytest.approx(144, abs=5)
+
+
 def test_a_slow_round_of_a_car_park_is_no_traffic():
     fixes = drive([*EAST[:4], (3.3, 1)])
     aisles = [(3.3, 1), (3.3, 1.12), (3.7, 1.12), (3.7, 1)]
@@ -170,6 +253,35 @@ def test_fixes_that_are_stamped_in_bursts_give_true_times(
     fixes = in_bursts(drive(ROUND, block_s, every_s, 1), sizes, step_s, jitter_s)
     timed = list(filter(None, matched(fixes, mode=mode)[1]))
     assert len(timed) >= 9 and timed == pytest.approx([block_s] * len(timed), rel=0.12)
+
+
+def delayed(fixes, size, delays_s):
+    fixes = list(in_bursts(fixes, [size], 0.002, 0))
+    for number, fix in enumerate(fixes):
+        yield replace(fix, time=fix.time + timedelta(seconds=delays_s[number // size]))
+
+
+@pytest.mark.parametrize("late", range(2, 10))
+def test_a_burst_that_comes_late_gives_no_wrong_time(late):
+    fixes = delayed(drive(ROUND, 23), 30, [15 * (number == late) for number in range(13)])
+    timed = list(filter(None, matched(fixes)[1]))
+    assert len(timed) >= 12 and timed == pytest.approx([23] * len(timed), abs=1)
+
+
+def test_bursts_that_all_come_late_seldom_do():
+    """By chance, a ride's delays may be so like each other that they pass for waits."""
+    fixes, city, timed = drive([(0, 0), (30, 0)], 23, 1, 1), grid(31, 1), []
+    for random in map(Random, range(40)):
+        late = delayed(fixes, 30, [random.uniform(0, 15) for _ in range(24)])
+        timed += filter(None, matched(late, city)[1])
+    assert len(timed) > 1000 and sum(abs(seconds - 23) > 4.6 for seconds in timed) < 40
+
+
+def test_a_wait_in_which_a_recorder_pauses_is_no_late_burst():
+    fixes = drive(sorted([*EAST, (3.5, 1)]), waits={(3.5, 1): 15})
+    moving = [b for a, b in pairwise(fixes) if a.lon != b.lon]
+    seconds = matched(in_bursts(moving, [5], 0.002, 0))[1]
+    assert seconds[1:6] == pytest.approx([20, 20, 35, 20, 20], abs=1)
 
 
 def test_bursts_that_are_minutes_apart_give_no_wrong_time():

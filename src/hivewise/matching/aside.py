@@ -5,7 +5,7 @@ a road alongside. journal/misleading-rides.md has the measurements.
 """
 
 from bisect import bisect_left, bisect_right
-from itertools import accumulate, groupby, pairwise
+from itertools import groupby, pairwise
 from operator import itemgetter
 from statistics import median
 from typing import Final
@@ -23,7 +23,10 @@ _LINE_M: Final = 80.0
 """A rider who stands so close before a junction may be waiting to cross it."""
 _BEYOND_M: Final = 60.0
 """Fixes so far past a junction show the receiver's error there."""
+_RED_S: Final = 120.0
+"""Nobody waits longer at a junction without moving up."""
 _WANDER: Final = 2.0
+"""A receiver's error, over the median by which its fixes wander across the road."""
 _SLOWEST_M_S: Final = 0.5
 _SAMPLES: Final = 32
 
@@ -54,49 +57,25 @@ class Route:
         offs_m = [spot.off for spot in spots if spot.road in taken or spot.road.back in taken]
         return min(offs_m, default=REACH_M)
 
-    def _past_m(self, run: Run, since_m: float, standing: set[int]) -> float:
-        """How far off the road the fixes were as the rider drove on from there."""
-        first, end = (
-            bisect_right(run.anchors, since_m + _VERGE_M + metres, key=itemgetter(1))
-            for metres in (0.0, _BEYOND_M)
-        )
-        moving = [run.anchors[n][0] for n in range(first, end) if not {n - 1, n} & standing]
-        return max([self._off_m(self._points[fix]) for fix in moving], default=0.0)
-
     def left(self, run: Run, passed_s: list[float]) -> Steps[set[int]]:
         """The numbers of the passes beside which the rider lost time.
 
         `passed_s` is when the rider entered each pass, and left the last. Fixes that are off the
         road but keep up with the ride show only a poor receiver, or a road that is badly drawn.
         """
-        times, lost_s = self._times, dict[int, float]()
-        steps = [(a, b, end - start) for (a, start), (b, end) in pairwise(run.anchors)]
-        pace_m_s = max(median([m / (times[b] - times[a]) for a, b, m in steps]), _SLOWEST_M_S)
-        ends_m = list(accumulate(one.end - one.start for one in run.passes))
-        idles_s = {
-            number: idle_s
-            for number, (first, last, metres) in enumerate(steps)
-            for all_s in [times[last] - times[first]]
-            if (idle_s := all_s - metres / pace_m_s) >= max(all_s / 3, 1.0)
-        }
-        standing = {number for number, idle_s in idles_s.items() if idle_s > _LOST_S}
-        for number, idle_s in idles_s.items():
-            (first, start_m), (last, _) = run.anchors[number : number + 2]
-            all_s = times[last] - times[first]
-            count = min(_SAMPLES, 2 * (last - first))
-            samples_s = [times[first] + all_s * (sample + 0.5) / count for sample in range(count)]
-            offs_m = [self._off_m(self._points[bisect_right(times, s) - 1]) for s in samples_s]
-            verge_m, ahead = self._verge_m, bisect_left(ends_m, start_m - _VERGE_M)
-            if ahead < len(ends_m) - 1 and ends_m[ahead] - start_m <= _LINE_M:
-                # A receiver's error goes on past the junction, or wanders. A car park does neither.
-                past_m = self._past_m(run, max(start_m, ends_m[ahead]), standing)
-                middle_m = median(offs_m)
-                error_m = max(past_m, _WANDER * median([abs(m - middle_m) for m in offs_m]))
-                if error_m > verge_m / 2:
-                    verge_m = _VERGE_M + _ERRORS * error_m
-            aside_s = dict[int, float]()
-            for at_s, off_m in zip(samples_s, offs_m, strict=True):
-                if off_m > verge_m:
+        times, lost_s, idles_s = self._times, dict[int, float](), dict[int, float]()
+        steps = [(times[b] - times[a], to - at) for (a, at), (b, to) in pairwise(run.anchors)]
+        pace_m_s = max(median([metres / all_s for all_s, metres in steps]), _SLOWEST_M_S)
+        for step, (all_s, metres) in enumerate(steps):
+            if (idle_s := all_s - metres / pace_m_s) >= max(all_s / 3, 1.0):
+                idles_s[step] = idle_s
+        stood_s, ends_m = {n: s for n, s in idles_s.items() if s > _LOST_S}, run.ends_m()
+        for step, idle_s in idles_s.items():
+            (first, _), (last, _) = run.anchors[step : step + 2]
+            aside_s, verge_m = dict[int, float](), self._verge_at(run, step, stood_s, ends_m)
+            for sample in range(count := min(_SAMPLES, 2 * (last - first))):
+                at_s = times[first] + steps[step][0] * (sample + 0.5) / count
+                if self._off_m(self._points[bisect_right(times, at_s) - 1]) > verge_m:
                     place = bisect_right(passed_s, at_s) - 1
                     aside_s[place] = aside_s.get(place, 0.0) + idle_s / count
             if 2 * sum(aside_s.values()) > idle_s:  # fewer are a standing receiver's wandering
@@ -105,6 +84,36 @@ class Route:
             yield
         ferries = {place for place, one in enumerate(run.passes) if one.road.segment.ferry}
         return {place for place, seconds in lost_s.items() if seconds > _LOST_S} - ferries
+
+    def _verge_at(
+        self, run: Run, step: int, stood_s: dict[int, float], ends_m: list[float]
+    ) -> float:
+        """It is wider for a wait at a junction where fixes are poor, as between tall buildings.
+
+        Such fixes wander, and are still off the road past the junction. A car park's are neither.
+        `stood_s` has the steps from one anchor to the next in which the rider stood.
+        """
+        anchors, first, end = run.anchors, step, step + 1
+        while first - 1 in stood_s and step - first < _SAMPLES:
+            first -= 1
+        while end in stood_s and end - step < _SAMPLES:
+            end += 1
+        along = anchors[step][1]
+        ahead = bisect_left(ends_m, along - _VERGE_M)
+        is_at_a_junction = ahead < len(ends_m) - 1 and ends_m[ahead] - along <= _LINE_M
+        if not is_at_a_junction or sum(stood_s.get(n, 0.0) for n in range(first, end)) > _RED_S:
+            return self._verge_m
+        fixes = self._points[anchors[first][0] : anchors[end][0]]
+        offs_m = list(map(self._off_m, fixes[:: len(fixes) // _SAMPLES + 1]))
+        middle_m = median(offs_m)
+        errors_m = [_WANDER * median([abs(off_m - middle_m) for off_m in offs_m])]
+        since_m = max(along, ends_m[ahead]) + _VERGE_M
+        past = (bisect_right(anchors, since_m + m, key=itemgetter(1)) for m in (0.0, _BEYOND_M))
+        for n in range(*past):
+            if n - 1 not in stood_s and n not in stood_s:
+                errors_m.append(self._off_m(self._points[anchors[n][0]]))
+        is_poor = max(errors_m) > self._verge_m / 2
+        return _VERGE_M + _ERRORS * max(errors_m) if is_poor else self._verge_m
 
     def beside_others(self, kept: list[int]) -> Steps[set[Road]]:
         """The roads that a second match leaves, which allows for a receiver that drifts.

@@ -2,6 +2,7 @@
 
 from collections.abc import Generator, Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import accumulate
 from math import dist
 from typing import Final, TypeAlias, TypeVar
 
@@ -36,6 +37,10 @@ class Run:
     passes: list[Pass] = field(default_factory=list)
     anchors: list[tuple[int, float]] = field(default_factory=list)
     """The number of each point that was matched, and how far along the run it lies."""
+
+    def ends_m(self) -> list[float]:
+        """How far along it each pass ends."""
+        return list(accumulate([one.end - one.start for one in self.passes]))
 
 
 def finished(steps: Steps[Result]) -> Result:

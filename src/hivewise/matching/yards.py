@@ -4,7 +4,7 @@ A map does not name them, but gives them 20 km/h. A street that is as slow is tr
 """
 
 from bisect import bisect_left, bisect_right
-from itertools import accumulate, pairwise
+from itertools import pairwise
 from statistics import median
 from typing import Final
 
@@ -32,7 +32,7 @@ def stopped_on(run: Run, times: list[float], passed_s: list[float], mode: Mode) 
     places = [place for place, one in enumerate(run.passes) if _is_service(one.road)]
     if mode == "bus" or not places:
         return set()
-    ends_m = list(accumulate(one.end - one.start for one in run.passes))
+    ends_m = run.ends_m()
     seen = [(times[fix], along) for fix, along in run.anchors]
     pace_m_s = median([(to - at) / (to_s - at_s) for (at_s, at), (to_s, to) in pairwise(seen)])
     seen_s, stopped = [at_s for at_s, _ in seen], set[int]()
