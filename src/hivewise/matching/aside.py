@@ -39,18 +39,23 @@ class Route:
     ) -> None:
         self._roads, self._runs, self._points, self._times = roads, runs, points, times
         self._taken = _roads_of(runs)
-        self._verge_m = _VERGE_M
+        self._verge_m, self._offs_m = _VERGE_M, dict[int, float]()
 
     def measure(self) -> Steps[None]:
         """How far from their roads this receiver's fixes usually are."""
         fixes, offs_m = [fix for run in self._runs for fix, _ in run.anchors], []
         for fix in fixes[:: len(fixes) // _SAMPLES + 1]:
-            offs_m.append(self._off_m(self._points[fix]))
+            offs_m.append(self._fix_off_m(fix))
             yield
         self._verge_m += _ERRORS * median(offs_m or [0.0])
 
     def is_aside(self, point: Point) -> bool:
         return self._off_m(point) > self._verge_m
+
+    def _fix_off_m(self, fix: int) -> float:
+        if fix not in self._offs_m:
+            self._offs_m[fix] = self._off_m(self._points[fix])
+        return self._offs_m[fix]
 
     def _off_m(self, point: Point) -> float:
         spots, taken = self._roads.near(*point, REACH_M), self._taken
@@ -72,10 +77,13 @@ class Route:
         stood_s, ends_m = {n: s for n, s in idles_s.items() if s > _LOST_S}, run.ends_m()
         for step, idle_s in idles_s.items():
             (first, _), (last, _) = run.anchors[step : step + 2]
-            aside_s, verge_m = dict[int, float](), self._verge_at(run, step, stood_s, ends_m)
-            for sample in range(count := min(_SAMPLES, 2 * (last - first))):
-                at_s = times[first] + steps[step][0] * (sample + 0.5) / count
-                if self._off_m(self._points[bisect_right(times, at_s) - 1]) > verge_m:
+            count, aside_s = min(_SAMPLES, 2 * (last - first)), dict[int, float]()
+            samples_s = [times[first] + steps[step][0] * (n + 0.5) / count for n in range(count)]
+            offs_m = [self._fix_off_m(bisect_right(times, at_s) - 1) for at_s in samples_s]
+            if (verge_m := self._verge_m) < max(offs_m):
+                verge_m = self._verge_at(run, step, stood_s, ends_m)
+            for at_s, off_m in zip(samples_s, offs_m, strict=True):
+                if off_m > verge_m:
                     place = bisect_right(passed_s, at_s) - 1
                     aside_s[place] = aside_s.get(place, 0.0) + idle_s / count
             if 2 * sum(aside_s.values()) > idle_s:  # fewer are a standing receiver's wandering
@@ -103,15 +111,15 @@ class Route:
         is_at_a_junction = ahead < len(ends_m) - 1 and ends_m[ahead] - along <= _LINE_M
         if not is_at_a_junction or sum(stood_s.get(n, 0.0) for n in range(first, end)) > _RED_S:
             return self._verge_m
-        fixes = self._points[anchors[first][0] : anchors[end][0]]
-        offs_m = list(map(self._off_m, fixes[:: len(fixes) // _SAMPLES + 1]))
+        fixes = range(anchors[first][0], anchors[end][0])
+        offs_m = list(map(self._fix_off_m, fixes[:: len(fixes) // _SAMPLES + 1]))
         middle_m = median(offs_m)
         errors_m = [_WANDER * median([abs(off_m - middle_m) for off_m in offs_m])]
         since_m = max(along, ends_m[ahead]) + _VERGE_M
         past = (bisect_right(anchors, since_m + m, key=itemgetter(1)) for m in (0.0, _BEYOND_M))
         for n in range(*past):
             if n - 1 not in stood_s and n not in stood_s:
-                errors_m.append(self._off_m(self._points[anchors[n][0]]))
+                errors_m.append(self._fix_off_m(anchors[n][0]))
         is_poor = max(errors_m) > self._verge_m / 2
         return _VERGE_M + _ERRORS * max(errors_m) if is_poor else self._verge_m
 

@@ -43,6 +43,8 @@ def without_bursts(
             starts.append(fix)
         if not fix % _FIXES_A_STEP:
             yield
+    if len(starts) == len(times):  # each came alone
+        return points, times, []
     true, bursts = list[tuple[int, float]](), dict[int, int]()
     for first, end in pairwise([*starts, len(times)]):
         if end - first > 2:
