@@ -27,7 +27,10 @@ Porto's 1,000 taxi trips on the map of 2022, with a fix every 15 s. *Pace* is th
 
 Legs of over 90 km/h on residential and tertiary streets fall from 197 to 103. On secondary roads they rise from 513 to 582, through the price of speed.
 These trips have no true routes, so nothing shows which of those are right.
-Kubička's held-out tracks keep their mismatch of 1.06, 1.29 and 0.80%. About 95% of their legs are timed, against 96%. Matching takes nearly twice as long.
+Kubička's held-out tracks keep their mismatch of 1.06, 1.29 and 0.80%. About 95% of their legs are timed, against 96%. Matching takes nearly twice as long from source.
+
+Compiled, on 15 of `bench.rides.speed`'s rides in Leipzig, it fell from 71,100 fixes a second to 47,600. A fifth of the profile was the search for bursts, in rides that had none.
+Skipping that, and measuring each fix's distance from the route once, gives 54,700 with the same legs. The second match was a tenth of the profile, and stays.
 
 ## Stops off the road
 

@@ -19,9 +19,9 @@ Of 49, 43 passed, among them all six for misleading rides.
 | Two apps that send unmarked legs by turns | A store, with a false clock | [1761](bugs/1761-joined-journeys-cannot-end.md), fixed |
 | Bursts among live fixes | Made-up rides | [1762](bugs/1762-bursts-among-live-fixes.md), fixed |
 | Six kinds of ramp, on maps for all modes and for cars | `map build` and `map match` | [1763](bugs/1763-ferry-without-its-queue.md) and [1767](bugs/1767-ramps-drawn-as-drives.md), fixed |
-| Late bursts | Made-up rides | [1764](bugs/1764-late-batches.md), open |
-| Waits at lights with poor fixes | Made-up rides, also on 0.8.0 | [1765](bugs/1765-waits-with-poor-fixes.md), open |
-| A short stop on a service road | `map match` | [1766](bugs/1766-short-stop-on-the-line.md), open |
+| Late bursts | Made-up rides | [1764](bugs/1764-late-batches.md), partly fixed |
+| Waits at lights with poor fixes | Made-up rides, also on 0.8.0 | [1765](bugs/1765-waits-with-poor-fixes.md), partly fixed |
+| A short stop on a service road | `map match` | [1766](bugs/1766-short-stop-on-the-line.md), partly fixed |
 | A phone of 0.8.0 with a private area and 33 held legs, killed and upgraded | Real processes | All 214 legs stayed, and the 33 stayed held. One more road was withheld. |
 | Its map built again with `--after`, and reloaded | The same, and now `tests/rides/test_rebuilt_map.py` | The same answers, and no ride was stored twice. |
 | A log that grows through a jam, and `--closed` | Real processes | No leg came out early. Closing a log later starts the wait of 5 to 20 minutes from then. |

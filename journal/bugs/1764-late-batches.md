@@ -1,6 +1,6 @@
 # 1764. A batch of fixes that comes late moves time from one road to the next
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** [a second test of rides and privacy](../second-test-of-rides.md)
 
@@ -8,8 +8,33 @@
 
 **Cause.** The newest fix of a batch is given the time at which the batch came.
 
-**Fix.** None. The number of fixes would give the true time if the recorder went by the clock. But one that goes by distance, with a rider who waited 15 s, sends the same fixes with the same stamps. Only the app has the receiver's times, and the manual asks for them. This argument has had no second reader.
+**Fix.** One late batch has the stamps of a wait, but the next then seems to come too soon, and a wait is never made up. So a ride's batches count as late if each delay is correlated with the next by under -0.2, and they do not come by a timer.
+The count of fixes then sets each back, by the most prompt of six. Where it leaves over 4 s unexplained, the legs are not timed. If it does so at over a quarter of the batches, none is.
 
-**Cost.** What one road gains the next loses, so a route's time is right.
+Each cell has the legs of 23 s that were over a fifth out, of those timed, in 20 made-up rides with batches of 30 s.
 
-**Test.** Expected to fail: `tests/known/test_wrong_matches.py::test_a_batch_that_comes_late_gives_no_wrong_time`.
+| Late by up to | Roads in a ride | Before | After |
+| --- | ---: | --- | --- |
+| 15 s | 16 | 56 of 259 | 3 of 256 |
+| 15 s | 30 | 122 of 535 | 0 of 518 |
+| 15 s, one batch in five | 30 | 61 of 535 | 1 of 539 |
+| 40 s | 30 | 305 of 518 | 23 of 431 |
+
+Real tracks gain less. Kubička's were cut into rides of 1,200 fixes, and sent in batches of 20 or every 30 s. These are the shares of steps between batches that were over 5 s out.
+
+| The recorder writes | Up to 15 s late, before | After | Untimed | On time, after |
+| --- | ---: | ---: | ---: | ---: |
+| Every fix | 44% | 7 to 14% | 3 to 5% | 0% |
+| After 5 m | 44% | 20 to 34% | 3 to 7% | 0.3 to 0.6% |
+| After 25 m | 44% | 40 to 41% | 2 to 3% | 0.2 to 2% |
+
+With rides of 300 fixes, 13 to 21% are left in the first row.
+
+**What failed.** Dropping each late batch left 57 of 259 legs timed. Asking only that delays do not add up over four batches took waits for delays: on short rides by a recorder that goes by distance,
+91 of 180 legs were wrong, against 7 before and 10 now. Asking that as much time is gained as lost spoiled up to 19% of the steps of real rides that were on time.
+
+**Left.** A recorder that goes by distance, a ride of under seven batches, and one whose delays happen to be alike, as in two of five made-up rides that were first tried. Only the app has the receiver's times, and the manual asks for them.
+
+**Cost.** The last column: waits are now and then taken for delays.
+
+**Test.** `tests/rides/test_misleading.py`. What is left is expected to fail in `tests/known/test_wrong_matches.py`.

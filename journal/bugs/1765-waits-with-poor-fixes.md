@@ -1,6 +1,6 @@
 # 1765. A wait whose fixes are pushed aside is taken for a stop off the road
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** [a second test of rides and privacy](../second-test-of-rides.md)
 
@@ -8,8 +8,22 @@
 
 **Cause.** The rule of [1700](1700-stop-off-the-road.md) allows for the ride's usual error, and not for a worse one in one place.
 
-**Fix.** None. Allowing for the error of the fixes just before and after would keep these waits. But a drive along an unmapped loop, with a stop on it, has those same fixes, so 1700 would return. That was not built, and the argument has had no second reader.
+**Fix.** For a wait of up to 2 minutes, within 80 m before a junction, the error is measured there. It shows in how the standing fixes wander across the road, and in how far off the fixes still are past the junction.
+An unmapped loop has ended by then, which is why the fixes before the wait are not used.
 
-**Cost.** If half of the trips wait 60 s on a road of 20 s, its mean is up to 6 s too quick, by calculation. A stop that is believed adds minutes.
+Waits of 60 s, where the error is 20 m within 50 to 200 m of the junction, are out of 160. Stops of 45 and 180 s are 16 to 60 m off the road, in a drive, on a loop or across the corner, and out of 576.
 
-**Test.** Expected to fail: `tests/known/test_wrong_matches.py::test_a_wait_between_tall_buildings_is_timed`.
+| The error is taken from | Waits timed, with a fix every 1 s | 5 s | 15 s | Stops believed |
+| --- | ---: | ---: | ---: | ---: |
+| The whole ride, as before | 95 | 104 | 76 | 38 |
+| Any fixes past the junction | 145 | 139 | 77 | 74 |
+| Moving fixes past it | 130 | 119 | 76 | 40 |
+| Those, and the wander between two matched fixes | 147 | 141 | 86 | 42 |
+| Those, and the wander in the whole wait | 152 | 147 | 102 | 47 |
+| The same, for up to 2 minutes (chosen) | 152 | 147 | 102 | 43 |
+
+**Left.** Free runs are timed in 159 or 160. So 5 to 8% of such waits are still lost, and a third with a fix every 15 s. Four fixes that lie together 20 m aside are just those of a stop there.
+
+**Cost.** 5 more of the 576 stops are believed.
+
+**Test.** `tests/rides/test_misleading.py`. What is left is expected to fail in `tests/known/test_wrong_matches.py`.

@@ -1,6 +1,7 @@
 """Stops on service roads, which carry no through traffic that could hold a rider up.
 
 A map does not name them, but gives them 20 km/h. A street that is as slow is treated alike.
+journal/bugs/1766-short-stop-on-the-line.md has the measurements.
 """
 
 from bisect import bisect_left, bisect_right
