@@ -812,9 +812,9 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1761](1761-joined-journeys-cannot-end.md) | A journey that came by turns with another could not be ended | fixed |
 | [1762](1762-bursts-among-live-fixes.md) | Bursts were missed among live fixes, and live fixes were taken for bursts | fixed |
 | [1763](1763-ferry-without-its-queue.md) | A ferry was timed without its queue where the map did not join its ramp | fixed |
-| [1764](1764-late-batches.md) | A batch of fixes that comes late moves time from one road to the next | open |
-| [1765](1765-waits-with-poor-fixes.md) | A wait whose fixes are pushed aside is taken for a stop off the road | open |
-| [1766](1766-short-stop-on-the-line.md) | A stop of under 5 minutes on a mapped road counts as its time | open |
+| [1764](1764-late-batches.md) | A batch of fixes that comes late moves time from one road to the next | partly fixed |
+| [1765](1765-waits-with-poor-fixes.md) | A wait whose fixes are pushed aside is taken for a stop off the road | partly fixed |
+| [1766](1766-short-stop-on-the-line.md) | A stop of under 5 minutes on a mapped road counts as its time | partly fixed |
 | [1767](1767-ramps-drawn-as-drives.md) | A ferry whose ramps were drives or private roads was never timed | fixed |
 | [1800](1800-new-market-day-is-missed.md) | A day that began to differ was missed for up to ten weeks | fixed |
 | [1801](1801-regrouped-days-show-two-trips.md) | Days that were grouped anew could show two trips by difference | fixed |
