@@ -182,11 +182,6 @@ class Seating:
         """The members of that list and of each later one up to `until`. The newest is first."""
         return [members << FIRST_LISTED for members in reversed(self._hubs.since(number, until))]
 
-    def struck_since(self, number: int) -> int:
-        """The seats of boxes that lists after that one have called switched off."""
-        formers = [one for one in self._hubs.contents.formers if one.flips and one.until > number]
-        return sum({1 << one.seat + FIRST_LISTED for one in formers})
-
     def history(self, number: int) -> list[tuple[int, int]]:
         """See `HubList.history`."""
         return [(at, members << FIRST_LISTED) for at, members in self._hubs.history(number)]

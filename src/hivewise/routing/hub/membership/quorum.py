@@ -9,10 +9,8 @@ from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.presence import Presence, marks_of, unfolded
 from hivewise.routing.params import GRACE_S, PRESENT_S, ROSTER_HUBS
 from hivewise.routing.ring import FIRST_LISTED
-from hivewise.routing.rule import Hearing, has_a_third, has_two_thirds, is_a_quorum
+from hivewise.routing.rule import Hearing, has_a_third, is_a_quorum
 
-_MINORITY_S: Final = 180.0
-"""How long a side with under two thirds keeps its quorum. The rest may then have struck it."""
 _ARRIVED_S: Final = 4.0
 """After the last word of a backlog, its end has arrived, or the entry has said that it is owed."""
 _TOLD_APART: int = 64
@@ -29,8 +27,7 @@ class Listening:
         """Is given the marks of zones whose changes are overdue, until when they are awaited, and
         whether they may never come."""
         self._shut_since = self._shut_at = self._awaited_until = -inf
-        self._awaited = self._struck = 0
-        self._struck_at = now
+        self._awaited = 0
         self.most_at = now
         """When it last heard two thirds, whatever their lists. Without that it searches for the
         missing hubs, so a new hub is given a moment."""
@@ -49,10 +46,6 @@ class Listening:
                 if max(lists).bit_length() <= FIRST_LISTED + _TOLD_APART:
                     self.hearing.leans_until = now + PRESENT_S
         most_at = presence.heard_at(lambda hubs: self.hearing.lists.has_most(hubs, seating))
-        if self._awaits_struck(present, now):
-            most_at = -inf
-        if now > max(most_at, self.hearing.most_at) + _MINORITY_S:
-            third_at = -inf
         self.most_at, self.shut = max(self.most_at, most_at), door_shut
         if door_shut:
             self._keep_out(now)
@@ -70,17 +63,6 @@ class Listening:
         self.hearing.see(now, present, third_at, most_at, self.shut)
         is_alone = present == 1 << self._directory.own.seat
         self.harbour.see(now, now <= self.hearing.most_at + PRESENT_S, is_alone)
-
-    def _awaits_struck(self, present: int, now: float) -> bool:
-        """Whether boxes that are said to be off may be cut off, and still have a quorum."""
-        seating, settled = self._directory.seating, self.hearing.lists.settled
-        if (struck := seating.struck_since(settled)) != self._struck:
-            self._struck, self._struck_at = struck, now
-        if not struck:
-            return False
-        hubs, signed = present & ~struck, [members for _, members in seating.history(settled)[:1]]
-        has_waited = has_a_third(hubs, signed) and now > self._struck_at + _MINORITY_S + GRACE_S
-        return not (has_waited or has_two_thirds(hubs, signed))
 
     def _follow_backlogs(self, now: float, present: int) -> None:
         """One that has come hides nothing. But its entry must stay, to say so if it has not."""
