@@ -27,6 +27,8 @@ A quorum that needs boxes with lost disks now waits out no lease, and counts no 
 That costs labels only where at most a third of the boxes run with their disks. Those zones wait for `ca lost`, where they took a lease, or seconds if over half of their keepers had disks.
 The command then drops their sleepers' deposits until each phone next runs. The second case needs at least 9 boxes.
 
+The first version also kept that mark on a box that is merely unsure of being new. A handover to such boxes then never ended. One whose earlier disk no fellow knows of now loses it at its first quorum.
+
 Ending all waiting would have labelled every zone that lost half of its disks. It would not have been enough either: among 9 boxes, three stale keepers of four made a table whole with no wait.
 Phones' memory of lists was not taken further, since no informed phone need be on that side. [Bug 1861](1861-older-list-among-many-boxes.md) has what is left on long lists.
 

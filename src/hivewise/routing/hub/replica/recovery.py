@@ -95,6 +95,7 @@ class Past:
         has_lost_disk = not (annals.past or annals.quorum_list)
         self._remarks, remarks.lacks_past = remarks, annals.past == _LOST
         remarks.forgetful = remarks.lacks_past and host.settings.kind == "fog"
+        self._may_lack_list = remarks.forgetful
         self._where = Whereabouts(self._started_at, remarks.forgetful and has_lost_disk)
         self._quorum_in: Spell | None = None
         """The last spell in which it had a quorum, and no word of a new loss."""
@@ -118,7 +119,10 @@ class Past:
         self._remarks.lacks_past = annals.past == _LOST
         spell = self._hearing.spell
         is_told = spell.lasts(self._agenda.now) and spell.heard_at > self._hearing.leaned_at
-        self._remarks.forgetful &= self._remarks.lacks_past and not is_told
+        self._may_lack_list &= self._remarks.lacks_past and not is_told
+        # By its first quorum, a fellow that knew of an earlier disk has said so.
+        is_new = bool(annals.fresh_from and annals.quorum_list)
+        self._remarks.forgetful = self._may_lack_list and not is_new
         annals.saw_init |= self._hearing.born_at >= self._started_at
         if annals != self._on_disk:
             self._on_disk = replace(annals)
