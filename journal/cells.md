@@ -58,9 +58,8 @@ But the promises cover blocks. Also a receipt is due with two thirds of one cell
 | 18 | `Views` | A view from 3.5 s into a cut still has every beacon. The asker then hears nothing for 6.5 s, which is no gap, and a whole grace has gone unseen. | A view is dated by its beacons' words. |
 | 19 | `Splits` | At the first split, one side counts on the new beacons, and the other on the old list of all boxes. | The old list counts for the city too, until the new one is settled. |
 
-Hole 10 has a narrow form in the shipped `Succession`. Three boxes are joined by four, and only the four learn that this is settled before a cut.
-The three then take a list that retires the four and adds one. Once phones have left the first list, normally after 31 days, the three and the new box have two thirds while the four have a quorum.
-That was run on the shipped classes, but not through the router. `Successions` misses it, because all boxes of a meeting learn together.
+Hole 10 had a narrow form in the shipped `Succession`, and the router reached it: [bug 1900](bugs/1900-a-list-between-had-a-quorum.md).
+Counting every list there stopped receipts after a box was enrolled and never ran, so only the lists up to the oldest that phones use were added. That leaves [bug 1901](bugs/1901-a-list-that-was-passed-over-ages.md). `Descent` will meet the same choice.
 
 ## Late word
 

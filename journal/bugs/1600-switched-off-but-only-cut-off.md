@@ -19,12 +19,12 @@
 A, P and the authority have the same files and packets in runs 1 and 3, so the receipt comes in run 3. B and Q have the same in runs 2 and 3, so B serves the answer for days. Run 3 breaks its promise.
 The same holds for any group of boxes that serves sleepers while the rest are dead, which by the rule is any that is over a third of a list.
 
-Run 3 is harmless if the struck boxes that still run, with those that are cut off beside them, are a third or less of each list. So one mistaken box among thousands costs nothing.
+Run 3 is harmless if the struck boxes that still run, with those that are cut off beside them, are a third or less of each list. So one mistaken box among thousands costs nothing, unless a large cut is under way.
 
 **What failed.** Each was weighed on paper, and gives up run 1 or run 2.
 
-- Boxes with under two thirds serve for only some time T, and the flag takes effect T after it is signed. That is safe whatever the operator says.
-  But an outage of over a third that outlasts T loses every sleeper's answers, and after a real death no erase has a receipt for T.
+- Boxes with under two thirds serve for only some time T, and the flag takes effect T after it is signed. It was later built, as told below.
+  An outage of over a third that outlasts T loses every sleeper's answers, and after a real death no erase has a receipt for T.
 - Hubs heed the flag only for a box that has been absent for long. The cut need only last longer.
 - The authority asks for `fleet`'s word. That shows `down` in runs 1 and 3 alike.
 
@@ -32,7 +32,29 @@ What could be done is to need the flag less. An orderly retirement ends with `ca
 
 **A second reader's verdict.** The proof fails, so this is open and no limit. The runs do look alike as it says, and runs 1 and 3 follow from the promises. Run 2 does not.
 P is dead there, so no question is answerable by its deposit, and a receipt asks only that a poorer answer be labelled. B may label, and stop serving sleepers after 3 minutes, as a side with a third does today.
-That lowers the fleet share, and breaks no promise. So with a quorum of over half, all three runs of two boxes keep the promises. The first design above is safe for any number, though its receipts wait for T.
-What is proved is a trade-off: boxes cannot both go on serving sleepers by themselves and be struck at once by a false word. Neither design has been built or measured.
+That lowers the fleet share, and breaks no promise. So with a quorum of over half, all three runs of two boxes keep the promises. The reader took the first design above to be safe for any number.
+What is proved is a trade-off: boxes cannot both go on serving sleepers by themselves and be struck at once by a false word.
+
+**The attempt.** The first design was built with T of 180 s, in the commit "Heed --switched-off only after a side with under two thirds has lost its quorum". The next commit deletes it.
+As described above it is not safe: two boxes of three that are struck keep two thirds by their own list, and never stop. So the boxes that are left must also be over a third of the list as it was signed.
+Hubs held the flag back, since only they know when it arrived. Receipts that a phone gathers from several sides were left as they are, so it was not complete.
+
+Each row is one simulated story. The flag is given 20 s after the death or cut, with an erase.
+
+| Story | Shipped | The attempt |
+| --- | --- | --- |
+| False word: 1 of 2 cut off and struck | Receipt in 1 s, and the erased answer has no label | Receipt in 191 s, and it has a label |
+| False word: 2 of 4 cut off and 1 struck, or 3 of 6 and 2 struck | Receipt in 6 s, and no label | Receipt in 195 s, and a label |
+| False word: 2 of 3 cut off and struck | Receipt in 1 s, and no label | No receipt in 400 s |
+| True word: 1 of 2, or 3 of 6, dead | Receipt in 1 s, and no label 10 s later | Receipt in 191 s, and labels 10 s later |
+| True word: 2 of 3 dead | Receipt in 1 s | No receipt in 400 s, nor ever by its rule |
+| No flag: 1 of 3 dead. A sleeper's answer is asked 60 times in 10 minutes. | 60 with no label | The same |
+| The same with 1 of 2, 2 of 4 or 3 of 6 dead | 60 with no label | 18 with no label, 17 labelled, and then 25 without it |
+
+It mends all four false words, and is not shipped. Every network would lose its sleepers six minutes into any outage of over a third, whether or not the flag is ever used.
+And a true word would break the promise that a receipt is due in 10 s. A longer T eases the first and worsens the second.
+
+**To refuse the flag only where the struck boxes could be a quorum does not work.** The second row strikes a quarter, or a third, and the erased answer returns. The struck boxes need only complete a quorum with others beside them.
+The flag hastens a receipt only when over a third of a list are missing, and those are a quorum if they run. So it is unsafe just when it is of use, and a safe refusal would delete it. A quorum of over half was not built.
 
 **Test.** `tests/known/test_keepers_limits.py::test_an_erase_holds_though_a_box_that_is_said_to_be_off_is_only_cut_off` is expected to fail.
