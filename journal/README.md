@@ -12,6 +12,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [baseline](baseline.md) | The first commit that did the job, and its figures | |
 | [fleet-share](fleet-share.md) | Measuring a city that sleeps | |
 | **Routing** | | |
+| [interfaces](interfaces.md) | Folders by job, a view of membership, a table's methods, and boxes that differ | |
 | [list](list.md) | The authority's list of hubs, presence, stand-ins and volunteers | |
 | [repair](repair.md) | Pressure, and repair that is bounded | |
 | [coming-back](coming-back.md) | Why half-busy hubs stayed down, and shares in a surge | |
