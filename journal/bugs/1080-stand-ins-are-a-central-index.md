@@ -18,6 +18,7 @@
 | 20559, 20079 | A stand-in has a lawful share of the zones, but the 24 contexts lie unevenly. In 20559, on a side of 12, a box holds 10.4% of the zones, where the cap is 11.9%. Its listed zones have three contexts, and one more takes it over. In 20079, on a side of 25, a box holds 6.3%, where the cap is 7.9%. Its listed zones are over already, and it stands in for two more contexts, where 1.9 are allowed. | Open. 21109 failed alike, and passes by the luck of its draw. |
 | 20279, later | The same, on a side of 61 boxes of 112. A box has ten listed zones and stands in for three, which is 9% where the cap is 18%. They have 6 of the 24 contexts. | Open |
 | 20678 | A box of 22 has 13 of 36 zones, and by chance 15 of the 24 contexts, with no fault. A new list takes one zone away during a cut, and the box has yet to hand it over. The rest are exactly at the cap, so no excuse applies. Eight keepers make such draws likelier than six did. | Open |
+| 20879 | A box stood in on a side of eight boxes of 199. Two seconds after the heal, with half of the other boxes down, it still has 14 of 144 zones, where the cap is 21%. They have 8 of the 24 contexts, six of them in zones that it stood in for. | Open |
 | Generated cities of 20 to 30 boxes | There was no fault. One box's zones lay together in the busy centre, and had 53% of the offers. | The city is wound round the ring. |
 
 **Fix.** As in the table. Of 29 of those seeds that were played again, four still failed. With one or two boxes on a side, [no fix is possible](../excuses.md#6-too-few-boxes-on-a-side-to-share-the-offers-1080).

@@ -17,4 +17,8 @@
 
 **What failed.** A hub that takes callers however long they have waited, in the simulator only. It mended 21198 and 21366, but 8 phones of 21352 were still late, against 11. It was not kept, since that refusal is what saves a slow box from a crowd.
 
+**A crowd, traced.** In `22059 --most-boxes 40 --sleep`, 25 wiped phones start together, and two of their four seeds are cut off. The other two run at a twentieth of a core.
+One phone's first four dials fail, and it is ready after 6.6 s, where the others take 2.7. It loses four of those seconds in two gaps between pings. Once a hub has answered, a round pings only two addresses, and only an answer brings the next round sooner than 2 s.
+One round got no answer from the two busy seeds, and another drew the two that were cut off. A new phone could ping all its seeds in each round, or keep its quick rounds with no answer. Neither has been tried, and both add to what a crowd sends.
+
 **Test.** `tests/sim/test_schedules.py::test_a_starved_box_counts_as_paused_only_while_it_is_starved`. `tests/known/test_coming_back.py::test_a_crowd_of_wiped_devices_that_reach_one_seed_is_ready_in_time` is expected to fail.
