@@ -816,6 +816,10 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1765](1765-waits-with-poor-fixes.md) | A wait whose fixes are pushed aside is taken for a stop off the road | partly fixed |
 | [1766](1766-short-stop-on-the-line.md) | A stop of under 5 minutes on a mapped road counts as its time | partly fixed |
 | [1767](1767-ramps-drawn-as-drives.md) | A ferry whose ramps were drives or private roads was never timed | fixed |
+| [1780](1780-voided-receipt-is-not-stranded.md) | A phone whose receipt a loss had voided did not say that it was stranded | fixed |
+| [1781](1781-live-offer-is-stranded-too-late.md) | A live phone said too late that it was stranded | fixed |
+| [1782](1782-box-behind-another-protocol.md) | A box on another protocol answered for a box that only it could reach | fixed |
+| [1783](1783-loss-passes-for-a-withdrawal.md) | A deposit that a loss dropped passed for withdrawn | fixed |
 | [1800](1800-new-market-day-is-missed.md) | A day that began to differ was missed for up to ten weeks | fixed |
 | [1801](1801-regrouped-days-show-two-trips.md) | Days that were grouped anew could show two trips by difference | fixed |
 | [1802](1802-longest-summers-and-ended-roadworks.md) | A lull lapsed as the longest summers ended, and ended roadworks were labelled | fixed |
