@@ -171,7 +171,7 @@ Added assertions, markers, renamed functions and new fields are left out. *Force
 
 | Test | What had changed | With it undone |
 | --- | --- | --- |
-| `lab/sim/sickly.py` | Stranded no phone on a slow box, once four seeds had failed so | **Three still fail,** one with a missing label: [bug 1820](bugs/1820-phone-behind-a-slow-box.md) |
+| `lab/sim/sickly.py` | Stranded no phone on a slow box, once four seeds had failed so | **Three still fail,** with late receipts. One had a missing label too: [bug 1820](bugs/1820-phone-behind-a-slow-box.md) |
 | `known/test_late_receipts.py`, a restore after a retirement | The expected failure gave way to a story in which the phone asks first | **It still fails,** and is back: [bug 1025](bugs/1025-late-receipts-after-list-changes.md) |
 | `client/test_other_calendars.py`, boxes that differ | Accepted the refusal `unknown` | That hid a missing label, which lasted all 45 s that it was watched. It was gone after later changes to accounts, and the strict form passes. It waits out the grace first. |
 | The same, an odd box of four | Did not look for `unknown` again, nor ask the odd box about that date | Passes |

@@ -67,5 +67,5 @@ It takes a stranded device to have told the box within 5 s, and a warning to get
 Its sizes in CI have links or nudges, and not both. Both together hold in 128,514 states, which takes three minutes. Islands did not finish in 45 s, and were not run longer.
 The accounts between hubs of two protocols, a box's own zones, and backlogs have only stories.
 
-A phone whose only box is too slow for any handshake has no receipt, and boxes that ask do not label for it. That is so without accounts too, and is [bug 1820](bugs/1820-phone-behind-a-slow-box.md).
+A phone whose only box is too slow for any handshake has no receipt, with or without accounts. That box now has every keeper label for it ([bug 1820](bugs/1820-phone-behind-a-slow-box.md)), which the model does not cover.
 Four of the 80 schedules of `--sick` failed so. Three failed alike without accounts: 25066 and 25077, each with a missing label, and 25003. Seed 25004 had two late receipts, and passed without accounts. It passes now.

@@ -22,6 +22,6 @@ Leaving an entry whose view is overdue, and not only one whose view came late, h
 **What failed.** Excusing a new box was rejected on paper. An expert that has never heard of it is in the asker's reach all the same, and `tests/sim/test_sick_boxes.py` has that story.
 Taking a box that is too slow for a link to be dead was rejected, since it leaves out the label for a phone that has no other.
 
-**A second reader's verdict.** These are reasons against two designs, and no proof, and others are named and untried. It stays open. Its cases cost only needless labels. A missing one is [bug 1820](1820-phone-behind-a-slow-box.md).
+**A second reader's verdict.** These are reasons against two designs, and no proof, and others are named and untried. It stays open. Its cases cost only needless labels. A missing one is [bug 1920](1920-other-delays-that-keep-a-phone-out.md).
 
 **Test.** `tests/known/test_sick_boxes.py`, expected to fail

@@ -83,6 +83,7 @@ FIELDS = {
     "lacks_past oldest_map forgetful behind has_start given_up zones restless",
     "Piece": "first hubs echoed",
     "Speaks": "protocol direct account has_most",
+    "TooSlow": "",
     "Account": "for_ms zones live own",
     "Passed": "id left_ms to question path seats known",
     "Carried": "id left_ms node ask onward",

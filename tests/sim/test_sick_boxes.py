@@ -79,6 +79,38 @@ def test_a_box_that_is_too_slow_for_a_link_warns_of_a_phone_that_has_no_other(se
     assert not any(one.vouched for one in town.load(["cat"], [ROAD], 1, 10))
 
 
+def slow_town(seed, delay_s, has_ticket, boxes=4):
+    """Bob learns the road well, and can reach only a slow box. Returns the others too."""
+    town = Town(boxes, seed=seed)
+    box, *well = town.all_boxes
+    town.run(GRACE_S)
+    town.impair(box, delay_s=delay_s)
+    town.sever(["bob"], well)
+    town.kill("bob")
+    if not has_ticket:
+        town.devices["bob"].wire_disk.tickets.clear()
+    town.models["bob"].publish({ROAD: 0.99})
+    town.start("bob")
+    town.run(GRACE_S)
+    return town, well
+
+
+@pytest.mark.parametrize("boxes", [4, 8])
+@pytest.mark.parametrize(("delay_s", "has_ticket"), [(0.5, False), (1.5, True), (2.0, True)])
+def test_every_asker_labels_for_a_phone_that_a_slow_box_cannot_let_in(
+    seed, delay_s, has_ticket, boxes
+):
+    town, well = slow_town(seed, delay_s, has_ticket, boxes)
+    asked = town.load(["cat", *well], [ROAD], 4, 10)
+    assert any(one.node == "ann" for one in asked)
+    assert not any(one.vouched for one in asked)
+
+
+def test_a_phone_that_gets_in_at_a_slow_box_in_time_costs_no_label(seed):
+    town, well = slow_town(seed, 0.5, True)
+    assert {town.says(asker) for asker in well} == {("bob", None)}
+
+
 def test_labels_end_once_the_stranded_phone_has_its_receipt(seed):
     town, _, well = sick_town(seed, "half-alive")
     mend = town.sever(["ann"], well)

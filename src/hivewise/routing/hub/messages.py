@@ -50,6 +50,12 @@ class Speaks(Message, tag=96):
     """Whether it hears two thirds of the hubs. It says this again when that changes."""
 
 
+class TooSlow(Message, tag=107):
+    """A stranded phone is calling the sender, which is too slow to take the call. An epoch could
+    not say so, since it may be over before it arrives.
+    """
+
+
 class Passed(Request, tag=97):
     """A question on its way to a keeper, which sends a `Reply`."""
 
@@ -283,4 +289,4 @@ class Annals(Message):
     """Those that have replaced `first_disks`, the latest last."""
 
 
-ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, Passed, Carried, Post
+ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, TooSlow, Passed, Carried, Post

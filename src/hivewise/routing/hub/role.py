@@ -163,6 +163,7 @@ class Hub:
             m.Hearsay: partial(self._put_off, self._riders.heeding.on_hearsay),
             m.Elsewhere: self._on_elsewhere,
             h.Speaks: self._on_speaks,
+            h.TooSlow: partial(from_hub, lambda link, word: self.mesh.listening.doubt_all()),
             h.Passed: partial(from_hub, self._serving.on_passed),
             h.Carried: partial(from_hub, self._live.on_carried),
             h.Post: partial(from_hub, self._ways.on_post),

@@ -16,6 +16,7 @@ from hivewise.routing.hub.membership.presence import Epoch, Presence, marks_of
 from hivewise.routing.hub.membership.quorum import Listening
 from hivewise.routing.hub.membership.remarks import Remarks
 from hivewise.routing.hub.membership.revocations import Pulling
+from hivewise.routing.hub.messages import TooSlow
 from hivewise.routing.interface import Host
 from hivewise.routing.params import (
     EPOCH_S,
@@ -71,6 +72,7 @@ class Mesh:
         # The hub sets these before each tick.
         self.load = self.phones = self.owed = self.behind = self.given_up = self.zones = 0
         self.troubled = self.door_shut = False
+        self._too_slow = False
         self.of_other_protocol = 0
         """The listed hubs that it has links to, but cannot work with."""
         self.changes = 0
@@ -215,6 +217,9 @@ class Mesh:
         last = self.directory.members.get(present.bit_length() - 1, self.directory.own)
         self.has_boxes = not (last.alias_key and self.directory.own.alias_key)
         self._place(self._presumed(present))
+        self._too_slow = self.listening.is_too_slow(now)
+        if self._too_slow:
+            self.listening.doubt_all()
         self.listening.hear(now, present, self.door_shut)
         linked_up = present == self.ring.present and now > self.hearing.spell.began_at + EPOCH_S
         self.age.advance(linked_up)
@@ -292,3 +297,5 @@ class Mesh:
             beat.linked, beat.spares_bridges = self._linked, self._spares
             self.age.tell(beat)
             link.cast(beat)
+        if self._too_slow:
+            link.cast(TooSlow())

@@ -45,13 +45,15 @@ def unfolded(bits: int) -> int:
 
 class Epoch:
     __slots__ = (
-        "began_at", "behind", "forgetful", "given_up", "has_start", "hubs",
+        "began_at", "behind", "echoed_at", "forgetful", "given_up", "has_start", "hubs",
         "lacks_past", "newest_list", "number", "oldest_list", "oldest_map", "owed", "passed_over",
-        "restless", "sources", "troubled", "zones",
+        "restless", "sources", "told_at", "troubled", "zones",
     )  # fmt: skip
 
     def __init__(self, number: int, began_at: float, list_number: int) -> None:
         self.number, self.began_at = number, began_at
+        self.told_at = self.echoed_at = inf
+        """When this hub first told of it, and when its own bit first came back."""
         self.oldest_list = self.newest_list = list_number
         self.hubs = self.owed = self.passed_over = self.troubled = 0
         self.has_start = self.lacks_past = self.restless = False
@@ -61,6 +63,7 @@ class Epoch:
         hub to hub, these lead to each."""
 
     def told(self, now: float, hubs: bytes | m.Piece) -> m.Epoch:
+        self.told_at = min(self.told_at, now)
         return m.Epoch(
             self.number, m.in_ms(now - self.began_at), hubs, self.oldest_list, self.newest_list,
             m.pack_seats(self.owed), m.pack_seats(self.troubled),
@@ -101,14 +104,17 @@ class Presence:
             began_at = sent_at - theirs.age_ms / 1000
             direct = since - EPOCH_S <= began_at <= heard_at + 1.5 * EPOCH_S
             if direct or echoed or echoed_before:
-                self._add(link, theirs, hubs, began_at)
+                self._add(link, theirs, hubs, began_at, sent_at if echoed else inf)
 
-    def _add(self, link: Neighbour, theirs: m.Epoch, hubs: int, began_at: float) -> None:
+    def _add(
+        self, link: Neighbour, theirs: m.Epoch, hubs: int, began_at: float, echoed_at: float
+    ) -> None:
         if 0 < theirs.number - self.epochs[0].number < _LEAP:
             self._begin(theirs.number, began_at)
         for epoch in self.epochs:
             if epoch.number == theirs.number:
                 epoch.began_at = min(epoch.began_at, began_at)
+                epoch.echoed_at = min(epoch.echoed_at, echoed_at)
                 if (merged := hubs | epoch.hubs) != epoch.hubs:
                     epoch.hubs = merged
                     epoch.sources.append((link, merged))
@@ -152,6 +158,13 @@ class Presence:
             if enough(hubs):
                 return at
         return -inf
+
+    def round_trip_s(self) -> float:
+        """To the quickest neighbour, with its wait for a heartbeat. It is 0 if that is not known.
+        A link's own figure would not do, since an idle link measures none.
+        """
+        echoed = [epoch for epoch in self.epochs if epoch.told_at < epoch.echoed_at < inf]
+        return min([epoch.echoed_at - epoch.told_at for epoch in echoed[:2]], default=0.0)
 
     def source(self, seat: int, after: float) -> Neighbour | None:
         """The neighbour that first brought word of a hub, in an epoch that began after then."""

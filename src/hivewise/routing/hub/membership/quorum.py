@@ -4,15 +4,17 @@ from collections.abc import Callable
 from math import inf
 from typing import Final
 
-from hivewise.routing.apart import Harbour
+from hivewise.routing.apart import STRANDED_S, Harbour
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.presence import Presence, marks_of, unfolded
-from hivewise.routing.params import GRACE_S, PRESENT_S, ROSTER_HUBS
+from hivewise.routing.params import EPOCH_S, GRACE_S, PRESENT_S, ROSTER_HUBS
 from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rule import Hearing, has_a_third, is_a_quorum
 
 _ARRIVED_S: Final = 4.0
 """After the last word of a backlog, its end has arrived, or the entry has said that it is owed."""
+_SLOW_S: Final = 1.0
+"""With so long a round trip, a phone that has no ticket ends no handshake."""
 _TOLD_APART: int = 64
 """On a longer list, several seats share the bit that says that a box has lost its disk."""
 
@@ -27,6 +29,7 @@ class Listening:
         """Is given the marks of zones whose changes are overdue, until when they are awaited, and
         whether they may never come."""
         self._shut_since = self._shut_at = self._awaited_until = -inf
+        self._called_since = now
         self._awaited = 0
         self.most_at = now
         """When it last heard two thirds, whatever their lists. Without that it searches for the
@@ -79,12 +82,33 @@ class Listening:
         self.on_backlog(self._awaited, self._awaited_until, is_lost)
 
     def _keep_out(self, now: float) -> None:
-        """Most callers go elsewhere. A stranded one cannot, and its offers may be for any keeper.
-        Anyone can forge its nudge, and on a long list some hub is always busy.
-        """
+        """Most callers go elsewhere. A stranded one cannot."""
         if now > self._shut_at + GRACE_S / 2:
             self._shut_since = now
-        self._shut_at, seating = now, self._directory.seating
-        is_called = now < self.harbour.called_at + GRACE_S / 2
-        if is_called and now > self._shut_since + PRESENT_S and seating.count <= ROSTER_HUBS:
+        self._shut_at = now
+        if self._is_called(now) and now > self._shut_since + PRESENT_S:
+            self.doubt_all()
+
+    def _is_called(self, now: float) -> bool:
+        return now < self.harbour.called_at + GRACE_S / 2
+
+    def is_too_slow(self, now: float) -> bool:
+        """Whether a stranded phone keeps calling, and this hub's own delay may keep it out.
+
+        It may yet get in, so it is given what is left of the grace. It has spent a round trip on
+        a ping. Its call, and then word of that to the other hubs, take another.
+        """
+        if not self._is_called(now):
+            self._called_since = now
+            return False
+        trip_s = self._presence.round_trip_s()
+        left_s = GRACE_S - STRANDED_S - EPOCH_S - 2 * trip_s
+        return trip_s > _SLOW_S and self.harbour.called_at >= self._called_since + left_s
+
+    def doubt_all(self) -> None:
+        """A stranded phone cannot get in at some hub, and its offers may be for any keeper.
+        Anyone can forge its nudge, and on a long list some hub is always busy.
+        """
+        seating = self._directory.seating
+        if seating.count <= ROSTER_HUBS:
             self._presence.epochs[0].owed |= marks_of(seating.listed)
