@@ -13,7 +13,7 @@
 - *Healthy seeds are slow, and crowded* (21469). Three at a twentieth of a core were called by some 70 wiped boxes, and three wiped phones were late. That is the crowd of [bug 79](79-failing-schedules.md), as in the trigger `half-join`.
   There 500 phones join through four seeds that are 15 or 38 times slower than a core. Their cryptography alone takes each seed 2.6 or 6.6 s, and 195 or 396 phones are late.
 
-**Fix.** The judge was wrong, since [the contract asks neither of a paused node](../excuses.md#8-a-node-that-is-paused-again-and-again-1117). Twelve of the thirteen then pass. The crowd of 21469 is open. That seed now passes only because other fixes changed its draws.
+**Fix.** The judge was wrong, since [the contract asks neither of a paused node](../excuses.md#8-a-node-that-is-paused-again-and-again-1117). Twelve of the thirteen then pass. The crowd of 21469 is open. That seed passes or fails as other fixes change its draws. It now has seven late starts, which were not traced again.
 
 **What failed.** A hub that takes callers however long they have waited, in the simulator only. It mended 21198 and 21366, but 8 phones of 21352 were still late, against 11. It was not kept, since that refusal is what saves a slow box from a crowd.
 
