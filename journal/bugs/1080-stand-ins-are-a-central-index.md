@@ -20,8 +20,10 @@
 | 20678 | A box of 22 has 13 of 36 zones, and by chance 15 of the 24 contexts, with no fault. A new list takes one zone away during a cut, and the box has yet to hand it over. The rest are exactly at the cap, so no excuse applies. Eight keepers make such draws likelier than six did. | Open |
 | 20879 | A box stood in on a side of eight boxes of 199. Two seconds after the heal, with half of the other boxes down, it still has 14 of 144 zones, where the cap is 21%. They have 8 of the 24 contexts, six of them in zones that it stood in for. | Open |
 | 21039 | On a side of 56 boxes of 128, a box has nine listed zones with five contexts, and stands in for five zones with one more. That is 10% of the zones, where the cap is 19%. | Open |
+| 21577 | Under two seconds after a cut of 112 boxes into 50 and 62 has healed, three boxes each have five contexts in their listed zones, and a sixth in one zone that no list gave them. That they stood in for it is inferred: the list never changed, and they did not hold it before the cut. | Open. It had ended by the next count. |
 | 21368 | The list grows to 20, which doubles each zone's keepers and moves nearly every zone. Two seconds later three boxes hold 18 or 19 of 36 zones, since they have their new ones and have yet to hand over the old. This is a cost of the winding, and no chance of the draw. | Open. It had ended by the next count. |
 | `22135 --most-boxes 40 --sleep` | The same, as a list falls from 40 to 39 during a cut. Nine seconds later a box has 16 contexts, seven of them in zones that it has yet to hand over. | Open |
+| `22329 --most-boxes 40 --sleep` | The same, twice: a list falls from 40 to 39, and is back at 40 after 13 s. Another 13 s later three boxes have 16 contexts each, 8 to 10 of them in zones that only the earlier lists gave them. Why the handover takes so long was not traced. An edition has reached only some boxes, these three among them, and a pull under another edition does not count, so it probably waits for that. | Open. It had ended by the next count. |
 | Generated cities of 20 to 30 boxes | There was no fault. One box's zones lay together in the busy centre, and had 53% of the offers. | The city is wound round the ring. |
 
 **Fix.** As in the table. Of 29 of those seeds that were played again, four still failed. With one or two boxes on a side, [no fix is possible](../excuses.md#6-too-few-boxes-on-a-side-to-share-the-offers-1080).
