@@ -145,10 +145,13 @@ def test_there_is_no_second_try_if_the_only_spare_is_the_reserved_keeper(seed, n
     assert asked.visits == ["cat", entry, keeper]
 
 
-def test_a_hub_that_restarts_between_two_tries_takes_only_one(seed):
-    """It is the expert, and has forgotten that the first try asked it."""
+@pytest.mark.parametrize("nth", range(3))
+def test_a_hub_that_restarts_between_two_tries_takes_only_one(seed, nth):
+    """It is the expert, and has forgotten that the first try asked it. Several boxes have a turn,
+    since the second try does not get as far as every one of them.
+    """
     town, entry, _ = asking_town(seed)
-    box = next(box for box in town.others(town.road) if box != entry)
+    box = [box for box in town.others(town.road) if box != entry][nth]
     town.publish(box, {town.road: 0.95})
     town.run(2)
     town.cut([entry], ["cat"])

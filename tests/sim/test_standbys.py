@@ -218,3 +218,18 @@ def vouched_after_a_standby_met_volunteers_first(seed):
 def test_a_standby_that_takes_its_old_map_for_the_boxes_joins_no_volunteer(seed):
     seeds = range(seed, seed + 5)  # luck spares about one in five
     assert all(map(vouched_after_a_standby_met_volunteers_first, seeds))
+
+
+def experts_found_beside_a_foreign_volunteer(seed):
+    story, _ = among_volunteers_with_an_old_map(seed, CityMap(FEWER_ROADS))
+    story.kill("f0", "f1")
+    story.publish("v0", {road("p3"): 0.9})
+    story.load(named(story, "v"), [road("p3")], 7, 2 * GRACE_S)
+    return {story.ask(name, road("p3")).node for name in named(story, "v")}
+
+
+@pytest.mark.long
+def test_phones_that_lose_their_boxes_do_not_settle_for_a_foreign_volunteer(seed):
+    """It answers none of their questions, so one of them must step up."""
+    for one in range(seed, seed + 3):  # luck spares about one in five
+        assert experts_found_beside_a_foreign_volunteer(one) == {"v0"}
