@@ -179,6 +179,19 @@ def test_restored_boxes_do_not_need_two_thirds_of_a_list_that_they_had_left_behi
     town.until_receipt("bob")
 
 
+def test_restored_boxes_know_their_settled_list_with_no_phone_to_remind_them(seed):
+    town = Town(2, seed=seed)
+    for name in "f2", "f3":
+        town.add_box(name)
+    town.said_for(20, "bob")
+    backups = {name: town.backup(name) for name in ("f0", "f2", "f3")}
+    town.kill("ann", "bob", "cat", "f1", *backups)
+    for name, backup in backups.items():
+        town.restore(name, backup)
+    town.publish("f2", {ROAD: 0.95})
+    town.until_receipt("f2")
+
+
 @pytest.mark.parametrize("stand_in", [True, False])
 def test_a_sweep_on_a_guess_is_stored_only_if_some_hub_has_been_away(seed, stand_in):
     town = Town(seed=seed)

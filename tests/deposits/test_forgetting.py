@@ -4,6 +4,7 @@ import pytest
 
 from hivewise.model.aliases import alias
 from hivewise.pki.identity import key_mark
+from hivewise.routing.hub.membership import quorum
 from hivewise.routing.hub.replica import sync as merging
 from hivewise.routing.hub.storage.revoked import AT_ONCE
 from tests.deposits.operator import (
@@ -218,13 +219,13 @@ def test_a_box_that_missed_a_new_list_waits_out_no_lease_beside_restored_ones(th
     assert town.says("f0") == town.says("f1") == ("f8", None)
 
 
-def stale_keepers_meet_restored_boxes():
+def stale_keepers_meet_restored_boxes(restored=3):
     """Three of a zone's four keepers miss a new list. With three more they are two thirds."""
     town = Town(9, lease_s=0)
     town.run(10)
     stale = listed_keepers(town)[:3]
     others = [box for box in town.all_boxes if box not in stale]
-    backups, expert = {box: town.backup(box) for box in others[:3]}, others[-1]
+    backups, expert = {box: town.backup(box) for box in others[:restored]}, others[-1]
     heal = town.partition(*stale, "ann")
     town.run(10)
     for box in [*stale, *backups]:
@@ -243,6 +244,15 @@ def stale_keepers_meet_restored_boxes():
 @pytest.mark.long
 def test_most_of_a_zones_keepers_do_not_vouch_by_an_old_list_beside_restored_boxes():
     town, keeper = stale_keepers_meet_restored_boxes()
+    assert town.says(keeper) == ("ann", "catching_up")
+
+
+@pytest.mark.long
+@pytest.mark.source
+def test_a_restored_box_gives_no_quorum_to_keepers_that_missed_a_long_list(monkeypatch):
+    """On a long list a majority of disks counts in any quorum, so these four must not be one."""
+    monkeypatch.setattr(quorum, "_TOLD_APART", 4)  # in place of over 64 boxes
+    town, keeper = stale_keepers_meet_restored_boxes(restored=1)
     assert town.says(keeper) == ("ann", "catching_up")
 
 
