@@ -11,10 +11,12 @@ WHOLE, EMBED = (tomllib.loads((ROOT / at / "pyproject.toml").read_text()) for at
 def test_an_embedded_node_has_all_the_source_but_the_commands_the_authority_and_the_lab():
     included = EMBED["tool"]["hatch"]["build"]["targets"]["wheel"]["force-include"]
     package = ROOT / "src/hivewise"
-    parts = {*package.iterdir(), *package.glob("pki/*.py"), *package.glob("maps/*.py")}
+    split = {"links", "maps", "pki"}
+    parts = {*package.iterdir(), *(path for name in split for path in package.glob(f"{name}/*.py"))}
     left_out = {f"hivewise/{part.relative_to(package)}" for part in parts} - {*included.values()}
     left_out = {name.removeprefix("hivewise/") for name in left_out}
-    assert left_out - {"__pycache__", "_compiled", "pki", "maps"} == {
+    assert left_out - {"__pycache__", "_compiled"} - split == {
+        "links/authority.py",
         *("__main__.py", "_packets.c", "cli", "enrolment", "lab", "maps/overlaying.py"),
         *(f"pki/{name}.py" for name in ("delegation", "ledger", "seating", "series")),
         *(f"maps/{name}.py" for name in ("building", "geojson", "publishing", "review")),
