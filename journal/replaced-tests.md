@@ -268,3 +268,8 @@ These were read by another model that wrote none of them. Nothing was played.
 | The same: 20385, 21350 (967), 20879, 21039, 21368, 22135 (1080), 21469, 22059 (1117) | Now expected to fail | **No.** These eight break a promise, by a late receipt, too many offers on a box or a late start. A seed must fail in just the listed way, so none can hide a loss, a wrong answer or a missing label. 21469 was not traced again. |
 | `known/test_lists.py` (1901), `known/test_sick_boxes.py` (1920) | New expected failures | They replace nothing. **Both are missing labels with no proof,** so they are open bugs and no limits. |
 | `sim/test_sick_boxes.py`, `check/test_disclosures.py` | Two new tests, and a new message with no fields | Stricter |
+| `known/schedules.toml`: 21577, 22329 (1080), 21468 (1940) | Now expected to fail | **No.** None lists a loss, a wrong answer or a missing label. In 21468 the last eleven misses were refusals or had labels, by its trace. Each cause is partly inferred, and the slow handover of 22329 was not traced. |
+| Mutations: a restore forgets that the list is settled, and emptied disks add to a quorum | Each has a new story, since other guards now cover the old one | Yes, by reading. The same lines are changed, and the old stories stay. The second story lowers `_TOLD_APART` to 4, in place of over 64 boxes. |
+| The mutation that lets a phone take a foreign volunteer | Has a new story, on three seeds | Yes, by reading. The same line is changed, and the old story stays. |
+| `sim/test_second_tries.py`, a hub that restarts | Three boxes have a turn as the expert | Stricter. The first is the old case. |
+| `client/test_packaging.py` | `links/authority.py` must be left out of the embedded install | Yes. Every other module of `links` must still be in it. |
