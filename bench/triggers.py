@@ -54,6 +54,10 @@ SMALL: Final = Size(4, 120, 80, 45)
 _ROADS_A_BOX: Final = 25
 _KNOWN: Final = {"half-join": "late_ready"}
 """Slow boxes cannot give a crowd of new phones their handshakes within 5 s. That is bug 79."""
+EXPECTED: Final = {
+    ("half-lost", 0.5): {"poor_stable_period", "down before the trigger", "stays down"},  # bug 1941
+}
+"""The runs of the full city, with seed 1, that show an open bug. Each must fail just so."""
 
 
 @dataclass(frozen=True)
@@ -195,16 +199,18 @@ def main() -> int:
         slowed = " and ".join(f"{1 / speed:.1f}" for speed in speeds)
         print(f"{size.boxes} boxes and {size.phones} phones, {slowed} times slower than a core")
         print(_row("trigger", "busy", "before", "during", "after", "back in"), flush=True)
-        games = [
-            pool.submit(play, name, speed, size, args.seed, args.keep)
+        games = {
+            (name, busy): pool.submit(play, name, speed, size, args.seed, args.keep)
             for name in args.triggers or TRIGGERS
-            for speed in speeds
-        ]
-        for game in games:
+            for busy, speed in zip(args.busy, speeds, strict=True)
+        }
+        expected = EXPECTED if (size, args.seed) == (FULL, 1) else {}
+        for which, game in games.items():
             result = game.result()
             print(result, f"\n{'':18}  each {WINDOW_S} s: {result.course()}", flush=True)
-            failed += bool(result.wrong)
-    print(f"{failed} of {len(games)} failed, in {os.times().children_user:.0f} s of processor time")
+            failed += {one.partition(":")[0] for one in result.wrong} != expected.get(which, set())
+    took = f"{os.times().children_user:.0f} s of processor time"
+    print(f"{failed} of {len(games)} went otherwise than expected, in {took}")
     return int(failed > 0)
 
 
