@@ -89,4 +89,17 @@ python -m bench.compare --designs hivewise --seconds 20 --scenarios asleep-lost 
 
 The good shares' ranges overlap, so no gain is shown. The new version uses more cores. Most of its misses are timeouts. None of the 18 runs on this page broke a promise.
 
-`bench.targets no-fog --seconds 15` was begun three times in each version, but given only 48 to 66 s, and none finished. `blackout-60` was not run.
+`no-fog` did not finish in the 48 to 66 s that it was first given, and is [below](#with-no-fog-box). `blackout-60` was not run.
+
+## With no fog box
+
+`python -m bench.targets no-fog --seconds 15`, on 1,000 real processes, with the two versions in turn. The new one is `789c8ad9`. The old one's first run waited much for the host's processors.
+
+| Seeds 9301, 9302, 9303 | 0.8.0 | New |
+| --- | --- | --- |
+| Good, % | 42.6, 89.9, 92.5 | 98.4, 98.5, 98.9 |
+| Missing labels | 12, 0, 0 | 0, 0, 0 |
+| Late receipts | 630, 190, 30 | 28, 27, 0 |
+| Good answers that were labelled, % | 75, 25, 19 | 100, 100, 88 |
+
+So the missing labels have gone, but nearly every answer of those 15 s is labelled, and two runs still break promise 5 by late receipts.
