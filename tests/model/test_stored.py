@@ -8,7 +8,7 @@ from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.rounding import REVISION
 from hivewise.node.store.learn import stored_model
 from hivewise.node.store.store import Store
-from tests.store.trips import MORNING, TODAY, erase, shown, trip
+from tests.store.trips import MORNING, TODAY, anew, erase, shown, trip
 
 CITY = CityMap(Segment(n, 2 * n, 2 * n + 1, 900.0 * n, 0, 500, 36) for n in range(12))
 
@@ -70,7 +70,7 @@ def test_erasing_everything_leaves_no_trace_at_all(tmp_path):
         expected = store.add(ROADS[:4])[1].estimates
         store.renew_prior()
         erase(store)
-        assert store.add(ROADS[:4])[1].estimates == expected
+        assert store.add([anew(road) for road in ROADS[:4]])[1].estimates == expected
 
 
 def test_new_rules_learn_the_same_trips_again_and_those_that_waited_go_on_waiting(

@@ -14,7 +14,7 @@ from hivewise.model.ends import Ends, driven
 from hivewise.node.store.learn.freshness import Freshness
 from tests.store.commutes import STREET, drive, roads_of
 from tests.store.test_trip_ends import MORNING, MORNINGS
-from tests.store.trips import erase, refusing_commits
+from tests.store.trips import anew, erase, refusing_commits
 
 AREA, INSIDE = Area(6100, 0, 60), {29, 30, 31, 32, 33}
 """It reaches only road 30, and is widened round the middle of its square."""
@@ -56,7 +56,7 @@ def test_they_come_and_go_with_the_area_whatever_the_disk_says(phone, monkeypatc
     assert roads_of(store) == expected == roads_of(phone())
     store = phone()
     erase(store)
-    store.add([COMMUTES])
+    store.add([anew(COMMUTES)])
     assert roads_of(store) == expected
     store.set_private_areas([])
     assert roads_of(store) == before

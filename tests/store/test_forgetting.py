@@ -14,7 +14,7 @@ from hivewise.model import cells
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.node.store.store import Store
-from tests.store.trips import TODAY, erase, sharing, trip
+from tests.store.trips import TODAY, anew, erase, sharing, trip
 
 SEGMENTS = range(300)
 CITY = CityMap(Segment(n, n, n + 1, 10.0 * n, 0.0, 200.0, 100.0) for n in SEGMENTS)
@@ -98,7 +98,7 @@ def erased_then_wiped(phone):
 def erased_and_imported_again(phone):
     phone.add(*FIRST)
     erase(phone.store)
-    phone.add(*FIRST, SECRET)
+    phone.add(*map(anew, FIRST), SECRET)
 
 
 def erased_alone(phone):

@@ -21,6 +21,7 @@ from tests.store.trips import (
     ROAD,
     TODAY,
     add,
+    add_anew,
     erase,
     files_limited_to,
     files_of,
@@ -214,7 +215,7 @@ def test_a_copy_from_before_everything_was_erased_lacks_the_trips_since(
     old_copy, start, stop, data
 ):
     erase(store := start())
-    add(store, 55, 60, 65)
+    add_anew(store, 55, 60, 65)
     stop()
     replace_store(data, old_copy)
     store = start()

@@ -27,6 +27,7 @@ from tests.store.trips import (
     ROAD,
     add,
     add_again,
+    add_anew,
     erase,
     files_limited_to,
     files_of,
@@ -87,7 +88,7 @@ def test_a_store_from_an_undone_past_overrides_no_later_control(phone):
     phone.back_up("monday")
     for _ in range(5):
         erase(store := phone.start())
-    add(store, 55, 60, 65)
+    add_anew(store, 55, 60, 65)
     phone.back_up("tuesday")
     sharing(phone.restore("monday", "data", "keys")).set_private_areas([HOME])
     store = phone.put_back_store("tuesday")
@@ -189,7 +190,7 @@ def test_a_disk_that_fills_as_everything_is_erased_does_not_stop_a_start(phone):
     with files_limited_to(33_000):
         erase(store)
         assert phone.start().count == 0
-    assert list(add(phone.start(), 55, 60, 65)) == [ROAD]
+    assert list(add_anew(phone.start(), 55, 60, 65)) == [ROAD]
 
 
 def test_a_change_of_areas_keeps_the_others_and_is_all_or_nothing(phone):

@@ -27,6 +27,7 @@ from tests.store.trips import (
     TODAY,
     add,
     add_again,
+    add_anew,
     erase,
     files_limited_to,
     files_of,
@@ -164,7 +165,7 @@ def test_after_erasing_everything_an_import_is_shared_again(store, start, data):
     assert erase(store) == Erased(6)
     assert not shown(store) and b"trip-" not in files_of(data)
     for segment in (1, 2):
-        add(store, 55, 60, 65, segment=segment)
+        add_anew(store, 55, 60, 65, segment=segment)
     assert shown(store) == shown(start()) == before
 
 

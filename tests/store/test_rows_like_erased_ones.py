@@ -14,8 +14,8 @@ from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.observation import Observation
 from hivewise.model.revising import revise
 from hivewise.node.store.rows.ride_legs import leg_id
+from hivewise.node.store.sqlite.database import Database
 from hivewise.node.store.store import Receipt
-from tests.known.issues import known_issue, should, unless_spared
 from tests.store.trips import MORNING, erase, files_of
 
 UTC, BERLIN = ZoneInfo("UTC"), ZoneInfo("Europe/Berlin")
@@ -131,6 +131,7 @@ def test_an_erased_row_is_known_on_a_road_that_is_redrawn(start, city, change):
     [
         ({"journeys": ["ride"]}, True),
         ({"since": MORNING}, True),
+        ({"everything": True}, True),
         ({"since": MORNING + timedelta(seconds=30)}, False),
         ({"segments": [1, 2]}, False),
     ],
@@ -197,7 +198,7 @@ def test_what_is_left_of_a_row_has_no_label_and_differs_from_device_to_device(st
         erase(start(folder))
         assert not (folder / "erased-rows").exists()
     one, other = ({marks[n : n + 8] for n in range(0, len(marks), 8)} for marks in left)
-    assert len(one) == 12 and one.isdisjoint(other)
+    assert len(one) == 16 and one.isdisjoint(other)
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -257,12 +258,15 @@ def test_an_erased_row_is_known_after_roads_and_junctions_are_renumbered(start, 
     assert receipt.stored == len(ids) - 1
 
 
-@unless_spared("nothing pairs two maps whose ids, origin and extent all differ (1504)")
-def test_and_after_the_origin_and_the_extent_change_with_them(start, struck):
+@pytest.mark.parametrize("size", [3, 5])
+def test_and_after_the_origin_and_the_extent_change_with_them(start, size):
+    """Any road of that length may be it, so the equal rows of those are left out as well."""
     start(city=two_way_grid()).add([[row(1012)]])
     erase(start(city=two_way_grid()), segments=[1012])
-    store = start(city=two_way_grid(50_000, 7000, 4321, 4 + struck))
-    should(store.add([[replace(row(51_012), map_told=True)]])[0] != STORED, "it is stored again")
+    roads = two_way_grid(50_000, 7000, 4321, size).segments
+    store = start(city=CityMap({**roads, 50_000: replace(roads[50_000], length_m=150)}.values()))
+    rows = row(51_012), row(50_000), replace(row(51_012), seconds=41.0)
+    assert store.add([[replace(one, map_told=True) for one in rows]])[0][0].erased == [0]
 
 
 @pytest.mark.parametrize("filters", [{"segments": [3]}, {"sources": ["app"]}], ids=str)
@@ -277,12 +281,34 @@ def test_an_erased_trip_that_an_app_sends_again_is_left_out(start, id, filters):
     assert store.add([[replace(trip, seconds=41.0, id=id and "trip-2")]])[0] == STORED
 
 
-@known_issue("an erase of everything leaves nothing to know a trip by (1803)")
-def test_nor_is_one_stored_after_an_erase_of_everything(start):
-    start().add([[trip := Observation(3, MORNING, "rain", 40.0, "trip-1", source="app")]])
-    store = start()
-    assert erase(store, everything=True).erased == 1
-    should(store.add([[trip]])[0] != STORED, "the app's retry is stored")
+@pytest.mark.parametrize("earlier", [None, {"segments": [3]}, {"sources": ["app"]}], ids=str)
+@pytest.mark.parametrize("id", [None, "trip-1"])
+def test_nor_is_one_stored_after_an_erase_of_everything(start, id, earlier):
+    start().add([[trip := Observation(3, MORNING, "rain", 40.0, id, source="app")]])
+    for filters in filter(None, (earlier, {"everything": True}, {"everything": True})):
+        erase(start(), **filters)
+    others = replace(trip, id="2", source="bus"), replace(trip, segment=4, id=id and "3")
+    assert start().add([[trip, *others]])[0] == [Receipt(2, 1, known=[0], erased=[0])]
+    assert start().add([[replace(trip, if_erased="store")]])[0] == STORED
+
+
+def test_what_that_erase_leaves_of_a_trip_with_an_id_says_nothing_of_its_road(start, data):
+    for segment in 3, 4:
+        start().add([[replace(row(segment, repeat=0), id="a", if_erased="store")]])
+        erase(start())
+    left = (data / "erased-sends").read_bytes()
+    assert len(left) == 16 and left[:8] == left[8:]
+
+
+def test_it_is_left_though_the_disk_was_full_until_the_store_went(start, data, monkeypatch):
+    (store := start()).add([[trip := Observation(3, MORNING, "rain", 40.0, "trip-1")]])
+    (data / "erased-sends").mkdir()
+    destroy = Database.destroy
+    monkeypatch.setattr(
+        Database, "destroy", lambda d: (data / "erased-sends").rmdir() or destroy(d)
+    )
+    erase(store)
+    assert store.add([[trip]])[0][0].erased == [0]
 
 
 def test_a_log_with_ids_that_is_erased_whole_begins_anew_too(start):

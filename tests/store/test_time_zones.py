@@ -15,7 +15,7 @@ from hivewise.node.store.sqlite.database import FILE_NAME
 from hivewise.node.store.store import Receipt
 from tests.store.commutes import STREET, drive
 from tests.store.test_clock_changes import sent
-from tests.store.trips import add, erase, full_disk, replace_store, shown
+from tests.store.trips import add, anew, erase, full_disk, replace_store, shown
 
 ZONE, THIRD = ZoneInfo("Europe/Copenhagen"), ZoneInfo("Asia/Kathmandu")
 LONDON = ZoneInfo("Europe/London")
@@ -98,7 +98,7 @@ def test_a_phone_hides_and_shares_as_if_its_zone_had_always_been_right(start):
     store = phone(THIRD)
     corrected = store.withheld(), shown(store)
     erase(store)
-    store.add([sent(legs, THIRD)])
+    store.add([anew(sent(legs, THIRD))])
     assert corrected == (store.withheld(), shown(store)) and all(corrected)
 
 

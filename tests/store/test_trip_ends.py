@@ -16,7 +16,7 @@ from hivewise.model.journeys import find_journeys
 from hivewise.node.store.learn.freshness import Freshness
 from tests.known.issues import known_issue, should
 from tests.store.commutes import STREET, drive, roads_of
-from tests.store.trips import erase, settled, shown
+from tests.store.trips import anew, erase, settled, shown
 
 ROUTE = range(10, 40)
 MORNING = datetime(2020, 1, 6, 8, 15)
@@ -258,7 +258,7 @@ def test_ends_go_with_the_trips_that_are_erased_and_come_with_what_is_left(phone
     erase(store, segments=list(range(10, 20)))
     assert 20 not in roads_of(store) and 25 in roads_of(store)
     erase(store)
-    store.add([[leg for leg in COMMUTES if leg.segment == 20]])
+    store.add([anew(leg for leg in COMMUTES if leg.segment == 20)])
     assert roads_of(store) == {20}
 
 

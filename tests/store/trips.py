@@ -24,6 +24,15 @@ def add(store, *seconds, **where):
     return store.add([[trip(s, **where) for s in seconds]])[1].estimates
 
 
+def anew(observations):
+    """As an app sends what it wants stored, though it was erased."""
+    return [replace(one, if_erased="store") for one in observations]
+
+
+def add_anew(store, *seconds, **where):
+    return store.add([anew(trip(s, **where) for s in seconds)])[1].estimates
+
+
 def erase(store, **filters):
     return store.erase(Erasure(**filters or {"everything": True}))
 

@@ -366,11 +366,21 @@ class Eraser:
 
     def _empty(self) -> None:
         stored, wishes = self._stored, self._controls.wishes
+        sends = list[bytes]()
+        with suppress(StoreError):  # a damaged store is erased all the same
+            for first in range(1, stored.table.last_number() + 1, SLICE):
+                trips = stored.table.numbered(range(first, first + SLICE))
+                sends.append(stored.erased_rows.of_sends(trips, lambda ride: True))
+        with suppress(StoreError):
+            stored.erased_rows.keep_sends(b"".join(sends))
+            sends = []
         stored.forget_all()
         self._database.destroy()
         if not wishes.erased:
             self._controls.drop_fingerprints()
-            stored.erased_rows.forget()
+            stored.erased_rows.forget_rows()
+        with suppress(StoreError):  # a disk that was full has the store's room now
+            stored.erased_rows.keep_sends(b"".join(sends))
         stored.note_emptied(wishes.emptied, wishes.erased)
 
     def _erasing_again(self) -> _Job:

@@ -4,11 +4,15 @@ Each leaves a keyed hash of all that makes it one row: its road, time, weather, 
 label. So nothing can be read back, and only a guess at the whole of a row can be confirmed.
 A road counts by its junctions and rough length, which outlast new ids, and again by its id and
 rough place, which outlast new junctions. For a map that keeps neither, it also counts by its
-place, length and heading in the store's own frame.
+place, length and heading in the store's own frame. A CSV may also move in a way that nothing
+shows, so there it counts by its length alone, for rows from before such a move.
 
 Another map cuts a ride into other legs. So an erased leg also leaves a hash of its journey's name
 with each few seconds that it took. That name changes if the trace has grown, so it needs both.
 Another map may also time more of it, so a ride that is erased whole leaves a hash of its digest.
+
+An erase of everything removes those, but an app may still retry what it once sent. So a second
+file keeps one hash for each send and each ride. With an id, that hash has no road in it.
 """
 
 import os
@@ -59,16 +63,16 @@ _Marks: TypeAlias = dict[bytes, bytearray]
 
 class ErasedRows:
     def __init__(self, folder: Path, secret: bytes) -> None:
-        self._path = folder / "erased-rows"
+        self._rows, self._sends = folder / "erased-rows", folder / "erased-sends"
         self._keyed = blake2b(key=secret, digest_size=_MARK_BYTES, person=b"erased rows")
         self._marks: _Marks | None = None
         """Once an import has needed them."""
 
     def keep(
-        self, trips: Iterable[Trip], roads: Roads, is_gone: Callable[[str], bool], apps_only: bool
+        self, trips: list[Trip], roads: Roads, is_gone: Callable[[str], bool], apps_only: bool
     ) -> None:
         """Before their deletion is committed. `is_gone` tells of a ride. Raises StoreError."""
-        marks, starts, ends, rides = list[int](), set[int](), set[int](), dict[str, Trip]()
+        marks, starts, ends = list[int](), set[int](), set[int]()
         for trip in filter(Trip.content, trips):
             if apps_only and not (trip.sent or trip.id):
                 continue
@@ -77,29 +81,49 @@ class ErasedRows:
                 marks += [self._of_ride(trip, n, trip.mode) for n in {*moments, _moment(trip, 0.5)}]
                 starts.add(self._of_ride(trip, _moment(trip, 0), trip.mode))
                 ends.add(self._of_ride(trip, _moment(trip, 1), trip.mode))
-                rides[trip.journey or ""] = trip
             labels, form, row = _labels(trip), trip.form(), roads.row(trip.road)
             flip = _APPS_ONLY * (apps_only and not is_of_ride(trip))
-            for place, rough in _places(trip, row) + _spots(row, roads.last.frame, (0,)):
+            places = _places(trip, row) + _spots(row, roads.last.frame, (0,))
+            if row and row.described and row.described.seen.line is None:
+                places += _anywhere(row, (0,))
+            for place, rough in places:
                 head, what = self._head(form, place)
                 tails = (self._tail(what, rough, trip.mode, label) for label in labels)
                 marks += [head | tail ^ flip for tail in tails]
-        marks += starts & ends
+        self._append(self._rows, _packed([*marks, *starts & ends]))
+        self.keep_sends(self.of_sends(trips, is_gone))
+
+    def of_sends(self, trips: Iterable[Trip], is_gone: Callable[[str], bool]) -> bytes:
+        """What is left of these even after an erase of everything."""
+        marks, rides = list[int](), dict[str, Trip]()
+        for trip in trips:
+            if (trip.id or trip.sent) and trip.content():
+                names = {whole_id(name) for name in (trip.name, trip.alias) if name}
+                labels: list[object] = [*names, *[(trip.source or None, trip.sent_as)] * trip.sent]
+                marks += [self._of_send(label, trip.form(), trip.mode) for label in labels]
+                if is_of_ride(trip):
+                    rides[trip.journey or ""] = trip
         for journey, trip in rides.items():
             if is_gone(journey) and (leg := stored_leg(trip)):
                 weather = leg.observation.weather
                 marks.append(self._of_trace(leg.digest or journey, weather, trip.mode))
-        if not marks:
+        return _packed(marks)
+
+    def keep_sends(self, content: bytes) -> None:
+        """Raises StoreError."""
+        self._append(self._sends, content)
+
+    def _append(self, path: Path, content: bytes) -> None:
+        if not content:
             return
-        content = b"".join(mark.to_bytes(_MARK_BYTES) for mark in sorted(marks))
         known, self._marks = self._marks, None
-        with explained(self._path):
-            with open(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
+        with explained(path):
+            with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
                 size = file.seek(0, os.SEEK_END)
                 file.seek(size - size % _MARK_BYTES)  # a crash may have cut the last one short
                 file.write(content)
                 sync_file(file)
-            sync_folder(self._path.parent)
+            sync_folder(path.parent)
         if known is not None:
             _add(known, content)
             self._marks = known
@@ -114,8 +138,12 @@ class ErasedRows:
         """
         if not (marks := self._loaded()):
             return False
-        o = arrival.observation
+        o, forms = arrival.observation, list(forms)
         modes, (labels, room) = _modes(o.mode), _sought(o)
+        if not is_of_file(o):
+            sent = whole_id(name_of(o.source, o.id)) if o.id else (o.source, o.segment)
+            if any(_count(marks, self._of_send(sent, f, mode)) for f in forms for mode in modes):
+                return True
         if o.journey and is_of_ride(trip := replace(arrival.trip, id=o.id)):
             middles = (self._of_ride(trip, _moment(trip, 0.5), mode) for mode in modes)
             if any(_count(marks, mark) for mark in middles):
@@ -126,6 +154,8 @@ class ErasedRows:
             places |= dict.fromkeys(_names(Segment(*o.logged_road, 0)))
         if day_of(o.time) < last.changed_on + 1:  # or it cannot have been erased on an earlier map
             places |= dict.fromkeys(_spots(row, last.frame, (0, -1, 1)))
+        if day_of(o.time) < last.adrift_on + 1:
+            places |= dict.fromkeys(_anywhere(row, (0, -1, 1)))
         flips = (0,) if is_of_file(o) else (0, _APPS_ONLY)
         near = [
             (head, what, size)
@@ -150,19 +180,22 @@ class ErasedRows:
         marks = (self._of_trace(name, weather, one) for name in names for one in _modes(mode))
         return any(_count(self._loaded(), mark) for mark in marks)
 
-    def forget(self) -> None:
+    def forget_rows(self) -> None:
         self._marks = None
-        with explained(self._path):
-            self._path.unlink(missing_ok=True)
+        with explained(self._rows):
+            self._rows.unlink(missing_ok=True)
 
     def _loaded(self) -> _Marks:
         if self._marks is None:
-            content = b""
-            with explained(self._path), suppress(FileNotFoundError):
-                content = self._path.read_bytes()
-            _add(marks := _Marks(), content)
+            marks = _Marks()
+            for path in self._rows, self._sends:
+                with explained(path), suppress(FileNotFoundError):
+                    _add(marks, path.read_bytes())
             self._marks = marks
         return self._marks
+
+    def _of_send(self, label: object, form: Form, mode: object) -> int:
+        return self._hash(repr((label, form[1:], mode)))
 
     def _of_ride(self, trip: Trip, moment: int, mode: object) -> int:
         return self._hash(repr((trip.journey, moment, trip.weather, mode)))
@@ -180,6 +213,11 @@ class ErasedRows:
     def _hash(self, text: str) -> int:
         (keyed := self._keyed.copy()).update(text.encode())
         return int.from_bytes(keyed.digest())
+
+
+def _packed(marks: list[int]) -> bytes:
+    """Sorted, so that they do not show the order of the trips."""
+    return b"".join(mark.to_bytes(_MARK_BYTES) for mark in sorted(marks))
 
 
 def _add(marks: _Marks, content: bytes) -> None:
@@ -226,6 +264,12 @@ def _spots(
         return []
     x, y, *rough = _spot(row.described.seen, frame)
     return [(("at", x + east, y + north), tuple(rough)) for east in steps for north in steps]
+
+
+def _anywhere(row: Road, steps: tuple[int, ...]) -> list[tuple[object, tuple[int, ...]]]:
+    """The lengths so many `steps` from its own."""
+    lengths = [_length(row.described.seen.road)] if row.described else []
+    return [(("long", length + step), ()) for length in lengths for step in steps]
 
 
 @lru_cache(maxsize=4096)

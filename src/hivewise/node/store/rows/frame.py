@@ -6,7 +6,7 @@ from typing import TypeAlias
 
 import msgspec
 
-from hivewise.model.carrying import RESURVEY_M, STAYS, Carry
+from hivewise.model.carrying import RESURVEY_M, STAYS, Carry, as_long
 from hivewise.model.citymap import CityMap, Segment, junctions
 
 _Point: TypeAlias = tuple[float, float]
@@ -28,6 +28,16 @@ class Frame(msgspec.Struct, frozen=True, array_like=True):
             if max(abs(east - west), abs(north - south)) <= RESURVEY_M:
                 carry = Carry(shift=complex(west, south))
         return Frame(tuple((carry or STAYS).point(*point) for point in self.axes), box)
+
+    def finds(self, roads: Sequence[Segment], earlier: "Frame", city: CityMap) -> bool:
+        """Whether most of these roads, which lie in an earlier frame, are where they were."""
+        shift = complex(*self.axes[0]) - complex(*earlier.axes[0])
+        found = 0
+        for road in roads:
+            near = city.near(x := road.x + shift.real, y := road.y + shift.imag, RESURVEY_M)
+            there = (one for one in near if city.distance_m(one, x, y) <= RESURVEY_M)
+            found += any(as_long(road.length_m, one.length_m) for one in there)
+        return 4 * found >= 3 * len(roads)
 
     def place(self, road: Segment) -> complex:
         origin, east, north = (complex(*point) for point in self.axes)

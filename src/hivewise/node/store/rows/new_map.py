@@ -130,6 +130,8 @@ class LastMap(msgspec.Struct, frozen=True):
     frame: Frame = Frame()
     apps_ids: bytes = b""
     """For each id of the apps' CSVs since then: a hash of it, and one of its road."""
+    adrift_on: float = 0
+    """When a map last came that `frame` could not follow."""
 
     def then(self, city: CityMap, ids: AppIds | None, now: float) -> "LastMap":
         own, marks, was = ids.map if ids else city, city.sample(_LANDMARKS), self.landmarks
@@ -149,6 +151,8 @@ class LastMap(msgspec.Struct, frozen=True):
             roads = dict.fromkeys([was.road, *unpacked(was.witnesses)])
             same: Same | None = "ids" if city.shares_ids_with(self.lineage) else None
             carry = compare(roads, city, geographic=was.geographic, same=same).carry
+        frame = self.frame.on(city, carry)
+        is_followed = carry or not was or frame.finds(unpacked(was.witnesses), self.frame, city)
         return LastMap(
             city.lineage,
             own.digest,
@@ -159,8 +163,9 @@ class LastMap(msgspec.Struct, frozen=True):
             RULES,
             self.renumbered_on if keeps_ids else now,
             self.changed_on if was is None or self.lineage[-1:] == (city.digest,) else now,
-            self.frame.on(city, carry),
+            frame,
             listed,
+            self.adrift_on if is_followed else now,
         )
 
 
