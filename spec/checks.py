@@ -51,6 +51,7 @@ MOVED, LOST = pasts("01", "12", "23"), pasts("012", "012")
 REINSTALLED = pasts("01", "02", faults=("reinstall",))
 NAMED = pasts("01", "01", begins="new", faults=("wipe", "restore", "reinstall any"))
 UNEVEN = {"boxes": 1, "changes": 2, "uneven": True}
+AGED = UNEVEN | {"ages": True}
 RESTORED = {"boxes": 4, "changes": 1, "restores": True}
 DEAF = {"deaf": True}
 
@@ -67,6 +68,7 @@ SIZES: dict[type, list[Size]] = {
         {"boxes": 4, "changes": 2},
         RESTORED,
         UNEVEN,
+        AGED,
         {"boxes": 3, "changes": 2, "carried": True},
     ],
     Tables: [TWO, THREE, SWAPPED, LEASE],

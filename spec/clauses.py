@@ -2,6 +2,7 @@
 
 from spec.apart import Apart
 from spec.checks import (
+    AGED,
     AND_BACK,
     ASKER,
     DEAF,
@@ -61,6 +62,9 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     ),
     "so does a list between, once phones have left those before it": (
         Successions, Without("*bare, ", ""), UNEVEN,
+    ),
+    "time ends a list only for a side that has a quorum with it": (
+        Successions, Without("max(seating.known_from, self.outlived)", "seating.oldest"), AGED,
     ),
     "a retired box counts until it knows": (
         Successions, Without("if self._left.get(s, 0) >= number", ""), {},
@@ -146,7 +150,7 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
         Foundings, Without("born_at + SETTLE_S + EPOCH_S", "born_at + GRACE_S"), {},
     ),
     "a list that phones have left counts until the next is settled": (
-        Successions, Without("max(seating.lists, lists, key=len)", "seating.lists"), {},
+        Successions, Without("(ended), lists, key=len)", "(ended), [], key=len)"), {},
     ),
     "most wall clocks must agree": (
         Clocks, Without("if 2 * len(near - silent) > among", "if True"), FEW_RESET,

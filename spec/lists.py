@@ -141,42 +141,52 @@ class Successions:
     class State(NamedTuple):
         lists: tuple
         boxes: tuple
-        """For each: the number of its list, and the two parts of `Succession.told`."""
+        """For each: the number of its list, and the three parts of `Succession.told`."""
+        month: int = 0
+        """By every calendar, phones have left the lists before this one."""
 
     def __init__(
         self, rule: Rule, boxes: int, changes: int, restores: bool = False, carried: bool = False,
-        uneven: bool = False,
+        uneven: bool = False, ages: bool = False,
     ) -> None:  # fmt: skip
         """With `restores`, any of the others may also have gone back to its first list. With
         `carried`, a phone or the operator may take a settled list from any box to any other. With
         `uneven`, a cut may end a meeting when only one of its boxes knows that the list is settled.
         Nothing is then claimed of holding up, which depends on whom a box has heard in the meeting.
+        With `ages`, a month passes once, and ends the lists that were replaced before it.
         """
         self.rule, self.changes, self.restores, self.carried = rule, changes, restores, carried
-        self.uneven = uneven
-        self.start = self.State((_founded(rule, boxes),), ((1, 1, ()),) * boxes)
-        self._seating = cache(lambda contents: rule.Seating(rule.HubList(contents)))
+        self.uneven, self.ages = uneven, ages
+        self.start = self.State((_founded(rule, boxes),), ((1, 1, (), 0),) * boxes)
+        self._seating = cache(
+            lambda contents, month=0: rule.Seating(
+                rule.HubList(contents).aged(month + rule.IN_USE_S)
+            )
+        )
         self._meet = cache(self._meet)
 
     def _groups(self, s: State):
         """Each, with what its boxes know after meeting, and whether it has a third, and two."""
         for size in range(1, len(s.boxes) + 1):
             for group in combinations(range(len(s.boxes)), size):
-                yield group, *self._meet(s.lists, group, frozenset(s.boxes[n] for n in group))
+                known = frozenset(s.boxes[n] for n in group)
+                yield group, *self._meet(s.lists, s.month, group, known)
 
-    def _meet(self, lists: tuple, group: tuple[int, ...], known: frozenset):
+    def _meet(self, lists: tuple, month: int, group: tuple[int, ...], known: frozenset):
         rule, number = self.rule, max(known)[0]
-        seating, succession = self._seating(lists[number - 1]), rule.Succession()
-        for _, settled, left in known:
-            succession.hear((settled, dict(left)))
+        seating, succession = self._seating(lists[number - 1], month), rule.Succession()
+        for _, settled, left, outlived in known:
+            succession.hear((settled, dict(left), outlived))
         seats = [n + rule.FIRST_LISTED for n in group]
         succession.hear((0, {seat: at for seat, at in seating.retired.items() if seat in seats}))
         hubs = sum(1 << seat for seat in seats) & seating.listed
         if most := bool(hubs) and succession.has_most(hubs, seating):
             succession.hear((number, {}))
-        settled, left = succession.told()
-        after = number, settled, tuple(left.items())
-        return after, rule.has_a_third(hubs, succession.held(seating)), most
+        third = rule.has_a_third(hubs, succession.held(seating))
+        if third and month:
+            succession.outlive(seating.oldest)
+        settled, left, outlived = succession.told()
+        return (number, settled, tuple(left.items()), outlived), third, most
 
     def after(self, s: State):
         for group, known, _, most in self._groups(s):
@@ -189,27 +199,31 @@ class Successions:
                 )
                 yield f"{group} meet, and only {first} learns of it", s._replace(boxes=boxes)
         for word in {box[1] for box in s.boxes} if self.carried else ():
-            for n, (held, settled, left) in enumerate(s.boxes):
-                told = max(held, word), max(settled, word), left
+            for n, (held, settled, *rest) in enumerate(s.boxes):
+                told = max(held, word), max(settled, word), *rest
                 boxes = (*s.boxes[:n], told, *s.boxes[n + 1 :])
                 yield f"{n} is told that {word} is settled", s._replace(boxes=boxes)
         last, number = s.lists[-1], len(s.lists) + 1
+        for month in range(2, number) if self.ages and not s.month else ():
+            yield f"list {month} is a month old", s._replace(month=month)
         for count in (1, 2) if number <= self.changes + 1 else ():
             added = last.adding(_names(count, len(s.boxes)), number)
-            boxes = (*s.boxes, *[(number, 0, ())] * count)
-            yield f"{count} are added", self.State((*s.lists, added), boxes)
+            boxes = (*s.boxes, *[(number, 0, (), 0)] * count)
+            yield f"{count} are added", s._replace(lists=(*s.lists, added), boxes=boxes)
             closed = added.closing(number)
-            yield f"{count} are added, as phones know", self.State((*s.lists, closed), boxes)
+            after = s._replace(lists=(*s.lists, closed), boxes=boxes)
+            yield f"{count} are added, as phones know", after
             staying, retired = [e.name for e in last.seats if not e.removed], last
             for name in staying[1:][-count:]:
                 retired = retired.retiring(name, number)
             boxes = ((number, *s.boxes[0][1:]), *s.boxes[1:])
-            yield f"{count} are retired, and box 0 is told", self.State((*s.lists, retired), boxes)
+            after = s._replace(lists=(*s.lists, retired), boxes=boxes)
+            yield f"{count} are retired, and box 0 is told", after
 
     def broken(self, s: State) -> bool:
         groups = list(self._groups(s))
         quorums = [set(group) for group, _, third, _ in groups if third]
-        for group, (number, settled, _), _, _ in () if self.uneven else groups:
+        for group, (number, settled, *_), _, _ in () if self.uneven else groups:
             (succession := self.rule.Succession()).hear((settled, {}))
             hubs = sum(1 << n + self.rule.FIRST_LISTED for n in group)
             if succession.is_held_up_by(hubs, self._seating(s.lists[number - 1])):

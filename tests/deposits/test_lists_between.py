@@ -1,7 +1,12 @@
 """A list that one side passes over may have been settled on another."""
 
 import pytest
+from msgspec.structs import replace
 
+from hivewise.pki.hublist import IN_USE_S
+from hivewise.routing import saved
+from hivewise.routing.greetings import encode
+from hivewise.routing.hub.messages import Annals
 from tests.deposits.operator import LABELS_S, sign
 from tests.deposits.town import ROAD, Town
 
@@ -70,3 +75,58 @@ def test_no_receipt_comes_while_only_the_new_boxes_know_that_their_list_is_settl
     assert town.status("ann").shared_s is not None
     heal()
     town.until_receipt("ann", 30)
+
+
+def a_month_passes(town, boxes):
+    for box in boxes:
+        hubs = town.devices[box].hubs
+        hubs.current = hubs.current.aged(hubs.current.number + IN_USE_S)
+        town.network.call(town.devices[box], lambda router, hubs=hubs: hubs.on_change())
+
+
+def grow_quietly(town):
+    sign(town, "f0", lambda contents, number: contents.adding(NEW, number))
+    for box in NEW:
+        town.add_box(box)
+    town.run(20)
+
+
+@pytest.mark.long
+def test_a_side_whose_list_was_passed_over_does_not_vouch_a_month_later():
+    town = Town(3, lease_s=0)
+    town.run(10)
+    backups = {box: town.backup(box) for box in OLD}
+    grow_quietly(town)
+    town.partition(*NEW, "bob")
+    town.kill(*OLD)
+    for box in OLD:
+        town.restore(box, backups[box])
+    replace_the_new_boxes(town)
+    town.publish("ann", {ROAD: 0.95})
+    town.run(30)
+    a_month_passes(town, NEW)
+    town.run(2 * LABELS_S)
+    assert town.status("ann").shared_s is None
+    assert town.says("f3") != ("bob", None)
+
+
+@pytest.mark.parametrize("how", ["running", "restarted", "one wiped", "upgraded"])
+def test_the_first_boxes_are_not_needed_once_they_have_seen_the_month_out(how):
+    town = Town(3, lease_s=0)
+    town.run(10)
+    grow_quietly(town)
+    if how == "upgraded":
+        town.kill(*OLD)
+        town.run(5)
+    a_month_passes(town, NEW)
+    town.run(5)
+    town.kill(*OLD * (how != "upgraded"), *NEW * (how != "running"))
+    for box in NEW * (how != "running"):
+        device = town.devices[box]
+        if how == "upgraded":
+            annals = saved.read(device.shelf[saved.ANNALS], Annals)
+            device.shelf[saved.ANNALS] = encode(replace(annals, outlived=None))
+        town.wipe(box) if (how, box) == ("one wiped", "f6") else town.start(box)
+        a_month_passes(town, [box])
+    town.run(15)
+    assert all(town.devices[box].router.role.hearing.spell.lasts(town.now) for box in NEW)

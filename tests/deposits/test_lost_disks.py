@@ -178,7 +178,7 @@ def test_boxes_that_never_heard_of_their_retirement_go_on_counting(months):
     contents = Contents().adding("ab", 1).adding("cd", 2).retiring("a", 2).retiring("b", 2)
     seating = seating_of(HubList(contents).aged(months * IN_USE_S + 2))
     assert not Succession().has_most(seating.listed, seating)
-    (heard := Succession()).hear((2, {}))
+    (heard := Succession()).hear((2, {}, 2))
     assert heard.has_most(seating.listed, seating) and heard.held(seating) == [seating.listed]
 
 

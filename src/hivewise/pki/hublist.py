@@ -194,6 +194,8 @@ class HubList:
         self.contents, self.number = contents, contents.number
         self.signed = signed
         """As it travels between nodes."""
+        self.signed_oldest = contents.oldest
+        """`Contents.oldest`, before time had moved it on."""
         entries = [(seat, entry) for seat, entry in enumerate(contents.seats) if entry]
         self.names = {seat: entry.name for seat, entry in entries if not entry.removed}
         self.seat_of = {name: seat for seat, name in self.names.items()}
@@ -233,7 +235,9 @@ class HubList:
         oldest = min([self.contents.oldest_at(unix_s), *lately])
         if oldest <= self.contents.oldest:
             return self
-        return HubList(self.contents.closing(oldest), self.signed)
+        aged = HubList(self.contents.closing(oldest), self.signed)
+        aged.signed_oldest = self.signed_oldest
+        return aged
 
 
 NO_HUBS: Final = HubList(Contents())

@@ -206,8 +206,9 @@ class Seating:
                 return [
                     f"a phone may know only {' '.join(names[:8])}{' ...' * (len(names) > 8)}, so "
                     "all answers are labelled unless over a third of those hubs are up. That "
-                    f"ends {IN_USE_S // DAY_S} days after the others were enrolled. Once they run, "
-                    "and every phone has been online since, end it with "
+                    f"ends {IN_USE_S // DAY_S} days after the others were enrolled, or when those "
+                    "hubs are next up. Once the others run, and every phone has been online since, "
+                    "end it with "
                     "`hivewise ca publish CA --phones-know`"
                 ]
         return []
@@ -225,8 +226,8 @@ class Seating:
         return [
             f"{effect}, since only {least:.0%} of a recent list are still hubs, and the rest may "
             "be serving phones that are cut off. Once they are off for good, run "
-            f"`hivewise ca retire CA --switched-off {names}`. If two thirds of that list hear "
-            f"of the new one, it also ends {IN_USE_S // DAY_S} days after they were retired"
+            f"`hivewise ca retire CA --switched-off {names}`. If `ca publish --fleet` has recorded "
+            f"the new list, it also ends {IN_USE_S // DAY_S} days after they were retired"
         ]
 
     def _relays(self, promoted: Sequence[str] = ()) -> set[str]:

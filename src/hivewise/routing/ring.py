@@ -106,6 +106,8 @@ class Seating:
     def __init__(self, hubs: HubList) -> None:
         self.number, self.oldest, self.count = hubs.number, hubs.contents.oldest, len(hubs.names)
         self.listed = hubs.members << FIRST_LISTED
+        self.known_from = max(hubs.signed_oldest, hubs.contents.settled)
+        """Every later list has its holders count two thirds on this one, or on one after it."""
         self._hubs = hubs
         self.lists = self.lists_since(self.oldest)
         self._wide_from = hubs.contents.wide_from

@@ -87,10 +87,16 @@ class Succession:
     and two thirds need be counted on no other. But a list between the two may have been settled
     unknown to this side. Once phones have left those before it, it is *bare*: it can have a quorum
     without them, so it counts too.
+
+    Phones also leave a list by time alone, but the other side may have passed over the next one
+    before that. So time never gives a side a quorum. It ends a list only for one that has a quorum
+    with it, which shows that no later list is settled.
     """
 
     def __init__(self) -> None:
         self.settled = 0
+        self.outlived = 0
+        """The oldest list that phones used when this side last had a quorum."""
         self._left: dict[int, int] = {}
         """The seats of retired boxes, each with a list that the box is known to hold."""
         self._seating: Seating | None = None
@@ -101,7 +107,8 @@ class Succession:
             lists = seating.lists_since(self.settled)
             bare = seating.lists_since(self.settled, until=seating.oldest)
             self._seating, self._lists = seating, list({*lists[:1], *bare, *lists[-1:]})
-            self._held = max(seating.lists, lists, key=len)
+            ended = min(seating.oldest, max(seating.known_from, self.outlived))
+            self._held = max(seating.lists_since(ended), lists, key=len)
             retired = seating.retired.items()
             self._gone = sum([1 << s for s, number in retired if self._left.get(s, 0) >= number])
 
@@ -121,11 +128,17 @@ class Succession:
         are_enough = has_two_thirds(hubs | ~seating.listed, last)
         return has_a_third(hubs & seating.listed, last) and not are_enough
 
-    def told(self) -> tuple[int, dict[int, int]]:
-        return self.settled, dict(self._left)
+    def outlive(self, oldest: int) -> None:
+        if oldest > self.outlived:
+            self.outlived, self._seating = oldest, None
 
-    def hear(self, told: tuple[int, dict[int, int]]) -> None:
+    def told(self) -> tuple[int, dict[int, int], int]:
+        return self.settled, dict(self._left), self.outlived
+
+    def hear(self, told: tuple[int, dict[int, int]] | tuple[int, dict[int, int], int]) -> None:
         """A list that is settled, and retired boxes that have heard of later ones."""
+        if len(told) > 2:
+            self.outlive(told[2])
         settled, known = max(self.settled, told[0]), [*self._left.items(), *told[1].items()]
         left = {seat: number for seat, number in sorted(known) if number > settled}
         if (settled, left) != (self.settled, self._left):

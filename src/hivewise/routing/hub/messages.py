@@ -32,7 +32,7 @@ whether the sender's wall clock has been reset, and the doubt that it votes for.
 Met: TypeAlias = tuple[tuple[Count, ...], Count, Count]
 """Of the receiver: the first disk that the sender met in it and the last few, the run in which the
 last had taken most writes, and how many."""
-Settled: TypeAlias = tuple[Count, dict[Seat, Count]]
+Settled: TypeAlias = tuple[Count, dict[Seat, Count], Count]
 """What `rule.Succession` knows."""
 
 
@@ -257,7 +257,7 @@ class Annals(Message):
     """What it knows of the network's past. recovery.py has the values."""
     quorum_list: Count = 0
     """The last under which it had a quorum, with this disk."""
-    succession: Settled = (0, {})
+    succession: tuple[Count, dict[Seat, Count]] = (0, {})
     checked_by: Count = 0
     intact_from: Count = 0
     disk: Count = 0
@@ -287,6 +287,8 @@ class Annals(Message):
     """Those that it trusted then."""
     later_disks: dict[str, tuple[Count, ...]] = {}
     """Those that have replaced `first_disks`, the latest last."""
+    outlived: Count | None = None
+    """The rest of `succession`. Release 0.8.0 wrote none, and went by the calendar."""
 
 
 ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, TooSlow, Passed, Carried, Post

@@ -65,6 +65,7 @@ def _recall(host: Host, shelved: dict[bytes, bytes], disk: Disk) -> Annals:
         fresh = Annals([], is_new and settings.kind == "fog", _NEW if is_new else _LOST)
     else:  # the other map's deposits are lost, but it still knows the list and the lease
         fresh = Annals([], False, annals.past)
+    fresh.outlived = 0 if annals is None else annals.outlived
     fresh.lapsed_by = 0 if annals is None else annals.lapsed_by or 0
     if not (settings.restored or keepers_rows(shelved)):
         fresh.fresh_from = settings.fresh_from * (settings.kind == "fog")
@@ -91,7 +92,8 @@ class Past:
             annals.loss = max([0, *[at for at in losses if at <= (annals.quorum_list or at)]])
         self._is_vetted = not annals.first_disks or host.settings.kind != "fog"
         annals.disk = annals.disk or self._new_epoch()
-        hearing.lists.hear(annals.succession)
+        outlived = members.seating.oldest if annals.outlived is None else annals.outlived
+        hearing.lists.hear((*annals.succession, outlived))
         has_lost_disk = not (annals.past or annals.quorum_list)
         self._remarks, remarks.lacks_past = remarks, annals.past == _LOST
         remarks.forgetful = remarks.lacks_past and host.settings.kind == "fog"
@@ -115,7 +117,8 @@ class Past:
         self._follow_list()
         if self.has_quorum() and not self.has_news_of_loss():  # even with its disk unread
             self._quorum_in = self._hearing.spell
-        annals.succession = self._hearing.lists.told()
+        settled, left, annals.outlived = self._hearing.lists.told()
+        annals.succession = settled, left
         self._remarks.lacks_past = annals.past == _LOST
         spell = self._hearing.spell
         is_told = spell.lasts(self._agenda.now) and spell.heard_at > self._hearing.leaned_at
@@ -134,6 +137,8 @@ class Past:
             hearing.take_list(self._members.present, self._seating, seating, now)
         if (settled := self._host.hubs.current.contents.settled) > hearing.lists.settled:
             hearing.lists.hear((settled, {}))
+        if self.has_quorum():
+            hearing.lists.outlive(seating.oldest)
         self._seating = seating
         hearing.is_needed = has_a_third(1 << self._members.seat, hearing.lists.held(seating))
         holds_up = partial(hearing.lists.is_held_up_by, seating=seating)
