@@ -10,7 +10,6 @@
 
 **Fix.** Every arrival is, unless its sender asks otherwise. A send with no id is known by its content. An erase of a whole source now leaves hashes too, which only apps' sends are checked against.
 
-**Cost.** An app that corrects a ride must give `with_erased`. An erase of everything promises to leave no hash, so after it a resent trip and a new one are the same input to the same device.
-A horizon in time would need no hash, but would drop late trips that were never erased.
+**Cost.** An app that corrects a ride must give `with_erased`. An erase of everything was left out at first: see [bug 1803](1803-resent-after-erasing-everything.md).
 
 **Test.** `tests/store/test_rows_like_erased_ones.py::test_an_erased_trip_that_an_app_sends_again_is_left_out`, and `tests/rides/test_exports.py`.

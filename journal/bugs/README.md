@@ -823,13 +823,13 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1800](1800-new-market-day-is-missed.md) | A day that began to differ was missed for up to ten weeks | fixed |
 | [1801](1801-regrouped-days-show-two-trips.md) | Days that were grouped anew could show two trips by difference | fixed |
 | [1802](1802-longest-summers-and-ended-roadworks.md) | A lull lapsed as the longest summers ended, and ended roadworks were labelled | fixed |
-| [1803](1803-resent-after-erasing-everything.md) | After an erase of everything, a trip that an app sends again is stored | open |
+| [1803](1803-resent-after-erasing-everything.md) | After an erase of everything, a trip that an app sends again is stored | fixed |
 | [1820](1820-phone-behind-a-slow-box.md) | A phone that reaches only a very slow box has late receipts | open |
 | [1840](1840-handover-waits-out-a-back-off.md) | A handover waited out a back-off whose cause had ended | fixed |
 | [1860](1860-old-phone-at-a-busy-box.md) | A phone of 0.8.0 whose only box was busy or slow had no label | fixed |
 | [1861](1861-older-list-among-many-boxes.md) | Among over 64 boxes, restored ones let stale keepers vouch | open |
 | [1900](1900-a-list-between-had-a-quorum.md) | A list between the settled one and the latest had a quorum of its own | fixed |
-| [1901](1901-a-list-that-was-passed-over-ages.md) | A list that was passed over gets a quorum when phones leave the one before | open |
+| [1901](1901-a-list-that-was-passed-over-ages.md) | A list that was passed over gets a quorum when phones leave the one before | fixed |
 | [1920](1920-other-delays-that-keep-a-phone-out.md) | A phone that delay keeps from every box can be missed with no label | open |
 | [1940](1940-wiped-boxes-swamp-slow-keepers.md) | Many wiped boxes that return together swamp slow keepers | open |
 | [1941](1941-strained-boxes-put-off-repair.md) | Boxes that stay strained put off the deposits that they need | open |
