@@ -106,9 +106,7 @@ def test_a_phone_is_at_home_with_a_keeper_of_its_own_roads():
 
 
 @pytest.mark.long
-def test_in_a_grid_of_boxes_an_entry_soon_sends_straight_to_the_keeper():
+def test_among_many_boxes_an_entry_sends_straight_to_the_keeper():
     town = Town(140)
     roads = [town.context(segment) for segment in range(0, 256, 16)]
-    town.run(10)
-    assert town.status("f139").gauges["direct_links"] > 0
     assert max(len(town.ask("f139", road).visits) - 1 for road in roads) == 1

@@ -1,4 +1,4 @@
-"""`hivewise fleet` on real nodes, its census on a city's grid, and the alert rules."""
+"""`hivewise fleet` on real nodes, its census of a city, and the alert rules."""
 
 import asyncio
 import json
@@ -16,7 +16,6 @@ import hivewise
 from hivewise.links.agenda import Agenda
 from hivewise.node.fleet.census import Census
 from hivewise.node.fleet.messages import MAX_WAIT_MS, Report, RollCall
-from hivewise.routing.params import GRID
 from hivewise.routing.ring import FIRST_LISTED
 from tests.client.town import answered, eventually, http
 
@@ -79,8 +78,12 @@ async def test_a_box_counts_its_phones_and_a_phone_cannot_survey(town, box):
     assert status == 400 and "no hub" in body["error"]
 
 
-class Grid:
-    """Real censuses, on hubs that are linked along rows and columns by a queue."""
+def parent(seat):
+    return FIRST_LISTED + (seat - FIRST_LISTED - 1) // 2
+
+
+class Tree:
+    """Real censuses, on hubs that are linked by a queue. Word of each comes up a binary tree."""
 
     def __init__(self, count, silent=()):
         self.agenda, self.queue, self.sent, self.links = Agenda(0.0), deque(), 0, {}
@@ -92,15 +95,18 @@ class Grid:
             seat=seat,
             is_present=self.seats.__contains__,
             link_to=lambda other: self.link(seat, other),
+            source=lambda other, since: self.toward(seat, other),
             seating=SimpleNamespace(seat_of=self.seats),
         )
         return Census(self.agenda, lambda: mesh, lambda _: Report(seat, "1", 0, 0, True, 0, {}))
 
     def link(self, one, other):
-        (row, column), (to_row, to_column) = (divmod(s - FIRST_LISTED, GRID) for s in (one, other))
-        if row == to_row or column == to_column:
+        if one == parent(other) or other == parent(one):
             return self.links.setdefault((one, other), End(self.queue, one, other))
         return None
+
+    def toward(self, one, other):
+        return self.link(one, other) or self.toward(one, parent(other))
 
     def survey(self):
         got, first = [], self.hubs[FIRST_LISTED]
@@ -124,21 +130,21 @@ class End:
 
 
 def test_a_census_of_a_city_takes_two_messages_a_box():
-    grid = Grid(10_000)
-    assert grid.survey() == list(grid.seats)
-    assert grid.sent == 2 * 9_999 and grid.agenda.now == 0
+    tree = Tree(10_000)
+    assert tree.survey() == list(tree.seats)
+    assert tree.sent == 2 * 9_999 and tree.agenda.now == 0
 
 
 def test_a_silent_box_costs_no_report_of_those_beside_it():
-    grid = Grid(300, silent={silent := FIRST_LISTED + GRID + 5})
-    assert grid.survey() == [seat for seat in grid.seats if seat != silent]
+    tree = Tree(300, silent={silent := FIRST_LISTED + 200})
+    assert tree.survey() == [seat for seat in tree.seats if seat != silent]
 
 
 def test_a_roll_call_from_a_node_that_is_not_listed_is_ignored():
-    grid = Grid(10)
-    phone = End(grid.queue, FIRST_LISTED, "phone")
-    grid.hubs[FIRST_LISTED].on_roll_call(phone, RollCall(1, list(grid.seats), MAX_WAIT_MS))
-    assert not grid.queue
+    tree = Tree(10)
+    phone = End(tree.queue, FIRST_LISTED, "phone")
+    tree.hubs[FIRST_LISTED].on_roll_call(phone, RollCall(1, list(tree.seats), MAX_WAIT_MS))
+    assert not tree.queue
 
 
 async def test_a_box_or_a_phone_has_every_metric_that_an_alert_reads(town, box):

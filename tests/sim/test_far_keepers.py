@@ -1,13 +1,9 @@
-"""Among so many hubs that most keepers are two links away, deposits and asks still arrive."""
-
-from itertools import product
-from types import SimpleNamespace
+"""Among so many hubs that most keepers are no neighbours, deposits and asks still arrive."""
 
 import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import SLOT_BITS
-from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.params import FULL_MESH, GRACE_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import (
@@ -101,17 +97,3 @@ def test_a_keeper_dials_an_expert_when_both_hubs_between_them_are_dead():
     story.run(GRACE_S)
     story.load([keeper], ROADS[:1], 8, 3)
     assert {one.node for one in story.load([keeper], ROADS[:1], 8, 2)} == {expert}
-
-
-@pytest.mark.source
-@pytest.mark.long
-def test_an_ask_for_a_far_home_is_given_only_to_a_hub_that_is_its_neighbour(city):
-    """Word of the home may have come through any hub, but an ask has no hop for a third."""
-    members = members_of(city, "f129")
-    paths, names = Paths(city.devices["f129"].router.parts.host, members), members.seating.names
-    # As on a longer list, where hubs do not say whom they are linked to.
-    links = [SimpleNamespace(seat=seat, linked=b"") for seat in filter(members.is_neighbour, names)]
-    pairs = [
-        pair for pair in product(links, filter(members.is_far, names)) if paths.leads_to(*pair)
-    ]
-    assert {members_of(city, names[link.seat]).is_far(home) for link, home in pairs} == {False}

@@ -1,8 +1,8 @@
 """Gathers a report from each hub, over the links that hubs have anyway.
 
 A hub splits the seats that it is asked for among its neighbours, and replies once, when they all
-have or its time is up. Each seat goes down one branch, so nothing is flooded. On the grid that is
-two levels. Each level has less time than the one above, which also ends any circle.
+have or its time is up. Each seat goes down one branch, the way that word of it came, so nothing
+is flooded. Each level has less time than the one above, which also ends any circle.
 """
 
 from collections.abc import Callable, Iterable
@@ -15,10 +15,10 @@ from hivewise.links.link import Link
 from hivewise.node.fleet.messages import Report, Reports, RollCall
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.params import PRESENT_S
-from hivewise.routing.ring import corners
 
 MAX_ROUNDS: Final = 256
-_LEVEL_MS: Final = 400
+_LEVEL_MS: Final = 125
+"""That allows 24 levels. Word of a hub among 30,000 passes about 15 others."""
 
 
 @dataclass(slots=True)
@@ -63,10 +63,8 @@ class Census:
             link.send(RollCall(number, sorted(theirs), wait_ms - _LEVEL_MS))
 
     def _toward(self, members: Membership, seat: int) -> Link | None:
-        for via in (seat, *corners(members.seat, seat)):
-            if members.is_present(via) and (link := members.link_to(via)) is not None:
-                return link
-        return members.source(seat, self._agenda.now - PRESENT_S)
+        link = members.link_to(seat) if members.is_present(seat) else None
+        return link or members.source(seat, self._agenda.now - PRESENT_S)
 
     def on_roll_call(self, link: Link, call: RollCall) -> None:
         """Only a listed hub may ask, so that no rider's phone can set the whole city to work."""

@@ -37,6 +37,7 @@ from hivewise.routing.hub.forward.question import Serving
 from hivewise.routing.hub.forward.route import Splitting
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
+from hivewise.routing.hub.membership.on_demand import OnDemand
 from hivewise.routing.hub.membership.remarks import zone_marks
 from hivewise.routing.hub.membership.rosters import Rostering
 from hivewise.routing.hub.membership.versions import Versions
@@ -47,7 +48,7 @@ from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.sync import Merging
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.interface import Host
-from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, PRESENT_S, ROSTER_HUBS
+from hivewise.routing.params import EPOCH_S, GRACE_S, PRESENT_S, ROSTER_HUBS
 from hivewise.routing.parts import Parts
 from hivewise.routing.ring import FIRST_LISTED, seating_of, seats_in
 from hivewise.routing.rosters import better_roster, roster_of
@@ -84,7 +85,8 @@ class Hub:
         keepers = Keepers(host, members)
         self.tables = tables = Tables(host, members, mesh.remarks, keepers, hearing, shelved)
         mesh.begin()
-        self._ways = ways = Ways(host, links, members, keepers, hearing)
+        self._far = OnDemand(host, links, members)
+        self._ways = ways = Ways(host, self._far, members, keepers, hearing)
         self._merging = Merging(host, members, keepers, hearing, tables, ways)
         self._intake = intake = Intake(host, members, mesh.remarks, keepers, hearing, tables, ways)
         calls, visits, expert = parts.calls, parts.visits, parts.expert
@@ -124,7 +126,7 @@ class Hub:
             answering,
         )
         self._serving.from_copy = self.copies.reply
-        self._splitting = Splitting(parts, members, self._serving, self.copies.has_copy_for)
+        self._splitting = Splitting(parts, members, ways, self._serving, self.copies.has_copy_for)
         self._riders.add_load, self._riders.recalled = visits.add_load, memory.roster
         self._serving.follow_up = live.follow_up
         self._door, self._old_callers = Door(host.agenda, host.wire), OldCallers(host, links)
@@ -135,7 +137,6 @@ class Hub:
         self._versions = Versions(host, directory, parts.protocol)
         self._volunteers = Volunteers(host, mesh)
         self._strangers, self._has_roster = strangers, False
-        self._direct: set[Neighbour] = set()
         self._memory, self._saved = memory, (-1, False, False, 0)
         self._placed_for = -1
         self._review_at = self._sweep_at = self._report_at = self._nudged_at = -inf
@@ -250,7 +251,10 @@ class Hub:
         gauges["contexts_kept"] = sum([table.context_count for table in tables])
         gauges["records_kept"] = sum([table.record_count for table in tables])
         self.copies.report(gauges)
-        gauges["direct_links"] = len(self._ways.direct)
+        gauges["direct_links"], counters["dials_on_demand"] = (
+            len(self._far.by_seat),
+            self._far.dialled,
+        )
         gauges["other_protocols"] = self._versions.others()
         counters["forwards"] = self._serving.forwards
         counters["forwards_corrected"] = self._serving.forwards_corrected
@@ -262,11 +266,10 @@ class Hub:
     # What the links report
 
     def linked(self, link: Neighbour) -> None:
-        if self._ways.dialled_direct(link):
-            self._direct.add(link)
+        self._far.linked(link)
         if link.session.role != "phone":
             account, has_most = self._lone_account(), self._has_most()
-            link.send(h.Speaks(self._parts.protocol, link in self._direct, account, has_most))
+            link.send(h.Speaks(self._parts.protocol, link.on_demand, account, has_most))
 
     def _has_most(self) -> bool:
         return self._agenda.now <= self.hearing.most_at + PRESENT_S
@@ -276,24 +279,19 @@ class Hub:
 
     def _on_speaks(self, link: Neighbour, speaks: h.Speaks) -> None:
         self._versions.hear(link, speaks)
-        if speaks.direct:
-            self._direct.add(link)
+        link.on_demand |= speaks.direct
         self.greeted(link)
 
     def greeted(self, link: Neighbour) -> None:
         member = link.member
         self._versions.greeted(link)
-        if member is None or (link.is_fellow and link not in self._direct):
+        if member is None or (link.is_fellow and not link.on_demand):
             self.mesh.greeted(link)
-        elif link.is_fellow and link.name in self.mesh.directory.seating.seat_of:
-            self._ways.direct[self.mesh.directory.seating.seat_of[link.name]] = link
+        if link.is_fellow:
+            self._far.greeted(link)
 
     def parted(self, link: Neighbour) -> None:
-        if link in self._direct:
-            self._direct.remove(link)
-            direct = self._ways.direct
-            for seat in [seat for seat, one in direct.items() if one is link]:
-                del direct[seat]
+        self._far.parted(link)
         self._riders.parted(link)
         self._live.link_changed(link)
         self.mesh.parted(link)
@@ -389,7 +387,7 @@ class Hub:
     # The tick
 
     def _presence_changed(self, lost: int) -> None:
-        self._ways.lost(lost)
+        self._far.lost(lost)
         self._parts.depositing.hubs_changed(self._needy)
 
     def members_now(self) -> Membership:
@@ -441,8 +439,7 @@ class Hub:
             if len(mesh.directory.own.standbys) < MAX_STANDBYS:
                 self._riders.name_standbys()  # while the first phones are still in touch
             self._volunteers.tick(self._riders.zones)
-            if mesh.directory.seating.count > FULL_MESH and mesh.linking.complete:
-                self._ways.link_ahead(self._parts.host.city.zones)
+            self._far.tick()
             mesh.listening.harbour.note_own(self._parts.depositing.unreceipted(), now)
             for link in [*[one for one in mesh.peers if one.foreign], *self._versions.mended()]:
                 self.greeted(link)  # this hub has taken another map

@@ -22,9 +22,10 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 
 class Neighbour(Link):
     __slots__ = (
-        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "compared", "fault",
-        "foreign", "hello", "late", "linked", "load", "load_at", "member", "phones", "retest_at",
-        "revoked_at", "same_protocol", "seat", "settled", "spares", "steady", "usual_rtt_s",
+        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "compared", "far_seat",
+        "fault", "foreign", "hello", "late", "linked", "load", "load_at", "member", "on_demand",
+        "phones", "retest_at", "revoked_at", "same_protocol", "seat", "settled", "spares", "steady",
+        "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -44,6 +45,8 @@ class Neighbour(Link):
         """The checksums of its revocations and of this hub's, when it was last asked for them."""
         self.seat = -1
         """Set on a hub, if the directory bears that out."""
+        self.on_demand, self.far_seat = False, -1
+        """Whether it is a link between hubs that has no heartbeats, and then that hub's seat."""
         self.linked = b""
         """The hubs to which it says that it has links."""
         self.settled = 0

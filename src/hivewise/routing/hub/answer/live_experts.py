@@ -159,7 +159,9 @@ class Live:
             if ways.link_to(home) is not None:
                 return [home]
         for home in homes:
-            ways.want_direct(home)
+            if ways.can_reach(home):
+                return [home]
+        for home in homes:
             relay = ways.relay_to(home, visited)
             if relay is not None:
                 return [relay.seat, home]
@@ -257,7 +259,7 @@ class Live:
         """Asks the expert that a keeper's reply names, if this hub has a link to it or its home."""
         question, via = query.question, [] if reply.home is None else [reply.home]
         link = self._link(reply.expert, via)
-        if link is None or not link.usable:
+        if not (self._ways.can_reach(via[0]) if via else link is not None and link.usable):
             if not query.relays:  # a phone's home would help an asker to join its aliases
                 reply.expert, reply.home = "", None
             query.pass_back(reply)
@@ -287,12 +289,19 @@ class Live:
         self, node: str, ask: Ask, via: list[int], deadline: float,
         done: Callable[[Reply | None], None],
     ) -> None:  # fmt: skip
-        link = self._link(node, via)
-        if link is None:
-            self._agenda.at(self._agenda.now, partial(done, refusal("no_route")))
+        def send(link: Neighbour | None) -> None:
+            if link is None:
+                done(None)
+            else:
+                request = Carried(ask.id, 0, node, ask, via[1:]) if via else ask
+                self._calls.make(link, request, deadline, done, ask.claim)
+
+        if via and self._ways.can_reach(via[0]):
+            self._ways.reach(via[0], send, deadline)
+        elif not via and node in self.phones:
+            send(self.phones[node])
         else:
-            request = Carried(ask.id, 0, node, ask, via[1:]) if via else ask
-            self._calls.make(link, request, deadline, done, ask.claim)
+            self._agenda.at(self._agenda.now, partial(done, refusal("no_route")))
 
 
 def _improve(query: Query, reply: Reply, told: Reply | None) -> None:

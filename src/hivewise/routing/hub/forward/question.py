@@ -19,7 +19,7 @@ from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Claim, Question, Reply
+from hivewise.routing.messages import Attempt, Claim, Question, Reply
 from hivewise.routing.params import FULL_MESH, GRACE_S, TRUST_S
 from hivewise.routing.records import is_sound, register_of
 from hivewise.routing.rpc.admission import Visits
@@ -34,8 +34,9 @@ LEAST_TO_ASK: Final = 1
 """The oldest level of phone whose questions are still served."""
 _PATIENCE_S: Final = 0.05
 """Before the second try of a box's own question. A keeper that asks another box takes less."""
-PING_STEP_S: Final = 0.015
-"""A keeper that has not answered a ping by then has its fellows pinged too."""
+_PING_STEP_S: Final = 0.015
+_NO_CLAIM: Final = Claim(0, 0, Attempt(0))
+"""Any hub grants it, so a ping with it only asks for a sign of life."""
 
 
 def _labelled(done: Callable[[Reply], None], reply: Reply) -> None:
@@ -170,18 +171,15 @@ class Serving:
         else:
             self._pass_on(query, passed.to, "no_route")
 
-    def straight_way(self, common: Question, zone: int) -> tuple[Neighbour, int, bool] | None:
+    def straight_way(self, common: Question, zone: int) -> tuple[int, bool] | None:
         """For a route's legs at their entry: the keeper that `begin` would send them straight to,
-        its seat, and whether it must be pinged first.
+        and whether it must be claimed first.
         """
         if self._tables.kept(zone) is not None or common.register != self._register:
             return None
         query = self._query(Passed(0, 0, 0, common, [""], []), zone, 0.0, lambda reply: None)
-        first = next(self._steps(query, self._ways.keepers_for(zone, query.seats)), None)
-        if first is None or first[0] is not self._ways.link_to(first[1]):
-            return None
-        claim, (link, seat) = query.claim, first
-        return link, seat, claim is not None and not self._is_reserved(query, claim, link)
+        via, to = next(self._steps(query, self._ways.keepers_for(zone, query.seats)), (0, -1))
+        return (to, self._must_claim(query, to)) if via == to else None
 
     def go_on(
         self, passed: Passed, deadline: float, done: Callable[[Reply], None], link: Neighbour,
@@ -213,58 +211,91 @@ class Serving:
 
     def _pass_on(self, query: Query, to: int, otherwise: str) -> None:
         """To that keeper, if the sender chose one and it can be had."""
-        keepers, claim = self._ways.keepers_for(query.zone, query.seats), query.claim
+        keepers = self._ways.keepers_for(query.zone, query.seats)
         steps = self._steps(query, keepers if to in query.seats else [to, *keepers])
-        first = next(steps, None)
-        if first is None:
-            self._stop(query, otherwise if query.hops_left > 0 else "hop_limit")
-        elif claim is None or self._is_reserved(query, claim, first[0]):
-            self._forward(query, first[0], first[1])
-        else:
-            choice = [first, *steps]
-            ping = partial(self._ping, claim, query.deadline, choice)
-            step_s = max(2 * first[0].rtt_s, PING_STEP_S)
-            won = partial(self._won, query, choice)
-            Race(self._agenda, len(choice), step_s, ping, won).widen(1)
+        if (first := next(steps, None)) is None:
+            return self._stop(query, otherwise if query.hops_left > 0 else "hop_limit")
+        link = (ways := self._ways).link_to(first[0])
+        if link is not None and not (self._must_claim(query, first[0]) or ways.is_quiet(link)):
+            return self._forward(query, link, first[1])
+        choice, heard = [first, *steps], dict[int, Neighbour]()
+        ping, won = (
+            partial(self._ping, query, choice, heard),
+            partial(self._won, query, choice, heard),
+        )
+        Race(self._agenda, len(choice), self.patience_s(link), ping, won).widen(1)
 
-    def _steps(self, query: Query, keepers: list[int]) -> Iterator[tuple[Neighbour, int]]:
-        """Different links, each with the keeper that it leads to."""
-        links: list[Neighbour] = []
-        for seat in keepers if query.hops_left > 0 else []:
-            link = self._ways.step(seat, query.seats)
-            if link is None or link.foreign or link in links:
+    def patience_s(self, link: Neighbour | None) -> float:
+        """A keeper that has not answered a ping or a dial by then has its fellows tried too."""
+        return self._ways.far.patience_s if link is None else max(2 * link.rtt_s, _PING_STEP_S)
+
+    def _steps(self, query: Query, keepers: list[int]) -> Iterator[tuple[int, int]]:
+        """Different hubs to turn to, each with the keeper that it is or leads to."""
+        ways, tried = self._ways, list[int]()
+        keepers = keepers if query.hops_left > 0 else []
+        # Should every dial fail, this hub is probably blocked, and a detour is the last hope.
+        dialled = [seat for seat in keepers if ways.far.is_promising(seat)][:1]
+        for place, seat in enumerate([*keepers, *dialled]):
+            link, via = ways.link_to(seat), seat
+            if place == len(keepers) or not ways.can_reach(seat):
+                link = ways.detour(seat, query.seats)
+                via = -1 if link is None else link.seat
+            if via < 0 or via in tried or (link is not None and link.foreign):
                 continue
-            if link.member is None or not self._ways.spoils(query.claim, link.member.seat):
-                links.append(link)
-                yield link, seat
+            if not ways.spoils(query.claim, via):
+                tried.append(via)
+                yield via, seat
 
-    def _is_reserved(self, query: Query, claim: Claim, link: Neighbour) -> bool:
-        """Whether this is a first try at its entry, and that is the link to its reserved keeper."""
-        attempt, seating, own = claim.attempt, self._members.seating, self._members.seat
+    def _must_claim(self, query: Query, seat: int) -> bool:
+        """False if there is one try, or for a first try at its entry, to its reserved keeper."""
+        if query.claim is None:
+            return False
+        attempt, seating, own = query.claim.attempt, self._members.seating, self._members.seat
         if attempt.number or query.relays or attempt.list_number != seating.number:
-            return False
-        if not attempt.list_number or own not in seating.names:
-            return False
-        reserved = self._ways.reserved(query.zone, own)
-        if link is self._ways.link_to(reserved):
             return True
-        if self._members.is_present(reserved):
-            self._ways.want_direct(reserved)
-        return False
+        if not attempt.list_number or own not in seating.names:
+            return True
+        return seat != self._ways.reserved(query.zone, own)
 
     def _ping(
-        self, claim: Claim, deadline: float, choice: list[tuple[Neighbour, int]], place: int,
+        self, query: Query, choice: list[tuple[int, int]], heard: dict[int, Neighbour], place: int,
         done: Callable[[Reply | None], None],
     ) -> None:  # fmt: skip
-        self._calls.make(choice[place][0], self._calls.ping_for(claim), deadline, done)
+        def pinged(link: Neighbour | None, reply: Reply | None) -> None:
+            if link is not None:
+                heard[place] = link
+            done(reply)
+
+        seat = choice[place][0]
+        claim = query.claim if self._must_claim(query, seat) else None
+        self.call_on(seat, claim, [], query.deadline, pinged)
+
+    def call_on(
+        self, seat: int, claim: Claim | None, also: list[int], deadline: float,
+        done: Callable[[Neighbour | None, Reply | None], None],
+    ) -> None:  # fmt: skip
+        """Makes sure that a hub is there, and grants the claim if there is one. With none, a dial
+        serves as the ping. `done` is never called at once.
+        """
+        must_ping = claim is not None or self._ways.link_to(seat) is not None
+
+        def reached(link: Neighbour | None) -> None:
+            if link is None or not must_ping:
+                return done(link, None if link is None else Reply(0))
+            ping = self._calls.ping_for(claim or _NO_CLAIM)
+            ping.also = also if claim else []
+            self._calls.make(link, ping, deadline, partial(done, link))
+
+        self._ways.reach(seat, reached, deadline)
 
     def _won(
-        self, query: Query, choice: list[tuple[Neighbour, int]], place: int, reason: str
-    ) -> None:
+        self, query: Query, choice: list[tuple[int, int]], heard: dict[int, Neighbour], place: int,
+        reason: str,
+    ) -> None:  # fmt: skip
         if place < 0:
             self._stop(query, reason)
         else:
-            self._forward(query, choice[place][0], choice[place][1])
+            self._forward(query, heard[place], choice[place][1])
 
     def _stop(self, query: Query, reason: str) -> None:
         if self._tables.kept(query.zone) is not None:
@@ -274,7 +305,6 @@ class Serving:
 
     def _forward(self, query: Query, link: Neighbour, to: int) -> None:
         ways, zone = self._ways, query.zone
-        ways.want_direct(to)
         self.forwards += 1
         self.forwards_corrected += to != ways.reserved(zone, self._members.seat)
         direct = link is ways.link_to(to)

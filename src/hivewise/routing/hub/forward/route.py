@@ -14,9 +14,10 @@ from hivewise.model.context import SLOTS, context_of
 from hivewise.routing.asker.legs import id_of, is_plain, question_of
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.answer.cache import ReadyZone
-from hivewise.routing.hub.forward.question import LEAST_TO_ASK, PING_STEP_S, Serving
+from hivewise.routing.hub.forward.question import LEAST_TO_ASK, Serving
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Passed
+from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.messages import ROUTE_BYTES, Claim, PlacedLeg, Replies, Reply, Route, read
 from hivewise.routing.parts import Parts
 from hivewise.routing.records import register_of
@@ -90,11 +91,14 @@ class _Taken:
 class _Share:
     """The legs of one packet that go to one keeper."""
 
-    def __init__(self, taken: _Taken, link: Neighbour, seat: int) -> None:
-        self.taken, self.link, self.seat = taken, link, seat
+    link: Neighbour
+    """Set when they are sent."""
+
+    def __init__(self, taken: _Taken, seat: int) -> None:
+        self.taken, self.seat = taken, seat
         self.legs: list[PlacedLeg] = []
         self.askers: dict[int, str] = {}
-        self.needs_ping = False
+        self.must_claim = False
         self.pinging: Timer | None = None
 
 
@@ -103,12 +107,13 @@ class Splitting:
         self,
         parts: Parts,
         members: Membership,
+        ways: Ways,
         serving: Serving,
         has_copy: Callable[[int, int], bool],
     ) -> None:
         self._host, self._agenda, self._expert = parts.host, parts.host.agenda, parts.expert
         self._calls, self._visits = parts.calls, parts.visits
-        self._members, self._serving = members, serving
+        self._members, self._ways, self._serving = members, ways, serving
         self._open: dict[int, _Taken] = {}
         self._by_age: deque[_Taken] = deque()
         self._has_copy, self._register = has_copy, register_of(parts.host.city)
@@ -121,15 +126,16 @@ class Splitting:
         visit = self._visits.begin(link, route)
         if visit is None:
             return
-        taken, shares = self._remember(_Taken(visit, route)), dict[Neighbour, _Share]()
+        taken, shares = self._remember(_Taken(visit, route)), dict[int, _Share]()
         for zone, legs in self._admit(taken, route).items():
             if taken.askers is not None or not self._share_out(taken, zone, legs, shares):
                 self._serve(taken, zone, legs)
         for share in shares.values():
-            if share.needs_ping:
-                self._ping(share)
+            onward = self._ways.link_to(share.seat)
+            if onward is None or share.must_claim or self._ways.is_quiet(onward):
+                self._ping(share, self._serving.patience_s(onward))
             else:
-                self._forward(share)
+                self._forward(share, onward)
         taken.flush()
 
     def _remember(self, taken: _Taken) -> _Taken:
@@ -192,13 +198,15 @@ class Splitting:
     # At the entry
 
     def _share_out(
-        self, taken: _Taken, zone: int, legs: list[PlacedLeg], shares: dict[Neighbour, _Share]
+        self, taken: _Taken, zone: int, legs: list[PlacedLeg], shares: dict[int, _Share]
     ) -> bool:
         """Returns whether they can go to a keeper together."""
         way = self._serving.straight_way(taken.common, zone)
-        if way is None or way[0].session.role != "fog" or self._has_copy(zone, len(legs)):
+        if way is None or (keeper := self._members.directory.get(way[0])) is None:
             return False
-        link, seat, needs_ping = way
+        if keeper.alias_key or self._has_copy(zone, len(legs)):  # only a phone has such a key
+            return False
+        seat, must_claim = way
         together = []
         for leg in legs:
             if self._expert.answer(context_of(leg[1], leg[2])) is None:
@@ -206,34 +214,34 @@ class Splitting:
             else:  # it takes this hub's own answer along
                 self._serve_alone(taken, leg)
         if together:
-            share = shares[link] = shares.get(link) or _Share(taken, link, seat)
+            share = shares[seat] = shares.get(seat) or _Share(taken, seat)
             share.legs += together
             share.askers[zone] = taken.visit.link.public(zone)
-            share.needs_ping |= needs_ping
+            share.must_claim |= must_claim
         return True
 
-    def _ping(self, share: _Share) -> None:
+    def _ping(self, share: _Share, patience_s: float) -> None:
         """One ping claims the keeper for all the legs. If it is slow, each looks for another."""
-        common, link = share.taken.common, share.link
-        assert common.attempt is not None
+        common, claim = share.taken.common, None
         ids = [id_of(common.id, leg[0]) for leg in share.legs]
-        ping = self._calls.ping_for(Claim(ids[0], next(iter(share.askers)), common.attempt))
-        ping.also = ids[1:]
-        slow_at = self._agenda.now + max(2 * link.rtt_s, PING_STEP_S) + 2 * self._agenda.lag_s
-        share.pinging = self._agenda.at(slow_at, partial(self._pinged, share, None))
-        self._calls.make(link, ping, share.taken.visit.deadline, partial(self._pinged, share))
+        if share.must_claim and common.attempt is not None:
+            claim = Claim(ids[0], next(iter(share.askers)), common.attempt)
+        slow_at = self._agenda.now + patience_s + 2 * self._agenda.lag_s
+        share.pinging = self._agenda.at(slow_at, partial(self._pinged, share, None, None))
+        pinged = partial(self._pinged, share)
+        self._serving.call_on(share.seat, claim, ids[1:], share.taken.visit.deadline, pinged)
 
-    def _pinged(self, share: _Share, reply: Reply | None) -> None:
+    def _pinged(self, share: _Share, link: Neighbour | None, reply: Reply | None) -> None:
         timer, share.pinging = share.pinging, None
         cancel(timer)
-        if timer is not None and is_granted(reply):
-            self._forward(share)
+        if timer is not None and link is not None and is_granted(reply):
+            self._forward(share, link)
         elif timer is not None:
             for leg in share.legs:
                 self._serve_alone(share.taken, leg)
 
-    def _forward(self, share: _Share) -> None:
-        common, legs = share.taken.common, share.legs
+    def _forward(self, share: _Share, link: Neighbour) -> None:
+        common, legs, share.link = share.taken.common, share.legs, link
         self._serving.forwards += len(legs)
         request = Route(id_of(common.id, legs[0][0]), 0, common, legs, share.askers)
         heard, ended = partial(self._heard, share), partial(self._ended, share, request)

@@ -136,12 +136,16 @@ class Linking:
         self._random.shuffle(ripe)
         for address in sorted(ripe, key=self._pinging.rank):
             del self._answered[address]
-            bridging = bridges >= _BRIDGES or self._links.endpoint.dialling - near
+            bridging = bridges >= _BRIDGES or self._under_way() - near
             if address not in heard and self._has_room() and (address in near or not bridging):
                 self._dial(address, brief=False)
 
+    def _under_way(self) -> set[Address]:
+        """Dials on demand have their own budget."""
+        return {address for address in self._links.endpoint.dialling if address in self._dials}
+
     def _has_room(self) -> bool:
-        dialling = len(self._links.endpoint.dialling)
+        dialling = len(self._under_way())
         if self._agenda.behind:
             return not dialling and self._agenda.now >= self._dialled_at + HEARTBEAT_S
         return dialling < DIALS

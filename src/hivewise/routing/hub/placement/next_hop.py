@@ -1,7 +1,7 @@
 """How a hub reaches another, and which of a zone's keepers it turns to.
 
-On a long list most hubs are not neighbours. A hub then dials a keeper of each zone, and keeps
-those *direct* links with no heartbeats. Until one is open, or if it fails, the grid is the way.
+It sends straight to that hub, and dials it if there is no link (membership/on_demand.py). Only if
+that fails, as under a block, does a message take a *detour* through other hubs.
 """
 
 from collections.abc import Callable
@@ -10,8 +10,7 @@ from math import inf
 from typing import Final
 from zlib import crc32
 
-from hivewise.links.wire import Address
-from hivewise.routing.hub.membership.paths import Paths
+from hivewise.routing.hub.membership.on_demand import OnDemand
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import MAX_POST_HOPS, Fetched, Letter, Post, Store, Stored
 from hivewise.routing.hub.placement.keepers import Keepers
@@ -20,15 +19,8 @@ from hivewise.routing.messages import Claim
 from hivewise.routing.params import EPOCH_S, FULL_MESH, PRESENT_S, RETRY_S, SOONEST_S
 from hivewise.routing.rpc.load import FILLING, FULL, load_of
 from hivewise.routing.rpc.neighbour import Neighbour
-from hivewise.routing.rpc.neighbours import Links
 from hivewise.routing.rule import Hearing
 
-_DIALS: Final = 2
-"""Direct links being opened at once. The rest of the budget is for the mesh."""
-_LOOKED_AT: Final = 8
-_LINKS_A_ZONE: Final = 2
-"""A second try has no hops to spare for the grid, and one keeper may be dead or reserved."""
-_REDIAL_S: Final = 30.0
 _UNSURE_S: Final = 5.0
 """A keeper that could not vouch is passed over for this long."""
 _QUEUE_S: Final = RETRY_S / 2
@@ -39,20 +31,17 @@ _SILENT: Final = 2.0
 _STAND_IN: Final = 1.0
 _FULL: Final = 0.5
 _LABELS: Final = 0.3
-_DETOUR: Final = 0.05
+_DIAL: Final = 0.05
 _AFFINITY: Final = 0.02
 
 
 class Ways:
     def __init__(
-        self, host: Host, links: Links, members: Membership, keepers: Keepers, hearing: Hearing
+        self, host: Host, far: OnDemand, members: Membership, keepers: Keepers, hearing: Hearing
     ) -> None:
-        self._agenda, self._random, self._links = host.agenda, host.random, links
+        self._agenda, self._random, self.far = host.agenda, host.random, far
         self._members, self._keepers, self._hearing = members, keepers, hearing
-        self._paths = Paths(host, members)
-        self.direct: dict[int, Neighbour] = {}
         self.deliver: Callable[[int, Letter], None] = lambda origin, letter: None
-        self._dialled_at: dict[Address, float] = {}
         self._unsure_until: dict[int, float] = {}
         self._way_back: dict[int, tuple[list[int], float]] = {}
         """To each hub whose batch has come by a detour, with when it did. Only replies take it, or
@@ -60,59 +49,50 @@ class Ways:
 
     # Links
 
+    def any_link_to(self, seat: int) -> Neighbour | None:
+        """Even one that has gone silent."""
+        return self._members.any_link_to(seat) or self.far.by_seat.get(seat)
+
     def link_to(self, seat: int) -> Neighbour | None:
-        link = self._members.link_to(seat) or self.direct.get(seat)
+        link = self.any_link_to(seat)
         return link if link is not None and link.usable else None
 
-    def step(self, seat: int, visited: list[int]) -> Neighbour | None:
-        """The link to that hub, or else to one that leads there and has not been visited."""
+    def can_reach(self, seat: int) -> bool:
+        """Whether `reach` will probably succeed."""
+        return self.link_to(seat) is not None or self.far.is_promising(seat)
+
+    def reach(
+        self, seat: int, then: Callable[[Neighbour | None], None], deadline: float = inf
+    ) -> None:
+        """Calls `then` once: at once if there is a link to that hub, or else after a dial."""
         if (link := self.link_to(seat)) is not None:
-            return link
-        steps = [link for link in self._paths.first_steps(seat) if link.seat not in visited]
-        if len(visited) > 1 or not steps:  # it has had its corner, so it follows word of that hub
-            source = self._source(seat, visited)
-            if source is not None:
-                return source
-        return self._random.choice(steps) if steps else None
+            then(link)
+        else:
+            self.far.dial(seat, deadline, then)
+
+    def is_quiet(self, link: Neighbour) -> bool:
+        """Whether that hub may have stopped or restarted with no sign on this link."""
+        return link.on_demand and self._agenda.now > link.heard_at + EPOCH_S
+
+    def relay_to(self, seat: int, visited: list[int]) -> Neighbour | None:
+        """A neighbour that should have its own link to that hub, and has not been visited."""
+        if self._members.is_late(seat):
+            return None
+        links = [link for link in self._members.peers if link.may_reach(seat) and link.usable]
+        links = [link for link in links if link.seat >= 0 and link.seat not in (seat, *visited)]
+        if not any(link.linked for link in links):  # on a long list, hubs do not say
+            return self._source(seat, visited)
+        links = [link for link in links if link.linked]
+        return min(links, key=lambda link: 3 * link.fault + link.rtt_s + link.late)
+
+    def detour(self, seat: int, visited: list[int]) -> Neighbour | None:
+        """The first step. A message that has had its relay follows word of that hub."""
+        source = self._source(seat, visited) if len(visited) > 1 else None
+        return source or self.relay_to(seat, visited) or self._source(seat, visited)
 
     def _source(self, seat: int, visited: list[int]) -> Neighbour | None:
         link = self._members.source(seat, self._agenda.now - PRESENT_S)
         return link if link is not None and link.seat >= 0 and link.seat not in visited else None
-
-    def relay_to(self, seat: int, visited: list[int]) -> Neighbour | None:
-        """A neighbour that has its own link to that hub, and has not been visited."""
-        steps = [link for link in self._paths.first_steps(seat) if link.seat not in visited]
-        return next((link for link in steps if self._paths.leads_to(link, seat)), None)
-
-    def want_direct(self, seat: int) -> None:
-        now, member = self._agenda.now, self._members.directory.get(seat)
-        if member is None or member.name in self._links.all or not self._members.is_far(seat):
-            return
-        room = len(self._links.endpoint.dialling) < _DIALS and not self._agenda.behind
-        if room and now >= self._dialled_at.get(member.address, -inf) + _REDIAL_S:
-            self._dialled_at[member.address] = now
-            self._links.dial(member.address, brief=True)
-
-    def link_ahead(self, zones: list[int]) -> None:
-        """Looks at a few zones, and dials a keeper of the one that it has fewest links toward."""
-        fewest, wanted = _LINKS_A_ZONE, -1
-        for zone in self._random.choices(zones, k=_LOOKED_AT):
-            seats = [seat for seat in self._keepers.listed(zone) if self._members.is_present(seat)]
-            unlinked = [seat for seat in seats if self.link_to(seat) is None]
-            if unlinked and len(seats) - len(unlinked) < fewest and self._members.seat not in seats:
-                fewest = len(seats) - len(unlinked)
-                wanted = min(unlinked, key=partial(self._liking, zone, self._members.seat))
-        self.want_direct(wanted)
-
-    def dialled_direct(self, link: Neighbour) -> bool:
-        at = self._dialled_at.pop(link.session.address, -inf) if link.session.dialled else -inf
-        return self._agenda.now < at + PRESENT_S
-
-    def lost(self, hubs: int) -> None:
-        """A hub that is absent may restart, and the mesh may need to dial it itself."""
-        for seat, link in list(self.direct.items()):
-            if hubs >> seat & 1:
-                self._links.close(link)
 
     # Letters
 
@@ -122,10 +102,21 @@ class Ways:
         if to == own:
             gap_s = SOONEST_S if isinstance(letter, Store) else 0.0  # or one turn would file many
             self._agenda.at(self._agenda.now + gap_s, partial(self.deliver, own, letter))
+            return
+        way, came_at = self._way_back.get(to, ([], -inf))
+        if isinstance(letter, Stored) and self._agenda.now < came_at + EPOCH_S:
+            self._forward(Post(to, [own], letter, list(way)))
+        elif self.far.is_dialling(to) or self.can_reach(to):
+            self.reach(to, partial(self._post_on, Post(to, [own], letter)))
         else:
-            way, came_at = self._way_back.get(to, ([], -inf))
-            lately = isinstance(letter, Stored) and self._agenda.now < came_at + EPOCH_S
-            self._forward(Post(to, [own], letter, list(way) if lately else None))
+            self._forward(Post(to, [own], letter))
+
+    def _post_on(self, post: Post, link: Neighbour | None) -> None:
+        if link is None:
+            post.way = []  # so that the reply comes back by the same detour
+        elif self.is_quiet(link):
+            link.probe()
+        self._forward(post)
 
     def post_round(self, to: int, letter: Letter, first: Neighbour | None = None) -> None:
         """By the way that word of that hub came. Among many hubs, a blocked link is doubted only
@@ -148,11 +139,11 @@ class Ways:
         link = self.link_to(post.way.pop()) if post.way else None
         if link is None and post.way is not None:
             link = self._source(post.to, post.seats)
-        own = self._members.any_link_to(post.to) or self.direct.get(post.to)
+        own = self.any_link_to(post.to)
         is_heard = own is not None and self._agenda.now < own.answered_at + PRESENT_S
         if is_heard and self._members.is_strained:
             link = link or own  # it is probably only slow, and a detour would double the work
-        link = link or self.step(post.to, post.seats) or self._members.any_link_to(post.to)
+        link = link or self.link_to(post.to) or self.detour(post.to, post.seats) or own
         if link is None:
             return
         # A sender waits only for its own link to the receiver, so repeats would fill any other.
@@ -169,7 +160,7 @@ class Ways:
     def _liking(self, zone: int, entry: int, seat: int) -> float:
         """The lower the better. On a short list all entries agree, so that a zone's questions meet
         at one keeper's repeats. On a long one each likes the same hubs for all their zones, and so
-        needs fewer direct links.
+        needs fewer links and tickets.
         """
         key = zone if self._members.seating.count <= FULL_MESH else entry
         return (crc32(b"%d %d" % (seat, key)) * 2654435761 % 65521) / 65521
@@ -194,8 +185,8 @@ class Ways:
         if self._members.is_late(seat):
             cost += _SILENT
         if link is None:  # a link that has failed more often means a death than a block
-            failed = seat in self.direct or self._members.any_link_to(seat) is not None
-            return cost + (_SILENT if failed else _DETOUR)
+            failed = self.any_link_to(seat) is not None or self._members.is_far(seat)
+            return cost + (_SILENT if failed and not self.far.is_promising(seat) else _DIAL)
         if self._random.random() * (FULL - FILLING) < load_of(link, now) - FILLING:
             cost += _FULL
         return cost + 3 * link.fault + max(link.rtt_s - 1.5 * link.usual_rtt_s, 0.0)

@@ -1,0 +1,138 @@
+"""A hub's links to hubs that are not its neighbours. Each is dialled when needed, and forgotten.
+
+They carry no heartbeats, so an idle one costs no packets, and its far end may be gone unnoticed.
+Nothing is sent until both ends have greeted. So no first packet holds a question, and a replayed
+one can cause no visit.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from math import inf
+from typing import Final
+
+from hivewise.links.wire import BRIEF_DIAL_S, DIAL_TIMEOUT_S
+from hivewise.routing.hub.membership.view import Membership
+from hivewise.routing.interface import Host
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.neighbours import Links
+
+KEPT_S = 600.0
+"""After a link was last heard. Longer saves dials and costs memory: journal/links-on-demand.md."""
+_REDIAL_S: Final = DIAL_TIMEOUT_S + 2.0
+"""A hub that has not answered is reached through others for this long."""
+_MOST_DIALS: Final = 512
+"""Under way, or lately failed."""
+_MOST_WAITING: Final = 1024
+"""For one dial."""
+_USUAL_S: Final = 0.025
+"""A dial between boxes takes two round trips with a ticket, and three without."""
+
+
+class _Dial:
+    def __init__(self, began_at: float) -> None:
+        self.began_at = began_at
+        self.waiting: list[Callable[[Neighbour | None], None]] = []
+
+    def end(self, link: Neighbour | None) -> None:
+        waiting, self.waiting = self.waiting, []
+        for then in waiting:
+            then(link)
+
+    def give_up(self, then: Callable[[Neighbour | None], None]) -> None:
+        if then in self.waiting:
+            self.waiting.remove(then)
+            then(None)
+
+
+class OnDemand:
+    def __init__(self, host: Host, links: Links, members: Membership) -> None:
+        self._agenda, self._links, self._members = host.agenda, links, members
+        self.by_seat: dict[int, Neighbour] = {}
+        self._dials: dict[int, _Dial] = {}
+        self._usual_s = _USUAL_S
+        self._review_at = -inf
+        self.dialled = 0
+
+    @property
+    def patience_s(self) -> float:
+        """A dial that has taken longer has probably met a dead hub, or a block."""
+        return 1.5 * self._usual_s + 0.01
+
+    def is_promising(self, seat: int) -> bool:
+        """Whether a hub that it has no link to will probably take a call."""
+        if (dial := self._dials.get(seat)) is not None:
+            return self._agenda.listened_s(dial.began_at) < self.patience_s
+        members, member = self._members, self._members.directory.get(seat)
+        if member is None or not (members.is_far(seat) and members.is_present(seat)):
+            return False
+        link = self._links.all.get(member.name)  # its own call may be just opening
+        return (link is None or link.hello is None) and len(self._dials) < _MOST_DIALS
+
+    def dial(self, seat: int, deadline: float, then: Callable[[Neighbour | None], None]) -> None:
+        """Calls `then` once, and never at once. All who want that hub share one dial."""
+        agenda, dial = self._agenda, self._dials.get(seat)
+        if dial is None and self.is_promising(seat):
+            dial = self._dials[seat] = _Dial(agenda.now)
+            agenda.at(agenda.now + BRIEF_DIAL_S, partial(dial.end, None))
+            if (member := self._members.directory[seat]).name not in self._links.all:
+                self.dialled += 1
+                self._links.dial(member.address, brief=True)
+        ends_at = -inf if dial is None else dial.began_at + BRIEF_DIAL_S
+        if dial is None or agenda.now >= ends_at or len(dial.waiting) >= _MOST_WAITING:
+            agenda.at(agenda.now, partial(then, None))
+            return
+        dial.waiting.append(then)
+        if deadline < ends_at:
+            agenda.at(deadline, partial(dial.give_up, then))
+
+    def is_dialling(self, seat: int) -> bool:
+        dial = self._dials.get(seat)
+        return dial is not None and self._agenda.now < dial.began_at + BRIEF_DIAL_S
+
+    # What the links report
+
+    def linked(self, link: Neighbour) -> None:
+        link.on_demand = link.session.dialled and self._seat_of(link) in self._dials
+
+    def greeted(self, link: Neighbour) -> None:
+        """For any fellow. A bridge that it has dialled meanwhile will do as well."""
+        if link.member is None or link.member.seat != (seat := self._seat_of(link)):
+            return
+        if link.on_demand:
+            self.by_seat[seat], link.far_seat = link, seat
+            link.flush()  # or what is cast next would overtake this hub's own greeting
+        if (dial := self._dials.pop(seat, None)) is not None:
+            took_s = min(self._agenda.now - dial.began_at, 2 * self.patience_s, BRIEF_DIAL_S / 2)
+            self._usual_s += (took_s - self._usual_s) / 16
+            dial.end(None if link.foreign else link)
+
+    def parted(self, link: Neighbour) -> None:
+        if self.by_seat.get(link.far_seat) is link:
+            del self.by_seat[link.far_seat]
+
+    def _seat_of(self, link: Neighbour) -> int:
+        return self._members.seating.seat_of.get(link.name, -1)
+
+    # Forgetting
+
+    def lost(self, hubs: int) -> None:
+        """A hub that is absent may restart, and the mesh may need to dial it itself."""
+        for seat, link in list(self.by_seat.items()):
+            if hubs >> seat & 1:
+                self._links.close(link)
+
+    def tick(self) -> None:
+        now, members = self._agenda.now, self._members
+        for seat, dial in list(self._dials.items()):
+            if now > dial.began_at + _REDIAL_S or not members.is_present(seat):
+                del self._dials[seat]
+        if now < self._review_at:
+            return
+        self._review_at = now + DIAL_TIMEOUT_S
+        for link in [link for link in self._links.all.values() if link.on_demand]:
+            seat, is_own = self._seat_of(link), link.session.dialled
+            # The caller hangs up first. And a caller that has just started is not yet present.
+            is_idle = now > link.heard_at + KEPT_S + (0.0 if is_own else _REDIAL_S)
+            is_gone = is_own and not members.is_present(seat)
+            if (is_idle and not link.calls) or is_gone or not members.is_far(seat):
+                self._links.close(link)
