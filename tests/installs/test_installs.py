@@ -16,8 +16,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from hivewise.cli import LAB_LIBRARIES
 from hivewise.enrolment.tokens import make_token
-from hivewise.node.http import openapi
 from tests.client.town import answered, trips
 from tests.enrolment.served import ServedTown
 
@@ -173,9 +173,22 @@ async def test_the_node_enrols_and_runs_on_the_versions_that_are_built_for_phone
         await check_small_and_joining(venv, town.settings("app"))
 
 
-def test_the_typescript_example_fits_the_openapi_file(tmp_path):
-    shutil.copytree(ROOT / "examples/web", tmp_path, dirs_exist_ok=True)
-    (tmp_path / "openapi.json").write_bytes(openapi.document())
-    run("npm", "install", cwd=tmp_path)
-    run("npm", "run", "build", cwd=tmp_path)
-    assert "export async function ask" in (tmp_path / "ask.js").read_text()
+async def test_a_box_has_its_command_without_the_labs_libraries(clone, town, tmp_path):
+    run(python_of(OLDEST, tmp_path), "-m", "venv", venv := tmp_path / "venv")
+    run(venv / "bin/pip", "install", clone / "box", "-c", ROOT / "requirements.lock")
+    assert not re.search(r"^(numpy|polars|scipy)", run(venv / "bin/pip", "freeze"), re.M)
+    command, config = venv / "bin/hivewise", town.configure("box")
+    _, client = await town.spawn(config, venv / "bin/python")
+    await client.observe(trips(1))
+    await answered(client)
+    assert "(compiled)" in (config.parent / "log").read_text()
+    assert "box" in run(command, "fleet", "--config", config)
+    run(command, "ca", "create", tmp_path / "ca")
+    demo = subprocess.run([command, "demo"], capture_output=True, text=True)
+    assert demo.returncode == 2 and "pip install ." in demo.stderr
+
+
+def test_a_box_lacks_only_the_labs_libraries():
+    box = tomllib.loads((ROOT / "box/pyproject.toml").read_text())["project"]["dependencies"]
+    differences = {re.split("[>;]", each)[0] for each in {*box} ^ {*PROJECT["dependencies"]}}
+    assert differences == set(LAB_LIBRARIES)

@@ -6,6 +6,8 @@ import signal
 import sys
 from importlib import import_module
 
+LAB_LIBRARIES = "numpy", "polars", "scipy", "uvloop"
+
 
 def main() -> None:
     # A closed standard stream would go to the next file that is opened, and so would the log.
@@ -23,9 +25,19 @@ def main() -> None:
         case ["ask", *_]:
             _ask()
         case _:
-            from hivewise.cli.app import app
+            _run_any()
 
-            app(prog_name="hivewise")
+
+def _run_any() -> None:
+    from hivewise.cli.app import app
+
+    try:
+        app(prog_name="hivewise")
+    except ModuleNotFoundError as error:
+        if error.name not in LAB_LIBRARIES:
+            raise
+        print("error: a box's install has no lab or demo; use `pip install .`", file=sys.stderr)
+        sys.exit(2)
 
 
 def _ask() -> None:

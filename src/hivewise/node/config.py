@@ -20,6 +20,7 @@ from hivewise.model.context import Mode
 from hivewise.routing.interface import LONGEST_LEASE_S, Kind
 
 MAX_DEPOSIT_S: Final = int(LONGEST_LEASE_S)
+ANY_ADDRESS: Final = "0.0.0.0:0"
 FIRST_EDITION_FILE: Final = "first-edition"
 SEEDS_FILE: Final = "seeds"
 """In the credentials' folder, from the enrolment service, for a config with no map or no seeds."""
@@ -58,9 +59,12 @@ class Config(
     map_ragged: bool = False
     """Whether the map's rows may leave out, or add, empty cells at their ends."""
     kind: Kind = "phone"
-    bind: str = "0.0.0.0:0"
+    bind: str = ANY_ADDRESS
     """The UDP socket for peers. Port 0 is any free one, which suits a node that only dials out.
-    The host [::] takes both IPv4 and IPv6."""
+    The host [::] takes both IPv4 and IPv6, and so does the default if nobody dials this node."""
+    tcp_port: Annotated[int, msgspec.Meta(ge=1, le=65535)] | None = None
+    """Where the network's boxes take phones whose UDP is blocked. A box listens there, on the host
+    of `bind`, and a phone calls there. It is off until the operator has chosen and opened one."""
     advertise: str | None = None
     """Where others can dial this node. It is never guessed. Port 0 stands for the bound one."""
     advertise_ipv6: str | None = None

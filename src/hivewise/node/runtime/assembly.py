@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import signal
+import socket
 import sys
 from collections.abc import AsyncIterator, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
@@ -12,7 +13,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from urllib.parse import urlsplit
 
 from hivewise import _build
-from hivewise.node.config import Config, ConfigError, join_address, split_address
+from hivewise.node.config import ANY_ADDRESS, Config, ConfigError, join_address, split_address
 from hivewise.node.device import Device
 from hivewise.node.editions.following import Following
 from hivewise.node.enrolling import Enrolling
@@ -72,12 +73,20 @@ async def serve(
         editions = Following(config, credentials.authorities)
         archive = await Archive.load(config, editions.ids, editions.held.calendar, hooks)
         closing.push_async_callback(archive.close)
-        with _setting("bind", config.bind):
-            sock = open_socket(split_address(config.bind), config.advertised() is not None)
+        bind, is_called = config.bind, config.advertised() is not None
+        if bind == ANY_ADDRESS and not is_called and socket.has_dualstack_ipv6():
+            bind = "[::]:0"
+        with _setting("bind", bind):
+            sock = open_socket(split_address(bind), is_called)
         router = router or Peer
         device = Device(config, editions, credentials, archive, sock, router, hooks)
         device.desk.admitted = lambda: device.peering.admitted
         closing.callback(device.driver.close)
+        if config.tcp_port and config.kind == "fog":
+            with _setting("tcp_port", config.tcp_port):
+                closing.callback((await device.driver.listen_on_tcp(config.tcp_port)).close)
+        elif config.tcp_port:
+            device.driver.fall_back_on_tcp(config.tcp_port)
         closing.push_async_callback(device.peering.close)
         listeners = await closing.enter_async_context(AsyncExitStack())
         closing.push_async_callback(device.stop)  # first, so that pending questions get replies

@@ -148,6 +148,7 @@ class Datagrams:
         self._open = True
         self._reserve = Reserve(sock)
         self._families = Families(sock.family == socket.AF_INET6)
+        self.gateway = self._families.gateway
         # Two generations bound the table. Each packet from a peer puts it in the newer one.
         self._sources: dict[AnyAddress, bytes] | None = None
         self._older_sources: dict[AnyAddress, bytes] = {}
@@ -197,7 +198,7 @@ class Datagrams:
     def close(self) -> None:
         """The descriptor may soon be another file's."""
         self._open = False
-        self._families.gateway.forget()
+        self.gateway.forget()
 
     def _send_from_reserve(self, failed: list[Outgoing]) -> list[Outgoing]:
         """Returns those that have still not gone."""

@@ -5,6 +5,7 @@ it send what it has to say in shared packets, and then arms the timer for whatev
 Waking a process costs more than handling a message, so a turn does as much as it can.
 """
 
+import asyncio
 import logging
 import socket
 import sys
@@ -15,6 +16,7 @@ from typing import Final
 
 from hivewise.api.lag import BEHIND_S, Lag
 from hivewise.links.agenda import Agenda
+from hivewise.links.handshake import is_call
 from hivewise.links.session import AnyAddress
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime import reactor
@@ -34,6 +36,7 @@ from hivewise.node.runtime.shortbuffer import (
     open_beside,
     sizes_for,
 )
+from hivewise.node.runtime.tcp import Callers, Fallback, Silence, Tcp
 from hivewise.routing.interface import Router
 
 BATCH: Final = 128
@@ -65,6 +68,10 @@ class Driver:
         self._socket = sock
         self._bound: AnyAddress = sock.getsockname()
         self._datagrams = Datagrams(sock, self.counters)
+        self.silence = Silence()
+        """Of every hub, by any path."""
+        self._udp_silence = Silence()
+        self._tcp: Tcp | None = None
         self._short: list[ShortBuffer] = []
         self._count_at = 0.0
         self._cork: Callable[[], None] | None = None
@@ -101,6 +108,14 @@ class Driver:
         for short in self._short:
             self.reactor.watch(short.socket.fileno(), self._read)
 
+    async def listen_on_tcp(self, port: int) -> asyncio.Server:
+        self._tcp = callers = Callers(self._take_from_tcp)
+        return await callers.listen(self._bound[0], port)
+
+    def fall_back_on_tcp(self, port: int) -> None:
+        udp = self._datagrams
+        self._tcp = Fallback(self._take_from_tcp, port, self._udp_silence, udp.queue, udp.gateway)
+
     def attach(
         self, router: Router | None, agenda: Agenda, to_wire: Callable[[bytes, AnyAddress], None]
     ) -> None:
@@ -114,15 +129,22 @@ class Driver:
         self._to_wire = None
         self._cork = None
         self._uncork = None
+        self.silence.end()
         self.agenda = Agenda(clock())
         self._alarm.set(self.agenda.due(), clock())
 
     def network_changed(self) -> None:
         self._datagrams.network_changed()
+        self._hang_up()
+
+    def _hang_up(self) -> None:
+        if self._tcp is not None:
+            self._tcp.hang_up()
 
     def reopen(self, called: bool) -> None:
         """iOS takes back a suspended app's sockets, and leaves it descriptors that only fail."""
         self._read()  # what is waiting would be lost
+        self._hang_up()
         sock = self._socket
         self.reactor.unwatch(sock.fileno())
         try:
@@ -134,6 +156,7 @@ class Driver:
     def close(self) -> None:
         self.detach()
         self._datagrams.close()
+        self._hang_up()
         self.reactor.forget(self._alarm)
         self.reactor.unwatch(self._socket.fileno())
         self._socket.close()
@@ -199,7 +222,11 @@ class Driver:
         self.agenda.lag_s = self.lag.mean_s
 
     def _send(self, data: bytes, address: AnyAddress) -> None:
-        self._datagrams.queue(data, address)
+        if is_call(data):
+            self.silence.called()
+            self._udp_silence.called()
+        if self._tcp is None or not self._tcp.takes(data, address):
+            self._datagrams.queue(data, address)
         if not self._depth:
             self._datagrams.flush()
 
@@ -234,8 +261,17 @@ class Driver:
         arrived = self._arrived
         self._packets += len(datagrams)
         self._backlogged |= len(datagrams) == limit
+        if datagrams:
+            self.silence.end()
+            self._udp_silence.end()
         for datagram in datagrams:
             arrived(datagram[0], datagram[1], arrival_of(datagram))
+
+    def _take_from_tcp(self, packets: list[bytes], address: AnyAddress) -> None:
+        self.silence.end()
+        with self:
+            for data in packets:
+                self._arrived(data, address, _wall_clock())
 
     def _read_new_work(self, questions: ShortBuffer, callers: ShortBuffer) -> None:
         agenda, asked = self.agenda, self._datagrams.receive(QUESTION_BATCH, questions.handle)

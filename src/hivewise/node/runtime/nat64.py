@@ -27,6 +27,9 @@ class Gateway:
         """None until a gateway is found. Nothing is looked up before this is first called."""
         if self._search is None and clock() >= self._search_at:
             self._search = asyncio.create_task(self._find())
+        return self.known_host_for(ipv4)
+
+    def known_host_for(self, ipv4: str) -> str | None:
         if self._found is None:
             return None
         example, layout = self._found

@@ -56,6 +56,7 @@ from hivewise.routing.depositor import outstanding as ledger
 GOODBYE_S: Final = 0.3
 ANSWERING: Final = {"fog": MAX_ANSWERING, "phone": MAX_ANSWERING // 4}
 """Incoming handshakes at once. A phone that volunteers meets the same crowd with less memory."""
+SILENT_S: Final = 30.0
 _CHECK_PATHS_AFTER_S: Final = 10.0
 _CHECK_PATHS_EVERY_S: Final = 600.0
 _WAKE_EVERY_S: Final = 20.0
@@ -263,13 +264,21 @@ class Peering:
             found.append(self._why_not_relay())
         if self._reload_failure:
             found.append(f"the credentials are not all loaded: {self._reload_failure}")
-        if self.service_failure:
-            found.append(self.service_failure)
+        found += filter(None, [self.service_failure, self._why_silent()])
         found += self._lists_file.warnings() + self._hubs_file.warnings() + self._shelf.warnings()
         if self.wire is not None:
             with self._driver:
                 found += self.wire.events.warnings()
         return found + self._names.warnings()
+
+    def _why_silent(self) -> str:
+        if self._driver.silence.seconds < SILENT_S:
+            return ""
+        tried = f"UDP or TCP port {self._config.tcp_port}" if self._config.tcp_port else "UDP"
+        said = f"no hub has answered over {tried} for over {SILENT_S:.0f} s"
+        if self._config.tcp_port or self._config.kind == "fog":
+            return said
+        return f"{said}; if this network blocks UDP, set tcp_port here and on the boxes"
 
     async def reconfigure(self, config: Config) -> None:
         self._config = config
@@ -498,6 +507,8 @@ class Peering:
         if self.wire is None or (router := self._driver.router) is None:
             self._tickets.prune()
             return
+        if silent := self._why_silent():
+            self.wire.events.log("no hub has answered", silent)
         with self._driver:
             self._hubs.age()
             self._note_standing()
