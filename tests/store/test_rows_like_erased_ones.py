@@ -13,6 +13,7 @@ from hivewise.model.carrying import Carry
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.observation import Observation
 from hivewise.model.revising import revise
+from hivewise.node.store.rows import erased as erased_rows
 from hivewise.node.store.rows.ride_legs import leg_id
 from hivewise.node.store.sqlite.database import Database
 from hivewise.node.store.store import Receipt
@@ -233,6 +234,28 @@ def two_way_grid(ids=0, junctions=0, east=0.0, size=4):
     return CityMap(roads)
 
 
+def erase_as_0_8_0_did(start, data, monkeypatch):
+    """It left only the hashes of a road's id and junctions."""
+    with monkeypatch.context() as old:
+        for name in "_spots", "_anywhere":
+            old.setattr(erased_rows, name, lambda *_: [])
+        erase(start(city=two_way_grid()), segments=[1012])
+    (data / "erased-map").unlink()
+    start(city=two_way_grid())
+
+
+@pytest.fixture(params=["0.8.0", "now"])
+def erase_one_road(request, start, data, monkeypatch):
+    start(city=two_way_grid()).add([[row(1012)]])
+    if request.param == "0.8.0":
+        erase_as_0_8_0_did(start, data, monkeypatch)
+    else:
+        erase(start(city=two_way_grid()), segments=[1012])
+        start(city=two_way_grid())
+        assert not (data / "erased-map").read_bytes()
+
+
+@pytest.mark.usefixtures("erase_one_road")
 @pytest.mark.parametrize(
     "maps",
     [
@@ -246,8 +269,7 @@ def two_way_grid(ids=0, junctions=0, east=0.0, size=4):
 )
 def test_an_erased_row_is_known_after_roads_and_junctions_are_renumbered(start, maps):
     """A counter's log has the same row for every road, and only the erased one is left out."""
-    start(city=(city := two_way_grid())).add([[row(1012)]])
-    erase(start(city=city), segments=[1012])
+    city = two_way_grid()
     for changes in maps:
         new = two_way_grid(*changes)
         city = new if changes[0] else revise(city, new.segments.values(), carry=MOVED)
@@ -258,11 +280,10 @@ def test_an_erased_row_is_known_after_roads_and_junctions_are_renumbered(start, 
     assert receipt.stored == len(ids) - 1
 
 
+@pytest.mark.usefixtures("erase_one_road")
 @pytest.mark.parametrize("size", [3, 5])
 def test_and_after_the_origin_and_the_extent_change_with_them(start, size):
     """Any road of that length may be it, so the equal rows of those are left out as well."""
-    start(city=two_way_grid()).add([[row(1012)]])
-    erase(start(city=two_way_grid()), segments=[1012])
     roads = two_way_grid(50_000, 7000, 4321, size).segments
     store = start(city=CityMap({**roads, 50_000: replace(roads[50_000], length_m=150)}.values()))
     rows = row(51_012), row(50_000), replace(row(51_012), seconds=41.0)

@@ -145,6 +145,8 @@ class Store:
         stored.set_mode(self._mode)
         stored.adopt(on_disk)
         self._database.accept()
+        with suppress(StoreError):  # the next start tries again
+            stored.erased_rows.note_map(ids.city, stored.roads.last.frame)
         # A phone goes through all its journeys for each slice, to find their ends anew.
         slice_rows = erasing.SLICE if self._freshness is None else 2**32
         self._eraser = erasing.Eraser(self._database, self._controls, stored, ids, slice_rows)

@@ -28,11 +28,12 @@ from typing import Final, TypeAlias
 
 from msgspec.structs import replace
 
-from hivewise.model.citymap import Segment, junctions
+from hivewise.model.citymap import CityMap, Segment, junctions
 from hivewise.model.context import MODES, Mode, Weather
 from hivewise.model.history import day_of
 from hivewise.model.observation import Observation
 from hivewise.node.store.rows.duplicates import Arrival, is_of_file, whole_id
+from hivewise.node.store.rows.former_names import FormerNames
 from hivewise.node.store.rows.frame import Frame
 from hivewise.node.store.rows.new_map import LastMap, Road, Sighting, unpacked
 from hivewise.node.store.rows.observation import Form, Trip, name_of
@@ -64,9 +65,15 @@ _Marks: TypeAlias = dict[bytes, bytearray]
 class ErasedRows:
     def __init__(self, folder: Path, secret: bytes) -> None:
         self._rows, self._sends = folder / "erased-rows", folder / "erased-sends"
+        self._former = FormerNames(folder)
         self._keyed = blake2b(key=secret, digest_size=_MARK_BYTES, person=b"erased rows")
         self._marks: _Marks | None = None
         """Once an import has needed them."""
+
+    def note_map(self, city: CityMap, frame: Frame) -> None:
+        """At each start, in case that is the first since 0.8.0. Raises StoreError."""
+        if self._rows.exists():
+            self._former.keep(city, frame)
 
     def keep(
         self, trips: list[Trip], roads: Roads, is_gone: Callable[[str], bool], apps_only: bool
@@ -90,6 +97,8 @@ class ErasedRows:
                 head, what = self._head(form, place)
                 tails = (self._tail(what, rough, trip.mode, label) for label in labels)
                 marks += [head | tail ^ flip for tail in tails]
+        if marks and not self._rows.exists():
+            self._former.keep(None, roads.last.frame)
         self._append(self._rows, _packed([*marks, *starts & ends]))
         self.keep_sends(self.of_sends(trips, is_gone))
 
@@ -152,9 +161,13 @@ class ErasedRows:
         places = dict.fromkeys([*_places(arrival.trip, row), (o.segment, (0,))])
         if o.logged_road:
             places |= dict.fromkeys(_names(Segment(*o.logged_road, 0)))
+        is_adrift = day_of(o.time) < last.adrift_on + 1
         if day_of(o.time) < last.changed_on + 1:  # or it cannot have been erased on an earlier map
             places |= dict.fromkeys(_spots(row, last.frame, (0, -1, 1)))
-        if day_of(o.time) < last.adrift_on + 1:
+            if row.described:
+                for road in self._former.of(row.described.seen, last.frame, is_adrift):
+                    places |= dict.fromkeys(_names(road))
+        if is_adrift:
             places |= dict.fromkeys(_anywhere(row, (0, -1, 1)))
         flips = (0,) if is_of_file(o) else (0, _APPS_ONLY)
         near = [
@@ -184,6 +197,7 @@ class ErasedRows:
         self._marks = None
         with explained(self._rows):
             self._rows.unlink(missing_ok=True)
+            self._former.path.unlink(missing_ok=True)
 
     def _loaded(self) -> _Marks:
         if self._marks is None:

@@ -44,6 +44,12 @@ class Frame(msgspec.Struct, frozen=True, array_like=True):
         offset = complex(road.x, road.y) - origin
         return complex((offset / (east - origin)).real, (offset / (north - origin)).real)
 
+    def point(self, place: complex) -> _Point:
+        """The reverse of `place`."""
+        origin, east, north = (complex(*point) for point in self.axes)
+        at = origin + place.real * (east - origin) + place.imag * (north - origin)
+        return at.real, at.imag
+
     def heading(self, road: Segment, others: Sequence[Segment]) -> complex:
         """A unit vector, or 0. A CSV has only midpoints, so the roads at its ends must show it."""
 
