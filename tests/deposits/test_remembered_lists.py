@@ -2,6 +2,8 @@
 
 import pytest
 
+from hivewise.pki.hublist import Settlement
+from hivewise.routing.greetings import encode
 from hivewise.routing.params import GRACE_S
 from tests.deposits.operator import sign
 from tests.deposits.town import ROAD, SPARE, Town
@@ -55,4 +57,40 @@ def test_a_phone_keeps_only_a_list_that_some_box_has_left(has_shrunk):
     town.run(10)
     town.said_for(5, "bob")
     homes, current = town.devices["bob"].router.role.homes, town.network.authority.current
-    assert (homes.settled, homes.signed_list) == (current.number, current.signed * has_shrunk)
+    word = encode(Settlement(current.number, current.signed))
+    assert (homes.settled, homes.signed_list) == (current.number, word * has_shrunk)
+
+
+def test_one_phone_that_knows_of_a_retirement_gets_another_its_receipt():
+    town = Town(2)
+    town.run(10)
+    town.pause("bob")
+    town.retire("f1", via="f0")
+    town.run(20)
+    town.kill("f1")
+    town.said_for(5, "ann")
+    town.wipe("f0")
+    town.run(15)
+    town.resume("bob")
+    for phone in "ann", "bob":
+        town.publish(phone, {ROAD: 0 if phone == "bob" else 0.7})
+    town.run(15)
+    assert town.status("ann").shared_s is None
+    assert town.status("bob").shared_s is None
+
+
+@pytest.mark.parametrize("switched_off", [False, True])
+def test_a_phone_tells_a_box_that_is_cut_off_only_that_it_was_struck(switched_off):
+    town = Town(2)
+    town.run(10)
+    heal = town.partition("f1")
+    town.retire("f1", via="f0", switched_off=switched_off)
+    town.publish("ann", {ROAD: 0})
+    town.run(15)
+    town.said_for(5, "bob")
+    town.sever(["f1"], ["f0", "ann"])
+    town.sever(["bob"], ["f0"])
+    heal()
+    town.said_for(GRACE_S, "bob")
+    assert (town.status("ann").shared_s is None) == switched_off
+    assert (town.says("f1")[0] == "ann") != switched_off

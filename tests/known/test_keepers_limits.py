@@ -90,27 +90,7 @@ def test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_r
     town.resume("bob")
     town.publish("bob", {ROAD: 0})
     town.run(15)
-    assert any("--switched-off f1`" in line for line in town.status("f0").warnings)
-    should(town.status("bob").shared_s is None, "no receipt")
-
-
-@unless_spared("1210, boxes take a phone's word of a retirement only for its own receipts")
-def test_one_phone_that_knows_of_a_retirement_gets_another_its_receipt(struck):
-    town = Town(2)
-    town.run(10)
-    town.pause(*["bob"] * struck)
-    town.retire("f1", via="f0")
-    town.run(20)
-    town.kill("f1")
-    for phone in "ann", *["bob"] * (not struck):
-        town.said_for(5, phone)
-    town.wipe("f0")
-    town.run(15)
-    town.resume("bob")
-    for phone in "ann", "bob":
-        town.publish(phone, {ROAD: 0 if phone == "bob" else 0.7})
-    town.run(15)
-    assert town.status("ann").shared_s is None
+    assert any("--switched-off f1`" in line for line in town.status("f0").warnings) == struck
     should(town.status("bob").shared_s is None, "no receipt")
 
 

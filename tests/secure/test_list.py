@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise.links.authority import Authority
 from hivewise.pki import seating
@@ -31,6 +32,27 @@ def test_a_box_goes_by_the_list_and_a_phone_only_carries_it(authority):
     assert held_by(second).current.names == {0: "a", 1: "b"} and not held_by(second).warnings()
     for held in (held_by(phone, "phone"), held_by(relay, "relay")):
         assert not held.current.names and held.given.names == {0: "a", 1: "b"}
+
+
+def test_only_a_listed_box_is_believed_that_a_list_is_settled(authority, tmp_path):
+    first, second, gone = boxes(authority, "a b c")
+    phone = Device(authority, "phone", role="phone")
+    (stranger,) = boxes(Authority.create(tmp_path / "other"), "b")
+    word, of_revoked = held_by(second).attest(7), held_by(gone).attest(7)
+    authority.revoke("c")
+    of_phone = held_by(phone, "phone").attest(7)
+    false = [
+        of_revoked,
+        of_phone,
+        held_by(stranger).attest(7),
+        replace(word, number=8),
+        replace(word, signature=of_phone.signature),
+        replace(word, signature=b""),
+        replace(word, certificate=word.certificate[:-1] + bytes([word.certificate[-1] ^ 1])),
+        replace(word, certificate=b"nonsense"),
+    ]
+    assert held_by(first).believes(word)
+    assert not any(map(held_by(first).believes, false))
 
 
 def test_what_changes_no_seat_changes_no_number(authority):

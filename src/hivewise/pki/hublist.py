@@ -243,6 +243,16 @@ class HubList:
 NO_HUBS: Final = HubList(Contents())
 
 
+class Settlement(msgspec.Struct, frozen=True, array_like=True):
+    """A box's word that a list is settled. Phones keep it for boxes that lose their disks."""
+
+    number: int
+    signed_list: bytes
+    """The one that the box held, which may be later."""
+    certificate: bytes = b""
+    signature: bytes = b""
+
+
 class KnownList:
     """The newest list that a node has seen. A phone that is no hub goes by none."""
 
@@ -276,6 +286,13 @@ class KnownList:
 
     def _take(self, found: HubList) -> None:
         self.current = found
+
+    def attest(self, number: int) -> Settlement:
+        """The lab's boxes have no keys, so only `KnownHubs` signs this and checks it."""
+        return Settlement(number, self.current.signed)
+
+    def believes(self, word: Settlement) -> bool:
+        return True
 
     def note_use(self) -> None:
         """This hub vouches by the current list, for phones. Only a calendar makes that matter."""

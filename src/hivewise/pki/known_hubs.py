@@ -2,14 +2,22 @@
 
 import time
 from collections.abc import Callable
+from contextlib import suppress
+from typing import Final
 from zlib import crc32
 
 import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 
+from hivewise.pki import statements
 from hivewise.pki.bulletin import verify_hubs
 from hivewise.pki.certs import Credentials
-from hivewise.pki.hublist import NO_HUBS, SERVED_DAYS, HubList, KnownList, Served
-from hivewise.pki.identity import DAY_S, REVOKED_FILE
+from hivewise.pki.hublist import NO_HUBS, SERVED_DAYS, HubList, KnownList, Served, Settlement
+from hivewise.pki.identity import DAY_S, REVOKED_FILE, CertificateError, Identity, parsing
+from hivewise.pki.warrants import check_signature
+
+_SETTLED: Final = b"hivewise settled list"
 
 
 class KnownHubs(KnownList):
@@ -49,6 +57,25 @@ class KnownHubs(KnownList):
         if aged.contents.oldest != self.current.contents.oldest:
             self.current = aged
             self.on_change()
+
+    def attest(self, number: int) -> Settlement:
+        own = self._credentials
+        certificate = own.certificate.public_bytes(Encoding.DER)
+        signature = statements.sign(own.key, _SETTLED, number)
+        return Settlement(number, self.current.signed, certificate, signature)
+
+    def believes(self, word: Settlement) -> bool:
+        """Only a box that is on this node's list, so not one that has been revoked since."""
+        own = self._credentials
+        with suppress(CertificateError), parsing("a box's certificate"):
+            certificate = x509.load_der_x509_certificate(word.certificate)
+            box = Identity.of(certificate)
+            is_listed = box.role == "fog" and box.name in self.current.seat_of
+            if is_listed and not own.fault(box, self._clock(), own.revoked):
+                check_signature(certificate, own.authorities[box.issuer])
+                if statements.is_signed_by([certificate], _SETTLED, word.signature):
+                    return statements.unpack(word.signature, int) == word.number
+        return False
 
     def note_use(self) -> None:
         if (today := (int(self._clock() // DAY_S), self.current.number)) not in self._own:

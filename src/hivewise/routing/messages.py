@@ -125,7 +125,8 @@ class View(Message, tag=65):
     settled: Count = 0
     """The number of the last settled list. The phone remembers it, should the hubs forget."""
     signed_list: bytes = b""
-    """With news of that: the list, if it is short and some box has left it."""
+    """With news of that, if the list is short and some box has left it: a `Settlement`. The phone
+    carries it, unread, to any box that knows less."""
 
 
 class Elsewhere(Message, tag=73):

@@ -13,7 +13,6 @@ from hivewise.links.wire import BRIEF_DIAL_S, Address
 from hivewise.routing.apart import ENQUIRY, MOST_ZONES, STRANDED, STRANDED_S, Bearings
 from hivewise.routing.depositor.delivery import Carrying
 from hivewise.routing.depositor.send_queue import REFRESH_S
-from hivewise.routing.greetings import Members, encode
 from hivewise.routing.messages import LEVEL, Carry, CheckIn, View
 from hivewise.routing.params import GRACE_S, HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.parts import Parts
@@ -463,8 +462,8 @@ class Homes:
         """Boxes that go back to an earlier list would wait for those that have left it."""
         if view.settled > self.settled:
             self.settled, self.signed_list = view.settled, view.signed_list
-        elif self.signed_list and view.list_number < self.settled:
-            home.link.send(Carry(encode(Members([], self.signed_list))))
+        elif self.signed_list and view.settled < self.settled:
+            home.link.send(Carry(self.signed_list))
 
     def _is_news(self, home: Home, old: View | None, view: View) -> bool:
         """Whether other keepers are in reach. Each further phone that says so adds nothing."""

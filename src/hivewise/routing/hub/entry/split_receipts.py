@@ -5,11 +5,13 @@ each replies with its `Word`. The sides then count as one, if they all spoke wit
 They must have one list, so a side with an older one is sent the newer in reply.
 
 A phone also remembers which list was settled, for hubs that have lost that with their disks.
+After a retirement it has a box's signed word for that, which then counts for every phone.
 """
 
 from functools import partial
 from typing import Final
 
+from hivewise.pki.hublist import Settlement
 from hivewise.routing import saved
 from hivewise.routing.greetings import Members, encode, pack_seats, unpack_seats
 from hivewise.routing.hub.entry.receipts import FEW_HUBS, Intake, Pending
@@ -53,6 +55,8 @@ class Gathering:
         self._turn, self._list_at = 0, host.agenda.now
         self._rumoured = 0
         """The last list that any phone has called settled."""
+        self._settled = hearing.lists.settled
+        self._word: Settlement | None = None
         intake.on_stuck = self._poll_all
 
     def _poll_all(self, pending: list[Pending]) -> None:
@@ -90,13 +94,26 @@ class Gathering:
     def exchange_lists(self, link: Neighbour, settled: int) -> bytes:
         """A phone has named the last settled list that it knows. Returns any for it to keep."""
         link.settled, self._rumoured = settled, max(self._rumoured, settled)
+        own, hubs = self._hearing.lists.settled, self._host.hubs
+        if settled >= own or not self._has_shrunk_since(0):
+            return b""
+        if self._word is None or self._word.number != own:
+            self._word = hubs.attest(own)
+        return encode(self._word)
+
+    def has_news(self) -> bool:
+        """Whether a retirement has just been settled, which even an idle phone is to hear."""
+        before, self._settled = self._settled, self._hearing.lists.settled
+        return 0 < before < self._settled and self._has_shrunk_since(before)
+
+    def _has_shrunk_since(self, number: int) -> bool:
+        """Of a list that is short enough to carry."""
         hubs = self._host.hubs.current
         seats, formers = hubs.contents.seats, hubs.contents.formers
-        is_short = len(seats) <= ROSTER_HUBS and len(hubs.signed) <= _CARRIED_BYTES
-        if settled >= self._hearing.lists.settled or not is_short:
-            return b""
-        has_shrunk = any(e and e.removed for e in seats) or any(one.flips for one in formers)
-        return hubs.signed if has_shrunk else b""
+        if len(seats) > ROSTER_HUBS or len(hubs.signed) > _CARRIED_BYTES:
+            return False
+        left = [e.removed for e in seats if e] + [one.until for one in formers if one.flips]
+        return max(left, default=0) > number
 
     def _recall(self, one: Pending, settled: int) -> None:
         """A phone's word that a list was settled bears on no other phone's records. It does on this
@@ -156,13 +173,15 @@ class Gathering:
         return number if all(e.oldest_list == number == e.newest_list for e in epochs) else 0
 
     def on_carry(self, link: Neighbour, carry: Carry) -> None:
-        """A note bears only on its carrier's own records, so a forged one harms nobody else."""
+        """A note is signed, or bears only on its carrier's own records."""
         note, own = saved.read(carry.note, Note), self._list_number()
         if note is None and (theirs := saved.read(carry.note, Members)) is not None:
-            # A box that it retires would step down, and could leave its side with no hub.
-            hubs, name = self._host.hubs, self._host.settings.name
-            if (newer := hubs.verify(theirs.signed_list)) is not None and name in newer.seat_of:
-                hubs.accept(theirs.signed_list)
+            self._take_list(theirs.signed_list)
+        elif note is None and (word := saved.read(carry.note, Settlement)) is not None:
+            self._take_list(word.signed_list)
+            is_news = self._hearing.lists.settled < word.number <= self._members.seating.number
+            if is_news and self._host.hubs.believes(word):
+                self._hearing.lists.hear((word.number, {}))
         elif note is not None and 0 < note.list_number < own and self._agenda.now > self._list_at:
             self._list_at = self._agenda.now + POLL_S  # the phone may be the only way to that side
             link.send(Carry(encode(Members([], self._host.hubs.current.signed))))
@@ -174,6 +193,16 @@ class Gathering:
             self._on_word(link, note.body)
         else:  # after the deposit that it came with
             self._agenda.chore(partial(self._on_tally, link, note.body), False)
+
+    def _take_list(self, signed: bytes) -> None:
+        """A box that it retires would step down, and could leave its side with no hub. One that has
+        lost its seat must, since the others give receipts as if it were off.
+        """
+        hubs, name = self._host.hubs, self._host.settings.name
+        if (newer := hubs.verify(signed)) is not None:
+            seats = newer.contents.seats
+            if name in newer.seat_of or not any(e and e.name == name for e in seats):
+                hubs.accept(signed)
 
     def _on_tally(self, link: Neighbour, tally: Tally) -> None:
         for zone, number, have in tally.had:
