@@ -181,7 +181,7 @@ async def test_a_box_has_its_command_without_the_labs_libraries(clone, town, tmp
     _, client = await town.spawn(config, venv / "bin/python")
     await client.observe(trips(1))
     await answered(client)
-    assert "(compiled)" in (config.parent / "log").read_text()
+    run(venv / "bin/python", "-c", "from hivewise import _build; assert _build.compiled")
     assert "box" in run(command, "fleet", "--config", config)
     run(command, "ca", "create", tmp_path / "ca")
     demo = subprocess.run([command, "demo"], capture_output=True, text=True)
