@@ -74,6 +74,7 @@ def commuted(seed: int) -> None:
         (f"8 days after {n} quiet ones", quiet(n), range(60 + n, 68 + n)) for n in (3, 5, 10, 40)
     ]
     cases += [
+        ("the first 8 quiet days", quiet(999), range(60, 68)),
         ("a lasting drop, weeks 3 and 4", quiet(999), range(70, 80)),
         ("a lasting drop, weeks 5 to 13", quiet(999), range(80, 125)),
         ("no change", quiet(0), range(10, 100)),

@@ -43,7 +43,7 @@ FIELDS = {
     "after_ms blind",
     "Item": "segment slot version estimate day",
     "Estimate": "seconds low_s high_s confidence count variance entropy stops turns jam "
-    "weekdays lull guessed",
+    "weekdays lull guessed unsettled",
     "Stops": "share wait_s wait_deviation_s moving_s moving_spread",
     "Turn": "exit own",
     "Weekdays": "mask own",

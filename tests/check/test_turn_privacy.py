@@ -16,6 +16,7 @@ any_detail = pytest.mark.parametrize(
         {"turns": (Turn(8),)},
         {"jam": True},
         {"guessed": True},
+        {"unsettled": 4},
         {"weekdays": (Weekdays(32),)},
         {"lull": Lull(1.5, True)},
     ],
@@ -61,3 +62,14 @@ def test_a_reply_may_have_the_figures_that_its_node_published_for_a_day(run, hig
     answer = run.publish("b", 0.5, weekdays=(Weekdays(4, OWN),))
     run.ask(1, replace(answer, estimate=replace(on_day(4, answer.estimate), high_s=high_s)))
     assert faults(run.check()) == expected
+
+
+@pytest.mark.parametrize("forged", [None, "figures", "day"])
+def test_and_so_may_a_keepers_message(run, forged):
+    run.observe("fog", 6)
+    answer = run.publish("fog", 0.5, weekdays=(Weekdays(4, OWN),))
+    days = (Weekdays(4, replace(OWN, high_s=101.0) if forged == "day" else OWN),)
+    said = on_day(4, replace(answer.estimate, weekdays=days))
+    said = replace(said, high_s=101.0) if forged == "figures" else said
+    run.node("fog", 5).sent("a", Reply(1, answer=replace(answer, estimate=said)))
+    assert faults(run.check()) == ({"unpublished_answer": 1} if forged else {})

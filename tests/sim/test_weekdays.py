@@ -28,6 +28,19 @@ def test_each_reply_in_a_rush_is_pooled_for_its_own_day(seed, deposit_s):
     assert len(times) > 2 * rate and set(times) == {(TUESDAY, 60), (WEDNESDAY, 150)}
 
 
+@pytest.mark.parametrize(
+    ("known", "wednesday"),
+    [({"weekdays": (MARKET,)}, (150, None)), ({"unsettled": 4}, (60, "disputed"))],
+)
+def test_the_keeper_itself_gives_the_days_time_or_a_label(seed, deposit_s, known, wednesday):
+    """A phone of 0.8.0 shows an answer as it comes."""
+    story = crowd([known] * 3, seed=seed, deposit_s=deposit_s, boxes=3)
+    for day, right in [(TUESDAY, (60, None)), (WEDNESDAY, wednesday)] * 2:
+        asked = story.send(named(story, "p")[0], ROAD, day=day)
+        story.run(0.4)
+        assert (asked.outcome.answer.estimate.seconds, asked.outcome.reason) == right
+
+
 @pytest.mark.long
 def test_a_copy_gives_no_day_the_time_of_another(seed, deposit_s):
     story, markets, asked = copies.city(seed, deposit_s), copies.ROAD[:2], []

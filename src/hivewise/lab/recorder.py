@@ -17,6 +17,7 @@ from hivewise.lab import records
 from hivewise.lab.records import ANSWER, HEARSAY, OFFER, PUBLISHED, STATEMENT, VISIT, Tapes, Write
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.context import Context, context_of, split
+from hivewise.model.dates import on_day
 from hivewise.model.estimate import Estimate, Figures, Published
 from hivewise.routing import greetings, messages
 from hivewise.routing.interface import Answer, Observer, Status
@@ -84,6 +85,8 @@ class Recorder(Observer):
         self.has_aliases = True
         """Then any answer under an alias may be its own. Clear it for a fog box, to save time."""
         self._disclosed: set[object] = set()
+        self._by_weekday: dict[int, Estimate] = {}
+        """By version: its own answers that have figures for some days of the week."""
         self._offered_before: set[Context] = set()
         """In earlier lives. After a restore, the model that is loaded may lack some or all."""
         self._sent_at: dict[int, tuple[tuple[int, float], ...]] = {}
@@ -194,8 +197,17 @@ class Recorder(Observer):
         may_be_own = node == self._device or (self.has_aliases and node.startswith(ALIAS_MARK))
         if not (may_be_own and self._is_new(answer)):
             return b""
-        details = context_of(_details(answer.estimate), 0)
-        return _statement(self._clock(), answer.version, details, answer.estimate, ANSWER)
+        said = answer.estimate
+        if any(days.own and on_day(days.mask, said) == said for days in said.weekdays):
+            # A keeper has put one day's figures first. It is recorded as what it was made from.
+            if (whole := self._by_weekday.get(answer.version)) is None:
+                if node != self._device:
+                    return b""
+            elif any(on_day(days.mask, whole) == said for days in whole.weekdays):
+                said = whole
+        return _statement(
+            self._clock(), answer.version, context_of(_details(said), 0), said, ANSWER
+        )
 
     def _confidence(self, context: Context, confidence: float, is_own: bool) -> bytes:
         if not self._is_new((context, confidence) if is_own else context):
@@ -221,12 +233,16 @@ class Recorder(Observer):
         now, estimates = self._clock(), model.estimates
         if before := self._offered_before:
             contexts, self._offered_before = {*before, *(contexts or estimates)}, set()
+        contexts = list(estimates if contexts is None else contexts)
+        for context in contexts:
+            if (said := estimates.get(context)) is not None and said.weekdays:
+                self._by_weekday[model.version_of(context)] = said
         self._state(
             b"".join(
                 _published(now, model.version_of(context), context, estimates[context])
                 if context in estimates
                 else _statement(now, 0, context, _WITHDRAWN, PUBLISHED)
-                for context in (estimates if contexts is None else contexts)
+                for context in contexts
             )
         )
 
@@ -266,7 +282,15 @@ def _published(now: float, version: int, context: Context, said: Estimate) -> by
 
 
 def _details(said: Estimate) -> int:
-    details = said.stops, said.turns, said.jam, said.weekdays, said.lull, said.guessed
+    details = (
+        said.stops,
+        said.turns,
+        said.jam,
+        said.weekdays,
+        said.lull,
+        said.guessed,
+        said.unsettled,
+    )
     return (crc32(msgspec.msgpack.encode(details)) or 1) if any(details) else 0
 
 

@@ -27,6 +27,7 @@ from hivewise.model.posterior import HALF_LIFE_DAYS, NO_EVIDENCE, STEP, Evidence
 from hivewise.model.recency import WEEK_DAYS, coarse, exact
 from hivewise.model.rounding import rounded
 from hivewise.model.sifting import counted, counted_apart, lull_of
+from hivewise.model.unsettled import unsettled_days
 from hivewise.model.walks import may_be_misjudged, may_hold_walks, without_walks
 from hivewise.model.weekdays import made_on, only_day, unlike_days
 
@@ -66,6 +67,7 @@ class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
     only_on: int = 0
     """The mask of the one day of the week on which nearly all its trips were made, if any."""
     lull: Lull | None = None
+    unsettled: int = 0
 
 
 EMPTY: Final = Cell()
@@ -231,7 +233,9 @@ def _learned(
         evidence, days = evidence_of(groups[0][1]), groups[0][0]
     turns = _turns(cell, history, carried, days)
     lulls = [lull_of(every, now) for every, now in parts + turns if len(every) > len(now) >= STEP]
-    new = Cell(evidence, history, 0, b"", exits, carried)
+    unsettled = unsettled_days(parts[0][1])
+    unsettled |= sum([mask for mask, held in groups[1:] if unsettled_days(held)])
+    new = Cell(evidence, history, 0, b"", exits, carried, unsettled=unsettled)
     return msgspec.structs.replace(
         new,
         jam=cell.jam and (evidence.waits is None) == (cell.evidence.waits is None),

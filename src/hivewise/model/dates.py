@@ -13,15 +13,15 @@ from msgspec.structs import astuple, replace
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import significant
 from hivewise.model.consensus import TWO_AGAINST, contradicts, weigh
-from hivewise.model.estimate import Consensus, Estimate, Figures, Lull
+from hivewise.model.estimate import EVERY_DAY, Consensus, Estimate, Figures, Lull
 from hivewise.model.news import Verdict, judge
 from hivewise.model.observation import MAX_SECONDS
 from hivewise.model.sifting import median
 
 _ANOTHER_DAY: Final[tuple[float, ...]] = (2.0, log(1.15))
 """In standard errors and in log time. A rider of another day who is nearer is pooled as usual."""
-_IN_A_LULL: Final = 1 / 3
-"""The share of those heard that must have seen it. The rest may have been away, or drive seldom."""
+_WITNESSES: Final = 1 / 3
+"""Of those heard, who must have seen a lull or odd dates. The rest may be away, or drive seldom."""
 _MOST_FACTOR: Final = 10.0
 _DEEP: Final = 1.4
 """A factor, which is rounded up. A lesser lull only widens the interval."""
@@ -37,9 +37,16 @@ def judge_on(
     else:
         verdict = judge(estimates, days, exit, road, today)
     _allow_for_lull(verdict, estimates)
-    if _rests_on_a_guess(estimates[verdict.winners[0]], estimates):
+    asked = bit or EVERY_DAY
+    unsettled = sum([estimates[n].unsettled & asked == asked for n in verdict.behind])
+    is_unsettled = unsettled >= _WITNESSES * len(verdict.behind)
+    if is_unsettled or _rests_on_a_guess(estimates[verdict.winners[0]], estimates):
         verdict.disputed = True
     return verdict
+
+
+def goes_by_weekday(estimate: Estimate) -> bool:
+    return bool(estimate.weekdays) or estimate.unsettled not in (0, EVERY_DAY)
 
 
 def _rests_on_a_guess(said: Estimate, estimates: Sequence[Estimate]) -> bool:
@@ -109,9 +116,9 @@ def _allow_for_lull(verdict: Verdict, estimates: Sequence[Estimate]) -> None:
     heard, consensus = [estimates[n] for n in verdict.behind], verdict.consensus
     quiet = [one for one in heard if one.lull is not None]
     first = estimates[verdict.winners[0]]
-    if first.lull is None and len(quiet) < _IN_A_LULL * len(heard):
+    if first.lull is None and len(quiet) < _WITNESSES * len(heard):
         return
-    if _may_end(first) or sum([_may_end(one) for one in quiet]) >= _IN_A_LULL * len(heard):
+    if _may_end(first) or sum([_may_end(one) for one in quiet]) >= _WITNESSES * len(heard):
         verdict.disputed = True
     # A turn or a day may be slower than the figures that the factor goes with.
     before = [_before_s(one.lull, max(one.seconds, consensus.seconds)) for one in quiet]

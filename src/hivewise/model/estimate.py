@@ -72,6 +72,8 @@ class Estimate(Figures, frozen=True, array_like=True, gc=False):
     lull: Lull | None = None
     guessed: bool = False
     """Whether many of its trips have no mode, and may be either walks or queues."""
+    unsettled: int = 0
+    """A mask of the days of the week on which its latest dates contradict its figures."""
 
 
 class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -364,6 +364,8 @@ class Model(Snapshot):
         whole = estimate(evidence, usual, day)
         if is_guessed(cell, self._driven(context)):
             whole = msgspec.structs.replace(whole, guessed=True)
+        if cell.unsettled:
+            whole = msgspec.structs.replace(whole, unsettled=cell.unsettled)
         if cell.weekdays or cell.only_on or cell.lull:
             whole, days = in_lull(whole, cell.lull), []
             for mask, trips in cell.weekdays[1:]:

@@ -11,6 +11,8 @@ from itertools import takewhile
 from math import inf
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.links.agenda import cancel
 from hivewise.model.context import (
     SLOT_BITS,
@@ -19,7 +21,7 @@ from hivewise.model.context import (
     slot_distance,
     slots_like,
 )
-from hivewise.model.dates import judge_on
+from hivewise.model.dates import goes_by_weekday, judge_on, on_day
 from hivewise.model.news import Verdict
 from hivewise.model.weekdays import bit_of
 from hivewise.routing.asker.questions import Expert
@@ -71,7 +73,7 @@ def _rank(voice: Voice) -> tuple[int, str]:
 
 
 def _go_by_weekday(voices: list[Voice]) -> bool:
-    return any(voice.answer.estimate.weekdays for voice in voices)
+    return any(goes_by_weekday(voice.answer.estimate) for voice in voices)
 
 
 def _label(reply: Reply, have: int, shortfall: str, vouches: bool) -> None:
@@ -145,7 +147,8 @@ class Consulting:
                 return None
         reply = Reply(0, keeper=query.name, best=best, edition=self._host.city.edition)
         if voices:
-            verdict = self._judge(table, context, exit, self._weekday(query, voices), voices)
+            bit = self._weekday(query, voices)
+            verdict = self._judge(table, context, exit, bit, voices)
             tied = bool(unheard) and verdict.disputed
             if tied and self._waits(query, self._ask_opinions(query, table, unheard, _DECIDING_S)):
                 return None
@@ -157,6 +160,8 @@ class Consulting:
             if len(due) == len(verdict.winners) and self._agenda.now >= query.deadline:
                 return Reply(0, reason="timeout", best=best)  # a retry beats an outvoted answer
             self._give(verdict, voices, reply, query)
+            if bit and (given := reply.answer) is not None:  # a phone of 0.8.0 cannot pick the day
+                reply.answer = replace(given, estimate=on_day(bit, given.estimate))
             if (observer := self._host.observer) is not None:
                 behind = [voices[place].answer for place in verdict.behind]
                 observer.pooled(query.app_id, query.zone, behind)

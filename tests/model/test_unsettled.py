@@ -1,0 +1,53 @@
+"""A road whose latest dates contradict its figures is labelled, as soon as promise 3 allows."""
+
+from math import log
+from random import Random
+from statistics import fmean
+
+import pytest
+
+from bench.model.dates import MONDAY, WORKING_DAYS, lived
+from hivewise.model.unsettled import unsettled_days
+
+
+def share_wrong(truth_s, days, riders):
+    return [
+        fmean(abs(log(one.consensus.seconds / s)) > log(1.2) and not one.disputed for one, s in day)
+        for day in lived(truth_s, days, riders, 0.05, seed=3, roads=6)
+    ]
+
+
+@pytest.mark.parametrize("riders", [1, 3])
+@pytest.mark.parametrize("since_s", [70, 180])
+def test_a_change_is_labelled_from_the_first_step_with_two_of_its_dates(since_s, riders):
+    """A third of the roads make a step on each day."""
+    wrong = share_wrong(lambda n: 120 if n < 30 else since_s, range(30, 40), riders)
+    assert wrong == pytest.approx([1, 1, 2 / 3, 1 / 3, *[0] * 6])
+
+
+@pytest.mark.parametrize("riders", [1, 3])
+def test_the_third_market_day_is_labelled_and_the_other_days_are_not(riders):
+    days = list(lived(lambda n: 150 if n % 5 == 2 else 60, range(10, 15), riders, 0.05, 3, 2))
+    labels = [{verdict.disputed for verdict, _ in day} for day in days[:3]]
+    assert labels == [{False}, {False}, {True}]
+
+
+def test_so_is_a_market_day_once_the_market_has_missed_three_dates():
+    wrong = share_wrong(lambda n: 150 if n % 5 == 2 and n < 60 else 60, range(77, 100, 5), 1)
+    assert not any(wrong)
+
+
+@pytest.mark.parametrize("odd_s", [30, 300])
+def test_one_odd_trip_shows_nowhere(odd_s):
+    for odd in WORKING_DAYS[:25]:
+        assert not unsettled_days([(d, log(odd_s if d == odd else 90)) for d in WORKING_DAYS[:25]])
+
+
+@pytest.mark.parametrize("red_share", [0, 0.1, 0.3, 0.5])
+def test_a_road_with_lights_is_seldom_taken_for_one_that_has_changed(red_share):
+    random, marked = Random(1), 0
+    for _ in range(500):
+        times_s = [30 + 60 * (random.random() < red_share) for _ in range(30)]
+        trips = [(WORKING_DAYS[n], log(s) + random.gauss(0, 0.1)) for n, s in enumerate(times_s)]
+        marked += unsettled_days(trips) >> (MONDAY - 1) % 7 & 1
+    assert marked <= 0.06 * 500 if red_share else marked <= 1
