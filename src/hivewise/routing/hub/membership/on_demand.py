@@ -50,7 +50,7 @@ class OnDemand:
         self.by_seat: dict[int, Neighbour] = {}
         self._dials: dict[int, _Dial] = {}
         self._usual_s = _USUAL_S
-        self._review_at = -inf
+        self._review_at, self._reviewed_by = -inf, members.seating
         self.dialled = 0
 
     @property
@@ -126,9 +126,9 @@ class OnDemand:
         for seat, dial in list(self._dials.items()):
             if now > dial.began_at + _REDIAL_S or not members.is_present(seat):
                 del self._dials[seat]
-        if now < self._review_at:
+        if now < self._review_at and members.seating is self._reviewed_by:
             return
-        self._review_at = now + DIAL_TIMEOUT_S
+        self._review_at, self._reviewed_by = now + DIAL_TIMEOUT_S, members.seating
         for link in [link for link in self._links.all.values() if link.on_demand]:
             seat, is_own = self._seat_of(link), link.session.dialled
             # The caller hangs up first. And a caller that has just started is not yet present.
