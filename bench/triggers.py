@@ -54,10 +54,6 @@ SMALL: Final = Size(4, 120, 80, 45)
 _ROADS_A_BOX: Final = 25
 _KNOWN: Final = {"half-join": "late_ready"}
 """Slow boxes cannot give a crowd of new phones their handshakes within 5 s. That is bug 79."""
-EXPECTED: Final = {
-    ("half-lost", 0.5): {"poor_stable_period", "down before the trigger", "stays down"},  # bug 1941
-}
-"""The runs of the full city, with seed 1, that show an open bug. Each must fail just so."""
 
 
 @dataclass(frozen=True)
@@ -204,13 +200,12 @@ def main() -> int:
             for name in args.triggers or TRIGGERS
             for busy, speed in zip(args.busy, speeds, strict=True)
         }
-        expected = EXPECTED if (size, args.seed) == (FULL, 1) else {}
-        for which, game in games.items():
+        for game in games.values():
             result = game.result()
             print(result, f"\n{'':18}  each {WINDOW_S} s: {result.course()}", flush=True)
-            failed += {one.partition(":")[0] for one in result.wrong} != expected.get(which, set())
+            failed += bool(result.wrong)
     took = f"{os.times().children_user:.0f} s of processor time"
-    print(f"{failed} of {len(games)} went otherwise than expected, in {took}")
+    print(f"{failed} of {len(games)} failed, in {took}")
     return int(failed > 0)
 
 

@@ -832,4 +832,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1901](1901-a-list-that-was-passed-over-ages.md) | A list that was passed over gets a quorum when phones leave the one before | fixed |
 | [1920](1920-other-delays-that-keep-a-phone-out.md) | A phone that delay keeps from every box can be missed with no label | open |
 | [1940](1940-wiped-boxes-swamp-slow-keepers.md) | Many wiped boxes that return together swamp slow keepers | open |
-| [1941](1941-strained-boxes-put-off-repair.md) | Boxes that stay strained put off the deposits that they need | open |
+| [1941](1941-strained-boxes-put-off-repair.md) | Boxes that stay strained put off the deposits that they need | fixed |

@@ -26,7 +26,7 @@ from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import LEVEL, Account, CheckIn, Deposit, Receipt, Receipts, View
-from hivewise.routing.params import EPOCH_S, FULL_MESH, PRESENT_S, ROSTER_HUBS, TRUST_S
+from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, PRESENT_S, ROSTER_HUBS, TRUST_S
 from hivewise.routing.records import has_figures, seal_of
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rosters import better_roster, roster_of
@@ -40,6 +40,8 @@ LEAST_TO_OFFER: Final = 1
 _ASKING_GAP_S: Final = 3.0
 """Between two phones that a nearly strained hub asks for all their deposits. One with room waits
 far less."""
+_COMMUTE: Final = 30
+"""About how many zones a rider's deposits are in."""
 _VOIDINGS: Final = 1 << 28
 _SILENT_S: Final = 70.0
 """A phone's link is forgotten after this long. The phone has given it up by then."""
@@ -174,14 +176,18 @@ class Riders:
         return sorted([seat for seat in known if absent >> seat & 1])
 
     def _needy_for(self, link: Neighbour, zones: list[int]) -> list[int]:
-        """With no quorum every zone is needy, so a busy hub turns to one phone after another."""
+        """Each phone that is told deposits those zones again, and with no quorum that is all of
+        them. So a hub with no quorum, or no time to spare, turns to one phone after another.
+        """
         now, needy = self._agenda.now, self.needy(zones, self._told.get(link, []))
-        if not needy or self._hearing.spell.lasts(now):
+        has_quorum = self._hearing.spell.lasts(now)
+        if not needy or (has_quorum and not self._members.is_strained):
             self._asked_for_all.discard(link)
         elif link not in self._asked_for_all and not self._told.get(link):
             if now < self._asks_next_at:
                 return []
             gap_s = _ASKING_GAP_S * (self._members.load / STRAINED) ** 2
+            gap_s *= min(len(needy) / _COMMUTE, 1.0) if has_quorum else 1.0
             self._asks_next_at = max(self._asks_next_at, now - EPOCH_S) + gap_s
             self._asked_for_all.add(link)
         return needy
@@ -189,27 +195,38 @@ class Riders:
     def needy(self, zones: list[int], told: list[int]) -> list[int]:
         """Those with no keeper in reach that is whole, or may yet become so by merging. The device
         was last `told` of some. At each change it deposits all that are named again.
+
+        A strained hub's own slowness may be why it has doubts, and deposits would add to that. So
+        it adds only the zones that have no keeper at all, and only while it has a quorum.
         """
-        now, unsure = self._agenda.now, 0
+        now, members, unsure = self._agenda.now, self._members, 0
         if self._agenda.listened_s(self._started_at) < PRESENT_S:
             return []  # it has yet to hear the others, and every phone would deposit all again
-        if self._members.is_strained:
-            return told  # its own slowness may be why it misses them, and deposits would add to it
         if not self._hearing.spell.lasts(now):
-            return zones
-        for epoch in self._members.epochs_since(now - PRESENT_S):
-            unsure |= epoch.troubled  # a bit for each seat modulo 64
-        if self._members.seating.count > FULL_MESH and unsure.bit_count() > 32:
+            return told if members.is_strained else zones
+        if not (members.is_strained or self._is_new()):
+            for epoch in members.epochs_since(now - PRESENT_S):
+                unsure |= epoch.troubled  # a bit for each seat modulo 64
+        if members.seating.count > FULL_MESH and unsure.bit_count() > 32:
             unsure = 0  # they tell nothing now, and every phone in the city would deposit again
-        seats = self._members.seating.listed
-        if seats and not (unsure or seats & ~self._members.present):
+        kept = set(told if members.is_strained else ())
+        if members.seating.listed and not (unsure or kept or members.missing):
             return []
-        listed, is_present = self._keepers.listed, self._members.is_present
+        listed, is_present = self._keepers.listed, members.is_present
         return [
             zone
             for zone in zones
-            if all(unsure >> seat % 64 & 1 or not is_present(seat) for seat in listed(zone))
+            if zone in kept or all(unsure >> s % 64 & 1 or not is_present(s) for s in listed(zone))
         ]
+
+    def _is_new(self) -> bool:
+        """No table is whole before `init`, and word of that lingers after it. But keepers have all
+        that was deposited, and serve it for three minutes. So the operator is given one.
+        """
+        now, is_newcomer = self._agenda.now, self._host.settings.newcomer
+        if self._members.initialised:
+            return now <= self._hearing.born_at + GRACE_S
+        return is_newcomer and now < self._started_at + REFRESH_S
 
     def on_deposit(self, link: Neighbour, deposit: Deposit) -> None:
         """A device may speak only under its own aliases, and with seals that revoking it finds."""
