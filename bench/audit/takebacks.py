@@ -9,7 +9,6 @@ from datetime import timedelta
 from itertools import chain, product
 from signal import SIGKILL
 
-import msgspec
 from msgspec.structs import replace
 
 from bench.audit.city import Device
@@ -224,7 +223,7 @@ def _search_disks(network: Network) -> None:
     gone, standing = {}, set()
     for one in chain(*Fleet(record).versions.values()):
         if one.device in record.phones:
-            tag = msgspec.msgpack.encode(one.offer.model_version)
+            tag = one.offer.model_version % (1 << 48)
             if min(one.replaced_s, record.live_from_s) < before_s:
                 gone[tag] = one.device
             else:
@@ -237,7 +236,12 @@ def _search_disks(network: Network) -> None:
                 rest = re.sub(rb"a peer's certificate is revoked .*", b"", content)
                 names = set(re.findall(rb"(?:phone|asker)-\d+", rest))
                 record.expect("disks: a box stores no phone's name", not names, (path, names))
-                tags = set(re.findall(rb"(?s)(?=(\xcf\0.{7}))", content))
+                # Six bytes of it are in a packed entry, or the other way round in MessagePack.
+                tags = {
+                    tag
+                    for tag in (*gone, *standing)
+                    if tag.to_bytes(6, "little") in content or tag.to_bytes(6) in content
+                }
                 record.count("standing figures found on disks", len(tags & standing))
                 left = [gone[tag] for tag in tags & gone.keys() - standing]
                 record.expect(

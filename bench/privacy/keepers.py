@@ -25,6 +25,7 @@ from hivewise.model.context import context_of
 from hivewise.node.runtime.rowfile import RowFile
 from hivewise.routing import saved
 from hivewise.routing.depositor.records import Own
+from hivewise.routing.hub.storage.packing import unpack
 from hivewise.routing.interface import LONGEST_LEASE_S
 
 DAY_S, WEEK = 24 * HOUR_S, range(7)
@@ -35,10 +36,11 @@ def stolen(town: Town) -> list[tuple[Piece, saved.Shelved, str]]:
     """Each record once, with its rider's name for the scoring."""
     rows = {key: row for box in town.story.devices.values() for key, row in box.shelf.items()}
     found = []
-    for one in [
-        saved.read(row, saved.Shelved) for key, row in rows.items() if key[:1] == saved.RECORD
+    for filed in [
+        saved.read(row, saved.Filed) for key, row in rows.items() if key[:1] == saved.RECORD
     ]:
-        assert one is not None
+        assert filed is not None
+        one = saved.Shelved(unpack(filed.packed), filed.until)
         said = {context_of(item.segment, item.slot): item.estimate for item in one.record.items}
         if said:
             name = town.story.resolve(one.record.node, min(said))

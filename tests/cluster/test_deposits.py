@@ -3,7 +3,6 @@
 import datetime as dt
 
 import pytest
-from msgspec import msgpack
 
 from hivewise import Client, Observation
 from hivewise.lab.check import check_run
@@ -64,7 +63,8 @@ async def test_a_deposit_outlasts_every_box_until_its_rider_takes_it_back(tmp_pa
         night = dt.datetime.combine(world.today, dt.time(3, 10))
         await expert.observe([Observation(ROAD, night, "snow", s) for s in (41, 43, 46)])
         before = await eventually(answered, WITHIN_S)
-        tag = msgpack.encode(before.model_version)  # unlike its times, it is on no other road
+        # Unlike its times, its version is on no other road. A packed entry has these bytes of it.
+        tag = before.model_version.to_bytes(8, "little")[:6]
         await eventually(has_receipts, WITHIN_S)
 
         await cluster.apply("pause", [sleeper])

@@ -6,6 +6,7 @@ import pytest
 
 from hivewise.model.context import split
 from hivewise.model.estimate import Turn
+from hivewise.routing.hub.storage.packing import pack
 from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.messages import Item, Record
 from hivewise.routing.rule import Standing
@@ -22,10 +23,10 @@ def test_of_thousands_it_sorts_only_the_surest_the_newest_and_each_turns_own():
     ]
     for n, (estimate, day) in enumerate(rare + many):
         record = Record(1, f"~{n}", b"", 1, [Item(*split(ROAD), 1, estimate, day)])
-        table.put(record, 1000.0).told_at = 0.0
+        table.put(pack(record), 1000.0).told_at = 0.0
         assert len(table._rows[ROAD].front()) < 200
     assert {offer.node for offer in table.ranking(ROAD, 0.0)} >= {"~0", "~1", "~2"}
-    confidences = sorted([offer.confidence for offer in table._rows[ROAD].offers.values()])
+    confidences = sorted([round(1000 * estimate.confidence) for estimate, _ in rare + many])
     for _ in range(300):
         best = table.ranking(ROAD, 0.0)[0]
         assert best.confidence == confidences.pop()

@@ -126,7 +126,7 @@ def test_a_table_that_gives_way_spares_no_deposit_that_is_older_than_the_whole_o
     town.run_until(lambda: tables.is_loaded, 10, step_s=0.001)
     table = tables.all[zone_of(town)]
     town.run_until(lambda: table.origin == whole.origin, 10, step_s=0.001)
-    assert not table._rows[ROAD].offers
+    assert not table._rows[ROAD].count
 
 
 def test_a_keeper_of_other_zones_tells_a_box_that_its_image_has_been_rolled_back():

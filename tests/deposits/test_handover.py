@@ -21,7 +21,7 @@ FIGURE = msgpack.encode(0.8)
 
 
 def disk_of(town, box):
-    return b"".join(town.devices[box].shelf.values())
+    return town.disks(box)
 
 
 def park_vans(town, road, count=4):

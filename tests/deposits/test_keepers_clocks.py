@@ -69,12 +69,12 @@ def test_a_keeper_that_cannot_date_its_disk_still_deletes_figures(how):
     town = Town(2, lease_s=20) if how == "lapse" else Town(2)
     town.kill("f1", *["ann"] * (how in ("revocation", "lapse")))
     town.start("f0")
-    assert msgpack.encode(0.8) in b"".join(town.devices["f0"].shelf.values())
+    assert msgpack.encode(0.8) in town.disks("f0")
     if how == "revocation":
         revoke(town, "f0", [key_mark(town.devices["ann"].alias_key)])
     town.publish("ann", {ROAD: 0.3 * (how == "change")})
     town.run(25)
-    assert msgpack.encode(0.8) not in b"".join(town.devices["f0"].shelf.values())
+    assert msgpack.encode(0.8) not in town.disks("f0")
 
 
 def test_an_erase_waits_behind_no_write_that_is_stuck_but_a_renewal_does():

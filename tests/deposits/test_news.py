@@ -8,6 +8,7 @@ from hivewise.model.estimate import Turn
 from hivewise.model.news import judge
 from hivewise.model.publishing import Model
 from hivewise.routing import saved
+from hivewise.routing.hub.storage.packing import items_in
 from tests.deposits.crowds import ROAD, crowd, figures
 from tests.sim.town import both_ways
 
@@ -82,7 +83,7 @@ def test_a_model_gives_an_exact_day_only_for_knowledge_that_is_new(times, day):
 def test_a_keepers_disk_has_exact_days_only_in_a_row_that_may_hold_news(last_s, dated):
     story = crowd([VETERAN, newcomer(62), newcomer(last_s)])
     rows = [row for key, row in story.devices["f0"].shelf.items() if key[:1] == saved.RECORD]
-    items = [item for row in rows for item in saved.read(row, saved.Shelved).record.items]
+    items = [item for row in rows for item in items_in(saved.read(row, saved.Filed).packed.items)]
     assert sorted(item.estimate.seconds for item in items if item.day == DAY) == dated
 
 

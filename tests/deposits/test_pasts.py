@@ -194,7 +194,7 @@ def test_a_box_that_learns_that_it_is_revoked_keeps_no_deposit():
     town.pause("ann", "bob")
     revoke(town, "f0", [key_mark(town.devices["f0"].alias_key)])
     town.run(5)
-    assert msgpack.encode(0.8) not in b"".join(town.devices["f0"].shelf.values())
+    assert msgpack.encode(0.8) not in town.disks("f0")
     assert msgpack.encode(0.8) in town.disks()
 
 

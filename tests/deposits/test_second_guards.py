@@ -1,5 +1,6 @@
 """Rules that another one backs up, so that no whole story misses them."""
 
+from hivewise.routing.hub.storage.packing import pack
 from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.messages import Deposit, Record
 from hivewise.routing.rule import Standing
@@ -9,8 +10,8 @@ from tests.sim.town import listen
 
 def test_a_record_is_kept_for_as_long_as_the_one_that_it_replaces():
     table = Table(1, Standing(0.0, False), 0)
-    table.put(Record(1, "~ann", b"", 1), 5000.0)
-    assert table.put(Record(1, "~ann", b"", 2), 200.0).until == 5000.0
+    table.put(pack(Record(1, "~ann", b"", 1)), 5000.0)
+    assert table.put(pack(Record(1, "~ann", b"", 2)), 200.0).until == 5000.0
 
 
 def test_a_new_entry_is_given_a_change_that_has_just_had_its_receipt():

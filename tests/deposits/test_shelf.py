@@ -17,6 +17,8 @@ from hivewise.node.runtime.rowfile import RowFile
 from hivewise.pki import stamps
 from hivewise.pki.stamps import born_ns
 from hivewise.routing import saved
+from hivewise.routing.hub.storage.disk import read_row
+from hivewise.routing.hub.storage.packing import pack, pack_items
 from hivewise.routing.messages import Item, Record
 from tests.client.town import eventually
 
@@ -120,12 +122,21 @@ async def test_a_full_disk_acknowledges_nothing_until_it_has_room(path, monkeypa
 
 
 @pytest.mark.parametrize("how", ["deleted", "withdrawn", "changed", "renewed"])
+@pytest.mark.parametrize("is_old", [False, True], ids=["packed", "as 0.8.0 wrote it"])
 async def test_a_withdrawn_figure_leaves_a_full_disk_and_the_other_rows_stay(
-    path, monkeypatch, how
+    path, monkeypatch, how, is_old
 ):
+    def items_of(*seconds):
+        return [Item(7, 1, 1, Estimate(one, 50.0, 80.0, 0.8, 6, 0.1, 0.1), 0) for one in seconds]
+
     def row(number, *seconds):
-        items = [Item(7, 1, 1, Estimate(one, 50.0, 80.0, 0.8, 6, 0.1, 0.1), 0) for one in seconds]
-        return msgpack.encode(saved.Shelved(Record(1, "~ann", b"", number, items=items), 99.0))
+        record = Record(1, "~ann", b"", number, items=items_of(*seconds))
+        if is_old and number == 5:
+            return msgpack.encode(saved.Shelved(record, 99.0))
+        return msgpack.encode(saved.Filed(pack(record), 99.0))
+
+    figure = msgpack.encode(61.5) if is_old else pack_items(items_of(61.5)).entries[8:]
+    assert figure in row(5, 61.5)
 
     later = {"withdrawn": row(6), "changed": row(6, 70.5), "renewed": row(6, 61.5)}.get(how)
     loaded(path)[0].write({b"r1": row(5, 61.5), b"r2": b"other"})
@@ -135,9 +146,9 @@ async def test_a_withdrawn_figure_leaves_a_full_disk_and_the_other_rows_stay(
     shelf.write({b"r1": later}, pytest.fail)
     await shelf.close()
     file, rows = loaded(path)
-    assert (msgpack.encode(61.5) in path.read_bytes()) == (how == "renewed")
+    assert (figure in path.read_bytes()) == (how == "renewed")
     assert (rows[b"r2"], file.restored) == (b"other", False)
-    assert saved.read(rows[b"r1"], saved.Shelved).record.number >= 5
+    assert read_row(rows[b"r1"])[0].packed.head.number >= 5
 
 
 async def test_a_disk_with_no_room_for_a_sort_takes_other_writes_and_sorts_later(path, monkeypatch):

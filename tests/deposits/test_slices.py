@@ -43,9 +43,9 @@ def work(town, monkeypatch):
     """For each table and instant."""
     counts = Counter()
 
-    def counted(table, method, held):
+    def counted(table, method, held, *more):
         counts[table, town.now, method] += len(held.record.items) + len(held.record.offers)
-        return method(table, held)
+        return method(table, held, *more)
 
     for name in "_index", "_unindex", "for_disk":
         monkeypatch.setattr(Table, name, partialmethod(counted, getattr(Table, name)))
@@ -100,15 +100,15 @@ def test_a_question_just_after_midnight_has_the_new_figures_before_the_records_d
     town.resume(box)
     asked = town.send(box, KNOWN[-1])
     assert sum(bool(held.record.coming) for held in table.all_held()) > 20
-    assert {offer.confidence for offer in table._rows[KNOWN[-1]].offers.values()} == {850}
+    assert {offer.confidence for offer in table._rows[KNOWN[-1]].ranking.offers} == {850}
     town.run(0.1)
     assert asked.outcome.answer.estimate.confidence == 0.85
 
 
 def test_the_garbage_collector_walks_no_deposits_answers(town):
     tables = town.devices[town.keepers()[0]].router.role.tables.all.values()
-    helds = [held for table in tables for held in table.all_held() if held.record.items]
-    assert helds and not any(gc.is_tracked(h.record.items) for h in helds)
+    helds = [held for table in tables for held in table.all_held() if held.has_figures]
+    assert helds and not any(map(gc.is_tracked, helds))
 
 
 def test_the_garbage_collector_visits_nothing_for_each_deposited_answer():
@@ -117,7 +117,7 @@ def test_the_garbage_collector_visits_nothing_for_each_deposited_answer():
     town.until_receipt("ann", 20)
     tables = town.devices["f0"].router.role.tables.all.values()
     rows = [row for table in tables for row in table._rows.values()]
-    parts = [part for row in rows for part in (row, row.offers, *row.offers.values())]
+    parts = [part for row in rows for part in (row, row.deposits, row.dating)]
     assert len(rows) >= 2000 and not any(map(gc.is_tracked, parts))
 
 

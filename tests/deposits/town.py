@@ -2,7 +2,11 @@
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import SLOT_BITS
+from hivewise.routing.greetings import encode
+from hivewise.routing.hub.storage.disk import read_row
+from hivewise.routing.hub.storage.packing import unpack
 from hivewise.routing.peer import Peer
+from hivewise.routing.saved import RECORD
 
 LEASE_S = 3 * 86_400.0
 ROAD, SPARE = Story.context(7), Story.context(100)
@@ -48,6 +52,9 @@ class Town(Story):
     def until_receipt(self, name, within_s=10):
         return self.run_until(lambda: self.status(name).shared_s is None, within_s)
 
-    def disks(self):
-        rows = [row for name in self.all_boxes for row in self.devices[name].shelf.items()]
-        return b"".join(key + value for key, value in rows)
+    def disks(self, *boxes):
+        """All their bytes, and each record again with its figures unpacked, to search in."""
+        rows = [row for name in boxes or self.all_boxes for row in self.devices[name].shelf.items()]
+        filed = [read_row(value)[0] for key, value in rows if key[:1] == RECORD]
+        records = [encode(unpack(one.packed)) for one in filed if one is not None]
+        return b"".join([*[key + value for key, value in rows], *records])

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 from hivewise.links.agenda import Agenda
 from hivewise.model.aliases import alias
 from hivewise.pki.identity import key_mark
+from hivewise.routing.hub.storage.packing import pack
 from hivewise.routing.hub.storage.revoked import Seals, resealed
 from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.interface import Host, Settings
@@ -35,7 +36,7 @@ class Keeper:
         return self._take(record)
 
     def _withdraw(self, table, held):
-        table.put(self.seals.shown(held.record), held.until)
+        table.put(pack(self.seals.shown(held.record)), held.until)
 
     def _take(self, record):
         self._ever[record.node] = record
@@ -44,7 +45,7 @@ class Keeper:
             return False
         if record.zone not in self.tables:
             self.tables[record.zone] = Table(record.zone, Standing(0.0, False), 0)
-        self.tables[record.zone].put(record, 1000.0)
+        self.tables[record.zone].put(pack(record), 1000.0)
         return bool(record.offers)
 
     def serves(self, device, zone=1):

@@ -11,7 +11,7 @@ from hivewise.model.choosing import MOST_POOLED, chosen
 from hivewise.model.citymap import Segment
 from hivewise.model.consensus import weigh
 from hivewise.model.estimate import Estimate, Figures, Turn
-from hivewise.model.news import judge, may_hold_news
+from hivewise.model.news import judge, may_hold_news, times_in
 from tests.model.test_confidence import commuted
 from tests.model.test_consensus import by_age, expert, figure, stops
 
@@ -88,7 +88,7 @@ def test_no_figures_that_peers_can_send_break_a_large_pool(estimates, exit, road
     assert 1 <= pooled.experts <= MOST_POOLED
     found = judge(estimates, days[: len(estimates)], exit, road)
     assert found.winners[0] in found.behind and (found.disputed or found.winners == [0])
-    assert len(estimates) > 1 or not may_hold_news(estimates)
+    assert len(estimates) > 1 or not may_hold_news([times_in(one) for one in estimates])
 
 
 def test_the_only_rider_with_a_day_may_have_taken_another_exit():

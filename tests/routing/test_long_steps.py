@@ -35,9 +35,9 @@ def test_the_garbage_of_a_changed_csv_map_does_not_grow_with_the_model():
 def test_a_box_files_its_own_offers_a_batch_at_a_time(monkeypatch):
     story, filed, put = Story(Peer, links="none"), Counter(), Table.put
 
-    def counted(table, record, *more):
-        filed[story.now] += len(record.offers)
-        return put(table, record, *more)
+    def counted(table, packed, *more):
+        filed[story.now] += len(packed.head.offers)
+        return put(table, packed, *more)
 
     monkeypatch.setattr(Table, "put", counted)
     contexts = [story.context(*one) for one in product(range(256), range(24), WEATHERS)]

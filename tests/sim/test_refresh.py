@@ -14,7 +14,8 @@ def offers(story, keeper):
     table = story.devices[keeper].router.role.tables.kept(
         story.network.city.zone_of[ROAD >> SLOT_BITS]
     )
-    return sorted(offer.confidence for offer in table._rows[ROAD].offers.values())
+    row = table._rows[ROAD]
+    return sorted(offer.confidence for offer in row.offers_of(row.helds()))
 
 
 @pytest.mark.long

@@ -139,9 +139,12 @@ def times_in(estimate: Estimate) -> tuple[float, float]:
     return max(min(times_s), MIN_SECONDS), max(times_s) or inf
 
 
-def may_hold_news(estimates: Sequence[Estimate]) -> bool:
-    """Whether the days may decide the verdict, now or with a rider or two more. It is cheap."""
-    (least_s, most_s), *others = [times_in(one) for one in estimates]
+def may_hold_news(times: Sequence[tuple[float, float]]) -> bool:
+    """Whether the days may decide the verdict, now or with a rider or two more. It is cheap.
+
+    It takes each expert's `times_in`, the leader's first.
+    """
+    (least_s, most_s), *others = times
     slower = sorted([max(high_s / least_s, 1.0) for _, high_s in others])
     quicker = sorted([max(most_s / low_s, 1.0) for low_s, _ in others])
     return max(prod(slower[-STEP:]), prod(quicker[-STEP:])) > _SIGN_OF_NEWS

@@ -5,7 +5,7 @@ from typing import Final, TypeVar
 
 from msgspec import MsgspecError, msgpack
 
-from hivewise.routing.greetings import Dialable, Member
+from hivewise.routing.greetings import Dialable, Member, Milliseconds
 from hivewise.routing.interface import OWN_ROWS
 from hivewise.routing.messages import Part, Record, Seat
 
@@ -77,13 +77,45 @@ class Kept(Part, frozen=True):
     origin: tuple[int, bool] = (1, True)
 
 
-class Shelved(Part, frozen=True):
-    record: Record
+class Answers(Part, frozen=True):
+    """A list of items. hub/storage/packing.py has the format."""
+
+    segments: list[int]
+    entries: bytes
+    odd: dict[int, bytes] = {}
+    """By an entry's place: what does not fit in it."""
+
+
+class PackedItems(Part, frozen=True):
+    """The start of a `Packed`, which is quicker to read alone."""
+
+    items: Answers | None
+
+
+class Packed(PackedItems, frozen=True):
+    head: Record
+    """The record without its `items` and `coming`."""
+    coming: list[tuple[Milliseconds, Answers]] = []
+
+
+class Filed(Part, frozen=True):
+    """A record on a keeper's disk."""
+
+    packed: Packed
     until: float
     """By the hubs' common clock."""
     lease_s: float | None = None
     doubt_s: float = 0.0
     """Both as in `Held`. 0.7.0 did not say."""
+
+
+class Shelved(Part, frozen=True):
+    """The same, as releases up to 0.8.0 wrote it."""
+
+    record: Record
+    until: float
+    lease_s: float | None = None
+    doubt_s: float = 0.0
 
 
 class Sent(Part, frozen=True):

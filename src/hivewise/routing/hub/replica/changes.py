@@ -14,12 +14,14 @@ from msgspec.structs import replace
 from hivewise.routing import saved
 from hivewise.routing.hub.replica.recovery import Past
 from hivewise.routing.hub.storage.change_log import Log
-from hivewise.routing.hub.storage.disk import Disk
+from hivewise.routing.hub.storage.disk import Disk, read_row
+from hivewise.routing.hub.storage.packing import pack, size_of, unpack
 from hivewise.routing.hub.storage.revoked import Seals, has_no_signer
 from hivewise.routing.hub.storage.sliced_work import Slices
-from hivewise.routing.hub.storage.table import Held, Table, cut_down, is_cut, size_of
+from hivewise.routing.hub.storage.table import Held, Table, cut_down, is_cut
 from hivewise.routing.interface import LONGEST_LEASE_S, Host
 from hivewise.routing.messages import Record
+from hivewise.routing.saved import Packed
 
 _SERVED_SHARE: Final = 0.95
 """Of its own lease, for which it serves a longer deposit. The rest is for the time on the way."""
@@ -58,23 +60,24 @@ class Filing:
         return has_dropped or not self.seals.services.issubset(annals.services or ())
 
     def take(
-        self, table: Table, record: Record, left_s: float, checked_by: int,
+        self, table: Table, record: Record | Packed, left_s: float, checked_by: int,
         lease_s: float | None = None, doubt_s: float = 0.0,
     ) -> Held | None:  # fmt: skip
         """Returns what it now holds of that device, which may be a later record. One that comes
         with no lease has just been sent.
         """
-        disk = self._disk
-        if disk.unread and disk.is_dated and (data := disk.pop_unread(record)) is not None:
-            self._read(saved.key_of(saved.RECORD, record.zone, record.node), data)
-        old = table.held(record.node)
-        figures = [] if old is None else old.record.items
-        held = self._file(table, record, left_s, checked_by, lease_s, doubt_s)
+        disk, packed = self._disk, record if isinstance(record, Packed) else pack(record)
+        node = packed.head.node
+        if disk.unread and disk.is_dated:
+            self._read(saved.key_of(saved.RECORD, table.zone, node))
+        old = table.held(node)
+        figures = None if old is None else old.answers
+        held = self._file(table, packed, left_s, checked_by, lease_s, doubt_s)
         if held is None:
             return old
         if old is None and checked_by != self.seals.checked_by and table.record_count > 1:
-            self._wait_for_revocations(checked_by, table, record.node)
-        self._shelve(table, held, bool(figures) and figures != held.record.items)
+            self._wait_for_revocations(checked_by, table, node)
+        self._shelve(table, held, figures is not None and figures != held.answers)
         if table.has_redated:
             self.slices.start(self._redate(table))
         return held
@@ -107,16 +110,22 @@ class Filing:
             held = table.pop_redated()
             if not held.is_as_read:
                 self._shelve(table, held)
-            yield 1 if held.is_as_read else size_of(held.record)
+            yield 1 if held.is_as_read else held.size
 
     def _file(
-        self, table: Table, record: Record, left_s: float, checked_by: int, lease_s: float | None,
+        self, table: Table, packed: Packed, left_s: float, checked_by: int, lease_s: float | None,
         doubt_s: float,
     ) -> Held | None:  # fmt: skip
-        old, now, record = table.held(record.node), self._agenda.now, self.seals.shown(record)
-        if not self.wants(old, record.number, is_cut(record) or not record.items):
+        old, now, record = (
+            table.held(packed.head.node),
+            self._agenda.now,
+            self.seals.shown(packed.head),
+        )
+        packed = packed if record is packed.head else pack(record)
+        has_figures = packed.items is not None
+        if not self.wants(old, record.number, is_cut(record) or not has_figures):
             return None
-        if self.seals.is_revoked(record, checked_by):
+        if self.seals.is_revoked(record, checked_by, has_figures):
             return None
         after_s, own_s = record.after_ms / 1000, self._past.deposit_s
         excess_s = max(left_s - LONGEST_LEASE_S - min(after_s, LONGEST_LEASE_S), 0.0)
@@ -132,26 +141,26 @@ class Filing:
                 doubt_s *= needless_s is None
             serve_s = self._serve_s(lasts_s, lease_s)
         has_ended = serve_s <= 0 and not doubt_s
-        if record.items and (has_ended or (has_no_signer(record) and not self._trusts_unsigned)):
-            record = cut_down(record)
+        if has_figures and (has_ended or (has_no_signer(record) and not self._trusts_unsigned)):
+            packed, has_figures = pack(cut_down(unpack(packed))), False
         if old is not None:
             self.log.remove(old)
-        cut_at = now + serve_s if record.items and serve_s < lasts_s else inf
-        held = table.put(record, now + left_s, cut_at)
+        cut_at = now + serve_s if has_figures and serve_s < lasts_s else inf
+        held = table.put(packed, now + left_s, cut_at)
         held.lease_s, held.doubt_s = lease_s, doubt_s
         self.log.add(held)
         if old is None and checked_by != self.seals.checksum and self.seals.is_checking(table.zone):
             table.keep_waiting(record.node)
             self._unchecked[table] = None
-        if record.items or is_cut(record):  # a withdrawal may be only a guess at a lost past
+        if has_figures or held.is_cut:  # a withdrawal may be only a guess at a lost past
             self._past.note_deposit(left_s)
         return held
 
     def wants(self, held: Held | None, number: int, has_no_figures: bool) -> bool:
         """A later record, or the figures of one that it has only cut down."""
-        if held is None or held.record.number != number:
-            return held is None or held.record.number < number
-        lacks = is_cut(held.record) and not has_no_figures
+        if held is None or held.number != number:
+            return held is None or held.number < number
+        lacks = held.is_cut and not has_no_figures
         return lacks and self._serve_s(held.lapses_at - self._agenda.now, held.lease_s) > 0
 
     def _lease_of(self, lasts_s: float) -> float:
@@ -164,28 +173,28 @@ class Filing:
 
     def remove(self, table: Table, held: Held) -> None:
         self.log.remove(held)
-        self._disk.delete(held.record)
+        self._disk.delete(held.zone, held.node)
         table.remove(held)
 
     def _withdraw(self, table: Table, held: Held) -> None:
-        self._file_again(table, held, self.seals.shown(held.record), None)
+        self._file_again(table, held, self.seals.shown(held.packed.head), None)
 
     def _shelve(self, table: Table, held: Held, erases: bool = False) -> None:
         held.is_as_read = False
-        self._disk.put(table.for_disk(held) if self._disk.is_dated else held.record, held, erases)
+        self._disk.put(table.for_disk(held) if self._disk.is_dated else held.packed, held, erases)
 
     def dropping(self, table: Table, drops: Callable[[Held], bool]) -> Iterator[int]:
         for held in table.all_held():
             work = 1
             if held.logged and drops(held):
-                work = size_of(held.record)
+                work = held.size
                 self.remove(table, held)
             yield work
 
     def cutting_down(self, table: Table, cuts: Callable[[Record], bool]) -> Iterator[int]:
         for held in table.all_held():
-            work = size_of(held.record)
-            if held.record.items and cuts(held.record):
+            work = held.size
+            if held.has_figures and cuts(held.packed.head):
                 self._cut(table, held)
             yield work
 
@@ -194,15 +203,17 @@ class Filing:
         takes back any needless doubt.
         """
         for held in table.all_held():
-            work = size_of(held.record)
-            if held.record.items and held.told_at == -inf and (older_s or held.doubt_s):
-                self._file_again(table, held, held.record, held.lease_s + older_s)
+            work = held.size
+            if held.has_figures and held.told_at == -inf and (older_s or held.doubt_s):
+                self._file_again(table, held, held.packed, held.lease_s + older_s)
             yield work
 
     def _cut(self, table: Table, held: Held) -> None:
         self._file_again(table, held, cut_down(held.record), held.lease_s)
 
-    def _file_again(self, table: Table, held: Held, record: Record, lease_s: float | None) -> None:
+    def _file_again(
+        self, table: Table, held: Held, record: Record | Packed, lease_s: float | None
+    ) -> None:
         self.remove(table, held)
         left_s, doubt_s = held.until - self._agenda.now, 0.0 if lease_s is None else held.doubt_s
         self.take(table, record, left_s, self.seals.checked_by, lease_s, doubt_s)
@@ -220,7 +231,7 @@ class Filing:
     def _age(self, table: Table) -> Iterator[int]:
         while table.is_due(now := self._agenda.now):
             held = table.pop_due(now)
-            work = 1 if held is None else size_of(held.record)
+            work = 1 if held is None else held.size
             if held is not None:
                 self._advance(table, held, now)
             yield work
@@ -228,14 +239,15 @@ class Filing:
         yield from self._redate(table)
 
     def _advance(self, table: Table, held: Held, now: float) -> None:
-        old, lapses_at = held.record, held.lapses_at
+        lapses_at = held.lapses_at
         if lapses_at <= now:
+            old = held.record
             self.remove(table, held)
             if held.until > now:
                 withdrawal = Record(table.zone, old.node, old.seal, old.number)
                 self.take(table, withdrawal, held.until - now, self.seals.checked_by)
             table.note_lapse(old, lapses_at)
-        elif held.cut_at <= now and held.doubt_s and not table.is_doubted(old.node):
+        elif held.cut_at <= now and held.doubt_s and not table.is_doubted(held.node):
             table.doubt(held, now + self._past.deposit_s)
         elif held.cut_at <= now:
             self._cut(table, held)
@@ -262,47 +274,55 @@ class Filing:
         disk = self._disk
         for key in list(disk.unread):
             row = None if disk.is_dated else disk.peek(key)
-            if row is not None and self.seals.is_revoked(row.record, self._past.annals.checked_by):
-                disk.pop_unread(row.record)
-                disk.delete(row.record)
-            elif row is not None and row.record.items and has_run_a_lease:
-                disk.rewrite(replace(row, record=cut_down(row.record)))
-            yield 1 if row is None else size_of(row.record)
+            if row is None:
+                yield 1
+                continue
+            head, has_figures = row.packed.head, row.packed.items is not None
+            if self.seals.is_revoked(head, self._past.annals.checked_by, has_figures):
+                del disk.unread[key]
+                disk.delete(head.zone, head.node)
+            elif has_figures and has_run_a_lease:
+                disk.rewrite(replace(row, packed=pack(cut_down(unpack(row.packed)))))
+            yield size_of(row.packed)
 
     def loading(self) -> Iterator[int]:
         """Once the disk is dated. It begins with what has been taken meanwhile."""
         disk, cursor, end = self._disk, 0, self.log.cursor
         while run := [h for h in islice(self.log.since(cursor), _RUN) if h.logged <= end]:
             cursor = run[-1].logged
-            for zone, node in [(held.record.zone, held.record.node) for held in run]:
-                key = saved.key_of(saved.RECORD, zone, node)
-                work = self._read(key, disk.unread.pop(key)) if key in disk.unread else 1
+            for zone, node in [(held.zone, held.node) for held in run]:
+                work = self._read(saved.key_of(saved.RECORD, zone, node))
                 if (held := self._tables[zone].held(node)) is not None:
                     self._shelve(self._tables[zone], held, True)
-                    work += size_of(held.record)
+                    work += held.size
                 yield work
         while disk.unread:
-            yield self._read(*disk.unread.popitem())
+            yield self._file_row(*disk.unread.popitem())
 
-    def _read(self, key: bytes, data: bytes) -> int:
-        row = saved.read(data, saved.Shelved)
+    def _read(self, key: bytes) -> int:
+        data = self._disk.unread.pop(key, None)
+        return 1 if data is None else self._file_row(key, data)
+
+    def _file_row(self, key: bytes, data: bytes) -> int:
+        row, is_old = read_row(data)
         if row is None:
             self._past.note_damage()
             self._past.save()
             self._disk.spoil(key)
             return 1
-        record, table, left_s = row.record, self._table_for(row.record.zone), self._disk.left_s(row)
+        packed, record, left_s = row.packed, row.packed.head, self._disk.left_s(row)
+        table = self._table_for(record.zone)
         lease_s = row.lease_s or self._lease_of(left_s - record.after_ms / 1000)
         lease_s, doubt_s = self._disk.lease_of(row, lease_s)
         checked_by, held = self._past.annals.checked_by, None
         if left_s > 0:
-            held = self._file(table, record, left_s, checked_by, lease_s, doubt_s)
+            held = self._file(table, packed, left_s, checked_by, lease_s, doubt_s)
         if held is not None:
             held.is_as_read = True
         if table.has_redated:
             self.slices.start(self._redate(table))
-        if held is not None and (doubt_s or held.record is not record):
-            self._disk.put(held.record, held, not held.record.items)
+        if held is not None and (doubt_s or is_old or held.packed != packed):
+            self._disk.put(held.packed, held, not held.has_figures)
         elif table.held(record.node) is None:
-            self._disk.delete(record)
-        return size_of(record)
+            self._disk.delete(record.zone, record.node)
+        return size_of(packed)

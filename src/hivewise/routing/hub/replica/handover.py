@@ -85,4 +85,4 @@ class Handover:
 
 
 def _matters(table: Table) -> bool:
-    return table.owed or not all(held.record.homes for held in table.all_held())
+    return table.owed or not all(held.is_live for held in table.all_held())

@@ -66,7 +66,7 @@ class Origins:
         proved = table.proved.setdefault(theirs.at, {})
         if not table.standing.is_whole(self._agenda.now):
             proved.update(figures)
-        if is_whole and any(held.record.items for held in table.all_held()):
+        if is_whole and any(held.has_figures for held in table.all_held()):
             if not more:
                 self._cutting.add(table)
                 self._filing.slices.start(self._give_way(table, theirs, proved))

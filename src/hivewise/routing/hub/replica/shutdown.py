@@ -6,7 +6,6 @@ A router is full of cycles, so they would otherwise stay until one collection fr
 from collections.abc import Iterator
 
 from hivewise.routing.hub.replica.zones import Tables
-from hivewise.routing.hub.storage.table import size_of
 
 
 def releasing(tables: Tables) -> Iterator[int]:
@@ -18,4 +17,4 @@ def releasing(tables: Tables) -> Iterator[int]:
                 continue
             if held.logged:
                 tables.filing.log.remove(held)
-            yield 1 + size_of(held.record) // 8
+            yield 1 + held.size // 8

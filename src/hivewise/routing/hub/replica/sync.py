@@ -14,7 +14,7 @@ from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.hub.storage.sliced_work import SLICE
-from hivewise.routing.hub.storage.table import Table, is_cut, size_of
+from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.interface import Host
 from hivewise.routing.origin import Origin
 from hivewise.routing.params import GRACE_S
@@ -232,10 +232,12 @@ class Merging:
             if room <= 0 or len(changes.heads) == _PAGE or count == _SCANNED:
                 changes.cursor, changes.more = cursor, True
                 break
-            one, cursor = held.record, held.logged
-            if zones is None or one.zone in zones:
-                changes.heads.append((one.zone, one.node, one.number, is_cut(one) or not one.items))
-                room -= size_of(one)
+            cursor = held.logged
+            if zones is None or held.zone in zones:
+                changes.heads.append(
+                    (held.zone, held.node, held.number, held.is_cut or not held.has_figures)
+                )
+                room -= held.size
         return changes
 
     def _say_origins(self, changes: Changes, pull: Pull) -> None:
@@ -292,7 +294,7 @@ class Merging:
         for zone, node, number, has_no_figures in changes.heads:
             table = self._table_for(zone, node)
             held = None if table is None else table.held(node)
-            is_proved = held is not None and bool(held.record.items)  # so a later one is too
+            is_proved = held is not None and held.has_figures  # so a later one is too
             is_doubted = (zone in foreign or (is_apart and not is_proved)) and not has_no_figures
             if table and not is_doubted and tables.filing.wants(held, number, has_no_figures):
                 wanted.append((zone, node))

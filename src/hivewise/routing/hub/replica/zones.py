@@ -23,7 +23,7 @@ from hivewise.routing.hub.replica.handover import Handover
 from hivewise.routing.hub.replica.origins import Origins
 from hivewise.routing.hub.replica.recovery import Past
 from hivewise.routing.hub.storage.disk import Disk
-from hivewise.routing.hub.storage.table import Held, Table, is_cut
+from hivewise.routing.hub.storage.table import Held, Rankings, Table
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Record
 from hivewise.routing.origin import Origin
@@ -62,6 +62,7 @@ class Tables:
         self.gave_up_at = -inf
         """What it asked for before then may be what it has given up since."""
         self.on_gain: Callable[[], None] = lambda: None
+        self._rankings = Rankings()
         self._disk = disk = Disk(host, shelved)
         self.past = Past(host, members, remarks, keepers, hearing, disk, shelved)
         self.filing = Filing(host, disk, self.past, self.all, self._table_for)
@@ -118,7 +119,9 @@ class Tables:
 
     def _table_for(self, zone: int) -> Table:
         if zone not in self.all:
-            table = self.all[zone] = Table(zone, Standing(self._agenda.now, False), 0)
+            table = self.all[zone] = Table(
+                zone, Standing(self._agenda.now, False), 0, self._rankings
+            )
             table.left_at = self._agenda.now
             if not self.is_loaded and (kept := self._disk.standings.get(zone)) is not None:
                 table.origin = Origin(kept.origin[0], kept.origin[1])
@@ -158,7 +161,9 @@ class Tables:
 
     # Records
 
-    def take(self, table: Table, record: Record, left_s: float, checked_by: int) -> Held | None:
+    def take(
+        self, table: Table, record: Record | saved.Packed, left_s: float, checked_by: int
+    ) -> Held | None:
         """From its device. Returns what it now holds of that, which may be a later record."""
         return self.filing.take(table, record, left_s, checked_by)
 
@@ -288,7 +293,7 @@ class Tables:
         """An erase may have been on the lost disks alone, so no older deposit can be served."""
 
         def is_unproved(since: float, held: Held) -> bool:
-            return held.told_at < since and (bool(held.record.items) or is_cut(held.record))
+            return held.told_at < since and (held.has_figures or held.is_cut)
 
         for table, since in lost.items():
             # An asker that it has lately given such a deposit would take its end for a withdrawal.
@@ -406,7 +411,7 @@ class Tables:
         left = self._disk.clear(encode(self.past.annals) if has_handed_over else None)
         self._host.hubs.common_s = inf
         for held in self.filing.log.since(0):
-            self._disk.delete(held.record)
+            self._disk.delete(held.zone, held.node)
         self.all.clear()
         self.writing.flush()
         return left

@@ -1,7 +1,7 @@
 """A reply that a keeper has made, kept with all that it was made from."""
 
 from hivewise.model.context import Context
-from hivewise.routing.hub.storage.row import Offer
+from hivewise.routing.hub.storage.held import Offer
 from hivewise.routing.interface import Answer
 from hivewise.routing.messages import Reply
 

@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from typing import Final
 
-from hivewise.routing.hub.storage.row import Held
+from hivewise.routing.hub.storage.held import Held
 
 _PAGE: Final = 256
 

@@ -6,21 +6,23 @@ Deleting figures does not wait for that.
 
 from typing import Final
 
+from msgspec import MsgspecError, msgpack
 from msgspec.structs import replace
 
 from hivewise.routing import saved
 from hivewise.routing.clock import AGREED_S, OWN, Clock
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.storage.commits import Writing
+from hivewise.routing.hub.storage.packing import pack, unpack
 from hivewise.routing.hub.storage.table import Held, cut_down
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Record
 
 _DRIFT_S: Final = 1.0
 """The header is written anew once a clock has moved this far against it."""
 _MARK_S: Final = 600.0
 """And this often, since no wall clock is believed that is earlier than the header."""
 _UNSOUND: Final = saved.Kept(0, sound=False, owed=False, origin=(1, False))
+_read_filed: Final = msgpack.Decoder(saved.Filed).decode
 
 
 def keepers_rows(shelved: dict[bytes, bytes]) -> list[bytes]:
@@ -28,8 +30,20 @@ def keepers_rows(shelved: dict[bytes, bytes]) -> list[bytes]:
     return [key for key in shelved if key[:1] in kinds]
 
 
-def _key(record: Record) -> bytes:
-    return saved.key_of(saved.RECORD, record.zone, record.node)
+def _key(packed: saved.Packed) -> bytes:
+    return saved.key_of(saved.RECORD, packed.head.zone, packed.head.node)
+
+
+def read_row(data: bytes) -> tuple[saved.Filed | None, bool]:
+    """With whether it has the form of 0.8.0. Each row has one form or the other, so a file that is
+    partly converted opens like any other.
+    """
+    try:
+        return _read_filed(data), False
+    except MsgspecError:
+        if (old := saved.read(data, saved.Shelved)) is None:
+            return None, False
+        return saved.Filed(pack(old.record), old.until, old.lease_s, old.doubt_s), True
 
 
 def _standing(data: bytes) -> saved.Kept:
@@ -37,20 +51,20 @@ def _standing(data: bytes) -> saved.Kept:
     return saved.read(data, saved.Kept) or saved.Kept(keepers, keepers > 0)
 
 
-def _without_figures(old: saved.Shelved, later: Record | None) -> saved.Shelved | None:
+def _without_figures(old: saved.Filed, later: saved.Packed | None) -> saved.Filed | None:
     """What to leave of a row whose successor cannot be saved, if it has to change at all. It still
     outbids all that it replaced, so the disk has lost nothing that it confirmed.
     """
-    if later is not None and not (later.items or later.offers):
-        return replace(old, record=replace(later, after_ms=0))
-    if old.record.items and (later is None or old.record.items != later.items):
-        return replace(old, record=cut_down(old.record))
+    if later is not None and not (later.items or later.head.offers):
+        return replace(old, packed=replace(later, head=replace(later.head, after_ms=0)))
+    if old.packed.items and (later is None or old.packed.items != later.items):
+        return replace(old, packed=pack(cut_down(unpack(old.packed))))
     return None
 
 
 def row_without_figures(data: bytes, unsaved: bytes | None) -> bytes | None:
-    old, later = saved.read(data, saved.Shelved), saved.read(unsaved or b"", saved.Shelved)
-    bare = None if old is None else _without_figures(old, None if later is None else later.record)
+    old, later = read_row(data)[0], read_row(unsaved or b"")[0]
+    bare = None if old is None else _without_figures(old, None if later is None else later.packed)
     return None if bare is None else encode(bare)
 
 
@@ -96,38 +110,35 @@ class Disk:
         self._dated_by = self.clock.ahead_s - self.header.shift_s
         self._doubts = self.header.doubt_s, self.clock.doubt_s
 
-    def lease_of(self, row: saved.Shelved, lease_s: float) -> tuple[float, float]:
+    def lease_of(self, row: saved.Filed, lease_s: float) -> tuple[float, float]:
         """With the doubt that has come since it was saved, and the value that this then had."""
         before_s, doubt_s = self._doubts
         more_s = max(doubt_s - before_s, 0.0)
         return lease_s + more_s, doubt_s if more_s > AGREED_S else row.doubt_s
 
-    def left_s(self, row: saved.Shelved) -> float:
+    def left_s(self, row: saved.Filed) -> float:
         return row.until - (self._dated_by or 0.0) - self._agenda.now
 
-    def pop_unread(self, record: Record) -> bytes | None:
-        return self.unread.pop(_key(record), None)
-
-    def put(self, record: Record, held: Held, erases: bool) -> None:
+    def put(self, packed: saved.Packed, held: Held, erases: bool) -> None:
         if self._dated_by is not None:
-            row = saved.Shelved(record, held.until + self._dated_by, held.lease_s, held.doubt_s)
-            self.writing.put(_key(record), encode(row), erases)
-        elif (old := self.peek(_key(record))) is not None and old.record.number < record.number:
-            bare = _without_figures(old, record)
+            row = saved.Filed(packed, held.until + self._dated_by, held.lease_s, held.doubt_s)
+            self.writing.put(_key(packed), encode(row), erases)
+        elif (old := self.peek(_key(packed))) is not None and old.packed.head.number < held.number:
+            bare = _without_figures(old, packed)
             if bare is not None:
                 self.rewrite(bare)
 
-    def delete(self, record: Record) -> None:
-        if (key := _key(record)) not in self.unread:
+    def delete(self, zone: int, node: str) -> None:
+        if (key := saved.key_of(saved.RECORD, zone, node)) not in self.unread:
             self.writing.put(key, None)
 
-    def peek(self, key: bytes) -> saved.Shelved | None:
-        return saved.read(self.unread[key], saved.Shelved) if key in self.unread else None
+    def peek(self, key: bytes) -> saved.Filed | None:
+        return read_row(self.unread[key])[0] if key in self.unread else None
 
-    def rewrite(self, row: saved.Shelved) -> None:
+    def rewrite(self, row: saved.Filed) -> None:
         """One that stays unread."""
-        data = self.unread[_key(row.record)] = encode(row)
-        self.writing.put(_key(row.record), data, True)
+        data = self.unread[_key(row.packed)] = encode(row)
+        self.writing.put(_key(row.packed), data, True)
 
     def spoil(self, key: bytes) -> None:
         """Deletes a record that it may have confirmed, and in the same write its table's claims."""

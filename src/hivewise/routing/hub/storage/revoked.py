@@ -133,15 +133,15 @@ class Seals:
             self._signers.add(signer)
         return False
 
-    def is_revoked(self, record: Record, checked_by: int) -> bool:
-        """Of one that arrives. It may yet be removed from its table."""
+    def is_revoked(self, record: Record, checked_by: int, has_figures: bool = False) -> bool:
+        """Of one that arrives, or of a packed one's head. It may yet be removed from its table."""
         if self._has_fallen(record.seal[_TAGS:]):
             return True
         count, first = len(self._in_order), self._count(checked_by)
         latest = max(first, count - (AT_ONCE if len(record.seal) > _TAG else AT_ONCE // _HASH))
         if first < latest:
-            if not _offers(record):
-                return False
+            if not (has_figures or record.items or record.offers):
+                return False  # a withdrawal serves nothing, so it is not worth a long check
             self._owe([record.zone], first)
         return latest < count and self._binds(self._marks_of(record, latest), record)
 
@@ -222,8 +222,9 @@ class Seals:
         helds, steps = table.all_held(), _HASH * table.record_count
         is_shut_out = self.is_shut_out
         if len(self._in_order) - first > AT_ONCE and not is_shut_out:
-            helds = [held for held in helds if _offers(held.record)]
-        tags = {held.record.seal: _tags(held.record) for held in helds}
+            helds = [held for held in helds if held.has_figures or held.is_cut or held.is_live]
+        heads = [held.packed.head for held in helds]
+        tags = {head.seal: _tags(head) for head in heads}
         found: dict[bytes, int] = {}
         for hashed in {len(seal) <= _TAG for seal in tags}:
             seals = self._seals(table.zone, first, hashed)
@@ -232,10 +233,10 @@ class Seals:
             for tag, at in _places(seals, wanted).items():
                 found[tag] = self._in_order[first + at]
         removing = 0
-        for held in helds:
-            seal = held.record.seal
+        for held, head in zip(helds, heads, strict=True):
+            seal = head.seal
             marks = [found[tag] for tag in tags[seal] if tag in found]
-            is_revoked = is_shut_out or self._binds(marks, held.record)
+            is_revoked = is_shut_out or self._binds(marks, head)
             if is_revoked or self._has_fallen(seal[_TAGS:]):
                 if removing >= SLICE:
                     self._owe([table.zone], first)
@@ -243,11 +244,6 @@ class Seals:
                 removing += _OFFER * (1 + len(held.contexts))
                 (self._remove if is_revoked else self._withdraw)(table, held)
         return steps + removing
-
-
-def _offers(record: Record) -> bool:
-    """A withdrawal serves nothing, so it is not worth a long check."""
-    return bool(record.items or record.offers)
 
 
 def _places(seals: bytes, tags: set[bytes]) -> dict[bytes, int]:

@@ -1,10 +1,10 @@
-"""One context at a keeper: every device's offer for it, and the ranking of those.
+"""One context at a keeper: which devices offer it, and the ranking of their offers.
 
-A keeper has millions of these, and none is in a cycle. They are hidden from the garbage
-collector, which would stall the node to visit them all.
+Deposits stay packed in their records. They become objects only for a ranking, and a keeper keeps
+only its latest rankings.
 """
 
-from math import inf
+from collections import deque
 from typing import Final
 
 from mypy_extensions import mypyc_attr
@@ -12,86 +12,25 @@ from mypy_extensions import mypyc_attr
 from hivewise.model.calendar import Calendar
 from hivewise.model.choosing import MOST_POOLED, worth_hearing, worth_keeping
 from hivewise.model.context import Context
-from hivewise.model.estimate import Estimate
-from hivewise.model.news import Verdict, may_hold_news, times_in
-from hivewise.model.recency import blurred, shared_day
-from hivewise.routing.interface import LONGEST_LEASE_S, Answer
-from hivewise.routing.messages import Record
+from hivewise.model.news import Verdict, times_in
+from hivewise.routing.hub.storage import packing
+from hivewise.routing.hub.storage.dating import Dating, Glance
+from hivewise.routing.hub.storage.held import Held, Offer, hide
+from hivewise.routing.interface import Answer
+from hivewise.routing.messages import Item
+from hivewise.routing.records import confidence_of
+from hivewise.routing.saved import Answers
 
 _MOST_LIVE: Final = 32
 """Of a context's live offers, so many of the most confident are ranked. Most may be dead."""
 _MOST_CONFIDENT: Final = 6
 """So many of those are asked for their opinions, beside the pool's, as each may come to lead."""
-_ALIKE: Final = 1.3
-"""Times within this factor are too close for either to be news against the other."""
 _CROWD: Final = 96
 """A row with more offers ranks only its *front*, which is cut back when it has gained as many."""
-
-
-@mypyc_attr(acyclic=True)
-class Held:
-    """One device's record, as a keeper has it."""
-
-    def __init__(self, record: Record, until: float) -> None:
-        self.record, self.until = record, until
-        self.lease_s = LONGEST_LEASE_S
-        """It was sent no longer than this before it lapses."""
-        self.doubt_s = 0.0
-        """The clock's doubt when that was added to its lease, until most keepers have voted."""
-        self.cut_at = inf
-        """When this keeper's own lease ends for it, if that comes before it lapses."""
-        self.told_at = -inf
-        """When the device last sent it here, if that was in this run."""
-        self.is_as_read = False
-        """Whether it came from the disk, which so has all that is known of its days."""
-        self.logged = 0
-        """Its place in the keeper's log of changes, or 0 once it is gone."""
-        self.failed_at, self.failures = -inf, 0
-        """When it missed an ask, unless it has answered since, and how many it has missed."""
-        self.contexts: list[Context] = []
-        self.renewed_at = -inf
-        """When it was last asked ahead of need. One such ask renews all its answers here."""
-
-    @property
-    def lapses_at(self) -> float:
-        return self.until - self.record.after_ms / 1000
-
-    @property
-    def due_at(self) -> float:
-        """When it next lapses, is cut down or reaches a midnight."""
-        coming = self.record.coming
-        return min(self.lapses_at, self.cut_at, self.until - coming[0][0] / 1000 if coming else inf)
-
-
-@mypyc_attr(acyclic=True)
-class Offer:
-    """One device's confidence in one context."""
-
-    def __init__(
-        self, held: Held, confidence: int, day: int, outline: Estimate, deposit: Answer | None
-    ) -> None:
-        self.held, self.node, self.confidence, self.day = held, held.record.node, confidence, day
-        self.outline = outline
-        """What it is chosen by. For a deposit, that is its estimate."""
-        self.deposited = deposit is not None
-        self.answer = deposit
-        self.asked_at = -inf
-        """For a live offer: when the device was asked for `answer`, which may be none."""
-        self._original: Offer | None = None
-
-    def copy(self) -> "Offer":
-        """For a question that shares its ask with no other."""
-        copy = Offer(self.held, self.confidence, self.day, self.outline, None)
-        copy._original = self
-        return copy
-
-    def in_place_of(self, offer: "Offer") -> "Offer":
-        """This, if it is that offer's copy. The offer then learns its answer."""
-        if self._original is not offer:
-            return offer
-        if self.asked_at > offer.asked_at:
-            offer.answer, offer.asked_at = self.answer, self.asked_at
-        return self
+MOST_RANKED: Final = 120_000
+"""Offers in all of a keeper's rankings. They take about 40 MB."""
+_RANKING: Final = 8
+"""A ranking and its verdicts take as much memory as so many offers."""
 
 
 def _rank(offer: Offer) -> tuple[int, str]:
@@ -114,123 +53,174 @@ def shortlist(offers: list[Offer]) -> list[Offer]:
     return [offer for offer in offers if offer in kept]
 
 
-def _front(offers: list[Offer]) -> list[Offer]:
-    """Without the deposits that would not be heard even if all who now are withdrew."""
-    rest = sorted([offer for offer in offers if offer.deposited], key=_rank)
+def _front(deposits: list[Offer]) -> list[Offer]:
+    """Without those that would not be heard even if all who now are withdrew."""
+    rest = sorted(deposits, key=_rank)
     for _ in range(2):
         heard = _heard(rest)
         rest = [offer for offer in rest if offer not in heard]
     spare = set(rest[MOST_POOLED:])
-    return [offer for offer in offers if offer not in spare]
+    return [offer for offer in deposits if offer not in spare]
 
 
-# Most rows are never asked about, so they share these until they have something of their own.
-_NO_COUNTS: Final[dict[int, int]] = {}
-_NO_OFFERS: Final[list[Offer]] = []
-_NO_PANELS: Final[dict[int | None, list[Offer]]] = {}
-_NO_ANSWERS: Final[list[Answer]] = []
-_NO_VERDICTS: Final[dict[tuple[int | None, int], Verdict]] = {}
+def _item_in(answers: Answers | None, context: Context) -> Item | None:
+    place = None if answers is None else packing.place_of(answers, context)
+    return None if answers is None or place is None else packing.item_at(answers, place)
+
+
+def deposit_in(held: Held, context: Context, now: float | None = None) -> Offer | None:
+    """With `now`, it is brought past any midnight ahead of its record."""
+    if (item := _item_in(held.answers, context)) is None:
+        return None
+    day = item.day  # a midnight adds no trips
+    if now is not None and held.midnight_at <= now:
+        for left_ms, later in held.packed.coming:
+            if held.until - left_ms / 1000 <= now:
+                item = _item_in(later, context) or item
+    answer = Answer(held.node, item.version, item.estimate)
+    return Offer(held, confidence_of(answer), day, item.estimate, answer)
+
+
+def glance_at(held: Held, answers: Answers, place: int) -> Glance:
+    confidence, day = packing.confidence_at(answers, place), packing.day_at(answers, place)
+    return Glance(held, confidence, day, packing.times_at(answers, place))
+
+
+def glance_of(offer: Offer) -> Glance:
+    return Glance(offer.held, offer.confidence, offer.day, times_in(offer.outline))
 
 
 class Front:
-    """The offers of a crowded row that may come to be heard, so that a change sorts only those."""
+    """The deposits of a crowded row that may come to be heard, so a change sorts only those."""
 
-    def __init__(self, offers: list[Offer]) -> None:
-        self.offers = {offer.node: offer for offer in _front(offers)}
-        self.most, self.gone = len(self.offers) + _CROWD, 0
+    def __init__(self, deposits: list[Offer], gone: int) -> None:
+        self.helds = [offer.held for offer in deposits]
+        self.most, self.gone = len(deposits) + _CROWD, gone
+        hide(self.helds)
+
+
+class Ranking:
+    def __init__(self, offers: list[Offer], unserved: list[Held], as_of: object) -> None:
+        self.offers = shortlist(offers)
+        self.unserved, self.as_of = unserved, as_of
+        """Those that it leaves out, since they have ended or may have been withdrawn."""
+        self.best_ended = 0
+        """The confidence of the best offer that has ended, or is waiting to be served."""
+        self.calendar: Calendar | None = None
+        """By which its deposits were found outdated or not."""
+        self.weighed: list[Answer] = []
+        self.verdicts: dict[tuple[int | None, int], Verdict] = {}
+        """Of the answers that were last weighed, for each exit and day of the week."""
+        self.judged_on = 0
+        self._panels: dict[int | None, list[Offer]] = {}
+
+    def panel(self, exit: int | None) -> list[Offer]:
+        """The live offers whose opinions a question needs."""
+        if exit not in self._panels:
+            ranked = self.offers
+            heard = worth_hearing([o.outline for o in ranked], [o.day for o in ranked], exit)
+            live = [place for place, offer in enumerate(ranked) if not offer.deposited]
+            heard.update(live[:_MOST_CONFIDENT])
+            self._panels[exit] = [ranked[n] for n in live if n in heard]
+        return self._panels[exit]
+
+    def forget_verdicts(self) -> None:
+        self.verdicts, self._panels = {}, {}
+
+
+# Most rows have neither, so they share these until they have something of their own.
+_NO_COUNTS: Final[dict[int, int]] = {}
+_NO_OFFERS: Final[dict[Held, Offer]] = {}
 
 
 @mypyc_attr(acyclic=True)
 class Row:
-    def __init__(self) -> None:
-        self.offers: dict[str, Offer] = {}
+    def __init__(self, context: Context) -> None:
+        self.context = context
+        self.deposits: list[Held] = []
+        self.live = _NO_OFFERS
         self.withheld = _NO_COUNTS
         """How many offers of each confidence count for labels, but have no figures to serve."""
-        self.best_ended = 0
-        """The same of the best offer that has ended, or is waiting to be served."""
-        self.calendar: Calendar | None = None
-        """By which the deposits of its ranking were found outdated or not."""
+        self.dating = Dating()
+        self.ranking: Ranking | None = None
+        self.weight = 0
+        """What it counts for in `Rankings`."""
         self._front: Front | None = None
-        self.ranking: list[Offer] | None = None
-        self.unserved = _NO_OFFERS
-        """Those that the ranking leaves out: they have ended, or may have been withdrawn."""
-        self._panels = _NO_PANELS
-        self.weighed = _NO_ANSWERS
-        self.verdicts = _NO_VERDICTS
-        """Of the answers that were last weighed, for each exit and day of the week."""
-        self.judged_on = 0
-        self.contested = False
-        """Whether its times have lain so far apart that it may matter which are the newer."""
-        self._least_s, self._most_s, self._shared_day = inf, 0.0, 0
+        hide(self)
+        hide(self.deposits)
 
-    def changed(self) -> None:
-        if self.ranking is not None or self.weighed:
-            self.ranking, self.unserved, self._panels = None, [], {}
-            self.weighed, self.verdicts = [], {}
+    @property
+    def count(self) -> int:
+        return len(self.deposits) + len(self.live)
 
-    def add(self, offer: Offer) -> bool:
-        """Returns whether that changes `on_disk` for the others."""
-        self.offers[offer.node] = offer
-        self.changed()
-        if (front := self._front) is not None:
-            front.offers[offer.node] = offer
-        least_s, most_s = times_in(offer.outline)
-        self._least_s, self._most_s = min(self._least_s, least_s), max(self._most_s, most_s)
-        if self.contested or len(self.offers) == 1:
-            return False
-        before = self._shared_day
-        if offer.day > max(before, blurred(offer.day)):
-            self._shared_day = max(before, shared_day([one.day for one in self.front()]))
-        if self._most_s > _ALIKE * self._least_s:
-            self.contested = may_hold_news([one.outline for one in sorted(self.front(), key=_rank)])
-        return self.contested or self._shared_day != before
+    def add(self, held: Held) -> None:
+        self.deposits.append(held)
+        self.ranking = None
+        if self._front is not None:
+            self._front.helds.append(held)
 
-    def on_disk(self, day: int) -> int:
-        """Where all agree, the newest keep one day between them, and the rest their period.
+    def add_live(self, offer: Offer) -> None:
+        self.live, self.ranking = self.live or {}, None
+        self.live[offer.held] = offer
 
-        That is enough for old news that comes late not to seem the newer.
-        """
-        if self.contested:
-            return day
-        return self._shared_day if blurred(day) < self._shared_day <= day else blurred(day)
-
-    def remove(self, node: str) -> None:
-        del self.offers[node]
-        self.changed()
-        if (front := self._front) is not None and front.offers.pop(node, None) is not None:
-            front.gone += 1
-
-    def front(self) -> list[Offer]:
-        front = self._front
-        if len(self.offers) <= _CROWD:
-            self._front = None
-            return list(self.offers.values())
-        if front is None or front.gone >= MOST_POOLED:
-            front = Front(list(self.offers.values()))
-        elif len(front.offers) > front.most:
-            gone, front = front.gone, Front(list(front.offers.values()))
-            front.gone = gone
-        self._front = front
-        return list(front.offers.values())
+    def remove(self, held: Held) -> None:
+        self.ranking = None
+        self.dating.remove(held)
+        if self.live.pop(held, None) is None:
+            self.deposits.remove(held)
+            if (front := self._front) is not None and held in front.helds:
+                front.helds.remove(held)
+                front.gone += 1
 
     def withhold(self, confidence: int, more: int) -> None:
         self.withheld = self.withheld or {}
         if count := self.withheld.pop(confidence, 0) + more:
             self.withheld[confidence] = count
 
-    def rank(self, unserved: list[Offer]) -> list[Offer]:
-        if self.ranking is None or unserved != self.unserved:
-            offers = list(set(self.offers.values()) - set(unserved)) if unserved else self.front()
-            self.ranking, self.unserved, self._panels = shortlist(offers), unserved, {}
-            self.calendar = None
-        return self.ranking
+    def helds(self) -> list[Held]:
+        return [*self.deposits, *self.live]
 
-    def panel(self, exit: int | None) -> list[Offer]:
-        """The live offers of its ranking whose opinions a question needs."""
-        if exit not in self._panels:
-            ranked = self.ranking or []
-            heard = worth_hearing([o.outline for o in ranked], [o.day for o in ranked], exit)
-            live = [place for place, offer in enumerate(ranked) if not offer.deposited]
-            heard.update(live[:_MOST_CONFIDENT])
-            self._panels = self._panels | {exit: [ranked[n] for n in live if n in heard]}
-        return self._panels[exit]
+    def offers_of(self, helds: list[Held], now: float | None = None) -> list[Offer]:
+        offers = [self.live.get(held) or deposit_in(held, self.context, now) for held in helds]
+        return [offer for offer in offers if offer is not None]
+
+    def glances(self) -> list[Glance]:
+        glances = [glance_of(offer) for offer in self.live.values()]
+        for held in self.deposits:
+            answers = held.answers
+            place = None if answers is None else packing.place_of(answers, self.context)
+            if answers is not None and place is not None:
+                glances.append(glance_at(held, answers, place))
+        return glances
+
+    def front(self) -> list[Offer]:
+        front = self._front
+        if self.count <= _CROWD:
+            self._front = None
+            return self.offers_of(self.helds())
+        if front is None or front.gone >= MOST_POOLED:
+            deposits = _front(self.offers_of(self.deposits))
+            self._front = Front(deposits, 0)
+        elif len(deposits := self.offers_of(front.helds)) > front.most:
+            deposits = _front(deposits)
+            self._front = Front(deposits, front.gone)
+        return [*deposits, *self.live.values()]
+
+
+class Rankings:
+    """Those of all of a keeper's tables. The oldest are dropped, and made again when needed."""
+
+    def __init__(self) -> None:
+        self._rows: deque[Row] = deque()
+        self._weight = 0
+
+    def keep(self, row: Row, ranking: Ranking) -> None:
+        while self._weight > MOST_RANKED:
+            oldest = self._rows.popleft()
+            self._weight -= oldest.weight
+            oldest.ranking, oldest.weight = None, 0
+        if not row.weight:
+            self._rows.append(row)
+        weight = _RANKING + len(ranking.offers)
+        self._weight += weight - row.weight
+        row.ranking, row.weight = ranking, weight

@@ -3,8 +3,6 @@
 A deposit that may not be served is *cut down* to its confidences, which still count for labels.
 """
 
-import ctypes
-import gc
 from collections.abc import Collection, Iterator
 from heapq import heappop, heappush
 from math import inf
@@ -15,21 +13,31 @@ from msgspec.structs import replace
 from hivewise.model.calendar import Calendar, digest_until
 from hivewise.model.choosing import outline
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import SLOTS, Context, context_of, split
-from hivewise.model.estimate import MOST_ODD_DAYS, MOST_TURNS
+from hivewise.model.context import SLOT_MASK, SLOTS, Context, context_of
+from hivewise.model.estimate import MOST_TURNS
 from hivewise.model.news import Verdict
 from hivewise.model.recency import blurred
 from hivewise.routing.clock import AGREED_S
 from hivewise.routing.hub.storage.cached_reply import Made
-from hivewise.routing.hub.storage.row import Held as Held
-from hivewise.routing.hub.storage.row import Offer as Offer
-from hivewise.routing.hub.storage.row import Row
+from hivewise.routing.hub.storage.dating import Glance
+from hivewise.routing.hub.storage.held import Held as Held
+from hivewise.routing.hub.storage.held import Offer as Offer
+from hivewise.routing.hub.storage.held import is_cut as is_cut
+from hivewise.routing.hub.storage.packing import contexts_of, day_at, pack, with_days
+from hivewise.routing.hub.storage.row import (
+    Ranking,
+    Row,
+    deposit_in,
+    glance_at,
+    glance_of,
+)
+from hivewise.routing.hub.storage.row import Rankings as Rankings
 from hivewise.routing.interface import Answer
 from hivewise.routing.messages import Item, Offered, Record
 from hivewise.routing.origin import Origin
 from hivewise.routing.params import TRUST_S
-from hivewise.routing.records import confidence_of, is_sound
 from hivewise.routing.rule import Standing
+from hivewise.routing.saved import Answers, Packed
 
 _MOST_VERDICTS: Final = 16
 """A row remembers its verdicts for so many. An asker may name any road as its exit."""
@@ -38,8 +46,10 @@ _SPARE_REPLIES: Final = 1024
 
 
 class Table:
-    def __init__(self, zone: int, standing: Standing, keepers: int) -> None:
-        self.zone, self.standing = zone, standing
+    def __init__(
+        self, zone: int, standing: Standing, keepers: int, rankings: Rankings | None = None
+    ) -> None:
+        self.zone, self.standing, self._rankings = zone, standing, rankings or Rankings()
         self.keepers = keepers
         """The most that the zone has had since this table was last whole."""
         self.whole_list = 0
@@ -102,27 +112,28 @@ class Table:
         self.keepers = max(self.keepers, keepers)
         self.whole_list = min(self.whole_list or whole_list, whole_list or self.whole_list)
 
-    def put(self, record: Record, until: float, cut_at: float = inf) -> Held:
+    def put(self, packed: Packed, until: float, cut_at: float = inf) -> Held:
         """In place of that device's earlier record. A mere renewal disturbs no row."""
-        self._forget_lapsed(record.node)
-        if record.node in self._doubted:
-            self._doubted.remove(record.node)
+        node = packed.head.node
+        self._forget_lapsed(node)
+        if node in self._doubted:
+            self._doubted.remove(node)
             self.next_generation()
-        held = self._held.get(record.node)
+        held = self._held.get(node)
         if held is not None and held.until > until + AGREED_S:
-            record, until = _outlasting(record, round(1000 * (held.until - until))), held.until
-        if held is not None and self._says_the_same(held.record, record):
-            if record.number > held.record.number:  # so its device is running
+            packed, until = _outlasting(packed, round(1000 * (held.until - until))), held.until
+        if held is not None and self._says_the_same(held.packed, packed):
+            if packed.head.number > held.number:  # so its device is running
                 held.failed_at = -inf
-            held.record, held.until = record, until
-            _hide(held)
+            held.hold(packed, until)
         else:
             left = [] if held is None else self._take_out(held)
-            held = self._held[record.node] = Held(record, until)
-            self._index(held)
+            held = Held(packed, until)
+            self._held[held.node] = held
+            self._index(held, packed, None)
             self._prune(left)
         held.cut_at = cut_at
-        self._look_again(record.node, held.due_at)
+        self._look_again(held.node, held.due_at)
         return held
 
     def next_generation(self) -> None:
@@ -141,82 +152,86 @@ class Table:
             self.today = today
             self.next_generation()
 
-    def _says_the_same(self, old: Record, new: Record) -> bool:
-        alike = old.digest == new.digest and self._is_outdated(old) == self._is_outdated(new)
-        return alike and old.offers == new.offers and old.items == new.items
+    def _says_the_same(self, old: Packed, new: Packed) -> bool:
+        was, now = old.head, new.head
+        alike = was.digest == now.digest and self._is_outdated(old) == self._is_outdated(new)
+        alike = alike and bool(was.homes) == bool(now.homes)
+        return alike and was.offers == now.offers and old.items == new.items
 
-    def _is_outdated(self, record: Record) -> bool:
-        if self._calendar is None or not record.items:
-            return record.outdated
-        return record.outdated or record.calendar != digest_until(self._calendar, record.day)
+    def _is_outdated(self, packed: Packed) -> bool:
+        head = packed.head
+        if self._calendar is None or packed.items is None:
+            return head.outdated
+        return head.outdated or head.calendar != digest_until(self._calendar, head.day)
 
-    def _index(self, held: Held) -> None:
-        record = held.record
+    def _index(self, held: Held, packed: Packed, only: set[Context] | None) -> None:
         self.next_generation()
-        for item in record.items:
-            if (offer := self._offer(held, item)) is not None:
-                self._add(item, offer)
-        for one in record.offers if record.homes else ():
-            said = outline(one.count, one.idle, one.exits[:MOST_TURNS])
-            self._add(one, Offer(held, one.confidence, one.day, said, None))
-        if is_cut(record):
-            self._withhold(record.offers, 1)
-        _hide(held)
-
-    def _offer(self, held: Held, item: Item) -> Offer | None:
-        answer = Answer(held.record.node, item.version, item.estimate, held.record.outdated)
-        turns, weekdays = item.estimate.turns, item.estimate.weekdays
-        if not is_sound(answer) or len(turns) > MOST_TURNS or len(weekdays) > MOST_ODD_DAYS:
-            return None
-        return Offer(held, confidence_of(answer), item.day, item.estimate, answer)
+        answers, head = packed.items, packed.head
+        contexts = contexts_of(answers)
+        for place, context in enumerate(contexts):
+            if answers is not None and context is not None and _is_wanted(context, only):
+                row = self._row(context)
+                row.add(held)
+                if not row.dating.contested:
+                    self._date(row, glance_at(held, answers, place))
+        for context, one in _live_offers(head, contexts).items():
+            if _is_wanted(context, only):
+                said = outline(one.count, one.idle, one.exits[:MOST_TURNS])
+                row, offer = self._row(context), Offer(held, one.confidence, one.day, said, None)
+                row.add_live(offer)
+                if not row.dating.contested:
+                    self._date(row, glance_of(offer))
+        if held.is_cut:
+            self._withhold(head.offers, 1)
 
     def _row(self, context: Context) -> Row:
-        if context not in self._rows:
-            self._rows[context] = Row()
-        return self._rows[context]
+        row = self._rows.get(context)
+        if row is None:
+            row = self._rows[context] = Row(context)
+        return row
 
-    def _add(self, one: Item | Offered, offer: Offer) -> None:
-        context = _context(one)
-        if one.slot < SLOTS and offer.node not in (row := self._row(context)).offers:
-            self._enter(row, offer)
-            offer.held.contexts.append(context)
-
-    def _enter(self, row: Row, offer: Offer) -> None:
-        if row.add(offer):
-            exact = [o for o in row.offers.values() if o.deposited and o.day != blurred(o.day)]
-            self._redated.update({o.node: o.held for o in exact if o is not offer})
-        if offer.deposited and gc.is_tracked(offer):  # only if uncompiled
-            _untrack(offer, row, row.offers)
+    def _date(self, row: Row, new: Glance) -> None:
+        if row.dating.add(new, row.glances if row.count > 1 else None):
+            for one in row.glances():
+                if (
+                    one.day != blurred(one.day)
+                    and one.held is not new.held
+                    and one.held not in row.live
+                ):
+                    self._redated[one.held.node] = one.held
 
     def _withhold(self, offers: list[Offered], more: int) -> list[Context]:
         for one in offers:
             self._row(_context(one)).withhold(one.confidence, more)
         return [_context(one) for one in offers]
 
-    def _unindex(self, held: Held) -> list[Context]:
+    def _unindex(self, held: Held, packed: Packed, only: set[Context] | None) -> list[Context]:
         """Returns the rows that it has left, which the caller fills again or prunes."""
-        left, held.contexts = held.contexts, []
+        contexts = contexts_of(packed.items)
+        contexts += _live_offers(packed.head, contexts)
+        left = [one for one in contexts if one is not None and _is_wanted(one, only)]
         for context in left:
-            self._rows[context].remove(held.record.node)
+            self._rows[context].remove(held)
         self.next_generation()
-        return left + self._withhold(held.record.offers, -1) if is_cut(held.record) else left
+        return left + self._withhold(packed.head.offers, -1) if held.is_cut else left
 
     def _prune(self, contexts: list[Context]) -> None:
         for context in contexts:
             row = self._rows.get(context)
-            if row is not None and not (row.offers or row.withheld):
+            if row is not None and not (row.count or row.withheld):
                 del self._rows[context]
 
     def remove(self, held: Held) -> None:
         self._prune(self._take_out(held))
 
     def _take_out(self, held: Held) -> list[Context]:
-        del self._held[held.record.node]
-        self._redated.pop(held.record.node, None)
-        self._doubted.discard(held.record.node)
-        left = self._unindex(held)
+        del self._held[held.node]
+        self._redated.pop(held.node, None)
+        self._doubted.discard(held.node)
+        left = self._unindex(held, held.packed, None)
         # Others may point to it for a while yet, and must not keep withdrawn figures.
-        held.logged, held.record = 0, Record(self.zone, held.record.node, b"", 0)
+        held.logged = 0
+        held.hold(Packed(None, Record(self.zone, held.node, b"", 0)), held.until)
         return left
 
     def go_by(self, calendar: Calendar) -> None:
@@ -225,12 +240,13 @@ class Table:
             self._calendar = calendar
             self.next_generation()
 
-    def _sort_by(self, row: Row, calendar: Calendar) -> None:
-        row.calendar = calendar
-        for offer in row.ranking or ():
-            answer, outdated = offer.answer, self._is_outdated(offer.held.record)
-            if offer.deposited and answer is not None and answer.outdated != outdated:
-                offer.answer = replace(answer, outdated=outdated)
+    def _sort_by(self, ranking: Ranking) -> None:
+        ranking.calendar = self._calendar
+        for offer in ranking.offers:
+            if offer.deposited and (answer := offer.answer) is not None:
+                outdated = self._is_outdated(offer.held.packed)
+                if answer.outdated != outdated:
+                    offer.answer = replace(answer, outdated=outdated)
 
     # The passing of time, a record at a time
 
@@ -261,19 +277,21 @@ class Table:
     def pass_midnight(self, held: Held) -> None:
         record = held.record
         later = {_context(item): item for item in record.coming[0][1]}
+        changed = set(later)
         # A midnight adds no trips, and phones of 0.7.0 leave its items undated.
         items = [replace(later.pop(_context(one), one), day=one.day) for one in record.items]
         offers = [one for one in record.offers if _context(one) not in later]
-        self._unindex(held)
+        self._unindex(held, held.packed, changed)
         items += later.values()
-        held.record = replace(record, items=items, offers=offers, coming=record.coming[1:])
-        self._index(held)
+        packed = pack(replace(record, items=items, offers=offers, coming=record.coming[1:]))
+        held.hold(packed, held.until)
+        self._index(held, packed, changed)
         self._look_again(record.node, held.due_at)
 
     def doubt(self, held: Held, cut_at: float) -> None:
-        self._doubted.add(held.record.node)
+        self._doubted.add(held.node)
         held.cut_at = cut_at
-        self._look_again(held.record.node, held.due_at)
+        self._look_again(held.node, held.due_at)
         self.next_generation()
 
     def note_lapse(self, record: Record, at: float) -> None:
@@ -287,29 +305,11 @@ class Table:
             self._prune(self._withhold(self._lapsed.pop(node)[1], -1))
             self.next_generation()
 
-    def _hurry(self, row: Row, context: Context, now: float) -> list[Offer]:
-        """Brings one row past midnight ahead of its records. Returns the offers that have ended."""
-        (segment, slot), ended = split(context), []
-        for offer in [one for one in row.offers.values() if one.held.due_at <= now]:
-            held = offer.held
-            if min(held.lapses_at, held.cut_at) <= now:
-                ended.append(offer)
-            passed = [items for ms, items in held.record.coming if held.until - ms / 1000 <= now]
-            later = [
-                i for items in passed for i in items if i.segment == segment and i.slot == slot
-            ]
-            is_new = bool(later) and later[-1].estimate is not offer.outline
-            if is_new and (newer := self._offer(held, later[-1])) is not None:
-                row.remove(offer.node)
-                newer.day = offer.day
-                self._enter(row, newer)
-        return ended
-
     def freeing(self) -> Iterator[Held | int]:
         """Empties it in steps. Each gives the number of offers that it freed, or a record."""
         self.next_generation()
         while self._rows:
-            yield len(self._rows.popitem()[1].offers)
+            yield self._rows.popitem()[1].count
         while self._held:
             yield self._held.popitem()[1]
 
@@ -322,19 +322,20 @@ class Table:
     def pop_redated(self) -> Held:
         return self._redated.popitem()[1]
 
-    def for_disk(self, held: Held) -> Record:
-        """Exact days would help a thief to join aliases, so only contested rows keep them."""
-        record = held.record
-        coming = [(left_ms, self._blurred(items)) for left_ms, items in record.coming]
-        return replace(record, items=self._blurred(record.items), coming=coming)
+    def for_disk(self, held: Held) -> Packed:
+        """With only the days that `Dating` allows."""
+        packed = held.packed
+        coming = [(left_ms, self._blurred(answers)) for left_ms, answers in packed.coming]
+        return Packed(packed.items and self._blurred(packed.items), packed.head, coming)
 
-    def _blurred(self, items: list[Item]) -> list[Item]:
-        items = list(items)
-        for place, item in enumerate(items):
-            if (day := blurred(item.day)) != item.day:
-                row = self._rows.get(_context(item))
-                items[place] = replace(item, day=day if row is None else row.on_disk(item.day))
-        return items
+    def _blurred(self, answers: Answers) -> Answers:
+        days: dict[int, int] = {}
+        for place, context in enumerate(contexts_of(answers)):
+            day = day_at(answers, place)
+            if day != blurred(day):
+                row = None if context is None else self._rows.get(context)
+                days[place] = max(blurred(day) if row is None else row.dating.on_disk(day), 0)
+        return with_days(answers, days)
 
     # The contexts
 
@@ -349,29 +350,33 @@ class Table:
         return len(self._rows)
 
     def offer_count(self, context: Context) -> int:
-        return len(self._rows[context].offers)
+        row = self._rows.get(context)
+        return 0 if row is None else row.count
 
     def offer_by(self, node: str, context: Context) -> Offer | None:
-        row = self._rows.get(context)
-        return None if row is None else row.offers.get(node)
+        row, held = self._rows.get(context), self._held.get(node)
+        if row is None or held is None:
+            return None
+        return row.live.get(held) or deposit_in(held, context)
 
     # Questions
 
     def panel(self, context: Context, exit: int | None) -> list[Offer]:
         """The live offers whose opinions a question needs. Call it after `ranking`."""
-        return self._rows[context].panel(exit)
+        ranking = self._rows[context].ranking
+        return [] if ranking is None else ranking.panel(exit)
 
     def verdicts(
         self, context: Context, answers: list[Answer]
     ) -> dict[tuple[int | None, int], Verdict]:
         """What has been judged of just these answers today, by exit and day. Callers add to it."""
-        if (row := self._rows.get(context)) is None:
+        if (row := self._rows.get(context)) is None or (ranking := row.ranking) is None:
             return {}
-        if len(row.verdicts) > _MOST_VERDICTS:
-            row.changed()
-        if row.weighed != answers or row.judged_on != self.today:
-            row.weighed, row.verdicts, row.judged_on = answers, {}, self.today
-        return row.verdicts
+        if len(ranking.verdicts) > _MOST_VERDICTS:
+            ranking.forget_verdicts()
+        if ranking.weighed != answers or ranking.judged_on != self.today:
+            ranking.weighed, ranking.verdicts, ranking.judged_on = answers, {}, self.today
+        return ranking.verdicts
 
     def reply_for(self, context: Context) -> Made | None:
         return self._ready.get(context)
@@ -387,38 +392,41 @@ class Table:
     def best_withheld(self, context: Context) -> int:
         """Call it after `ranking`."""
         row = self._rows.get(context)
-        if row is None or not (row.withheld or row.unserved):
+        if row is None:
             return 0
-        return max([*row.withheld, row.best_ended])
+        ended = 0 if row.ranking is None else row.ranking.best_ended
+        return max(ended, max(row.withheld)) if row.withheld else ended
 
     def ranking(self, context: Context, now: float) -> list[Offer]:
         """The offers that may be used. A live one is checked by asking, so any will do."""
         row, serves = self._rows.get(context), self.standing.serves
         if row is None:
             return []
-        unserved = self._hurry(row, context, now) if self.is_due(now) else []
-        if self._waiting:
-            unserved += [row.offers[node] for node in sorted(self._waiting) if node in row.offers]
-        if self._doubted:
-            unserved += [offer for node, offer in row.offers.items() if node in self._doubted]
-        row.best_ended = max([offer.confidence for offer in unserved]) if unserved else 0
+        unserved, ahead = list[Held](), 0
+        if self.is_due(now):  # so the row is brought up to date ahead of its records
+            unserved = [one for one in row.helds() if min(one.lapses_at, one.cut_at) <= now]
+            ahead = sum([one.midnight_at <= now for one in row.deposits])
+        if self._waiting or self._doubted:
+            waiting, doubted = self._waiting, self._doubted
+            unserved += [one for one in row.helds() if one.node in waiting or one.node in doubted]
+        ended, ranking = len(unserved), row.ranking
         if not serves(-inf, now):
-            offers = row.offers.values()
-            unserved += [o for o in offers if o.deposited and not serves(o.held.told_at, now)]
-        ranking = row.rank(unserved)
-        if self._calendar is not None and row.calendar is not self._calendar:
-            self._sort_by(row, self._calendar)
-        return ranking
-
-
-def size_of(record: Record) -> int:
-    """The work that it takes to file, send or save, in answers."""
-    coming = sum([len(items) for _, items in record.coming])
-    return 2 + len(record.items) + len(record.offers) + coming // 2
-
-
-def is_cut(record: Record) -> bool:
-    return bool(record.offers) and not record.homes
+            unserved += [one for one in row.deposits if not serves(one.told_at, now)]
+        as_of = (ended, ahead, int(now) if ahead else 0) if ended or ahead else None
+        if ranking is None or ranking.unserved != unserved or ranking.as_of != as_of:
+            if unserved or ahead:
+                left_out = set(unserved)
+                offers = row.offers_of([one for one in row.helds() if one not in left_out], now)
+            else:
+                offers = row.front()
+            ranking = Ranking(offers, unserved, as_of)
+            for offer in row.offers_of(unserved[:ended], now):
+                ranking.best_ended = max(ranking.best_ended, offer.confidence)
+            self._rankings.keep(row, ranking)
+            self._sort_by(ranking)
+        elif ranking.calendar is not self._calendar:
+            self._sort_by(ranking)
+        return ranking.offers
 
 
 def cut_down(record: Record) -> Record:
@@ -427,24 +435,29 @@ def cut_down(record: Record) -> Record:
     return replace(record, items=[], coming=[], offers=[*record.offers, *bare])
 
 
-def _hide(held: Held) -> None:
-    record = held.record
-    if record.items:
-        _untrack(record.items, held.contexts, *[items for _, items in record.coming])
+def _is_wanted(context: Context, only: set[Context] | None) -> bool:
+    return context & SLOT_MASK < SLOTS and (only is None or context in only)
 
 
-def _untrack(*objects: object) -> None:
-    """They are in no cycle, and the garbage collector would walk every answer."""
-    for one in objects:
-        if gc.is_tracked(one):
-            ctypes.pythonapi.PyObject_GC_UnTrack(ctypes.py_object(one))
+def _live_offers(head: Record, answered: list[Context | None]) -> dict[Context, Offered]:
+    """One for each context, unless the record has an answer for that."""
+    offers: dict[Context, Offered] = {}
+    for one in head.offers if head.homes else ():
+        if one.slot <= SLOT_MASK:
+            offers.setdefault(_context(one), one)
+    for context in answered if offers else ():
+        if context is not None:
+            offers.pop(context, None)
+    return offers
 
 
 def _context(one: Item | Offered) -> Context:
     return context_of(one.segment, one.slot)
 
 
-def _outlasting(record: Record, more_ms: int) -> Record:
+def _outlasting(packed: Packed, more_ms: int) -> Packed:
     """It stays as a withdrawal for so much longer, or an old disk could revive what it replaces."""
-    coming = [(left_ms + more_ms, items) for left_ms, items in record.coming]
-    return replace(record, after_ms=record.after_ms + more_ms, coming=coming)
+    coming = [(left_ms + more_ms, answers) for left_ms, answers in packed.coming]
+    return Packed(
+        packed.items, replace(packed.head, after_ms=packed.head.after_ms + more_ms), coming
+    )

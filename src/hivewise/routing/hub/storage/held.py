@@ -1,0 +1,133 @@
+"""One device's record as a keeper has it, and that record's offer for one context.
+
+A keeper has a million records, and none is in a cycle. They are hidden from the garbage collector,
+which would stall the node to visit them all.
+"""
+
+import ctypes
+import gc
+from math import inf
+from typing import Final
+
+from msgspec import msgpack
+from mypy_extensions import mypyc_attr
+
+from hivewise.model.context import Context, context_of
+from hivewise.model.estimate import Estimate
+from hivewise.routing.greetings import encode
+from hivewise.routing.hub.storage.packing import contexts_of, size_of, unpack
+from hivewise.routing.interface import LONGEST_LEASE_S, Answer
+from hivewise.routing.messages import Record
+from hivewise.routing.saved import Answers, Packed, PackedItems
+
+_read: Final = msgpack.Decoder(Packed).decode
+_read_items: Final = msgpack.Decoder(PackedItems).decode
+
+
+def hide(one: object) -> None:
+    if gc.is_tracked(one):
+        ctypes.pythonapi.PyObject_GC_UnTrack(ctypes.py_object(one))
+
+
+def is_cut(record: Record) -> bool:
+    return bool(record.offers) and not record.homes
+
+
+@mypyc_attr(acyclic=True)
+class Held:
+    """A deposit stays packed, but for the few fields that a keeper goes through."""
+
+    def __init__(self, packed: Packed, until: float) -> None:
+        self.zone, self.node = packed.head.zone, packed.head.node
+        self._kept: Packed | bytes = b""
+        self.number = self.size = 0
+        self.until = self.lapses_at = self.midnight_at = inf
+        self.has_figures = self.is_cut = False
+        self.hold(packed, until)
+        self.lease_s = LONGEST_LEASE_S
+        """It was sent no longer than this before it lapses."""
+        self.doubt_s = 0.0
+        """The clock's doubt when that was added to its lease, until most keepers have voted."""
+        self.cut_at = inf
+        """When this keeper's own lease ends for it, if that comes before it lapses."""
+        self.told_at = -inf
+        """When the device last sent it here, if that was in this run."""
+        self.is_as_read = False
+        """Whether it came from the disk, which so has all that is known of its days."""
+        self.logged = 0
+        """Its place in the keeper's log of changes, or 0 once it is gone."""
+        self.failed_at, self.failures = -inf, 0
+        """When it missed an ask, unless it has answered since, and how many it has missed."""
+        self.renewed_at = -inf
+        """When it was last asked ahead of need. One such ask renews all its answers here."""
+        hide(self)
+
+    def hold(self, packed: Packed, until: float) -> None:
+        head = packed.head
+        self._kept = packed if head.homes else encode(packed)
+        self.number, self.size = head.number, size_of(packed)
+        self.until, self.lapses_at = until, until - head.after_ms / 1000
+        self.midnight_at = until - packed.coming[0][0] / 1000 if packed.coming else inf
+        self.has_figures, self.is_cut = packed.items is not None, is_cut(head)
+
+    @property
+    def is_live(self) -> bool:
+        return not isinstance(self._kept, bytes)
+
+    @property
+    def packed(self) -> Packed:
+        kept = self._kept
+        return _read(kept) if isinstance(kept, bytes) else kept
+
+    @property
+    def answers(self) -> Answers | None:
+        kept = self._kept
+        return _read_items(kept).items if isinstance(kept, bytes) else kept.items
+
+    @property
+    def record(self) -> Record:
+        """Of a deposit, this makes an object for each answer."""
+        return unpack(self.packed)
+
+    @property
+    def contexts(self) -> list[Context]:
+        """Those that it has an answer or a live offer for."""
+        packed = self.packed
+        live = [context_of(o.segment, o.slot) for o in packed.head.offers] if self.is_live else []
+        return [*[one for one in contexts_of(packed.items) if one is not None], *live]
+
+    @property
+    def due_at(self) -> float:
+        """When it next lapses, is cut down or reaches a midnight."""
+        return min(self.lapses_at, min(self.cut_at, self.midnight_at))
+
+
+@mypyc_attr(acyclic=True)
+class Offer:
+    """One device's confidence in one context. A deposit's is made only when that is judged."""
+
+    def __init__(
+        self, held: Held, confidence: int, day: int, outline: Estimate, deposit: Answer | None
+    ) -> None:
+        self.held, self.node, self.confidence, self.day = held, held.node, confidence, day
+        self.outline = outline
+        """What it is chosen by. For a deposit, that is its estimate."""
+        self.deposited = deposit is not None
+        self.answer = deposit
+        self.asked_at = -inf
+        """For a live offer: when the device was asked for `answer`, which may be none."""
+        self._original: Offer | None = None
+
+    def copy(self) -> "Offer":
+        """For a question that shares its ask with no other."""
+        copy = Offer(self.held, self.confidence, self.day, self.outline, None)
+        copy._original = self
+        return copy
+
+    def in_place_of(self, offer: "Offer") -> "Offer":
+        """This, if it is that offer's copy. The offer then learns its answer."""
+        if self._original is not offer:
+            return offer
+        if self.asked_at > offer.asked_at:
+            offer.answer, offer.asked_at = self.answer, self.asked_at
+        return self
