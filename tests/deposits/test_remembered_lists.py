@@ -94,3 +94,34 @@ def test_a_phone_tells_a_box_that_is_cut_off_only_that_it_was_struck(switched_of
     town.said_for(GRACE_S, "bob")
     assert (town.status("ann").shared_s is None) == switched_off
     assert (town.says("f1")[0] == "ann") != switched_off
+
+
+def test_every_box_in_reach_is_restored_to_before_a_retirement():
+    town, restored = Town(5), ("f1", "f2", "f4")
+    town.run(10)
+    backups = {box: town.backup(box) for box in restored}
+    town.retire("f3", via="f1")
+    town.run(40)
+    town.kill("f0", "f3")
+    for box in restored:
+        town.restore(box, backups[box])
+    town.hand_list("f1")
+    town.run(3)
+    town.publish("bob", {ROAD: 0.95})
+    town.run(GRACE_S)
+    assert town.status("bob").shared_s is None
+
+
+@pytest.mark.parametrize("gap_s", [0.2, 0.5, 1.0, 2.0])
+def test_a_receipt_comes_though_new_lists_keep_coming(gap_s):
+    town = Town(6)
+    town.run(10)
+    for n in range(int(12 / gap_s)):
+        sign(town, f"f{n % 6}", lambda contents, number: contents.adding([], number))
+        if n == int(2 / gap_s):
+            town.publish("bob", {ROAD: 0.95})
+        town.run(gap_s)
+    assert town.status("bob").shared_s is None
+    town.run(GRACE_S)
+    held = {town.devices[box].hubs.current.number for box in town.all_boxes}
+    assert held == {town.network.authority.current.number}

@@ -17,7 +17,6 @@ from tests.deposits.operator import (
     LABELS_S,
     edition,
     listed_keepers,
-    sign,
     zone_of,
 )
 from tests.deposits.test_disks_of_0_7_0 import SAMPLE, stopped_town
@@ -45,18 +44,6 @@ def test_no_turn_grows_with_a_keepers_zones_when_a_box_is_added(monkeypatch):
     story.add_box("f2")
     story.run(3)
     should(max(turns.values()) < 1000, f"{max(turns.values())} placings in one turn")
-
-
-@unless_spared("1025, no list is settled while the next always comes within a second")
-def test_a_receipt_comes_though_new_lists_keep_coming(struck):
-    town, gap_s = Town(6), 0.5 if struck else 2.0
-    town.run(10)
-    for n in range(int(12 / gap_s)):
-        sign(town, f"f{n % 6}", lambda contents, number: contents.adding([], number))
-        if n * gap_s == 2:
-            town.publish("bob", {ROAD: 0.95})
-        town.run(gap_s)
-    should(town.status("bob").shared_s is None, "no receipt")
 
 
 @unless_spared("1208, some disks of 0.7.0 cannot tell that an edition's zones are new")

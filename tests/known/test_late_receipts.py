@@ -46,20 +46,3 @@ def test_a_phone_and_four_of_five_boxes_lose_most_packets(struck):
         town.run(GRACE_S + 0.02)
         vouched = [node for node, reason in map(town.says, town.keepers()) if reason is None]
         should(set(vouched) <= {"bob"}, f"a label is missing, on seed {seed}")
-
-
-@unless_spared("1025: an idle phone has yet to hear that the new list was settled")
-def test_every_box_in_reach_is_restored_to_before_a_retirement(struck):
-    town, restored = Town(5), ("f1", "f2", "f4")
-    town.run(10)
-    backups = {box: town.backup(box) for box in restored}
-    town.retire("f3", via="f1")
-    town.run(40)
-    town.kill("f0", "f3")
-    for box in restored:
-        town.restore(box, backups[box] if struck else town.backup(box))
-    town.hand_list("f1")
-    town.run(3)
-    town.publish("bob", {ROAD: 0.95})
-    town.run(GRACE_S)
-    should(town.status("bob").shared_s is None, "no receipt")

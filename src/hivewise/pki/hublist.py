@@ -265,6 +265,9 @@ class KnownList:
         self.current, self.verify = current, verify
         self.given = given
         """The one in its credentials. A phone hands it to a hub whose own is out of use."""
+        self.is_spreading = False
+        """The router sets this while lists come too quickly for the hubs to agree on one."""
+        self._offered = b""
         self.served: Served = ()
         self.served_digest = 0
         self.common_s = inf
@@ -283,6 +286,19 @@ class KnownList:
         self.on_unsaved()
         self.on_change()
         return True
+
+    def offer(self, signed: bytes) -> None:
+        """One from the operator. Receipts need a moment in which all hubs have the same list, so
+        it waits while the last is spreading.
+        """
+        if self.is_spreading:
+            self._offered = signed
+        else:
+            self.accept(signed)
+
+    def has_spread(self) -> None:
+        offered, self._offered, self.is_spreading = self._offered, b"", False
+        self.accept(offered)
 
     def _take(self, found: HubList) -> None:
         self.current = found

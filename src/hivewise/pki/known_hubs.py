@@ -49,7 +49,7 @@ class KnownHubs(KnownList):
             self.on_unsaved()
             self.on_change()
         elif held or own.role == "fog" or own.name in given.seat_of:
-            self.accept(given.signed)
+            self.offer(given.signed)
 
     def age(self) -> None:
         """Earlier lists go out of use by time alone, since the authority may sign no other."""

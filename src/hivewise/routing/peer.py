@@ -14,6 +14,7 @@ from typing import Any, Final
 
 from msgspec.structs import replace
 
+from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context
@@ -58,6 +59,8 @@ from hivewise.routing.rpc.neighbour import Neighbour
 
 _READY_S: Final = 2.6
 """A node that knows the network is ready after this long, whatever it could not finish."""
+_SPREAD_S: Final = 3.0
+"""A list has by then reached every hub, and they have given the receipts that waited."""
 _NEW_WORK: Final[tuple[type, ...]] = (m.Question, m.Route, m.Ping)
 
 
@@ -88,6 +91,9 @@ class Peer:
         self._ready = False
         self._last_memory: bytes | None = None
         self._be_phone(_recall(host))
+        self._spreading: Timer | None = None
+        self._lists_since = -inf
+        host.hubs.has_spread()  # an earlier router's timer has gone with it
         host.hubs.on_change = self._list_changed
         self._take_listed_seat()
         self._part_with_tables()
@@ -163,7 +169,21 @@ class Peer:
     def _list_changed(self) -> None:
         if isinstance(self.role, Hub):
             self.role.adopt_list()
+            self._space_lists()
         self._take_listed_seat()
+
+    def _space_lists(self) -> None:
+        """While lists keep coming, every hub leaves the same gap before it takes another."""
+        agenda = self._host.agenda
+        if self._spreading is None:
+            self._lists_since = agenda.now
+        cancel(self._spreading)
+        self._spreading = agenda.at(agenda.now + _SPREAD_S, self._list_has_spread)
+        self._host.hubs.is_spreading = agenda.now > self._lists_since + _SPREAD_S / 2
+
+    def _list_has_spread(self) -> None:
+        self._spreading = None
+        self._host.hubs.has_spread()
 
     def _step_up(self) -> None:
         """No hub is in reach. Should another take the same seat, one of them will give way."""

@@ -131,7 +131,7 @@ class Network(Medium):
         current = self.authority.current
 
         def accept(_: Router) -> None:
-            device.hubs.accept(current.signed)
+            device.hubs.offer(current.signed)
 
         if device.state == "down":
             device.hubs.current = device.handed = current

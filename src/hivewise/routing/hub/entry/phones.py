@@ -65,7 +65,7 @@ class Riders:
         self.gathering = Gathering(host, members, keepers, hearing, intake)
         self._started_at, self._addresses = host.agenda.now, set[tuple[int, Address]]()
         self._behind: set[Neighbour] = set()
-        """The phones that have yet to hear of some box's address."""
+        """The phones that have yet to hear of some box's address, or of a retirement."""
         self.recalled = b""
         """The roster that this hub had as a phone. A new phone may have no other way to it."""
         self.add_load: Callable[[View], None] = lambda view: None
@@ -268,6 +268,8 @@ class Riders:
         """
         members, behind = self._members, self._behind
         self._note_new_addresses()
+        if self.gathering.has_news():
+            behind.update(self.zones)
         if members.seat >= FIRST_LISTED and not all(
             members.present & one for one in members.ring.seating.lists
         ):
