@@ -1,14 +1,20 @@
 # 938. The run of 4,000 boxes has false tags that nobody has explained
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** [the run of 4,000 boxes](../second-city.md)
 
-**How it showed.** The check found 153,013 false tags, 1,616 false `nearby` answers, and 9,962 hidden hops or asks.
+**How it showed.** The check found 153,013 false tags, 1,616 false `nearby` answers, and 9,962 hidden hops or asks. One machine of 80 had vanished, and the run was scored with empty tables in its place.
 
-**Cause.** Probably the lost records of one machine in 80. The replies were not checked one by one.
+**Cause.** The check called an answer false whenever its model was on no record, even if that device's machine was known to be lost.
+So each answer from that machine had to count as false. It had 1.25% of the devices, and ran for under two thirds of the play, and 0.9% of answers were called false.
+The run of 10,000 boxes on the same build had whole records, and no false tag.
 
-**What failed.** The run has not been played again, so true tags and freedom from loops are not shown at that size.
+**Fix.** An answer, a pooled opinion or a `nearby` answer is left out if its model is on no record and its device's machine was lost. The report lists how many answers that leaves unchecked.
+A lost machine's answers are still held to the records that it left, and any other device's to all of them. For hops the path already speaks for a lost machine.
 
-**Test.** `tests/known/test_large_networks.py` is expected to fail. With one device's offers taken out of a sound run, the check calls each of its answers false, and no other.
-That fits the large run, which lost 1.25% of its machines and had false tags on 0.9% of its answers. It does not prove them true.
+**Cost.** None in the product, which is unchanged.
+
+**What is not shown.** That run's replies are gone, so nobody can check them one by one, and it was not played again. [The manual](../../docs/scale.md) still calls true tags unproved at that size.
+
+**Test.** `tests/check/test_lost_records.py`

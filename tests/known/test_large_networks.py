@@ -1,15 +1,9 @@
 """What the runs of thousands of boxes showed, as far as one process can show it."""
 
-import polars as pl
-
-from hivewise.lab.check import check_run
-from hivewise.lab.sim.faults import Fault
-from hivewise.lab.sim.schedules import Schedule
 from hivewise.lab.sim.story import Story
-from hivewise.lab.world import Device
 from hivewise.routing.greetings import Member
 from hivewise.routing.peer import Peer
-from tests.known.issues import known_issue, should, unless_spared
+from tests.known.issues import known_issue, should
 
 
 def pings_a_second(boxes):
@@ -31,16 +25,3 @@ def pings_a_second(boxes):
 def test_twice_the_boxes_cost_a_box_that_has_lost_them_at_most_a_quarter_more():
     few, many = pings_a_second(512), pings_a_second(1024)
     should(many <= 1.25 * few, f"it sends {many:.0f} packets a second, against {few:.0f}")
-
-
-@unless_spared("the check cannot tell a false tag from one whose records are lost (938)")
-def test_a_device_whose_records_are_lost_is_not_said_to_give_false_tags(struck, tmp_path):
-    devices = [Device(f"f{n}", "fog", 5000) for n in range(2)]
-    devices += [Device(f"p{n}", "phone", 200, False) for n in range(8)]
-    run = Schedule(0, devices, [Fault("pause", 1, 1, ("p0",))]).play(tmp_path)
-    nodes = pl.read_csv(run / "replies.csv")["node"].drop_nulls()
-    lost, offers = nodes.mode().min(), pl.read_csv(run / "offers.csv", infer_schema=False)
-    offers.filter((pl.col("device") != lost) | (not struck)).write_csv(run / "offers.csv")
-    false = check_run(run)["promises"]["one_reply"]["false_tags"]["count"]
-    assert false in (0, (nodes == lost).sum())
-    should(not false, f"all {false} of its answers are")

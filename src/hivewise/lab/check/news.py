@@ -249,7 +249,8 @@ class News:
         contexts[self._nearby["reply"].to_numpy()] = self._nearby["context"].to_numpy()
         when = contexts[replies], scores.column("replied_s")[replies]
         twice = each.select("reply", "1").is_duplicated().to_numpy()
-        return replies, self._offers.row_of(devices, versions, *when), twice
+        kept = ~self._offers.are_lost(devices, versions)
+        return replies[kept], self._offers.row_of(devices, versions, *when)[kept], twice[kept]
 
     def outdated(self) -> dict[str, tuple[Ints, Ints]]:
         """For each kind, the replies that show an offer which has long ended, and those offers."""
@@ -283,7 +284,7 @@ class News:
             "pooled_twice": pooling[twice],
             "revived": showing[self._is_revived(showing, shown)],
             "outdated_stale": stale[self._is_overdue(stale, self._answers[stale])],
-            "false_nearby": replies[offered < 0],
+            "false_nearby": replies[(offered < 0) & ~self._nearby["lost"].to_numpy()],
         }
         size = len(scores.stale)
         return {kind: np.bincount(rows, minlength=size) > 0 for kind, rows in found.items()}
@@ -340,7 +341,10 @@ class News:
         segments = run.world.questions.segment[rows["question"].to_numpy()]
         contexts = run.contexts_in(rows.with_columns(segment=segments), file)
         unsaid = dict.fromkeys((*_POOLED, "count", "variance", "entropy"), pl.lit(None, pl.Float64))
-        offered = self._offers.named_by(
-            run.devices(rows["node"]), contexts, rows.with_columns(**unsaid)
-        )
-        return rows.select("reply", "node", "model_version", context=contexts, offer=offered)
+        nodes = run.devices(rows["node"])
+        offered = self._offers.named_by(nodes, contexts, rows.with_columns(**unsaid))
+        lost = self._offers.are_lost(nodes, rows["model_version"].to_numpy())
+        if lost.any():
+            run.unchecked.append(f"{lost.sum():,} nearby answers: their records were lost")
+        rows = rows.with_columns(context=contexts, offer=offered, lost=lost)
+        return rows.select("reply", "node", "model_version", "context", "offer", "lost")

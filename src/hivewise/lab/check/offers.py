@@ -211,6 +211,12 @@ class Offers:
         """One number for each (node, version). Negative if nobody published that version."""
         return position(self._versions, versions) * len(self._run.names) + devices
 
+    def are_lost(self, devices: Ints, versions: Ints) -> Bools:
+        """Whether each model is on no record, and its device's machine was lost with some."""
+        last = self._models.latest(self.models(devices, versions), np.full(len(devices), inf))
+        lost: Bools = (last < 0) & take(self._run.lost_records, devices, False)
+        return lost
+
     def row_of(self, devices: Ints, versions: Ints, contexts: Ints, replied_s: Floats) -> Ints:
         """What that version of each device said of the context, or -1."""
         models = np.where(devices < 0, -1, self.models(devices, versions))

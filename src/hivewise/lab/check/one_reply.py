@@ -18,13 +18,17 @@ from hivewise.lab.check.scoring import Scores
 
 def check(run: Run, offers: Offers, scores: Scores, news: News) -> Findings:
     replied = scores.reply_count > 0
+    versions = scores.replies["model_version"].fill_null(-1).to_numpy()
+    lost = scores.answered & offers.are_lost(scores.node, versions)
+    if lost.any():
+        run.unchecked.append(f"the tags of {lost.sum():,} answers: their records were lost")
     faults = {
         "missing": ~replied,
         "duplicate": scores.reply_count > 1,
         "late": scores.late,
         "malformed": replied & ~_well_formed(run, scores),
         "unvouched": scores.says("degraded", "false") & ~_is_vouched(run, scores),
-        "false_tags": scores.answered & ~_truly_tagged(offers, scores),
+        "false_tags": scores.answered & ~lost & ~_truly_tagged(offers, scores),
         **repeats.faults(run, offers, scores, news.receipts),
         **news.faults(),
     }
