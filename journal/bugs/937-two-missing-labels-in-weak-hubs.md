@@ -1,17 +1,23 @@
 # 937. One run of `weak-hubs` had two missing labels
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the project's own measurements of 0.7.0
 
-**How it showed.** Two poor answers had no label, in [one run on real processes](../deposits-left.md).
+**How it showed.** Two poor answers had no label, in [one run on real processes](../deposits-left.md). Its records were not kept.
 
-**Cause.** Not traced. A likely cause was mended before 0.7.0, but nothing confirms that it was this one.
+**Cause.** `init` waived every label for offers from before it, though weak boxes were still keeping phones out. That is the only way in which `weak-hubs` has been made to miss a label since.
+Whether it was the cause in that one run cannot be shown.
 
-Another likely cause is an `init` that came while the weak hubs were still keeping phones out. Since 0.9.0 that waives no label. See [Named disks](../named-disks.md).
+**Fix.** Since 0.9.0 `init` [waives labels only once the hubs are calm](../named-disks.md#what-init-waives). These runs have 150 devices, three of them boxes.
 
-**What failed.** Six simulated runs of `weak-hubs`, with 300 devices and 3,000 questions a second for 45 s, broke no promise. That does not show that the cause is gone.
+| Runs | Had a missing label on 0.8.0 | Now |
+| --- | ---: | ---: |
+| Simulated at 2, 4 and 10% of a core, with `init` after 2 or 20 s, on two seeds | 8 of 12, with 52 to 465 each | 0 of 12 |
+| Simulated at 8, 15 and 40% of a core, with `init` once all have settled, on eight new worlds at 1,500 questions a second | Not played | 0 of 24 |
 
-**A second reader's verdict.** There is no proof and no trace, so it stays open. It was seen on real processes, and the six runs since were simulated.
+**Cost.** Where `init` comes before the phones have settled, answers are labelled for 130 s. In the first row 0.8.0 labelled 31 to 100% of such runs' answers, and now all are.
 
-**Test.** None can show it. It was seen in one run, whose timing no seed repeats, and there is no known way to bring it about.
+**What failed.** Six earlier simulated runs had settled before `init`, and so showed nothing.
+
+**Test.** `tests/sim/test_weak_start.py`. With the waiver put back it has 100 missing labels.

@@ -625,8 +625,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [930](930-wiped-phone-is-pooled-twice.md) | A wiped phone was pooled twice for up to 2 s | fixed |
 | [932](932-idle-phone-hears-late-of-a-move.md) | An idle phone takes 70 s to hear that a box has moved | fixed |
 | [936](936-gaps-in-a-block-hide-an-offer.md) | Brief gaps in a block hide a box's new offer | fixed |
-| [937](937-two-missing-labels-in-weak-hubs.md) | One run of `weak-hubs` had two missing labels | open |
-| [938](938-false-tags-among-4000-boxes.md) | The run of 4,000 boxes has false tags that nobody has explained | open |
+| [937](937-two-missing-labels-in-weak-hubs.md) | One run of `weak-hubs` had two missing labels | fixed |
+| [938](938-false-tags-among-4000-boxes.md) | The run of 4,000 boxes has false tags that nobody has explained | fixed |
 | [939](939-quorum-of-an-older-list.md) | Boxes that go back to an older list vouch without the rest | fixed |
 | [940](940-queue-reaches-back.md) | A turn's queue that reaches back past one road is pooled over both turns | partly fixed |
 | [944](944-confidence-of-the-luckiest.md) | Confidence is too high for the best of a crowd, and too low on a first day | open |
