@@ -64,8 +64,9 @@ OF_0_8_0 = bytes.fromhex(
 
 
 def test_the_format_is_frozen():
-    filed = saved.Filed(pack(RECORD), 99.5, 600.0)
-    assert read_row(PACKED) == (filed, False) and unpack(filed.packed) == RECORD
+    filed, is_old = read_row(PACKED)
+    assert (unpack(filed.packed), filed.until, filed.lease_s, is_old) == (RECORD, 99.5, 600, False)
+    assert pack(RECORD).items.entries == filed.packed.items.entries
 
 
 def test_a_row_of_0_8_0_is_read_whole():
