@@ -11,7 +11,7 @@ from functools import partial
 from math import inf
 from typing import Final
 
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_MASK, SLOTS, Context
 from hivewise.routing import saved
 from hivewise.routing.clock import AGREED_S
 from hivewise.routing.greetings import Range, encode
@@ -394,14 +394,15 @@ class Tables:
         if (observer := self._host.observer) is not None:
             for zone, table in self.all.items():
                 own = table.held(self._host.settings.name)
-                alone = [c for c in own.contexts if table.offer_count(c) == 1] if own else []
+                hourly = [c for c in own.contexts if c & SLOT_MASK < SLOTS] if own else []
+                alone = [c for c in hourly if table.offer_count(c) == 1]
                 observer.holds(zone, table.context_count - len(alone))
 
     def leaders(self) -> dict[Context, str]:
         now, first = self._agenda.now, dict[Context, str]()
         for table in self.all.values():
             for context in table.contexts():
-                if ranking := table.ranking(context, now):
+                if context & SLOT_MASK < SLOTS and (ranking := table.ranking(context, now)):
                     first[context] = ranking[0].node
         return first
 

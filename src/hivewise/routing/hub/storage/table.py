@@ -67,6 +67,8 @@ class Table:
         """Of the map that brought the zone, if this hub saw it come."""
         self._held: dict[str, Held] = {}
         self._rows: dict[Context, Row] = {}
+        self.context_count = 0
+        """Of the rows that are for an hour. Coarse answers are left out."""
         self.generation = 0
         """It rises whenever a record's answers come, go or change."""
         self._ready: dict[Context, Made] = {}
@@ -169,13 +171,13 @@ class Table:
         answers, head = packed.items, packed.head
         contexts = contexts_of(answers)
         for place, context in enumerate(contexts):
-            if answers is not None and context is not None and _is_wanted(context, only):
+            if answers is not None and context is not None and (only is None or context in only):
                 row = self._row(context)
                 row.add(held)
                 if not row.dating.contested:
                     self._date(row, glance_at(held, answers, place))
         for context, one in _live_offers(head, contexts).items():
-            if _is_wanted(context, only):
+            if only is None or context in only:
                 said = outline(one.count, one.idle, one.exits[:MOST_TURNS])
                 row, offer = self._row(context), Offer(held, one.confidence, one.day, said, None)
                 row.add_live(offer)
@@ -188,6 +190,7 @@ class Table:
         row = self._rows.get(context)
         if row is None:
             row = self._rows[context] = Row(context)
+            self.context_count += context & SLOT_MASK < SLOTS
         return row
 
     def _date(self, row: Row, new: Glance) -> None:
@@ -209,7 +212,7 @@ class Table:
         """Returns the rows that it has left, which the caller fills again or prunes."""
         contexts = contexts_of(packed.items)
         contexts += _live_offers(packed.head, contexts)
-        left = [one for one in contexts if one is not None and _is_wanted(one, only)]
+        left = [one for one in contexts if one is not None and (only is None or one in only)]
         for context in left:
             self._rows[context].remove(held)
         self.next_generation()
@@ -220,6 +223,7 @@ class Table:
             row = self._rows.get(context)
             if row is not None and not (row.count or row.withheld):
                 del self._rows[context]
+                self.context_count -= context & SLOT_MASK < SLOTS
 
     def remove(self, held: Held) -> None:
         self._prune(self._take_out(held))
@@ -345,10 +349,6 @@ class Table:
     def contexts(self) -> Collection[Context]:
         return self._rows
 
-    @property
-    def context_count(self) -> int:
-        return len(self._rows)
-
     def offer_count(self, context: Context) -> int:
         row = self._rows.get(context)
         return 0 if row is None else row.count
@@ -433,10 +433,6 @@ def cut_down(record: Record) -> Record:
     sound = [item for item in record.items if 0 < item.estimate.confidence <= 1]
     bare = [Offered(i.segment, i.slot, round(1000 * i.estimate.confidence)) for i in sound]
     return replace(record, items=[], coming=[], offers=[*record.offers, *bare])
-
-
-def _is_wanted(context: Context, only: set[Context] | None) -> bool:
-    return context & SLOT_MASK < SLOTS and (only is None or context in only)
 
 
 def _live_offers(head: Record, answered: list[Context | None]) -> dict[Context, Offered]:
