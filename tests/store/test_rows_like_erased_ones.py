@@ -9,15 +9,17 @@ from zoneinfo import ZoneInfo
 import pytest
 from msgspec.structs import replace
 
+from hivewise.api.device import Erasure
 from hivewise.model.carrying import Carry
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.observation import Observation
 from hivewise.model.revising import revise
+from hivewise.node.store.erase import run
 from hivewise.node.store.rows import erased as erased_rows
 from hivewise.node.store.rows.ride_legs import leg_id
 from hivewise.node.store.sqlite.database import Database
 from hivewise.node.store.store import Receipt
-from tests.store.trips import MORNING, erase, files_of
+from tests.store.trips import MORNING, add, erase, files_of, settled, shown, trip
 
 UTC, BERLIN = ZoneInfo("UTC"), ZoneInfo("Europe/Berlin")
 MOVED = Carry(shift=4321 - 2160.5j)
@@ -319,6 +321,18 @@ def test_what_that_erase_leaves_of_a_trip_with_an_id_says_nothing_of_its_road(st
         erase(start())
     left = (data / "erased-sends").read_bytes()
     assert len(left) == 16 and left[:8] == left[8:]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_large_store_is_withheld_while_it_is_read_for_that(start, monkeypatch, restarts):
+    monkeypatch.setattr(run, "SLICE", 2)
+    add(store := start(), *range(50, 70))
+    store.begin_erase(Erasure(everything=True))
+    assert store.is_erasing and store.count == 20 and not shown(store)
+    store = start() if restarts else store
+    assert not shown(store)
+    [receipt], _ = store.add([[trip(seconds) for seconds in range(50, 71)]])
+    assert (receipt.stored, len(receipt.erased), settled(store).count) == (1, 20, 1)
 
 
 def test_it_is_left_though_the_disk_was_full_until_the_store_went(start, data, monkeypatch):

@@ -104,6 +104,8 @@ class Eraser:
         self.on_erased: Callable[[list[Trip]], None] = lambda _: None
         self._again: _Job | None = None
         self._is_purged = False
+        self._sends = list[bytes]()
+        """For an erase of everything: what is to be left of each slice that has been read."""
         bounds = dict(stored.state.erasing)
         self._jobs = [_job_for(e, ids, stored.roads) for e in controls.wishes.pending]
         for job in self._jobs:
@@ -198,6 +200,8 @@ class Eraser:
         """One slice, which is all that a small erasure needs. Raises StoreError."""
         stored = self._stored
         if stored.state.emptied < self._controls.wishes.emptied:
+            if not self._read_sends():
+                return
             self._empty()
         if self.is_behind:
             self._again = self._again or self._erasing_again()
@@ -364,13 +368,19 @@ class Eraser:
 
         return record
 
+    def _read_sends(self) -> bool:
+        """Returns whether that slice was the last. Everything is withheld meanwhile."""
+        table, sends = self._stored.table, self._sends
+        with suppress(StoreError):  # a damaged store is erased all the same
+            done = len(sends) * SLICE
+            trips = table.numbered(range(done + 1, done + SLICE + 1))
+            sends.append(self._stored.erased_rows.of_sends(trips, lambda ride: True))
+            return done + SLICE >= table.last_number()
+        return True
+
     def _empty(self) -> None:
         stored, wishes = self._stored, self._controls.wishes
-        sends = list[bytes]()
-        with suppress(StoreError):  # a damaged store is erased all the same
-            for first in range(1, stored.table.last_number() + 1, SLICE):
-                trips = stored.table.numbered(range(first, first + SLICE))
-                sends.append(stored.erased_rows.of_sends(trips, lambda ride: True))
+        sends, self._sends = self._sends, []
         with suppress(StoreError):
             stored.erased_rows.keep_sends(b"".join(sends))
             sends = []
