@@ -15,13 +15,12 @@
 **What failed.** Having `ca lost` end the list too was rejected on paper, since it says nothing of boxes that are cut off, and bug 1200 would be back. That fix stays,
 because a revived erase is worse than a missing receipt.
 
-**What is left.** A phone that slept through the retirement, or was itself restored, gets no receipt if the operator has not recorded it. `status` on the boxes names the command that mends it.
+**A box's signed word.** A phone was at first believed only for its own receipts, since one lie could otherwise revive any rider's erase. A second reader pointed out that it need not be believed.
+After a retirement, it now keeps a box's signature on the settled list's number, with that box's certificate. Any box that knows less takes that as true for every phone, if the signer is on its list and not revoked.
+The list, the certificate and the signature are under 3 kB, fetched once.
 
-Proof: take a second run in which the old boxes were cut off before their retirement, and still vouch. The signed lists, the empty disks, that phone's files and its packets are the same in both.
-A receipt in the second would be followed by the erased answer, so there is none in the first. Only another phone's word tells the runs apart, and then one lying phone could revive any rider's erased answers.
+**What is left.** That word is given only for a list of up to 100 boxes that some box has left. After growth alone, or on a longer list, one phone that knows still gets no other its receipt.
+The same word would mend that, at up to 800 bytes for every phone at every change of the list, which in a large city is daily. That was not built.
+If no device in reach knows, nothing can be done: see [limit 2080](2080-nobody-remembers-a-settled-list.md).
 
-**A second reader's verdict.** The proof holds where no device in reach has heard that the list was settled. It fails where one has, so that case is open.
-The promises are about crashes and cuts, and not about phones that lie. Nor need a phone be believed: the retired boxes could sign that they have heard, and any phone could carry that. This has not been tried.
-An idle phone that ran all along is not covered either, since a box could have told it: see [bug 1025](1025-late-receipts-after-list-changes.md).
-
-**Test.** `tests/deposits/test_remembered_lists.py`, and `tests/deposits/test_lost_disks.py::test_a_list_that_records_a_retirement_as_settled_outlasts_every_disk`. What is left is expected to fail in `tests/known/test_keepers_limits.py`.
+**Test.** `tests/deposits/test_remembered_lists.py`, `tests/secure/test_list.py::test_only_a_listed_box_is_believed_that_a_list_is_settled`, and `tests/deposits/test_lost_disks.py::test_a_list_that_records_a_retirement_as_settled_outlasts_every_disk`. What is left is expected to fail in `tests/known/test_keepers_limits.py`.

@@ -1,6 +1,6 @@
 # 1504. Erased rows return after a CSV map renumbers both roads and junctions
 
-**Status:** partly fixed
+**Status:** limit
 
 **Found by:** the independent test of the last fixes to the store
 
@@ -17,11 +17,16 @@ and rows from before that map are sought by it. On an even grid any road may be 
 
 **Cost.** Twice the hashes of 0.8.0 for each erased row on a CSV, and half as many again on other maps. After such a map, an old row is left out if an erased one had its label, time and seconds on a road within about 10% of its length.
 
-**What is left.** Erases of 0.8.0 left no such hash, and hashes cannot be converted. `observe --map` sends each row's road as that map has it, which finds them, but a log that is exported anew in the new ids does not.
+**Erases of 0.8.0** left no such hash, and hashes cannot be converted. A store that has any now keeps the CSV map on which it was upgraded, in `erased-map`, and seeks an old row under the names that its road had there.
+That takes the room of the packed map, once. A store whose erases are all later keeps an empty file.
 
-**A second reader's verdict.** Both remainders are stated truly, but neither is proved. The hashes of 0.8.0 need no converting: a store that kept its earlier map could seek a row under its road's earlier name.
-With every id, the origin and the extent new, only a match by shape could pair the roads. So it rightly stays among the known issues.
+**What is left.** The map changed a road's id and junctions after 0.8.0 erased a row on it, and no later than the first start of 0.9.0. `observe --map` with the old map and log still finds the row. A log in the new ids does not.
+
+**Proof, not yet checked by a second reader.** Take two runs of 0.8.0 on a map with like roads X and Y, neither with a stored row. In one a row on X is erased. In the other the equal row on Y is erased, and the map gives Y the id and junctions that X has in the first, and X those of Y.
+Let X and Y lie in one square of 200 m. The two stores then have the same hashes, and no row for either road. Both get the same new map, and the row on X in its ids. It must be left out in the first run, and stored in the second.
+
+**A second reader's verdict,** before those two fixes. A store that kept its earlier map could seek a row under its road's earlier name, which is now done.
 On real nodes, rows that were erased on 0.8.0 stayed out after an upgrade and a swap of ids. Later ones also stayed out under all new ids and a moved origin, from a file and from an app.
 That move set the stored trips aside although the extent was the same, and `--map` with the old map then refused every row. They counted again once the old map was back.
 
-**Test.** `tests/store/test_rows_like_erased_ones.py::test_an_erased_row_is_known_after_roads_and_junctions_are_renumbered`, and the test after it.
+**Test.** `tests/store/test_rows_like_erased_ones.py::test_an_erased_row_is_known_after_roads_and_junctions_are_renumbered`, and the test after it. Each runs with the hashes of both releases.

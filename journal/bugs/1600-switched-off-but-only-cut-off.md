@@ -1,6 +1,6 @@
 # 1600. Boxes that are retired as switched off may only be cut off
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the project's own review of 0.8.0
 
@@ -8,7 +8,8 @@
 
 **Cause.** The flag strikes a box from every list's quorums. It is the operator's word, and here that was false.
 
-**Fix.** None. This was given as a proof that there can be none. Take boxes A and B, a phone P beside A, and an asker Q beside B. P has a deposit with a receipt, and Q has asked nothing yet.
+**Fix.** It is only shortened. Among up to 100 boxes, a phone that has heard of the strike carries that list to any box that it calls, and a box that has lost its seat then steps down. It used to refuse a list that left it out.
+A side that no such phone reaches is as before. This was given as a proof that there can be none. Take boxes A and B, a phone P beside A, and an asker Q beside B. P has a deposit with a receipt, and Q has asked nothing yet.
 
 | Run | What happens at time 0 | What the promises require |
 | --- | --- | --- |
@@ -57,4 +58,12 @@ And a true word would break the promise that a receipt is due in 10 s. A longer 
 **To refuse the flag only where the struck boxes could be a quorum does not work.** The second row strikes a quarter, or a third, and the erased answer returns. The struck boxes need only complete a quorum with others beside them.
 The flag hastens a receipt only when over a third of a list are missing, and those are a quorum if they run. So it is unsafe just when it is of use, and a safe refusal would delete it. A quorum of over half was not built.
 
-**Test.** `tests/known/test_keepers_limits.py::test_an_erase_holds_though_a_box_that_is_said_to_be_off_is_only_cut_off` is expected to fail.
+**What any design must give up.** The reader's way out needs a side with under two thirds to stop. No threshold helps in general. Take any number of boxes, one of which is A, and a phone P with a deposit.
+In run 1 all but A die, the operator strikes them, and P erases beside A: the receipt is due in 10 s. In run 2 only A dies, and P sleeps. In run 3 A and P are cut off, and the operator and P act as in run 1.
+A's side cannot tell 3 from 1, so P gets its receipt. The others cannot tell 3 from 2, so in run 2 they must label P's answer within 20 s, and drop it after 3 minutes.
+So a design that keeps the promises after a false word loses every sleeper's answers whenever any one box is dead. The promises allow that to the letter, since they set no floor for the fleet share. It would end what deposits are for.
+So the bug stays open unless the promises take the operator's word as true, as they do for lost disks.
+
+One more design was weighed on paper. A phone could go without a receipt until its deposits under the old list have lapsed. Every true word would then cost three days of receipts, and the struck boxes would still leave off labels.
+
+**Test.** `tests/deposits/test_remembered_lists.py::test_a_phone_tells_a_box_that_is_cut_off_only_that_it_was_struck`. `tests/known/test_keepers_limits.py::test_an_erase_holds_though_a_box_that_is_said_to_be_off_is_only_cut_off` is expected to fail.

@@ -25,6 +25,9 @@ packets of a power cut from which one box does not return. [The
 proof](../receipts.md#two-limits-where-the-promise-asks-for-more-than-any-rule-can-know) shows that the only cure is three days of
 labels after each restart of two boxes in three.
 
+That is a trade-off, and not a case in which the promises contradict each other: they never require a sleeper's answer to be served. A design that waits for every keeper after a restart keeps them all.
+It would lose every sleeper for a lease after any power cut that one box does not survive, to guard against an exact rollback, a missed erase and a cut together. So the bug stays open unless the promises count a keeper that is out of reach as down.
+
 **Test.** Three tests in `tests/deposits/test_forgetting.py`.
 `tests/known/test_assumptions.py::test_an_erase_outlasts_one_keepers_rollback_while_another_runs_on` and
 `test_reset_clocks_stretch_no_lease_while_one_keeper_runs_on` are expected to fail.

@@ -30,7 +30,7 @@ erases that follow a start. A step that falls evenly over a lease needs so much 
 
 **What is left.** No design can tell once the forgotten record has lapsed, which is within a lease: the phone and every box are then as if
 it had been switched off. Nor can it while the phone is offline, but it then serves nobody. A box stops sharing when a fellow shows that its disk has taken more writes than it knows of, which took under 3 s in `tests/deposits/test_lost_disks.py`.
-It shares until then, and for good if no fellow that met the later disk is in reach.
+It shares for good if no fellow that met the later disk is in reach.
 A narrower erase, a private area, `share=False` and a suspension still miss the zones that only the forgotten run knew, and so does any erase for a zone that is not yet on the phone's map.
 Riders give those controls daily, and a sweep at each would leave up to 160,000 withdrawals on a map of 20,000 zones.
 The step also misses an erase within 4 s of the image, two starts whose times since the image differ by under 0.4%, and half of the cases in which the image's row had no receipt.
@@ -50,10 +50,12 @@ Asking the keepers is what the fix above does, and it ends where their memory do
 So this is a limit of today's promises, and not of every design. The zones that only the forgotten run knew are no part of this proof: a sweep would reach them, at the cost given above.
 
 **A second reader's verdict.** The proof is about phones. For a box it holds only while no fellow that met its later disk is in reach: it is then as if it had been switched off, and must be ready in 5 s.
-Nothing covers the 3 s before a fellow tells it. A box could wait that long before it shares, and still be ready in time. That has not been tried, and stays open.
+Nothing covered the time before a fellow tells it. A box now waits up to 2 s for that before it offers anything.
 
 **A second reader's verdict.** The argument holds for the keepers that we have, if the lease is counted from the forgotten run's last record. It is not a proof that the contract forces the fault.
 Promise 3 forbids figures and names, but not an alias's number, so the first row of that table is allowed, and would catch most cases. One case is beyond every design: an erase made offline,
 with the image put back before any packet is sent. The misses of the step, and the zones of the forgotten run, have no proof. So the bug rightly stays among the known issues.
+
+The cases with no witness at all are now [limit 2081](2081-a-rollback-with-no-witness.md).
 
 **Test.** `tests/deposits/test_rolled_back_images.py`, on simulated and real nodes. What is left has expected failures there and in `tests/store/test_known_limits.py`.

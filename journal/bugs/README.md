@@ -680,7 +680,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1022](1022-stand-in-revives-wiped-phone.md) | A stand-in brings back the answers of a phone that lost its data | fixed |
 | [1023](1023-slow-check-in-delays-start.md) | A wiped phone waits 4.5 s to ask its wiped box for a roster again | fixed |
 | [1024](1024-volunteer-seed-names-no-box.md) | A new phone is never ready beside a seed that has become a volunteer | fixed |
-| [1025](1025-late-receipts-after-list-changes.md) | Receipts are late after some changes of the list | partly fixed |
+| [1025](1025-late-receipts-after-list-changes.md) | Receipts are late after some changes of the list | fixed |
 | [1060](1060-auto-pause-lost-red-lights.md) | A recorder that writes no fix while standing lost its red lights | partly fixed |
 | [1061](1061-stop-with-stray-fixes.md) | A stop with stray fixes was stored as travel time | partly fixed |
 | [1062](1062-stale-first-fix.md) | A stale first fix, or a repeated one that jitters, gave roads wrong times | fixed |
@@ -783,11 +783,11 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1501](1501-sectors-one-by-one-freeze-a-box.md) | A list with thousands of changes of sector froze a box | fixed |
 | [1502](1502-seed-with-a-space.md) | One seed with a space in it stopped every node for good | fixed |
 | [1503](1503-export-names-an-added-node.md) | An export for OSRM named a node that the map had added | fixed |
-| [1504](1504-erased-rows-after-a-renumbering.md) | Erased rows return after a CSV map renumbers both roads and junctions | partly fixed |
+| [1504](1504-erased-rows-after-a-renumbering.md) | Erased rows return after a CSV map renumbers both roads and junctions | limit |
 | [1505](1505-replaced-answers-after-cuts.md) | Replaced answers are used for over 10 s in four schedules | fixed |
 | [1506](1506-judge-and-a-wiped-box-s-record.md) | `lab check` takes a wiped box's earlier record for a leak | fixed |
 | [1507](1507-blocked-phones-and-an-added-box.md) | A label is missing when phones are blocked from one of two boxes, and the other was added in a cut | open |
-| [1600](1600-switched-off-but-only-cut-off.md) | Boxes that are retired as switched off may only be cut off | open |
+| [1600](1600-switched-off-but-only-cut-off.md) | Boxes that are retired as switched off may only be cut off | partly fixed |
 | [1620](1620-half-alive-box-labels-everything.md) | A box that only phones could reach had every answer labelled | fixed |
 | [1621](1621-shut-door-labels-every-box.md) | One box that turned callers away stopped all the others vouching | fixed |
 | [1622](1622-frozen-phone-labels-other-zones.md) | A phone that froze during a deposit had other riders' answers labelled | fixed |
@@ -833,3 +833,5 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1920](1920-other-delays-that-keep-a-phone-out.md) | A phone that delay keeps from every box can be missed with no label | open |
 | [1940](1940-wiped-boxes-swamp-slow-keepers.md) | Many wiped boxes that return together swamp slow keepers | open |
 | [1941](1941-strained-boxes-put-off-repair.md) | Boxes that stay strained put off the deposits that they need | fixed |
+| [2080](2080-nobody-remembers-a-settled-list.md) | No device in reach remembers that a list was settled | limit |
+| [2081](2081-a-rollback-with-no-witness.md) | A disk image is rolled back, and no box in reach has a trace of the erase | limit |

@@ -62,7 +62,7 @@ def test_an_edition_that_comes_with_the_upgrade_is_whole(struck):
     should(not town.status("f0").gauges["zones_catching_up"], "the new zone is not whole")
 
 
-@unless_spared("1210, a phone that slept through a retirement cannot remind the boxes of it")
+@unless_spared("2080, a phone that slept through a retirement cannot remind the boxes of it")
 def test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_retired(struck):
     town = Town(2)
     town.run(10)
@@ -78,6 +78,31 @@ def test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_r
     town.publish("bob", {ROAD: 0})
     town.run(15)
     assert any("--switched-off f1`" in line for line in town.status("f0").warnings) == struck
+    should(town.status("bob").shared_s is None, "no receipt")
+
+
+@unless_spared("1210, only a short list that has lost a box comes with a box's signed word")
+def test_one_phone_that_knows_of_new_boxes_gets_another_its_receipt(struck):
+    town = Town(1)
+    town.run(10)
+    town.pause(*["bob"] * struck)
+    for box in (new := ["f1", "f2", "f3"]):
+        town.add_box(box)
+        town.run(5)
+    town.run(20)
+    town.kill("f0")
+    for phone in "ann", *["bob"] * (not struck):
+        town.said_for(15, phone)
+    town.kill(*new)
+    for box in new:
+        town.wipe(box)
+    town.run(15)
+    town.resume("bob")
+    town.devices["bob"].router.role.homes.search.dial(town.devices["f1"].address)
+    for phone in "ann", "bob":
+        town.publish(phone, {ROAD: 0 if phone == "bob" else 0.7})
+    town.run(20)
+    assert town.status("ann").shared_s is None and town.status("bob").neighbours
     should(town.status("bob").shared_s is None, "no receipt")
 
 

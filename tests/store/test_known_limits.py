@@ -5,7 +5,7 @@ from tests.known.issues import should, unless_spared
 from tests.store.trips import ROAD, add, erase, shown
 
 
-@unless_spared("with no word from a keeper, a node cannot tell that its image went back (920)")
+@unless_spared("with no word from a keeper, a node cannot tell that its image went back (2081)")
 def test_erased_trips_are_not_shared_after_the_disk_image_is_rolled_back(
     start, stop, tmp_path, struck
 ):
