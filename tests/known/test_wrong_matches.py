@@ -100,5 +100,5 @@ def test_a_wait_between_tall_buildings_is_timed_from_few_fixes(struck):
 @unless_spared("a map tells a service road from a street only by its speed (1766)")
 def test_a_stop_on_a_quick_service_road_is_not_its_time(tmp_path, struck):
     city = with_a_loop(tmp_path, {"highway": "service", "maxspeed": 30 if struck else 20})
-    timed = list(filter(None, matched(round_the_loop((900, 35), 180), city)[1]))
+    timed = list(filter(None, matched(round_the_loop((900, 35), 120), city)[1]))
     should(max(timed, default=0) < 60, timed)

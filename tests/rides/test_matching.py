@@ -122,9 +122,10 @@ def test_fixes_that_wander_during_a_long_stop_make_up_no_laps():
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_five_minutes_are_a_stop_and_four_are_a_wait(seed):
-    corners = [(seed / 10, 1), *EAST[1:3], (2.5, 1), *EAST[3:]]
-    stop, wait = (legs_of(drive(corners, waits={(2.5, 1): s}, error_m=5)) for s in (305, 240))
+def test_five_minutes_are_a_stop_and_four_before_lights_are_a_wait(seed):
+    corners = [(seed / 10, 1), *EAST[1:3], (2.7, 1), *EAST[3:]]
+    city = marked(CITY, [segment((2, 1), (3, 1))], signal=True)
+    stop, wait = (legs_of(drive(corners, waits={(2.7, 1): s}, error_m=5), city) for s in (305, 240))
     assert (stop[2].seconds, stop[3].stops) == (None, 1)
     assert (wait[2].seconds, wait[3].stops) == (pytest.approx(260, abs=3), 0)
 

@@ -141,6 +141,26 @@ def test_and_so_is_a_queue_for_what_the_map_marks(tmp_path, mark):
     assert on_the_loop(round_the_loop((1000, 35), 90, 5), city) == pytest.approx(144, abs=5)
 
 
+@pytest.mark.parametrize("every_s", [1, 5, 15])
+@pytest.mark.parametrize("wait_s", [185, 270])
+@pytest.mark.parametrize(("mode", "block_s"), [("car", 20), ("bike", 45)])
+def test_three_minutes_at_the_kerb_of_a_clear_road_are_not_its_time(mode, block_s, wait_s, every_s):
+    seconds = matched(pulling_in(0, wait_s, block_s=block_s, every_s=every_s), mode=mode)[1]
+    timed = list(filter(None, seconds))
+    assert len(timed) >= 3 and max(timed) < block_s + 8
+
+
+@pytest.mark.parametrize(
+    ("mode", "waits"),
+    [("bus", {}), ("car", {(3.2, 1): 30}), ("car", {(3.8, 1): 30})],
+    ids=["a bus's", "after a crawl", "before one"],
+)
+def test_but_a_standstill_in_a_jam_is_and_so_is_a_bus_stop(mode, waits):
+    waits = waits | {(3.5, 1): 200}
+    seconds = matched(drive(sorted([*EAST, *waits]), waits=waits), mode=mode)[1]
+    assert seconds[3] == pytest.approx(20 + sum(waits.values()), abs=1)
+
+
 def test_a_slow_round_of_a_car_park_is_no_traffic():
     fixes = drive([*EAST[:4], (3.3, 1)])
     aisles = [(3.3, 1), (3.3, 1.12), (3.7, 1.12), (3.7, 1)]
@@ -255,6 +275,22 @@ def test_fixes_that_are_stamped_in_bursts_give_true_times(
     assert len(timed) >= 9 and timed == pytest.approx([block_s] * len(timed), rel=0.12)
 
 
+@pytest.mark.parametrize("size", [30, 60])
+def test_a_wait_within_a_burst_counts_for_its_own_road(size):
+    waits = {(4.2, 1): 25, (6.8, 1): 15}
+    fixes = in_bursts(drive(sorted([*EAST, *waits]) + ROUND[8:], waits=waits), [size], 0.002, 0)
+    timed = dict(zip(*matched(fixes), strict=True))
+    seconds = [timed[segment((x, 1), (x + 1, 1))] for x in (4, 5, 6)]
+    assert seconds == pytest.approx([45, 20, 35], abs=1.5)
+
+
+def test_fixes_that_two_providers_give_together_are_not_spread_out():
+    fixes = drive(ROUND, 23, 10)
+    twins = [replace(fix, time=fix.time + timedelta(seconds=0.1)) for fix in fixes]
+    timed = list(filter(None, matched(fixes + twins)[1]))
+    assert len(timed) >= 13 and timed == pytest.approx([23] * len(timed), abs=1.5)
+
+
 def delayed(fixes, size, delays_s):
     fixes = list(in_bursts(fixes, [size], 0.002, 0))
     for number, fix in enumerate(fixes):
@@ -290,10 +326,10 @@ def test_bursts_that_are_minutes_apart_give_no_wrong_time():
 
 
 def test_a_quick_recorder_that_pauses_has_no_bursts():
-    fixes = drive(sorted([*EAST, (3.5, 1)]), every_s=0.25, waits={(3.5, 1): 200})
+    fixes = drive(sorted([*EAST, (3.5, 1)]), every_s=0.25, waits={(3.5, 1): 150})
     moving = [b for a, b in pairwise(fixes) if dist((a.lon, a.lat), (b.lon, b.lat))]
     assert moving[0].time > START
-    assert matched(moving)[1][1:6] == pytest.approx([20, 20, 220, 20, 20], abs=1)
+    assert matched(moving)[1][1:6] == pytest.approx([20, 20, 170, 20, 20], abs=1)
 
 
 def by_turns(fixes, live, batched):

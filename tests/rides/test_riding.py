@@ -40,6 +40,23 @@ async def test_three_rides_make_an_answer_for_the_citys_hour(box):
     assert await client.erase(journeys=[ride.journey]) == 8
 
 
+@pytest.mark.parametrize(("mode", "block_s"), [("bike", 28), ("bike", 50), ("walk", 140)])
+async def test_a_ride_with_no_mode_that_is_slow_all_the_way_is_no_cars(box, mode, block_s):
+    _, client = box
+    fixes = drive(ZIGZAG, block_s, 2, 2)
+    with pytest.raises(BadRequest, match="no mode"):
+        await client.ride(fixes)
+    assert (await client.status()).observations == 0
+    assert (await client.ride(fixes, mode)).stored == 8
+    assert (await client.ride(fixes)).duplicates == 8
+
+
+async def test_but_a_jam_on_most_of_the_way_is(box):
+    fixes = drive(ZIGZAG[:8], 60)
+    fixes += drive(ZIGZAG[7:], start=fixes.pop().time)
+    assert (await box[1].ride(fixes)).stored == 8
+
+
 async def test_a_ride_is_stored_once_in_whatever_form_it_comes_again(box):
     node, client = box
     first = await client.ride(FIXES)

@@ -18,7 +18,7 @@ class Fix(msgspec.Struct, frozen=True, gc=False):
 
 
 class Trace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The fixes of one journey. `mode` defaults to the device's, or else to `car`.
+    """The fixes of one journey. With no `mode` here or on the device, only a car's is taken.
 
     `id` names the journey, and defaults to a keyed digest of the fixes. A retry is harmless.
     """

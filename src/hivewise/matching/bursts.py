@@ -1,16 +1,18 @@
 """Fixes that an app got many at once, and stamped as they came.
 
 The rider then seems to stand, and to leap. Only the newest fix of each burst has a known time,
-which is when the burst began to come.
+which is when the burst began to come. If the recorder goes by the clock, the others lie evenly
+between that and the burst before.
 """
 
 from bisect import bisect_left
 from itertools import accumulate, pairwise
 from math import dist, inf
+from statistics import median
 from typing import Final
 
 from hivewise.matching.course import Point, Steps
-from hivewise.matching.lateness import Span, lateness
+from hivewise.matching.lateness import Span, Stamp, lateness
 from hivewise.model.context import Mode
 
 _AT_ONCE_S: Final = 0.8
@@ -25,6 +27,10 @@ _STAMPING_S: Final = 0.15
 """Fixes that come more slowly, at a speed that a rider could keep, may be a quick recorder's."""
 _COVERED: Final = 0.75
 """A row ends in live fixes if so many, at their pace, would fill this share of its time."""
+_UNEVEN: Final = 0.15
+"""The share by which a burst may last longer or shorter than its count of ticks."""
+_MOSTLY: Final = 0.9
+"""Of the bursts. A recorder that goes by distance has many even ones too, on open roads."""
 _ERROR_M: Final = 5.0
 _MOST_AHEAD: Final = 16
 _MOST_STEPS: Final = 4096
@@ -75,14 +81,45 @@ def without_bursts(
             yield
     stamps = [(bursts.get(place, fix), time) for place, (fix, time) in enumerate(true) if bursts]
     late_s, doubts = yield from lateness(stamps, list(bursts))
-    fixes, times = list[int](), []
+    true = [(fix, time - late_s.get(place, 0.0)) for place, (fix, time) in enumerate(true)]
+    fixes, times, tick_s = list[int](), [], _even_tick_s(true[:_MOST_STEPS])
     for place, (fix, time) in enumerate(true):
-        if (time := time - late_s.get(place, 0.0)) > (times[-1] if times else -inf):
+        if time > (times[-1] if times else -inf):
+            if fixes and bursts.get(place) == fix:
+                count, since_s = fix - fixes[-1], times[-1]
+                is_even = abs(time - since_s - count * tick_s) <= _UNEVEN * count * tick_s
+                if is_even and (yield from _are_in_order(points[fixes[-1] : fix + 1])):
+                    fixes += range(fixes[-1] + 1, fix)
+                    times += [since_s + (time - since_s) * n / count for n in range(1, count)]
             fixes.append(fix)
             times.append(time)
         if not place % _FIXES_A_STEP:
             yield
     return [points[fix] for fix in fixes], times, doubts
+
+
+def _even_tick_s(stamps: list[Stamp]) -> float:
+    """The time from fix to fix, if most of the stamps agree on it, or else 0."""
+    ticks_s = [(to_s - at_s) / (to - at) for (at, at_s), (to, to_s) in pairwise(stamps)]
+    tick_s = median(ticks_s or [0.0])
+    even = sum([abs(one_s - tick_s) <= _UNEVEN * tick_s for one_s in ticks_s])
+    return tick_s if even >= _MOSTLY * len(ticks_s) else 0.0
+
+
+def _are_in_order(points: list[Point]) -> Steps[bool]:
+    """Whether a burst's fixes go on evenly from the first, which is the one before the burst.
+
+    Stamps that jitter shuffle them, and a fix that is sent twice seems to leap and then stand.
+    """
+    if len(points) < 3 or dist(*points[:2]) > 2 * (dist(*points[1:3]) + _ERROR_M):
+        return False
+    for count, (a, b, c) in enumerate(zip(points, points[1:], points[2:], strict=False)):
+        there, on = dist(a, b), dist(b, c)
+        if min(there, on) > _ERROR_M and dist(a, c) < max(there, on):
+            return False
+        if not count % _FIXES_A_STEP:
+            yield
+    return True
 
 
 def _first_live(times: list[float], first: int, end: int) -> list[int]:

@@ -12,11 +12,11 @@ from hivewise.matching.aside import Route
 from hivewise.matching.bursts import without_bursts
 from hivewise.matching.course import Point, Run, Steps, follow, spaced
 from hivewise.matching.lateness import Span
+from hivewise.matching.parking import parked_on, stopped_on
 from hivewise.matching.paths import FASTEST_M_S, REACH_M, SPACING_M
 from hivewise.matching.roads import Road, Roads
 from hivewise.matching.stops import find_stops, middle_of, pace_around, without_frozen
 from hivewise.matching.waits import Stay, has_lights, queues, waited_before
-from hivewise.matching.yards import stopped_on
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Mode
 from hivewise.model.observation import MAX_SECONDS
@@ -221,6 +221,7 @@ def _legs(
     trace.stays = [stay for stay in trace.stays if stay not in queued]
     in_doubt |= yield from route.left(run, passed_s)
     in_doubt |= yield from stopped_on(run, trace.times, passed_s, mode)
+    in_doubt |= yield from parked_on(run, trace.times, passed_s, mode)
     waited_s = [0.0] * len(junctions)  # by each junction, for what lies ahead
     for stay, place in queued.items():
         for number in range(bisect_right(passed_s, stay.came_s), place + 1):

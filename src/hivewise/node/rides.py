@@ -18,6 +18,7 @@ from hivewise.api.rides import Ride, RideLeg
 from hivewise.matching.course import Steps
 from hivewise.matching.rides import Timed, in_order, match_ride, off_the_map
 from hivewise.matching.roads import Roads
+from hivewise.matching.untold import may_be_unpowered
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Mode, Weather
 from hivewise.model.observation import Observation
@@ -87,7 +88,8 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
         stored = await archive.change(partial(store.legs_of_ride, names, ids))
         journey = stored[0].journey if stored else names[0]
         ride = ride._replace(mode=ride.mode or (stored[0].observation.mode if stored else None))
-        legs, timed = await spread(_matched(drawn_map(ids), ride, usual, journey, zone))
+        is_guess = not (ride.mode or device.config.mode or stored)
+        legs, timed = await spread(_matched(drawn_map(ids), ride, usual, journey, zone, is_guess))
         known = _Timeline(stored, zone)
         if stored and not await in_thread(_is_same_ride, known, timed, ride, digests, usual):
             raise _names_another(journey)
@@ -198,7 +200,12 @@ def _refuse_overlap(legs: list[Observation], others: list[StoredLeg], zone: dt.t
 
 
 def _matched(
-    city: CityMap, ride: Recording, usual: Mode, journey: str, zone: dt.tzinfo
+    city: CityMap,
+    ride: Recording,
+    usual: Mode,
+    journey: str,
+    zone: dt.tzinfo,
+    is_guess: bool = False,
 ) -> Steps[tuple[list[RideLeg], list[Observation]]]:
     """Its legs, and the timed ones.
 
@@ -211,6 +218,11 @@ def _matched(
     found = yield from match_ride(roads, ride.fixes, mode)
     if not found:
         raise BadRequest(f"{off_the_map(roads, ride.fixes, mode)}; nothing was stored")
+    if is_guess and may_be_unpowered(found):
+        raise BadRequest(
+            "this ride has no mode, and is as slow as a bicycle or a walk all the way; nothing was"
+            " stored. Send it with its mode (--mode), or set the device's"
+        )
     legs, timed, ends_s = list[RideLeg](), list[Observation](), max(ride.fixes)[0]
     for number, (road, enters_s, seconds, stops) in enumerate(found):
         time = dt.datetime.fromtimestamp(enters_s, zone)

@@ -1,11 +1,13 @@
-"""Stops on service roads, which carry no through traffic that could hold a rider up.
+"""Stops of under 5 minutes that no traffic explains: on a service road, or at the kerb.
 
-A map does not name them, but gives them 20 km/h. A street that is as slow is treated alike.
+Service roads carry no through traffic that could hold a rider up. A map does not name them, but
+gives them 20 km/h. A street that is as slow is treated alike.
 journal/bugs/1766-short-stop-on-the-line.md has the measurements.
 """
 
 from bisect import bisect_left, bisect_right
 from itertools import pairwise
+from operator import itemgetter
 from statistics import median
 from typing import Final
 
@@ -23,6 +25,37 @@ _GIVING_WAY_S: Final = 30.0
 """A rider may stand so much longer at a road's end, to join the next."""
 _QUEUE_M: Final = 100.0
 _FERRY_QUEUE_M: Final = 500.0
+_RED_S: Final = 150.0
+"""No queue stands longer without moving up, unless it is in a jam."""
+_JAM_M_S: Final = {"car": 4.0, "bike": 1.5, "walk": 0.6}
+"""A rider who came and left at a greater pace, for `_QUEUE_M` each way, was in no jam."""
+
+
+def parked_on(run: Run, times: list[float], passed_s: list[float], mode: Mode) -> Steps[set[int]]:
+    """The numbers of the passes on which the rider stood for minutes, on a clear road."""
+    anchors, ends_m, parked = run.anchors, run.ends_m(), set[int]()
+    if (jam_m_s := _JAM_M_S.get(mode)) is None:
+        return parked
+
+    def is_clear(early: int, late: int) -> bool:
+        (first, from_m), (last, to_m) = anchors[max(early, 0)], anchors[min(late, len(anchors) - 1)]
+        return to_m - from_m >= jam_m_s * (times[last] - times[first])
+
+    for step, ((first, at_m), (last, to_m)) in enumerate(pairwise(anchors)):
+        # The fixes up to the next anchor lie in one place. A long gap after them may be a tunnel.
+        from_s, to_s = times[first], times[last - (to_m - at_m > 2 * SPACING_M)]
+        if to_s - from_s - SPACING_M / jam_m_s > _RED_S:
+            place = min(bisect_right(passed_s, (from_s + to_s) / 2), len(ends_m)) - 1
+            before = bisect_right(anchors, at_m - _QUEUE_M, key=itemgetter(1)) - 1
+            after = bisect_left(anchors, to_m + _QUEUE_M, key=itemgetter(1))
+            is_free = is_clear(before, step) and is_clear(step + 1, after)
+            if is_free and not _is_queue(run, ends_m, place, at_m):
+                parked.update(
+                    range(bisect_right(passed_s, from_s) - 1, bisect_left(passed_s, to_s))
+                )
+        if not step % 1024:
+            yield
+    return parked
 
 
 def stopped_on(run: Run, times: list[float], passed_s: list[float], mode: Mode) -> Steps[set[int]]:
