@@ -77,6 +77,12 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     ),
     "a keeper that is passed over ends its spell": (Races, Without(step="passed over"), DEAF),
     "it has the time to hear of that": (Races, Without("since + PASS_S <=", "since <="), DEAF),
+    "though word of it is late": (
+        Races, Without("PASS_S: Final = WORD_S + EPOCH_S", "PASS_S = PRESENT_S"), DEAF,
+    ),
+    "a side listens for as long as word is late": (
+        Sides, Without("PRESENT_S + WORD_S", "PRESENT_S + 2.0"), {},
+    ),
     "sides speak of the same moment": (Sides, Without(step="poll"), {}),
     "a side names only hubs that it has listened to": (
         Sides, Without("at[-1][0] + LISTEN_S", "at[-1][0]"), {},

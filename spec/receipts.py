@@ -6,7 +6,7 @@ from math import inf
 from typing import NamedTuple
 
 from spec.machines import Machine
-from spec.shipped import CLOCK, GRACE_S, RULE, Rule
+from spec.shipped import CLOCK, GRACE_S, RULE, WORD_S, Rule
 
 NOTHING, DEPOSIT, ERASE = 0, 1, 2
 """What a table has of one device. The later wins."""
@@ -244,8 +244,12 @@ class Races:
         told: bool = False
         """Whether the keeper will hear so if it has a quorum again before its spell ends."""
 
-    def __init__(self, rule: Rule, deaf: bool = False, late_s: int = 2) -> None:
+    def __init__(
+        self, rule: Rule, deaf: bool = False, late_s: int = WORD_S, stays: bool = False
+    ) -> None:
+        """A keeper that `stays` is never out of touch."""
         self.rule, self.deaf, self.late_s = rule, deaf, late_s
+        self.places = (True,) if stays else (True, False)
         boxes = Box(rule, watched=False), Giver(rule)
         for box in boxes:
             box.run(2 * GRACE_S, 0b11, True, True)
@@ -257,7 +261,7 @@ class Races:
     def after(self, s: State):
         keeper, giver = self.keeper, self.giver
         age_s = s.receipt_age_s if s.receipt_age_s < 0 else min(s.receipt_age_s + 1, GRACE_S)
-        for here, lag_s in product((True, False), (0, *range(2, self.late_s + 1))):
+        for here, lag_s in product(self.places, (0, *range(2, self.late_s + 1))):
             in_touch = (here, *s.in_touch[:-1])
             present = 0b01 | any(in_touch[lag_s:]) << 1
             in_touch = still_to_count(self.rule, in_touch, lag_s, False)

@@ -19,6 +19,8 @@ SOURCES = {
 # The promise's own figures. They are not read from the code, which is held to them.
 GRACE_S = 10
 WINDOW_S = 120
+WORD_S = 3
+"""The latest that the models deliver word of a hub. `bench.network.word` measures it."""
 
 
 @dataclass(frozen=True)

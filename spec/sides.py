@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from spec.machines import Machine
 from spec.receipts import Box, still_to_count
-from spec.shipped import GRACE_S, RULE, Rule
+from spec.shipped import GRACE_S, RULE, WORD_S, Rule
 
 ENTRY, KEEPER = range(2)
 
@@ -37,7 +37,7 @@ class Sides:
         polled_s: int = -1
         receipt_age_s: int = -1
 
-    def __init__(self, rule: Rule, late_s: int = 2) -> None:
+    def __init__(self, rule: Rule, late_s: int = WORD_S) -> None:
         self.rule, self.late_s = rule, late_s
         keeper, entry = Box(rule, watched=False), Entry(rule)
         for box in keeper, entry:

@@ -3,7 +3,7 @@
 from typing import Any
 
 from spec.cells.blocks import Blocks, Finding, Harbours
-from spec.cells.entries import Caches, Carries, Dates, LateRaces, Marks, Visits
+from spec.cells.entries import Caches, Dates, Marks, Visits
 from spec.cells.masks import Ferries, Masks, Slots, Views
 from spec.cells.splits import Splits
 from spec.checks import Size, check
@@ -26,7 +26,6 @@ MERGE, GROWTH = splits("01|23", "0123"), splits("0|1", "0|123")
 AND_BACK, FIRST_BEACONS = splits("0123", "01|23", "0123"), splits("01234", "01")
 THREES = (0, 3), (3, 6)
 HEARD, UNHEARD = short(is_heard=True), short(is_heard=False)
-LATE, DEAF = {"late_s": 3}, {"late_s": 3, "deaf": True}
 NINE = short(cells=3, beacons=(1, 3, 4, 7))
 CACHED = {"periods": {"LAST_RESORT_S": 20}}
 
@@ -51,8 +50,6 @@ SIZES: dict[type, list[Size]] = {
     Dates: [{}],
     Caches: [CACHED],
     Visits: [{}],
-    LateRaces: [DEAF | {"stays": True}, LATE, DEAF],
-    Carries: [LATE],
 }  # fmt: skip
 """The quick one comes first."""
 
@@ -127,12 +124,6 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
         Harbours, Without(" and not hears_other_cells", ""), {},
     ),
     "16: a side speaks through a member of the cell": (Blocks, Without(step="a member speaks"), {}),
-    "17: a side listens for as long as word is late": (
-        Carries, Without("PRESENT_S + WORD_S", "PRESENT_S + 2.0"), {},
-    ),
-    "17: a keeper is passed over for as long": (
-        LateRaces, Without("PASS_S: Final = WORD_S + EPOCH_S", "PASS_S = PRESENT_S"), {},
-    ),
     "18: a view is dated by its beacons' words": (
         Views, Without("        self._placed_at = placed_at\n", ""), {},
     ),

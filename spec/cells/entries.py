@@ -7,32 +7,10 @@ from typing import NamedTuple
 from spec.cells import MODULES
 from spec.cells.hubs import Hub, bits
 from spec.machines import Machine
-from spec.receipts import Box, Races
+from spec.receipts import Box
 from spec.shipped import CLOCK, GRACE_S, Rule
-from spec.sides import Sides
 
 LOWEST, KEEPER = range(2)
-
-
-class LateRaces(Races):
-    """`Races`, with the proposal's periods. A keeper that `stays` is never out of touch."""
-
-    modules = MODULES
-
-    def __init__(self, rule: Rule, late_s: int, deaf: bool = False, stays: bool = False) -> None:
-        super().__init__(rule, deaf, late_s)
-        self.stays = stays
-
-    def after(self, s: Races.State):
-        return (step for step in super().after(s) if step[1].in_touch[0] or not self.stays)
-
-
-class Carries(Sides):
-    """`Sides`, with the proposal's periods. The two that speak are members of the zone's cell, and
-    the entries and the phone only carry their words.
-    """
-
-    modules = MODULES
 
 
 class Delivery:

@@ -28,13 +28,6 @@ from hivewise.routing.params import EPOCH_S, LEASE_S, PRESENT_S, TRUST_S
 from hivewise.routing.ring import seats_in
 from hivewise.routing.rule import Hearing, Standing, _matters, has_a_third, has_two_thirds
 
-WORD_S: Final = 3.0
-"""The longest that word takes to cross a cell, or the city. With 2 s, the next four are as
-`routing/rule.py` has them. They replace those, and one cell with few heartbeats needs them too."""
-SETTLE_S: Final = max(PRESENT_S, WORD_S)
-AWAITED_S: Final = WORD_S + EPOCH_S
-LISTEN_S: Final = PRESENT_S + WORD_S
-PASS_S: Final = WORD_S + EPOCH_S
 BEACON_S: Final = 4 * EPOCH_S
 """A beacon's word counts for so long. Longer hides a beacon that goes from side to side."""
 OWED_S: Final = 5.0

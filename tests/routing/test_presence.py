@@ -3,11 +3,12 @@
 from random import Random
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from hivewise.links import casts
 from hivewise.routing import greetings as m
-from hivewise.routing.hub.membership.presence import Presence, marks_of
+from hivewise.routing.hub.membership.presence import Presence
 from hivewise.routing.params import EPOCH_S, PRESENT_S
 from hivewise.routing.ring import seats_in
 from tests.sim.town import any_seed
@@ -16,10 +17,6 @@ pytestmark = pytest.mark.source  # compiled code refuses stand-ins for its class
 
 STEP_S = 0.125
 any_length = pytest.mark.parametrize("seats", [300, m.SEATS])
-
-
-def beats(presence, now, to):
-    return presence.pieces(now, to) or [presence.message(now)]
 
 
 class Hubs:
@@ -35,7 +32,7 @@ class Hubs:
 
     def start(self, seat):
         def enter(epoch):
-            epoch.troubled = (seat in self.troubled) << seat % 64
+            epoch.troubled = (seat in self.troubled) << seat
 
         self.presence[seat] = Presence(seat, enter)
         self.presence[seat].advance(self.time(seat))
@@ -63,10 +60,10 @@ class Hubs:
                 link, clock = self.links[sender, to], self.clocks[to]
                 self.heard[sender, to] = self.now
                 heard_at = self.heard.get((to, sender), -1e9)
-                for told in beats(self.presence[sender], self.time(sender), to):
-                    self.presence[to].merge(
-                        link, told, self.now + clock, link.at + clock, heard_at + clock
-                    )
+                told = self.presence[sender].message(self.time(sender))
+                self.presence[to].merge(
+                    link, told, self.now + clock, link.at + clock, heard_at + clock
+                )
 
     def present(self, seat):
         return set(seats_in(self.presence[seat].heard_since(self.time(seat) - PRESENT_S)))
@@ -136,7 +133,7 @@ def test_nobody_hears_of_a_hub_without_hearing_of_its_trouble(seed, seats):
         hubs.run(STEP_S)
         for seat, presence in hubs.presence.items():
             for epoch in [epoch for epoch in presence.epochs if epoch.number >= first]:
-                assert epoch.troubled == (epoch.hubs >> troubled & 1) << troubled % 64
+                assert epoch.troubled == (epoch.hubs >> troubled & 1) << troubled
                 seen |= {seat} if epoch.troubled else set()
     assert seen == set(hubs.seats)
 
@@ -154,30 +151,41 @@ def test_sources_lead_to_a_hub_with_no_loop(seed, seats):
                 assert path[-1] not in path[:-1]
 
 
-@pytest.mark.parametrize("seats", [1, 1000, 2000, 2700, 4032, 4128, 4160, 8256, m.SEATS])
-def test_a_heartbeat_fits_a_packet_however_many_hubs_are_missing(seats):
+MARKS = "owed", "passed_over", "troubled", "forgetful", "behind", "given_up"
+
+
+def told_of(sets, late_s=0.0):
+    """Seat 0 after one heartbeat from seat 1, whose four epochs have these sets, and its size."""
+
     def enter(epoch):
-        epoch.hubs, epoch.owed = 1 << seats - 1, (1 << 160) - 1
-        epoch.passed_over, epoch.lacks_past, epoch.restless = epoch.owed, True, True
-        epoch.troubled, epoch.oldest_map = (1 << 64) - 1, 9999
-        epoch.behind, epoch.given_up, epoch.zones = epoch.owed, epoch.owed, (1 << 512) - 1
-        epoch.forgetful = epoch.troubled
+        for name, seats in sets.items():
+            setattr(epoch, name, seats)
 
-    presence = Presence(0, enter)
-    presence.list_number = 1 << 40
-    for second in range(1000):
-        presence.advance(second * EPOCH_S)
-    for told in beats(presence, 1000.0, 0):
-        beat = m.Heartbeat(9999, 255, True, 1 << 31, told, 1 << 39, True)
-        beat.founding, beat.phones = True, 1 << 20
-        beat.list_number, beat.revocations = 1 << 40, 1 << 31
-        assert beat.epochs and len(m.encode(beat)) <= casts._CAST_BYTES
-    assert len(presence.epochs) <= 3 * m.MAX_EPOCHS
+    sender, receiver = Presence(1, enter), Presence(0, lambda epoch: None)
+    for second in range(m.MAX_EPOCHS):
+        sender.advance(second)
+        receiver.advance(second)
+    now = m.MAX_EPOCHS - 1 + late_s
+    body = m.encode(m.Heartbeat(9999, 255, True, 1 << 31, sender.message(now), 1 << 39))
+    told = msgspec.msgpack.decode(body, type=m.Heartbeat).epochs
+    receiver.merge(SimpleNamespace(), told, now, 0.0, now)
+    return receiver, len(body)
 
 
+@pytest.mark.parametrize("count", [1, 25, 400, 3000])
 @any_seed
-def test_a_few_keepers_that_are_owed_offers_bring_few_others_under_suspicion(seed):
-    owed = set(Random(seed).sample(range(4000), 25))
-    marks = marks_of(sum([1 << seat for seat in owed]))
-    suspected = {seat for seat in range(4000) if not marks_of(1 << seat) & ~marks}
-    assert owed <= suspected and len(suspected) < 0.08 * 4000
+def test_marks_name_exactly_their_hubs(seed, count):
+    random = Random(seed)
+    sets = {name: sum(1 << s for s in random.sample(range(4000), count)) for name in MARKS}
+    for epoch in told_of(sets)[0].epochs:
+        assert {name: getattr(epoch, name) for name in MARKS} == sets
+
+
+def test_epochs_that_are_alike_and_a_few_marks_add_little_to_a_heartbeat():
+    assert told_of({"hubs": (1 << 8000) - 1, "owed": 1 << 7999})[1] <= casts._CAST_BYTES
+    assert told_of({"hubs": (1 << 544) - 1})[1] < 150
+
+
+def test_word_that_comes_too_late_for_presence_is_kept_for_receipts():
+    receiver, _ = told_of({"passed_over": 0b1}, late_s=0.1)
+    assert (receiver.late_hubs, receiver.late_passed_over) == (0b10, 0b1)

@@ -9,12 +9,11 @@ import pytest
 from hivewise.lab.sim.story import grid_city
 from hivewise.pki.hublist import Contents, HubList
 from hivewise.routing.hub.placement.keepers import Keepers
-from hivewise.routing.params import BESIDE, ENOUGH_HUBS, FULL_MESH, GRID, LIVE_KEEPERS
+from hivewise.routing.params import ALL_LINKED, ENOUGH_HUBS, FULL_MESH, LIVE_KEEPERS, NEIGHBOURS
 from hivewise.routing.ring import (
     FIRST_LISTED,
     Ring,
     Seating,
-    corners,
     draw,
     keepers_among,
     seats_in,
@@ -89,15 +88,23 @@ def test_each_hub_is_a_neighbour_of_its_own_neighbours(seed, boxes):
         assert all(near[other] >> seat & 1 for other in seats_in(others))
 
 
-@pytest.mark.parametrize("boxes", [FULL_MESH + 1, 700, 4000])
+@pytest.mark.parametrize("boxes", [ALL_LINKED + 1, 700, 4000])
 @any_seed
-def test_any_two_boxes_share_a_link_or_a_corner(seed, boxes):
-    seating, random = listing(boxes), Random(seed)
-    for _ in range(200):
-        one, other = random.sample(sorted(seating.names), 2)
-        near, shared = seating.neighbours(one), seating.neighbours(other)
-        assert near.bit_count() <= GRID + boxes // GRID + 2 * BESIDE
-        assert near >> other & 1 or any((near & shared) >> c & 1 for c in corners(one, other))
+def test_few_neighbours_join_nearly_all_boxes_in_few_hops_though_60_percent_are_dead(seed, boxes):
+    seating = listing(boxes)
+    alive = Random(seed).sample(sorted(seating.names), boxes * 2 // 5)
+    near = {seat: seating.neighbours(seat) for seat in alive}
+    assert max(hubs.bit_count() for hubs in near.values()) <= NEIGHBOURS
+    reached = {alive[0]}
+    for _ in range(7):
+        reached |= {other for seat in reached for other in seats_in(near[seat]) if other in near}
+    assert len(reached) > 0.99 * len(alive)
+
+
+def test_a_new_box_changes_only_its_own_neighbours_links():
+    before, after = listing(700), listing(701)
+    changed = {seat for seat in before.names if before.neighbours(seat) != after.neighbours(seat)}
+    assert changed == set(seats_in(after.neighbours(max(after.names))))
 
 
 @pytest.mark.parametrize("boxes", [4, 15, 40, 700])

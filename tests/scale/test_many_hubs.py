@@ -8,7 +8,7 @@ import pytest
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import split
 from hivewise.routing.greetings import Goodbye
-from hivewise.routing.params import BESIDE, GRACE_S, GRID
+from hivewise.routing.params import GRACE_S, NEIGHBOURS
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import place_of
 from tests.sim.town import entry_of, keepers, mesh_of, named, shares, vouched_for
@@ -48,7 +48,7 @@ def test_a_city_of_many_hubs(city, monkeypatch):
 def every_zone_has_its_keepers_though_no_hub_links_to_all(city):
     for segment in range(0, 256, 2):
         assert len(keepers(city, city.context(segment))) == 8
-    most = 2 * BESIDE + GRID + HUBS // GRID
+    most = NEIGHBOURS
     for hub in named(city, "f"):  # links from the time of joining take a few seconds to go
         assert len(mesh_of(city, hub).peers) <= most < HUBS - 1
 

@@ -2,6 +2,7 @@
 
 CAST  messages           a MessagePack array
 COPY  count, messages    one of two copies; the second to arrive is dropped
+PART  count, place, parts, bytes    of a large cast that would be worthless if it came late
 """
 
 from struct import Struct
@@ -9,14 +10,17 @@ from typing import Final
 
 import msgspec
 
-from hivewise.links.frames import CAST, COPY, FRAME_BYTES, HEAD_BYTES
+from hivewise.links.frames import CAST, COPY, FRAME_BYTES, HEAD_BYTES, PART
 from hivewise.links.shared import Shared
 from hivewise.links.stream import UNREADABLE, Stream
 from hivewise.links.wire import Session
 
 _CAST_FRAME: Final = Struct("!BH")
 _COPY_FRAME: Final = Struct("!BHI")
+_PART_FRAME: Final = Struct("!BHIBB")
 COPY_BYTES: Final = 7
+PART_BYTES: Final = 9
+_MOST_PARTS: Final = 128
 _CAST_BYTES: Final = FRAME_BYTES - COPY_BYTES - 3
 _COPY_WINDOW: Final = 256
 _encode: Final = msgspec.msgpack.Encoder().encode
@@ -24,7 +28,10 @@ _split: Final = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 
 
 class Casts(Stream):
-    __slots__ = ("_bodies", "_copies_seen", "_copies_sent", "_newest_copy", "_vital", "twice")
+    __slots__ = (
+        "_bodies", "_copies_seen", "_copies_sent", "_newest_copy", "_parts", "_parts_of", "_vital",
+        "twice",
+    )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
         super().__init__(endpoint, session)
@@ -33,7 +40,8 @@ class Casts(Stream):
         """Whether any of those is more than a new question."""
         self.twice = False
         """Whether each cast is sent in two packets, so that losing one costs no time."""
-        self._copies_sent = self._copies_seen = self._newest_copy = 0
+        self._copies_sent = self._copies_seen = self._newest_copy = self._parts_of = 0
+        self._parts: dict[int, bytes] | None = None
 
     def cast(self, message: msgspec.Struct, twice: bool = False) -> bytes:
         """Send once, or in two packets. Returns the encoded message, for `recast`."""
@@ -47,6 +55,20 @@ class Casts(Stream):
         else:
             self.recast(body, type(message) in endpoint.sheddable)
         return body
+
+    def cast_now(self, message: msgspec.Struct) -> None:
+        """As `cast`, but never on the stream. A large one is lost if any of its packets is."""
+        if self._endpoint.tap is not None:
+            self._endpoint.tap(self.name, message)
+        if len(body := _encode(message)) <= _CAST_BYTES:
+            self.recast(body)
+            return
+        self._copies_sent += 1
+        parts = [body[at : at + _CAST_BYTES] for at in range(0, len(body), _CAST_BYTES)]
+        for place, part in enumerate(parts if self.open else ()):
+            length, count = PART_BYTES - HEAD_BYTES + len(part), self._copies_sent & 0xFFFFFFFF
+            self._add(_PART_FRAME.pack(PART, length, count, place, len(parts)) + part)
+        self._flush_in_turn()
 
     def recast(self, body: bytes, sheddable: bool = False) -> None:
         if len(body) > _CAST_BYTES:
@@ -108,6 +130,19 @@ class Casts(Stream):
     def _on_copy(self, payload: bytes, start: int, end: int) -> None:
         if self._is_first_copy(_COPY_FRAME.unpack_from(payload, start)[2]):
             self._on_casts(payload[start + COPY_BYTES : end])
+
+    def _on_part(self, payload: bytes, start: int, end: int) -> None:
+        _, _, count, place, total = _PART_FRAME.unpack_from(payload, start)
+        if not place < total <= _MOST_PARTS:
+            self._endpoint.malformed += 1
+            return
+        if self._parts is None or count != self._parts_of:
+            self._parts, self._parts_of = {}, count
+        parts = self._parts
+        parts[place] = payload[start + PART_BYTES : end]
+        if len(parts) == total and self.open:
+            self._parts = None
+            self._handle(b"".join([parts[place] for place in sorted(parts)]))
 
     def _is_first_copy(self, count: int) -> bool:
         """One that is too far behind to tell counts as lost."""

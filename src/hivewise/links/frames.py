@@ -15,6 +15,7 @@ DATA: Final = 1
 ACK: Final = 2
 COPY: Final = 3
 URGENT: Final = 4
+PART: Final = 5
 HEAD_BYTES: Final = 3
 FRAME_BYTES: Final = MAX_PAYLOAD - 12
 """The longest, which leaves room for an acknowledgement."""

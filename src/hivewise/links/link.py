@@ -14,8 +14,8 @@ from typing import Final
 import msgspec
 
 from hivewise.links.agenda import STALE_S, Timer, cancel
-from hivewise.links.casts import COPY_BYTES, Casts
-from hivewise.links.frames import ACK, CAST, COPY, DATA, FRAME_BYTES, HEAD_BYTES, URGENT
+from hivewise.links.casts import COPY_BYTES, PART_BYTES, Casts
+from hivewise.links.frames import ACK, CAST, COPY, DATA, FRAME_BYTES, HEAD_BYTES, PART, URGENT
 from hivewise.links.shared import Shared
 from hivewise.links.stream import ACK_BYTES, ACK_DELAY_S, ACK_FRAME, DATA_BYTES, WINDOW
 from hivewise.links.wire import Session
@@ -197,7 +197,9 @@ class Link(Casts):
                 self._on_ack(payload, start)
             elif kind == COPY and length > COPY_BYTES:
                 self._on_copy(payload, start, end)
-            elif kind <= URGENT:  # any higher is a later release's, and is skipped
+            elif kind == PART and length > PART_BYTES:
+                self._on_part(payload, start, end)
+            elif kind <= PART:  # any higher is a later release's, and is skipped
                 break
             start = end
         if start < size:

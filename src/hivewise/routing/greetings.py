@@ -32,11 +32,10 @@ AnySeat: TypeAlias = Annotated[int, Meta(ge=0, lt=1 << 20)]
 """A phone must go on working when a later release allows a longer list."""
 Seats: TypeAlias = Annotated[bytes, Meta(max_length=SEATS // 8)]
 """A bit for each seat."""
-Folded: TypeAlias = Annotated[bytes, Meta(max_length=8)]
-"""A bit for each seat modulo 64, so that a heartbeat's size is fixed. It errs toward labels."""
-Marks: TypeAlias = Annotated[bytes, Meta(max_length=20)]
+Some: TypeAlias = Seats | Annotated[list[Seat], Meta(max_length=SEATS // 8)]
+"""Some seats: as bits, or one by one if that is shorter."""
 ZoneMarks: TypeAlias = Annotated[bytes, Meta(max_length=64)]
-"""Some seats, as a Bloom filter."""
+"""Some zones, as a Bloom filter."""
 Salt: TypeAlias = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 """The bits in which a query's id differs from its app's, under which visits are recorded."""
 Key: TypeAlias = Annotated[bytes, Meta(max_length=32)]
@@ -95,13 +94,29 @@ class Member(Part, frozen=True):
     """Its strongest phones that are willing to be hubs, each after its capacity."""
 
 
-class Piece(Part, frozen=True):
-    """Some of the seats of a list that is too long for one heartbeat."""
+class Marks(Part, frozen=True):
+    """What is amiss, by the word of an epoch's hubs."""
 
-    first: Seat
-    hubs: Seats
-    echoed: bool
-    """Whether the receiver is in this epoch or the one before, which a piece may not show."""
+    has_start: bool = False
+    """Whether some hub has just started, and so forgotten any backlog."""
+    restless: bool = False
+    """Whether some hub has kept phones or their offers waiting within the last grace."""
+    lacks_past: bool = False
+    """Whether some hub has had no whole table since it lost its disk."""
+    forgetful: Some = b""
+    """Hubs that have lost their disks, and may not know of the latest list."""
+    troubled: Some = b""
+    """Hubs that have had a table that is not whole for over a grace."""
+    owed: Some = b""
+    """Keepers for which some hub holds offers that are overdue."""
+    passed_over: Some = b""
+    """Keepers that some hub is giving receipts without."""
+    behind: Some = b""
+    """Keepers for which some device is still sending a long backlog."""
+    given_up: Some = b""
+    """Those of them for which it may never come."""
+    zones: ZoneMarks = b""
+    """The zones of those backlogs."""
 
 
 class Epoch(Part, frozen=True):
@@ -109,30 +124,13 @@ class Epoch(Part, frozen=True):
 
     number: Count
     age_ms: Milliseconds
-    hubs: Seats | Piece
     oldest_list: Count
     newest_list: Count
-    owed: Marks = b""
-    """Keepers for which some hub holds offers that are overdue."""
-    troubled: Folded = b""
-    """Hubs that have had a table that is not whole for over a grace."""
-    passed_over: Marks = b""
-    """Keepers that some hub is giving receipts without."""
-    lacks_past: bool = False
-    """Whether some hub has had no whole table since it lost its disk."""
+    hubs: Some
+    is_change: bool = False
+    """Whether `hubs` has only the seats in which it differs from the next older epoch."""
     oldest_map: Count = 0
-    forgetful: Folded = b""
-    """Hubs that have lost their disks, and may not know of the latest list."""
-    behind: Marks = b""
-    """Keepers for which some device is still sending a long backlog."""
-    has_start: bool = False
-    """Whether some hub has just started, and so forgotten any such backlog."""
-    given_up: Marks = b""
-    """Those of them for which it may never come."""
-    zones: ZoneMarks = b""
-    """The zones of those backlogs."""
-    restless: bool = False
-    """Whether some hub has kept phones or their offers waiting within the last grace."""
+    marks: Marks | None = None
 
 
 class Roster(Part, frozen=True):
@@ -211,6 +209,8 @@ class Heartbeat(Message, tag=15):
     list_number: Count = 0
     revocations: Count = 0
     """A checksum of the sender's. A hub fetches these and the list, and is not told of them."""
+    asks: bool = False
+    """Whether the sender wants a heartbeat in return."""
 
 
 class Sync(Message, tag=17):

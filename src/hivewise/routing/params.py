@@ -19,16 +19,18 @@ OPINION_S: Final = GRACE_S - 2.0
 
 # The overlay
 
-BESIDE: Final = 7
-"""On a long list a hub links to so many on each side of it on the ring: its fellow keepers."""
+ALL_LINKED: Final = 40
+"""Up to this many hubs are all neighbours. With more, each would hear another too seldom."""
+NEIGHBOURS: Final = 16
+"""Of each hub on a longer list. With 60% of the hubs dead, one in 3,500 has none left."""
+SWEPT_SEATS: Final = 512
+"""One open pair of hubs is found among so many seats. Each costs a third of a ping a second."""
 LIVE_KEEPERS: Final = 2
 """Stand-ins make up this many. With more, each loss of boxes would move more offers."""
 ENOUGH_HUBS: Final = 15
 """The fewest with which no hub keeps over 30% of the ring, and so the most volunteers."""
 FULL_MESH: Final = 128
-"""Up to this many hubs all link to each other. It is also how far a stand-in looks."""
-GRID: Final = 64
-"""Beyond that, seats fill rows of this length, and a hub links to its row and its column."""
+"""Up to this many hubs, each phone is told of all that are absent. A stand-in looks as far."""
 ROSTER_HUBS: Final = 100
 """A phone knows this many hubs. Any side with a tenth of them all has one of these."""
 HOMES: Final = 3
@@ -41,9 +43,9 @@ EPOCH_S: Final = 1.0
 PRESENT_S: Final = 3 * EPOCH_S
 """A hub that is in no epoch this recent is absent. Shorter moves zones at every hiccup."""
 HEARTBEAT_S: Final = 0.5
-"""Between a hub's heartbeats to one neighbour, unless that would exceed the next figure."""
-HEARTBEATS_A_SECOND: Final = 48
-"""In all. With fewer, an epoch would not cross a city of hubs before it ends."""
+"""Between a hub's heartbeats to one neighbour, in a network of up to 20."""
+HEARTBEATS_A_SECOND: Final = 8
+"""From each of 100 to 600 hubs. With fewer, word of a hub would often come too late to count."""
 OVERDUE_S: Final = 3.0
 """The most that a hub waits before it repeats what another has not acknowledged."""
 USUAL_KEEP_ALIVE_S: Final = 28.0
@@ -53,7 +55,7 @@ PING_S: Final = 2.0
 SEARCH_S: Final = 2 * PING_S
 """To find one, though a ping is lost, or to tell one that has returned from one that is apart."""
 SWEEP_S: Final = 3.0
-"""A hub with under two thirds pings every missing hub this often. Shorter costs more packets."""
+"""A hub with under two thirds pings the missing hubs this often. Shorter costs more packets."""
 RETRY_S: Final = 0.6
 """The least that a hub waits before it repeats what another has not acknowledged."""
 SOONEST_S: Final = 0.001

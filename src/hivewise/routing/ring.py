@@ -17,8 +17,15 @@ from zlib import crc32
 
 from hivewise.model.citymap import LINE, ZONES, CityMap
 from hivewise.pki.hublist import Former, HubList
-from hivewise.routing.greetings import Range
-from hivewise.routing.params import BESIDE, ENOUGH_HUBS, FULL_MESH, GRID, LIVE_KEEPERS, ROSTER_HUBS
+from hivewise.routing.greetings import SEATS, Range
+from hivewise.routing.params import (
+    ALL_LINKED,
+    ENOUGH_HUBS,
+    FULL_MESH,
+    LIVE_KEEPERS,
+    NEIGHBOURS,
+    ROSTER_HUBS,
+)
 
 VOLUNTEERS: Final = (1 << ENOUGH_HUBS) - 1
 FIRST_LISTED: Final = 32
@@ -50,10 +57,9 @@ def place_of(seat: int) -> int:
     return (seat - FIRST_LISTED if seat >= FIRST_LISTED else seat) * _GOLDEN % LINE
 
 
-def corners(one: int, other: int) -> list[int]:
-    """The two seats that share a row or a column with both of these, if both are listed."""
-    shift = (other - FIRST_LISTED) % GRID - (one - FIRST_LISTED) % GRID
-    return [one + shift, other - shift] if min(one, other) >= FIRST_LISTED else []
+def _shuffled(turn: int, seat: int) -> int:
+    """Sorts by chance, and has the seat as its remainder."""
+    return crc32(b"%d %d" % (seat, turn)) * _GOLDEN % (1 << 32) * SEATS + seat
 
 
 def draw(seats: list[int], lists: list[int]) -> list[int]:
@@ -127,6 +133,10 @@ class Seating:
         )
         """For drawing rosters."""
         self.places = [place_of(seat) for seat in self.order]
+        turns = range(NEIGHBOURS // 2 if self.count > ALL_LINKED else 0)
+        self._shuffles = [sorted([_shuffled(turn, seat) for seat in self.names]) for turn in turns]
+        """The hubs round several circles. A hub's neighbours are next to it on each, so word
+        spreads as in a random graph, and a new box changes few links."""
         self._formers: dict[int, list[Former]] = {}
         for one in hubs.contents.formers:
             self._formers.setdefault(one.seat + FIRST_LISTED, []).append(one)
@@ -190,25 +200,16 @@ class Seating:
 
     def neighbours(self, seat: int) -> int:
         """Each hub is a neighbour of its own neighbours, so no link is wanted at one end only."""
-        if self.count <= FULL_MESH:
+        if self.count <= ALL_LINKED:
             return (self.listed | VOLUNTEERS) & ~(1 << seat)
         if seat < FIRST_LISTED:
             return VOLUNTEERS & ~(1 << seat)
-        column = (seat - FIRST_LISTED) % GRID
-        hubs = (1 << GRID) - 1 << seat - column
-        for other in range(FIRST_LISTED + column, self.listed.bit_length(), GRID):
-            hubs |= 1 << other
-        for _, other in self.beside(seat):
-            hubs |= 1 << other
-        return hubs & self.listed & ~(1 << seat)
-
-    def beside(self, seat: int) -> list[tuple[int, int]]:
-        """Its neighbours on the ring, the nearest first, each after the steps to it."""
-        order, here = self.order, bisect_left(self.places, place_of(seat))
-        steps = (
-            [] if not order else [side * step for step in range(1, BESIDE + 1) for side in (1, -1)]
-        )
-        return [(step, order[(here + step) % len(order)]) for step in steps]
+        hubs = 0
+        for turn, circle in enumerate(self._shuffles):
+            here = bisect_left(circle, _shuffled(turn, seat))
+            after = here + (circle[here % len(circle)] % SEATS == seat)
+            hubs |= 1 << circle[here - 1] % SEATS | 1 << circle[after % len(circle)] % SEATS
+        return hubs
 
 
 @lru_cache(maxsize=8)

@@ -33,13 +33,15 @@ from typing import Final
 from hivewise.routing.params import ACTIVE_S, EPOCH_S, GRACE_S, LAST_RESORT_S, PRESENT_S, TRUST_S
 from hivewise.routing.ring import Seating, seats_in
 
-SETTLE_S: Final = PRESENT_S
+WORD_S: Final = 3 * EPOCH_S
+"""The longest that word takes to reach every hub in contact. The next four periods rest on it."""
+SETTLE_S: Final = max(PRESENT_S, WORD_S)
 """Once a hub has heard another for this long, the other has heard it too."""
-AWAITED_S: Final = PRESENT_S
+AWAITED_S: Final = WORD_S + EPOCH_S
 """A receipt waits for a keeper until it has been absent this long. Its spell has then ended."""
-LISTEN_S: Final = PRESENT_S + 2 * EPOCH_S
+LISTEN_S: Final = PRESENT_S + WORD_S
 """A hub that has heard two thirds for this long has heard every keeper whose spell lasts."""
-PASS_S: Final = PRESENT_S
+PASS_S: Final = WORD_S + EPOCH_S
 """A keeper that has been passed over for this long has heard so, or will before it next has a
 quorum."""
 POLL_S: Final = EPOCH_S
@@ -180,14 +182,15 @@ class Hearing:
         """When its quorum last needed boxes that have lost their disks. Those may have forgotten a
         later list, whose hubs are giving receipts elsewhere. So such time waits out no lease."""
         self.leans_until = -inf
-        """Till then no majority of disks counts either. That is only on a list so short that it is
-        known which boxes lost theirs. On another, a few could keep every zone from being whole."""
+        """Till then no majority of disks counts either."""
         self.is_needed = False
         """Whether it is a quorum alone, so that no receipt is given while it stalls."""
         self._held_up_at = self.stalled_at = self._excused_until = -inf
         self.present, self.lists = 0, Succession()
         self._passed: dict[int, tuple[float, float]] = {}
         """For each keeper that this hub has lately passed over, from when to when."""
+        self._late: dict[int, float] = {}
+        """When word of a hub last came too late to make it present."""
         self._most_since = self._shut_at = self._seen_at = now
         self._stays: dict[int, tuple[tuple[float, float], ...]] = {}
         """For each seat, from when to when it has lately been present. The latest is last."""
@@ -213,6 +216,10 @@ class Hearing:
         self.most_at = max(self.most_at, most_at)
         if shut:
             self._shut_at = now
+
+    def heard_late(self, hubs: int, now: float) -> None:
+        """Their spells may last, so they are awaited as if they had been present for an epoch."""
+        self._late.update(dict.fromkeys(seats_in(hubs), now))
 
     def hold_up(self, at: float, now: float) -> None:
         """A new list is not settled, and at that time this side was holding it up. If it has been
@@ -278,10 +285,11 @@ class Hearing:
         since, until = self._passed.get(seat, (inf, inf))
         if since + PASS_S <= now <= until:
             return False
-        return seat in self._stays and now < self._stays[seat][-1][1] + AWAITED_S + margin_s
+        left_at = self._stays[seat][-1][1] if seat in self._stays else -inf
+        return now < max(left_at, self._late.get(seat, -inf) + EPOCH_S) + AWAITED_S + margin_s
 
     def has_most(self, now: float) -> bool:
-        return now <= self.most_at + 2 * EPOCH_S
+        return now <= self.most_at + WORD_S
 
     def has_listened(self, now: float) -> bool:
         return self.has_most(now) and now >= self._most_since + LISTEN_S

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from hivewise.pki.hublist import SERVED_DAYS
 from hivewise.routing import greetings as m
 from hivewise.routing.interface import Host
-from hivewise.routing.params import ENOUGH_HUBS, EPOCH_S, GRID, SEARCH_S
+from hivewise.routing.params import ENOUGH_HUBS, EPOCH_S, SEARCH_S
 from hivewise.routing.ring import FIRST_LISTED, seating_of, seats_in
 from hivewise.routing.rosters import edition_of
 from hivewise.routing.rpc.neighbour import Neighbour
@@ -25,7 +25,9 @@ _RECORDS: Final = 512
 """In one message. A seed that sent each of a city's boxes all of them would serve nobody."""
 _MOST: Final = 1 << 32
 """No honest term or version gets so far. One at the end of its range could never be outbid."""
-_ROW: Final = (1 << GRID) - 1
+_ROW_SEATS: Final = 64
+"""Each row of so many has a digest of its own, so that only those that differ are sent."""
+_ROW: Final = (1 << _ROW_SEATS) - 1
 
 
 def _digest_of(data: bytes) -> int:
@@ -56,7 +58,7 @@ class Directory:
         self.unseated = False
         """Whether this hub's seat has gone to another, or off the list."""
         self.on_change: Callable[[m.Member | None, m.Member], None] = lambda old, new: None
-        self._digests = [0] * (m.SEATS // GRID)
+        self._digests = [0] * (m.SEATS // _ROW_SEATS)
         self._sync_at = -inf
         self._keep(own)
         self.learn(others)
@@ -112,7 +114,7 @@ class Directory:
         if differs and now >= self._sync_at and link.drained:
             # A busy hub puts it off, and new phones cannot join here while it knows too few.
             self._sync_at = now + (SEARCH_S if self.quorate else EPOCH_S)  # or once it is answered
-            rows = self._digests[: self.known.bit_length() // GRID + 1]
+            rows = self._digests[: self.known.bit_length() // _ROW_SEATS + 1]
             link.send(m.Sync(seating.number, m.pack_seats(self.known), rows))
 
     def on_sync(self, link: Neighbour, sync: m.Sync) -> None:
@@ -122,8 +124,8 @@ class Directory:
         theirs = m.unpack_seats(sync.known)
         wanted = self.known & ~theirs if link.member is not None else 0
         for row, digest in enumerate(sync.digests[: len(self._digests)]):
-            seats = self.known & _ROW << row * GRID
-            if digest != self._digests[row] and seats == theirs & _ROW << row * GRID:
+            seats = self.known & _ROW << row * _ROW_SEATS
+            if digest != self._digests[row] and seats == theirs & _ROW << row * _ROW_SEATS:
                 wanted |= seats
         near = 0 if link.member is None else wanted & self.seating.neighbours(link.member.seat)
         chosen = [*seats_in(near)]
@@ -159,7 +161,7 @@ class Directory:
     def _count(self, member: m.Member) -> m.Member:
         """Adds it to the digests, or takes it out again."""
         member, digest = _shared(member)
-        self._digests[member.seat // GRID] ^= digest
+        self._digests[member.seat // _ROW_SEATS] ^= digest
         self._digest ^= digest
         self.known ^= 1 << member.seat
         return member

@@ -30,7 +30,8 @@ class Linking:
         self._agenda, self._random = host.agenda, host.random
         self._links, self._directory = links, directory
         self.by_seat: dict[int, Neighbour] = {}
-        self._present = self._linked = 0
+        self._present = self._linked = self.unreached = 0
+        """The last is how many neighbours are present, and yet have no working link to it."""
         self._choose_neighbours()
         self._pinging = Pinging(host, links, directory, strangers)
         self._bridges: list[Neighbour] = []
@@ -86,11 +87,13 @@ class Linking:
 
     @property
     def spares_bridges(self) -> bool:
-        return self.complete and bool(self._linked & self.wanted)
+        return not self.unreached and bool(self._linked & self.wanted)
 
     def tick(self, present: int, with_most: bool) -> None:
         now = self._agenda.now
         self._present = present
+        reached = sum([1 << seat for seat, link in self.by_seat.items() if link.usable])
+        self.unreached = (self.wanted & present & ~reached).bit_count()
         if now >= self._listed_at + HEARTBEAT_S:
             self._listed_at = now
             self._list_dials()

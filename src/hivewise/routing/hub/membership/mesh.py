@@ -1,6 +1,5 @@
 """A hub among hubs: its heartbeats, who is present, and what the rule is told of that."""
 
-from collections import deque
 from collections.abc import Callable
 from math import inf
 from typing import Final
@@ -12,19 +11,14 @@ from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.flapping import Comings
 from hivewise.routing.hub.membership.founding import Calm, NetworkAge
 from hivewise.routing.hub.membership.linking import Linking
-from hivewise.routing.hub.membership.presence import Epoch, Presence, marks_of
+from hivewise.routing.hub.membership.pace import TICK_S, Pace
+from hivewise.routing.hub.membership.presence import Epoch, Presence
 from hivewise.routing.hub.membership.quorum import Listening
 from hivewise.routing.hub.membership.remarks import Remarks
 from hivewise.routing.hub.membership.revocations import Pulling
 from hivewise.routing.hub.messages import TooSlow
 from hivewise.routing.interface import Host
-from hivewise.routing.params import (
-    EPOCH_S,
-    FULL_MESH,
-    HEARTBEAT_S,
-    HEARTBEATS_A_SECOND,
-    PRESENT_S,
-)
+from hivewise.routing.params import EPOCH_S, FULL_MESH, HEARTBEAT_S, PRESENT_S
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, Ring
 from hivewise.routing.rpc.neighbour import Neighbour
@@ -32,8 +26,6 @@ from hivewise.routing.rpc.neighbours import Links
 from hivewise.routing.rpc.pressure import STRAINED
 from hivewise.routing.saved import Memory
 
-TICK_S: Final = HEARTBEAT_S / 4
-_LATELY_S: Final = 1.75 * EPOCH_S
 _PRESUMED_S: Final = 7.0
 """A hub that is behind moves no zone from one that it has heard this lately."""
 
@@ -44,7 +36,7 @@ class Mesh:
         memory: Memory,
     ) -> None:  # fmt: skip
         self._agenda, self._links = host.agenda, links
-        now = self._judged_at = self._beat_at = self._retest_at = host.agenda.now
+        now = self._judged_at = self._told_at = self._retest_at = host.agenda.now
         self._behind_at, self._started_at = -inf, now
         self.directory, self.seat = directory, directory.own.seat
         self.linking = Linking(host, links, directory, strangers)
@@ -59,8 +51,8 @@ class Mesh:
         presumed = 0 if strangers else directory.seating.listed
         self.ring = Ring(host.city, directory.seating, self.present | presumed)
         self._placed_at = now + (0.0 if strangers else PRESENT_S)
-        self.peers: deque[Neighbour] = deque()
-        """The links to hubs, in the order of their next heartbeats."""
+        self.peers: list[Neighbour] = []
+        """The links to hubs that carry heartbeats."""
         self.has_boxes = not directory.own.alias_key
         """Whether a listed fog box is present."""
         self.forming = not (self.has_boxes or memory.initialised or strangers)
@@ -79,7 +71,7 @@ class Mesh:
         """Rises whenever its links to hubs may have changed."""
         self.on_presence: Callable[[int], None] = lambda lost: None
         """Is called when hubs come or go, with those that went."""
-        self._credit = 0.0
+        self._pace = Pace(host.agenda)
         self._linked, self._linked_as_of, self._spares = b"", -1, False
         self._count_neighbours()
         self.presence.list_number = directory.seating.number
@@ -171,17 +163,20 @@ class Mesh:
         link.late, link.linked, link.spares = False, beat.linked, beat.spares_bridges
         link.steady, link.phones = beat.steady, beat.phones
         self.age.hear(beat, sent_at)
-        overdue_s = self._overdue_s
+        overdue_s = self._pace.overdue_s
         if sent_at > link.answered_at + overdue_s:
             link.answers_since = sent_at
         if heard_s <= overdue_s:
-            link.answered_at = sent_at
+            link.answered_at = self._told_at = sent_at
             self.presence.merge(link, beat.epochs, sent_at, link.answers_since, sent_at - heard_s)
         elif heard_s > overdue_s + EPOCH_S and not self._agenda.behind:
             link.probe()  # it is heard, but may not hear
         self.directory.compare(link, beat.digest, beat.list_number)
         self._pulling.compare(link, beat.revocations)
-        if not self._is_due(link) and now >= link.beat_at + 0.8 * EPOCH_S:
+        if beat.asks and not self._agenda.behind:
+            if now >= link.beat_at + TICK_S:
+                self._beat(link)
+        elif not self._is_due(link) and now >= link.beat_at + 0.8 * EPOCH_S:
             self._beat(link)
 
     # The tick
@@ -194,26 +189,29 @@ class Mesh:
 
     def _enter(self, epoch: Epoch) -> None:
         remarks = self.remarks
-        epoch.owed, epoch.passed_over = marks_of(self.owed), marks_of(remarks.passed_over)
-        epoch.behind, epoch.given_up = marks_of(self.behind), marks_of(self.given_up)
+        epoch.owed, epoch.passed_over = self.owed, remarks.passed_over
+        epoch.behind, epoch.given_up = self.behind, self.given_up
         epoch.zones = self.zones
         epoch.has_start = self._agenda.now < self._started_at + 2 * PRESENT_S
         epoch.lacks_past, epoch.oldest_map = remarks.lacks_past, remarks.revision
         epoch.restless = self.calm.is_restless
-        epoch.troubled = int(self.troubled) << self.seat % 64
-        epoch.forgetful = int(remarks.forgetful and not self.age.founding) << self.seat % 64
+        epoch.troubled = int(self.troubled) << self.seat
+        epoch.forgetful = int(remarks.forgetful and not self.age.founding) << self.seat
 
     def _judge(self) -> None:
         now, presence, were = self._agenda.now, self.presence, self.present
         self._judged_at = now
         presence.advance(now)
         present = self.present = presence.heard_since(now - PRESENT_S)
-        lately = presence.heard_since(now - _LATELY_S)
+        lately_s = EPOCH_S + self._pace.spread_s
+        lately = presence.heard_since(now - lately_s)
+        expected = presence.heard_since(now - m.MAX_EPOCHS * EPOCH_S)
+        self._pace.see(expected, lately, self.linking.unreached)
         if present != were or lately != self.lately:
             self.changes, self.lately = self.changes + 1, lately
             self._count_neighbours()
             for seat, link in self.linking.by_seat.items():
-                link.late = not lately >> seat & 1 and link.heard_at < now - _LATELY_S / 2
+                link.late = not lately >> seat & 1 and link.heard_at < now - lately_s / 2
         last = self.directory.members.get(present.bit_length() - 1, self.directory.own)
         self.has_boxes = not (last.alias_key and self.directory.own.alias_key)
         self._place(self._presumed(present))
@@ -250,52 +248,51 @@ class Mesh:
         self.ring.seating, self.ring.present = self.directory.seating, present
 
     def _count_neighbours(self) -> None:
-        self._neighbours = (self.linking.wanted & (self.present | ~VOLUNTEERS)).bit_count()
-        self._overdue_s = 1.5 * max(self._neighbours / HEARTBEATS_A_SECOND, EPOCH_S) + TICK_S
-        """How long a neighbour that is well may go unheard."""
+        neighbours = self.linking.wanted & (self.present | ~VOLUNTEERS)
+        self._pace.count(neighbours.bit_count(), self.directory.seating.count)
 
     def _is_due(self, link: Neighbour) -> bool:
         """The other end of a bridge only answers, so a seed's budget goes to its neighbours."""
         return link.session.dialled or self.is_neighbour(link.seat)
 
     def _send_heartbeats(self) -> None:
-        """The budget is the same however few neighbours are left, so that long chains keep up."""
-        now, peers, overdue_s = self._agenda.now, self.peers, self._overdue_s
-        rate = min(max(self._neighbours, 1) / HEARTBEAT_S, HEARTBEATS_A_SECOND)
-        if self.load >= STRAINED and len(peers) > 4:  # it is no link of a long chain
-            rate = min(rate, len(peers) / HEARTBEAT_S)
-        self._credit = min(self._credit + (now - self._beat_at) * rate, rate * 2 * TICK_S + 1)
-        self._beat_at, self._spares, epochs = now, self.linking.spares_bridges, None
+        now, pace = self._agenda.now, self._pace
+        self._spares = self.linking.spares_bridges
         if self._linked_as_of != self.changes and self.directory.seating.count <= 2 * FULL_MESH:
             links = self.linking.by_seat.items()
             self._linked = m.pack_seats(sum([1 << seat for seat, link in links if link.usable]))
             self._linked_as_of = self.changes
-        for _ in range(len(peers)):
-            if self._credit < 1 or not peers:
-                break
-            link = peers[0]
-            peers.rotate(-1)
-            if self._agenda.listened_s(link.heard_at) > overdue_s:
+        well: list[Neighbour] = []
+        doubtful: list[Neighbour] = []
+        for link in list(self.peers):
+            quiet_s = self._agenda.listened_s(link.heard_at)
+            if quiet_s > pace.overdue_s:
                 link.doubt()
-            gap_s = 1.5 * TICK_S if self.is_neighbour(link.seat) else 0.9 * EPOCH_S
             if link.silent_s > DEAD_S:
                 self._links.endpoint.drop(link)
-            elif self._is_due(link) and now >= link.beat_at + gap_s:
-                self._credit -= 1
-                epochs = epochs or self.presence.message(now)
-                self._beat(link, epochs)
-                if now >= self._retest_at and not self._agenda.behind and link.retest():
-                    self._retest_at = now + 2 * TICK_S
+            elif self._is_due(link):
+                is_heard = link.usable and quiet_s < max(pace.turn_s, EPOCH_S) + 2 * TICK_S
+                is_near = self.is_neighbour(link.seat) and self.present >> link.seat & 1
+                (well if is_heard and is_near else doubtful).append(link)
+        asked, asks = pace.to_ask(doubtful), pace.asks(self._told_at)
+        due = [*pace.choose(well, self.load >= STRAINED), *asked]
+        epochs = self.presence.message(now) if due else []
+        for link in due:
+            self._beat(link, epochs, asks or link in asked)
+            if now >= self._retest_at and not self._agenda.behind and link.retest():
+                self._retest_at = now + 2 * TICK_S
 
-    def _beat(self, link: Neighbour, epochs: list[m.Epoch] | None = None) -> None:
+    def _beat(
+        self, link: Neighbour, epochs: list[m.Epoch] | None = None, asks: bool = False
+    ) -> None:
         now = link.beat_at = self._agenda.now
         heard_ms, steady = int((now - link.heard_at) * 1000), self.hearing.is_steady(now)
-        for told in self.presence.pieces(now, link.seat) or [epochs or self.presence.message(now)]:
-            beat = m.Heartbeat(heard_ms, self.load, steady, self.directory.digest, told)
-            beat.phones, beat.revocations = self.phones, self._pulling.checksum
-            beat.list_number = self.directory.seating.number
-            beat.linked, beat.spares_bridges = self._linked, self._spares
-            self.age.tell(beat)
-            link.cast(beat)
+        told = epochs or self.presence.message(now)
+        beat = m.Heartbeat(heard_ms, self.load, steady, self.directory.digest, told)
+        beat.phones, beat.revocations = self.phones, self._pulling.checksum
+        beat.list_number, beat.asks = self.directory.seating.number, asks
+        beat.linked, beat.spares_bridges = self._linked, self._spares
+        self.age.tell(beat)
+        link.cast_now(beat)
         if self._too_slow:
             link.cast(TooSlow())

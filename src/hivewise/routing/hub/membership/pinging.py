@@ -2,7 +2,8 @@
 
 Any one pair of hubs may be all that joins two groups, and must be found within the grace. Dead
 boxes would make that search endless for the large group, so only a group with under two thirds
-of the list does it.
+of the list does it. On a long list it searches its own 512 seats in that way, and pings other
+hubs at random.
 """
 
 from collections import deque
@@ -12,7 +13,7 @@ from typing import Final
 from hivewise.links.wire import PAIR, Address, halves
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.interface import Host
-from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PING_S, SWEEP_S, TRUST_S
+from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PING_S, SWEEP_S, SWEPT_SEATS, TRUST_S
 from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, seats_in
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.neighbours import Links
@@ -76,13 +77,14 @@ class Pinging:
         return self._agenda.now >= self._no_hub_until.get(address, -inf)
 
     def _sweep(self, hubs: int) -> None:
-        """Goes once round the seats in each `SWEEP_S`. Each hub begins at its own."""
-        directory, now = self._directory, self._agenda.now
-        seats = directory.known.bit_length()
+        """Goes once round its part of the seats in each `SWEEP_S`. Each hub begins at its own."""
+        directory, now, own = self._directory, self._agenda.now, self._directory.own.seat
+        first = FIRST_LISTED + max(own - FIRST_LISTED, 0) // SWEPT_SEATS * SWEPT_SEATS
+        seats = max(min(directory.known.bit_length() - first, SWEPT_SEATS), 1)
         count = int(min(now - self._swept_at, HEARTBEAT_S) / SWEEP_S * seats) + 1
         for _ in range(count if hubs else 0):
             self._next_seat = (self._next_seat + 1) % seats
-            if hubs >> (seat := (self._next_seat + directory.own.seat) % seats) & 1:
+            if hubs >> (seat := first + (self._next_seat + own) % seats) & 1:
                 self._links.ping(directory.members[seat].address)
 
     def _missing(

@@ -2,7 +2,7 @@
 
 Time is cut into epochs of about a second. A hub enters each with only its own bit set, and adds
 what its neighbours' heartbeats have for that epoch. So a bit shows that its hub was heard, through
-others, since the epoch began, and within a second a city's hubs all have the same bits. What each
+others, since the epoch began, and soon all of a city's hubs have the same bits. What each
 hub says of its troubles travels with its bit, so nobody hears of the one without the other.
 """
 
@@ -12,35 +12,24 @@ from math import inf
 from typing import Final
 
 from hivewise.routing import greetings as m
-from hivewise.routing.params import EPOCH_S
-from hivewise.routing.ring import FIRST_LISTED, seats_in
+from hivewise.routing.params import EPOCH_S, PRESENT_S
+from hivewise.routing.ring import seats_in
 from hivewise.routing.rpc.neighbour import Neighbour
 
-_BYTES: Final = 1090
-"""Of epochs in one heartbeat, which then fits a packet."""
-_WHOLE_SEATS: Final = FIRST_LISTED + 4096
-"""With more seats two epochs do not fit, and the newest is sent in pieces."""
-_PIECE_SEATS: Final = 6800
-_ALL: Final = (1 << m.SEATS) - 1
-_EVERY_64TH: Final = sum([1 << seat for seat in range(0, m.SEATS, 64)])
 _LEAP: Final = 1 << 40
 """No honest count of epochs is further ahead. One at the end of its range could not go on."""
 
 
-def marks_of(hubs: int) -> int:
-    """A Bloom filter of 160 bits. Whoever finds all three of its own marks there is taken to be in.
-
-    Among thousands, 10 hubs bring 0.5% of the others in with them, and 25 bring 5%.
-    """
-    marks = 0
-    for seat in seats_in(hubs):
-        marks |= 1 << seat % 51 | 1 << 51 + seat % 53 | 1 << 104 + seat % 56
-    return marks
+def packed(hubs: int) -> bytes | list[int]:
+    """A seat's number takes 24 bits."""
+    is_sparse = 24 * hubs.bit_count() < hubs.bit_length()
+    return [*seats_in(hubs)] if is_sparse else m.pack_seats(hubs)
 
 
-def unfolded(bits: int) -> int:
-    """Every seat that has one of these bits, modulo 64."""
-    return bits * _EVERY_64TH
+def unpacked(hubs: bytes | list[int]) -> int:
+    if isinstance(hubs, bytes):
+        return m.unpack_seats(hubs)
+    return sum([1 << seat for seat in set(hubs)])
 
 
 class Epoch:
@@ -62,15 +51,36 @@ class Epoch:
         """Each neighbour that told of new hubs, with all that were known after that. Followed from
         hub to hub, these lead to each."""
 
-    def told(self, now: float, hubs: bytes | m.Piece) -> m.Epoch:
-        self.told_at = min(self.told_at, now)
+    def told(self, now: float, older: int) -> m.Epoch:
+        """`older` has the hubs of the epoch before. Once both are full they hardly differ."""
+        self.told_at, change = min(self.told_at, now), self.hubs ^ older
+        is_change = change.bit_count() < self.hubs.bit_count()
         return m.Epoch(
-            self.number, m.in_ms(now - self.began_at), hubs, self.oldest_list, self.newest_list,
-            m.pack_seats(self.owed), m.pack_seats(self.troubled),
-            m.pack_seats(self.passed_over), self.lacks_past, self.oldest_map,
-            m.pack_seats(self.forgetful), m.pack_seats(self.behind), self.has_start,
-            m.pack_seats(self.given_up), m.pack_seats(self.zones), self.restless,
+            self.number, m.in_ms(now - self.began_at), self.oldest_list, self.newest_list,
+            packed(change if is_change else self.hubs), is_change, self.oldest_map, self._marks(),
         )  # fmt: skip
+
+    def _marks(self) -> m.Marks | None:
+        seats = self.forgetful, self.troubled, self.owed, self.passed_over, self.behind
+        if not (self.has_start or self.restless or self.lacks_past or any(seats)):
+            return None
+        return m.Marks(
+            self.has_start, self.restless, self.lacks_past, packed(self.forgetful),
+            packed(self.troubled), packed(self.owed), packed(self.passed_over),
+            packed(self.behind), packed(self.given_up), m.pack_seats(self.zones),
+        )  # fmt: skip
+
+    def mark(self, marks: m.Marks) -> None:
+        self.has_start |= marks.has_start
+        self.restless |= marks.restless
+        self.lacks_past |= marks.lacks_past
+        self.forgetful |= unpacked(marks.forgetful)
+        self.troubled |= unpacked(marks.troubled)
+        self.owed |= unpacked(marks.owed)
+        self.passed_over |= unpacked(marks.passed_over)
+        self.behind |= unpacked(marks.behind)
+        self.given_up |= unpacked(marks.given_up)
+        self.zones |= m.unpack_seats(marks.zones)
 
 
 class Presence:
@@ -80,6 +90,8 @@ class Presence:
         self.list_number = 0
         self.epochs: list[Epoch] = []
         """The newest first."""
+        self.late_hubs = self.late_passed_over = 0
+        """What has come too late to count as presence. Receipts must still heed it."""
 
     def advance(self, now: float) -> None:
         epochs = self.epochs
@@ -93,46 +105,37 @@ class Presence:
         last began to work, and the sender has heard this hub about as lately: on the link itself,
         at `heard_at`, or through others.
         """
-        echoed = False
+        echoed, hubs = False, 0
         for theirs in reversed(told):
-            seats, echoed_before = theirs.hubs, echoed
-            if isinstance(seats, bytes):
-                hubs = m.unpack_seats(seats)
-                echoed = bool(hubs & self._bit)
-            else:
-                hubs, echoed = m.unpack_seats(seats.hubs) << seats.first & _ALL, seats.echoed
+            hubs = unpacked(theirs.hubs) ^ (hubs if theirs.is_change else 0)
+            echoed, echoed_before = bool(hubs & self._bit), echoed
             began_at = sent_at - theirs.age_ms / 1000
             direct = since - EPOCH_S <= began_at <= heard_at + 1.5 * EPOCH_S
             if direct or echoed or echoed_before:
-                self._add(link, theirs, hubs, began_at, sent_at if echoed else inf)
+                self._add(link, theirs, hubs, began_at, sent_at, echoed)
 
     def _add(
-        self, link: Neighbour, theirs: m.Epoch, hubs: int, began_at: float, echoed_at: float
-    ) -> None:
+        self, link: Neighbour, theirs: m.Epoch, hubs: int, began_at: float, sent_at: float,
+        echoed: bool,
+    ) -> None:  # fmt: skip
         if 0 < theirs.number - self.epochs[0].number < _LEAP:
             self._begin(theirs.number, began_at)
         for epoch in self.epochs:
             if epoch.number == theirs.number:
                 epoch.began_at = min(epoch.began_at, began_at)
-                epoch.echoed_at = min(epoch.echoed_at, echoed_at)
-                if (merged := hubs | epoch.hubs) != epoch.hubs:
-                    epoch.hubs = merged
-                    epoch.sources.append((link, merged))
+                epoch.echoed_at = min(epoch.echoed_at, sent_at if echoed else inf)
                 epoch.oldest_list = min(epoch.oldest_list, theirs.oldest_list)
                 epoch.newest_list = max(epoch.newest_list, theirs.newest_list)
-                epoch.has_start |= theirs.has_start
-                if theirs.behind:
-                    epoch.behind |= m.unpack_seats(theirs.behind)
-                    epoch.given_up |= m.unpack_seats(theirs.given_up)
-                    epoch.zones |= m.unpack_seats(theirs.zones)
-                epoch.lacks_past |= theirs.lacks_past
-                epoch.restless |= theirs.restless
                 epoch.oldest_map = min(epoch.oldest_map, theirs.oldest_map)
-                if theirs.owed or theirs.passed_over or theirs.troubled or theirs.forgetful:
-                    epoch.forgetful |= m.unpack_seats(theirs.forgetful)
-                    epoch.passed_over |= m.unpack_seats(theirs.passed_over)
-                    epoch.owed |= m.unpack_seats(theirs.owed)
-                    epoch.troubled |= m.unpack_seats(theirs.troubled)
+                heard, passed_over = epoch.hubs, epoch.passed_over
+                if theirs.marks is not None:
+                    epoch.mark(theirs.marks)
+                if (merged := hubs | heard) != heard:
+                    epoch.hubs = merged
+                    epoch.sources.append((link, merged))
+                if sent_at > epoch.began_at + PRESENT_S - EPOCH_S / 2:  # it may be judged no more
+                    self.late_hubs |= merged ^ heard
+                    self.late_passed_over |= epoch.passed_over ^ passed_over
                 return
 
     def _begin(self, number: int, began_at: float) -> None:
@@ -175,26 +178,6 @@ class Presence:
         return None
 
     def message(self, now: float) -> list[m.Epoch]:
-        told: list[m.Epoch] = []
-        room = _BYTES
-        for e in self.epochs[: m.MAX_EPOCHS]:
-            if told and room < e.hubs.bit_length() // 8:
-                break
-            epoch = e.told(now, m.pack_seats(e.hubs))
-            room -= len(m.encode(epoch))
-            if room < 0 and told:
-                break
-            told.append(epoch)
-        return told
-
-    def pieces(self, now: float, to: int) -> list[list[m.Epoch]]:
-        """What each of a few heartbeats tells that seat. There are none if `message` will do."""
-        newest, size = self.epochs[0], _PIECE_SEATS // 8
-        lately = newest.hubs | self.epochs[:2][-1].hubs
-        if lately.bit_length() <= _WHOLE_SEATS:
-            return []
-        hubs, echoed = m.pack_seats(newest.hubs), to >= 0 and bool(lately >> to & 1)
-        return [
-            [newest.told(now, m.Piece(8 * at, hubs[at : at + size], echoed))]
-            for at in range(0, len(hubs), size)
-        ]
+        epochs = self.epochs[: m.MAX_EPOCHS]
+        older = [*[epoch.hubs for epoch in epochs[1:]], 0]
+        return [epoch.told(now, hubs) for epoch, hubs in zip(epochs, older, strict=True)]

@@ -6,23 +6,20 @@ from typing import Final
 
 from hivewise.routing.apart import STRANDED_S, Harbour
 from hivewise.routing.hub.membership.directory import Directory
-from hivewise.routing.hub.membership.presence import Presence, marks_of, unfolded
+from hivewise.routing.hub.membership.presence import Presence
 from hivewise.routing.params import EPOCH_S, GRACE_S, PRESENT_S, ROSTER_HUBS
-from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rule import Hearing, has_a_third, is_a_quorum
 
 _ARRIVED_S: Final = 4.0
 """After the last word of a backlog, its end has arrived, or the entry has said that it is owed."""
 _SLOW_S: Final = 1.0
 """With so long a round trip, a phone that has no ticket ends no handshake."""
-_TOLD_APART: int = 64
-"""On a longer list, several seats share the bit that says that a box has lost its disk."""
 
 
 class Listening:
     def __init__(self, directory: Directory, presence: Presence, now: float) -> None:
         self._directory, self._presence = directory, presence
-        self._marks = marks_of(1 << directory.own.seat)
+        self._seat = directory.own.seat
         self.hearing, self.shut = Hearing(now), False
         self.harbour = Harbour(now)
         self.on_backlog: Callable[[int, float, bool], None] = lambda zones, until, is_lost: None
@@ -37,27 +34,29 @@ class Listening:
 
     def hear(self, now: float, present: int, door_shut: bool) -> None:
         seating, presence = self._directory.seating, self._presence
-        folded = 0
+        forgetful, lists = 0, self.hearing.lists.held(seating)
         for epoch in presence.since(now - PRESENT_S):
-            folded |= epoch.forgetful
-        forgetful, lists = unfolded(folded), self.hearing.lists.held(seating)
+            forgetful |= epoch.forgetful
         third_at = presence.heard_at(lambda hubs: is_a_quorum(hubs, forgetful, lists))
         if forgetful and now <= third_at + PRESENT_S:
             sure_at = presence.heard_at(lambda hubs: has_a_third(hubs & ~forgetful, lists))
             if now > sure_at + PRESENT_S:
                 self.hearing.leaned_at = now
-                if max(lists).bit_length() <= FIRST_LISTED + _TOLD_APART:
-                    self.hearing.leans_until = now + PRESENT_S
+                self.hearing.leans_until = now + PRESENT_S
         most_at = presence.heard_at(lambda hubs: self.hearing.lists.has_most(hubs, seating))
         self.most_at, self.shut = max(self.most_at, most_at), door_shut
         if door_shut:
             self._keep_out(now)
+        passed_over = presence.late_passed_over
+        self.hearing.heard_late(presence.late_hubs & ~present, now)
+        presence.late_hubs = presence.late_passed_over = 0
         for epoch in presence.since(now - PRESENT_S):
-            self.shut |= epoch.owed & self._marks == self._marks
-            if epoch.passed_over & self._marks == self._marks:
-                self.hearing.was_passed_over(now)
+            self.shut |= bool(epoch.owed >> self._seat & 1)
+            passed_over |= epoch.passed_over
             if epoch.newest_list > seating.number:
                 third_at = most_at = -inf
+        if passed_over >> self._seat & 1:
+            self.hearing.was_passed_over(now)
         if any(epoch.oldest_list < seating.number for epoch in presence.since(most_at)):
             most_at = -inf
         if most_at > -inf and self.hearing.lists.settled < seating.number:
@@ -69,15 +68,15 @@ class Listening:
 
     def _follow_backlogs(self, now: float, present: int) -> None:
         """One that has come hides nothing. But its entry must stay, to say so if it has not."""
-        epochs, marks = self._presence.since(now - PRESENT_S), self._marks
+        epochs, seat = self._presence.since(now - PRESENT_S), self._seat
         for epoch in epochs:
-            if epoch.behind & marks == marks:
+            if epoch.behind >> seat & 1:
                 self._awaited, self._awaited_until = self._awaited | epoch.zones, now + _ARRIVED_S
         if now >= self._awaited_until:
             self._awaited = 0
             return
         is_lost = bool(self.hearing.present & ~present) or any(
-            epoch.has_start or epoch.given_up & marks == marks for epoch in epochs
+            epoch.has_start or epoch.given_up >> seat & 1 for epoch in epochs
         )
         self.on_backlog(self._awaited, self._awaited_until, is_lost)
 
@@ -111,4 +110,4 @@ class Listening:
         """
         seating = self._directory.seating
         if seating.count <= ROSTER_HUBS:
-            self._presence.epochs[0].owed |= marks_of(seating.listed)
+            self._presence.epochs[0].owed |= seating.listed
