@@ -142,7 +142,7 @@ class Casts(Stream):
         parts[place] = payload[start + PART_BYTES : end]
         if len(parts) == total and self.open:
             self._parts = None
-            self._handle(b"".join([parts[place] for place in sorted(parts)]))
+            self._handle(bytearray().join([parts[place] for place in sorted(parts)]))
 
     def _is_first_copy(self, count: int) -> bool:
         """One that is too far behind to tell counts as lost."""

@@ -36,7 +36,8 @@ from hivewise.routing.hub.entry.receipts import FEW_HUBS, Intake
 from hivewise.routing.hub.forward.question import Serving
 from hivewise.routing.hub.forward.route import Splitting
 from hivewise.routing.hub.membership.directory import Directory
-from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.pace import TICK_S
 from hivewise.routing.hub.membership.on_demand import OnDemand
 from hivewise.routing.hub.membership.remarks import zone_marks
 from hivewise.routing.hub.membership.rosters import Rostering

@@ -50,7 +50,8 @@ class Linking:
         self._choose_neighbours()
         self.by_seat, self._linked = {}, 0
         for link in self._links.all.values():
-            self.greeted(link)
+            if not link.on_demand:
+                self.greeted(link)
 
     def greeted(self, link: Neighbour) -> None:
         self.parted(link)
