@@ -78,7 +78,8 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     "a keeper that is passed over ends its spell": (Races, Without(step="passed over"), DEAF),
     "it has the time to hear of that": (Races, Without("since + PASS_S <=", "since <="), DEAF),
     "though word of it is late": (
-        Races, Without("PASS_S: Final = WORD_S + EPOCH_S", "PASS_S = PRESENT_S"), DEAF,
+        Races, Without("PASS_S: Final = WORD_S + EPOCH_S", "PASS_S = PRESENT_S"),
+        DEAF | {"stays": True},
     ),
     "a side listens for as long as word is late": (
         Sides, Without("PRESENT_S + WORD_S", "PRESENT_S + 2.0"), {},
@@ -153,7 +154,7 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     "an origin that is taken over stays fixed": (Origins, Without(" or other.is_fixed", ""), {}),
     "a table that gives way cuts its deposits down": (Origins, Without(step="give way"), {}),
     "`init` covers only the spell that it began": (
-        Foundings, Without("born_at + SETTLE_S + EPOCH_S", "born_at + GRACE_S"), {},
+        Foundings, Without("born_at + SETTLE_S + EPOCH_S", "born_at + 2 * GRACE_S"), {},
     ),
     "a list that phones have left counts until the next is settled": (
         Successions, Without("(ended), lists, key=len)", "(ended), [], key=len)"), {},

@@ -320,8 +320,8 @@ def test_a_volunteer_ignores_a_record_of_its_own_that_could_not_be_followed(fiel
     "lie",
     [
         g.Heartbeat(0, 0, True, 0, [], network_age_ms=1 << 40),
-        g.Heartbeat(0, 0, True, 0, [g.Epoch(1 << 39, 1 << 40, b"\xff" * 8, 0, 0)]),
-        g.Heartbeat(0, 0, True, 0, [g.Epoch(1 << 62, 0, b"\xff" * 8, 0, 0)]),
+        g.Heartbeat(0, 0, True, 0, [g.Epoch(1 << 39, 1 << 40, 0, 0, b"\xff" * 8)]),
+        g.Heartbeat(0, 0, True, 0, [g.Epoch(1 << 62, 0, 0, 0, b"\xff" * 8)]),
     ],
     ids=["age of the network", "age of an epoch", "number of an epoch"],
 )

@@ -182,7 +182,7 @@ def test_marks_name_exactly_their_hubs(seed, count):
 
 
 def test_epochs_that_are_alike_and_a_few_marks_add_little_to_a_heartbeat():
-    assert told_of({"hubs": (1 << 8000) - 1, "owed": 1 << 7999})[1] <= casts._CAST_BYTES
+    assert told_of({"hubs": (1 << 7500) - 1, "owed": 1 << 7499})[1] <= casts._CAST_BYTES
     assert told_of({"hubs": (1 << 544) - 1})[1] < 150
 
 

@@ -11,6 +11,7 @@ from hivewise.routing.hub.membership.pinging import PINGS_A_SECOND
 from hivewise.routing.hub.messages import Store, Stored
 from hivewise.routing.messages import Deposit
 from hivewise.routing.params import (
+    ALL_LINKED,
     GRACE_S,
     PING_S,
 )
@@ -70,7 +71,7 @@ def knows_best(story, keeper, road=ROAD):
 
 def test_a_hub_pings_no_faster_for_having_more_to_ping(seed, deposit_s, monkeypatch):
     story = Story(Peer, seed=seed, deposit_s=deposit_s)
-    story.boxes(f"f{n}" for n in range(60))
+    story.boxes(f"f{n}" for n in range(ALL_LINKED))
     story.settle()
     story.kill(*named(story, "f")[1:])
     story.run(GRACE_S + PING_S)
