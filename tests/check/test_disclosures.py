@@ -78,10 +78,10 @@ FIELDS = {
     "Referral": "keeper zones volunteers",
     "Unheld": "id left_ms question asker known",
     "Heartbeat": "heard_ms load steady digest epochs network_age_ms at_least phones linked "
-    "spares_bridges founding list_number revocations",
-    "Epoch": "number age_ms hubs oldest_list newest_list owed troubled passed_over "
-    "lacks_past oldest_map forgetful behind has_start given_up zones restless",
-    "Piece": "first hubs echoed",
+    "spares_bridges founding list_number revocations asks",
+    "Epoch": "number age_ms oldest_list newest_list hubs is_change oldest_map marks",
+    "Marks": "has_start restless lacks_past forgetful troubled owed passed_over behind given_up "
+    "zones",
     "Speaks": "protocol direct account has_most",
     "TooSlow": "",
     "Account": "for_ms zones live own",

@@ -4,7 +4,6 @@ import pytest
 
 from hivewise.model.aliases import alias
 from hivewise.pki.identity import key_mark
-from hivewise.routing.hub.membership import quorum
 from hivewise.routing.hub.replica import sync as merging
 from hivewise.routing.hub.storage.revoked import AT_ONCE
 from tests.deposits.operator import (
@@ -248,10 +247,7 @@ def test_most_of_a_zones_keepers_do_not_vouch_by_an_old_list_beside_restored_box
 
 
 @pytest.mark.long
-@pytest.mark.source
-def test_a_restored_box_gives_no_quorum_to_keepers_that_missed_a_long_list(monkeypatch):
-    """On a long list a majority of disks counts in any quorum, so these four must not be one."""
-    monkeypatch.setattr(quorum, "_TOLD_APART", 4)  # in place of over 64 boxes
+def test_a_restored_box_gives_no_quorum_to_keepers_that_missed_a_list():
     town, keeper = stale_keepers_meet_restored_boxes(restored=1)
     assert town.says(keeper) == ("ann", "catching_up")
 

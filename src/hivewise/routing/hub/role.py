@@ -37,8 +37,8 @@ from hivewise.routing.hub.forward.question import Serving
 from hivewise.routing.hub.forward.route import Splitting
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.mesh import Mesh
-from hivewise.routing.hub.membership.pace import TICK_S
 from hivewise.routing.hub.membership.on_demand import OnDemand
+from hivewise.routing.hub.membership.pace import TICK_S
 from hivewise.routing.hub.membership.remarks import zone_marks
 from hivewise.routing.hub.membership.rosters import Rostering
 from hivewise.routing.hub.membership.versions import Versions
@@ -59,8 +59,6 @@ from hivewise.routing.saved import Memory
 
 _SWEEP_S: Final = 5.0
 _REPORT_S: Final = 60.0
-_EVERY_MARK: Final = (1 << 64) - 1
-"""These seats have all the marks between them, and so stand for every hub."""
 
 
 def retired_seat(host: Host) -> int | None:
@@ -415,9 +413,9 @@ class Hub:
         mesh.owed = self._intake.kept_waiting()
         mesh.behind, mesh.given_up, mesh.zones = self._intake.overdue()
         if self._hidden is None:
-            mesh.owed = _EVERY_MARK
+            mesh.owed = self._members.everyone
         elif self._hidden:  # to the keepers, that is a backlog which will never come
-            mesh.behind = mesh.given_up = _EVERY_MARK
+            mesh.behind = mesh.given_up = self._members.everyone
             mesh.zones = reduce(or_, map(zone_marks, self._hidden), mesh.zones)
         self._sure_at = self._sure_at if self.tables.lacks_own() else now
         mesh.troubled = now > self._sure_at + GRACE_S  # so that phones deposit here again

@@ -206,9 +206,7 @@ class Riders:
             return told if members.is_strained else zones
         if not (members.is_strained or self._is_new()):
             for epoch in members.epochs_since(now - PRESENT_S):
-                unsure |= epoch.troubled  # a bit for each seat modulo 64
-        if members.seating.count > FULL_MESH and unsure.bit_count() > 32:
-            unsure = 0  # they tell nothing now, and every phone in the city would deposit again
+                unsure |= epoch.troubled
         kept = set(told if members.is_strained else ())
         if members.seating.listed and not (unsure or kept or members.missing):
             return []
@@ -216,7 +214,7 @@ class Riders:
         return [
             zone
             for zone in zones
-            if zone in kept or all(unsure >> s % 64 & 1 or not is_present(s) for s in listed(zone))
+            if zone in kept or all(unsure >> s & 1 or not is_present(s) for s in listed(zone))
         ]
 
     def _is_new(self) -> bool:

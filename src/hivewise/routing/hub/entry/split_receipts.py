@@ -20,11 +20,11 @@ from hivewise.routing.hub.messages import NOTES, Note, Poll, Tally, Word
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Carry
-from hivewise.routing.params import EPOCH_S, PRESENT_S, ROSTER_HUBS
+from hivewise.routing.params import PRESENT_S, ROSTER_HUBS
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.pressure import STRAINED
-from hivewise.routing.rule import LISTEN_S, POLL_S, Hearing, Succession, are_half
+from hivewise.routing.rule import LISTEN_S, POLL_S, WORD_S, Hearing, Succession, are_half
 
 _STUCK_S: Final = 1.0
 """A sound network has given the receipt by then."""
@@ -156,7 +156,7 @@ class Gathering:
         return hubs if overdue and hubs.bit_count() <= FEW_HUBS else 0
 
     def _side(self) -> tuple[int, int]:
-        heard = self._members.heard_since(self._agenda.now - 2 * EPOCH_S)
+        heard = self._members.heard_since(self._agenda.now - WORD_S)
         return heard, heard & self._hearing.company(self._agenda.now)
 
     def _waits(self, one: Pending) -> bool:
@@ -169,7 +169,7 @@ class Gathering:
     def _list_number(self) -> int:
         """0 unless all of this side has the same list."""
         number = self._members.seating.number
-        epochs = self._members.epochs_since(self._agenda.now - 2 * EPOCH_S)
+        epochs = self._members.epochs_since(self._agenda.now - WORD_S)
         return number if all(e.oldest_list == number == e.newest_list for e in epochs) else 0
 
     def on_carry(self, link: Neighbour, carry: Carry) -> None:

@@ -6,7 +6,7 @@ from typing import Final
 from hivewise.routing.greetings import Member
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.presence import Epoch
-from hivewise.routing.ring import FIRST_LISTED, Ring, Seating
+from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, Ring, Seating
 from hivewise.routing.rpc.neighbour import Neighbour
 
 
@@ -32,6 +32,11 @@ class Membership:
     def known(self) -> int:
         """The hubs that are in the directory."""
         return self._mesh.directory.known
+
+    @property
+    def everyone(self) -> int:
+        """All that may be keeping zones, by any list in use."""
+        return self.seating.counted | self.present | VOLUNTEERS
 
     @property
     def initialised(self) -> bool:
