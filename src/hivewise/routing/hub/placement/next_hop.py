@@ -78,12 +78,12 @@ class Ways:
         """A neighbour that should have its own link to that hub, and has not been visited."""
         if self._members.is_late(seat):
             return None
-        links = [link for link in self._members.peers if link.may_reach(seat) and link.usable]
-        links = [link for link in links if link.seat >= 0 and link.seat not in (seat, *visited)]
-        if not any(link.linked for link in links):  # on a long list, hubs do not say
+        told = [link for link in self._members.peers if link.linked]
+        if not told:  # on a long list, hubs do not say
             return self._source(seat, visited)
-        links = [link for link in links if link.linked]
-        return min(links, key=lambda link: 3 * link.fault + link.rtt_s + link.late)
+        links = [link for link in told if link.may_reach(seat) and link.usable and link.seat >= 0]
+        links = [link for link in links if link.seat != seat and link.seat not in visited]
+        return min(links, key=lambda link: 3 * link.fault + link.rtt_s + link.late, default=None)
 
     def detour(self, seat: int, visited: list[int]) -> Neighbour | None:
         """The first step. A message that has had its relay follows word of that hub."""
