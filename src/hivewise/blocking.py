@@ -307,5 +307,6 @@ class BlockingClient:
     erase_fully = _blocking(Client.erase_fully)
     control = _blocking(Client.control)
     notify = _blocking(Client.notify)
+    sync = _blocking(Client.sync)
     reload = _blocking(Client.reload)
     init = _blocking(Client.init)

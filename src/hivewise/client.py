@@ -33,7 +33,7 @@ from hivewise.api.encoding import (
     encode_rows,
 )
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
-from hivewise.api.notices import Notice
+from hivewise.api.notices import Budget, Notice, Synced
 from hivewise.api.questions import (
     HOP_LIMIT,
     Route,
@@ -290,6 +290,13 @@ class Client(AskingClient[CallLine]):
         Optional. The node then mends its links at once, and not only when it has missed a reply.
         """
         return await self._call("POST", "notify", Status, Notice(event), timeout_s=5)
+
+    async def sync(self, budget_s: float) -> Synced:
+        """Deposits what is due, and returns at the receipt or when the budget ends.
+
+        It does for `woke` and `will_sleep` too. Call it again at the result's `next_run_at`.
+        """
+        return await self._call("POST", "sync", Synced, Budget(budget_s), max(budget_s, 0) + 5)
 
     async def reload(self) -> Status:
         """Has the node read its map, certificates and revocations again, as SIGHUP does."""

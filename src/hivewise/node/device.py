@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
+from math import inf
 from typing import Final, TypeVar
 
 import msgspec
@@ -89,6 +90,8 @@ class Device:
         self.desk.own_nearby = self._own_nearby
         editions.turn, editions.on_doubt = self.driver, self._doubt
         editions.authorities = lambda: self.peering.credentials.authorities
+        self.enrolment_due_in_s: Callable[[], float] = lambda: inf
+        self.before_sleep: Callable[[], None] = lambda: None
         self._needs_restart: list[str] = []
         self._reloaded: list[str] = []
         """The settings that the last reload changed."""
@@ -104,7 +107,7 @@ class Device:
         self._trips_turn = asyncio.Lock()
         """Keeps observations, rides and erasures in the order in which they came."""
         self._store_changed, self._model_changed = asyncio.Event(), asyncio.Event()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[object]] = set()
 
     async def start(self) -> None:
         await self.peering.load()
@@ -220,6 +223,18 @@ class Device:
                 f"{error}. The change is in force, and will be saved once the disk allows;"
                 " if the node restarts before that, make it again"
             )
+
+    async def notify(self, event: routing.Event) -> None:
+        if event == "will_sleep" and self.config.kind == "phone":
+            self.before_sleep()
+        await self.peering.notify(event)
+
+    async def bring_model_up_to_date(self) -> bool:
+        """At once, as timers stand still in a sleep. Returns whether routing has heard of all."""
+        if self.desk.today != self._store.today or self._store.next_release_in_s <= 0:
+            await self._change(partial(self._store.tend, self.desk.today))
+        await self.archive.catch_up()
+        return await self._look_ahead() and not (self._store.is_busy or self._store.unsaved)
 
     def init(self) -> None:
         """Tells a hub that its network is new, so that it need not label its first answers."""
@@ -557,7 +572,7 @@ class Device:
             tended_at = time.monotonic()
             retry_s = max(RETRY_S, 10 * (tended_at - began))
 
-    async def _keep_ahead(self, first_look: asyncio.Task[None]) -> None:
+    async def _keep_ahead(self, first_look: asyncio.Task[bool]) -> None:
         """Soon after each change, since the app may run for only seconds. Ever less soon while
         changes keep coming, since each look may have every zone deposited again."""
         await first_look
@@ -569,17 +584,23 @@ class Device:
             await asyncio.sleep(max(rest_s, 10 * (time.monotonic() - began)))
             rest_s = min(2 * rest_s, UPKEEP_S) if self._model_changed.is_set() else 1.0
 
-    async def _look_ahead(self) -> None:
-        """A phone may be asleep at midnight, so its deposits say what will change then."""
+    async def _look_ahead(self) -> bool:
+        """A phone may be asleep at midnight, so its deposits say what will change then.
+
+        Returns False if that must be tried again.
+        """
         if self.config.kind == "phone" and self.config.today is None:
             try:
                 contexts = await self.archive.look_ahead(self.desk.calendar)
             except Exception:
-                return _log.exception("cannot work out the coming midnights")
+                _log.exception("cannot work out the coming midnights")
+                return True
             if contexts is None:
                 self._model_changed.set()
-            elif contexts:
+                return False
+            if contexts:
                 self._tell_router(contexts)
+        return True
 
     def _tend_again_s(self, retry_s: float) -> float:
         if self._store.delay or self._store.unsaved:

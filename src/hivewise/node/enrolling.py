@@ -111,6 +111,10 @@ class Enrolling:
     async def keeping(self, device: Device) -> AsyncIterator[None]:
         if device.peering.credentials.identity.lacks_pseudonym:
             self._notes.due_at = 0.0
+        peering = device.peering
+        device.enrolment_due_in_s = lambda: (
+            _RETRY_S if peering.service_failure else self._due_in_s(peering.credentials)
+        )
         task = asyncio.create_task(self._keep(device))
         try:
             yield

@@ -1,10 +1,11 @@
 """A node's data folder: its lock, and the small files that lie beside the store."""
 
+import errno
 import os
 import re
 import secrets
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Final
 
@@ -24,21 +25,36 @@ class Folder:
         """Made before the store, and never written."""
 
     @contextmanager
-    def lock(self) -> Iterator[None]:
-        """Held until the block is left, or the process ends in any way."""
+    def lock(self) -> Iterator[Callable[[], None]]:
+        """Keeps other nodes out until the block is left, or the process ends in any way.
+
+        iOS kills an app that sleeps with a file lock. So the function that this yields swaps the
+        lock for the reading end of a named pipe, which another node can detect just as well.
+        """
         import fcntl  # here, since a client uses this module on systems that have none
 
+        def swap() -> None:
+            with suppress(OSError):  # it has swapped already, or the disk refuses: the lock stays
+                os.mkfifo(pipe, 0o600)
+                end = os.fdopen(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb")
+                keep_from_children(held.enter_context(end))
+                held.callback(pipe.unlink, missing_ok=True)  # before its end is closed
+                fcntl.flock(file, fcntl.LOCK_UN)
+
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with self.lock_file.open("ab") as file:
+        pipe, in_use = self.path / "in-use", f"another node is using the data folder {self.path}"
+        with self.lock_file.open("ab") as file, ExitStack() as held:
             try:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
-                raise Unavailable(f"another node is using the data folder {self.path}") from None
+                raise Unavailable(in_use) from None
             keep_from_children(file)
-            try:
-                yield
-            finally:
-                fcntl.flock(file, fcntl.LOCK_UN)  # a new child may not yet have let go of it
+            held.callback(fcntl.flock, file, fcntl.LOCK_UN)  # a new child may not yet have let go
+            if _has_reader(pipe):
+                raise Unavailable(in_use)
+            if pipe.exists():  # its node was killed
+                pipe.unlink(missing_ok=True)
+            yield swap
 
     def identity(self) -> str:
         """Tells this folder from a copy of it, which has the same token and URL."""
@@ -74,6 +90,16 @@ class Folder:
         token = secrets.token_hex(24)
         replace(self.path / name, f"{token}\n")
         return token
+
+
+def _has_reader(pipe: Path) -> bool:
+    try:
+        os.close(os.open(pipe, os.O_WRONLY | os.O_NONBLOCK))
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENXIO):
+            raise
+        return False
+    return pipe.is_fifo()  # a backup may have made a plain file of it
 
 
 def replace(path: Path, text: str) -> None:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from math import inf
 from random import Random
 from typing import Final, Literal, Protocol, TypeAlias
 
@@ -233,6 +234,10 @@ class Status:
     """While a change has no receipt: how much longer the old answers may be served."""
     epoch: int | None = None
     """Of a hub's disk."""
+    rest_s: float = inf
+    """How long a phone may now sleep and keep its deposits. It is 0 while any is due."""
+    viewed_at: float = inf
+    """When a phone sent the latest check-in that a hub has answered."""
 
 
 class Router(Protocol):

@@ -340,5 +340,8 @@ class Peer:
         if isinstance(role, Hub):
             status.warnings += role.tables.warnings()
             status.epoch = role.tables.past.annals.disk
+        elif not alone:
+            status.rest_s = depositing.rest_s()
+            status.viewed_at = max([-inf] + [home.viewed_at for home in role.homes.all.values()])
         status.warnings += depositing.warnings()
         return status

@@ -107,6 +107,11 @@ class Following:
     def map_file(self) -> Path:
         return self._shelf.path_of(name_of(self.ids.city))
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether it is taking a newer edition, and has not failed to."""
+        return self._notices.chosen != self._notices.held and "chosen" not in self._failures
+
     def may_misfile(self) -> bool:
         """Whether its trips may lie under the wrong hours, so that its answers need a label."""
         return self._notices.has_other_rules

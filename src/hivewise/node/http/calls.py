@@ -25,7 +25,7 @@ from hivewise.api.encoding import check_not_rounded
 from hivewise.api.errors import BadObservations, BadRequest, Conflict
 from hivewise.api.fleet import Fleet
 from hivewise.api.many import Questions
-from hivewise.api.notices import Notice
+from hivewise.api.notices import Budget, Notice, Synced
 from hivewise.api.questions import Question, Route
 from hivewise.api.replies import Reply, Trip
 from hivewise.api.rides import Ride, Trace
@@ -36,6 +36,7 @@ from hivewise.files.times import period_edge
 from hivewise.model.areas import Area
 from hivewise.model.observation import Observation
 from hivewise.model.plausibility import check_possible
+from hivewise.node import syncing
 from hivewise.node.device import Device
 from hivewise.node.fleet.survey import fleet
 from hivewise.node.http import bodies
@@ -244,8 +245,13 @@ async def control(device: Device, changes: Switches) -> Controls:
 
 async def notify(device: Device, notice: Notice) -> Status:
     """Say that the phone has woken, will sleep or has changed network."""
-    await device.peering.notify(notice.event)
+    await device.notify(notice.event)
     return device.status()
+
+
+async def sync(device: Device, budget: Budget) -> Synced:
+    """Deposit what is due, within a budget, and say when the node next needs to run."""
+    return await syncing.sync(device, budget.budget_s)
 
 
 async def reload(device: Device, _: None) -> Status:
@@ -289,6 +295,7 @@ CALLS: Final = (
     Call("POST", "/v1/erase", erase, WrittenErasure, Erased, max_body_bytes=1 << 20),
     Call("PATCH", "/v1/controls", control, Switches, Controls),
     Call("POST", "/v1/notify", notify, Notice, Status),
+    Call("POST", "/v1/sync", sync, Budget, Synced),
     Call("POST", "/v1/reload", reload, None, Status),
     Call("POST", "/v1/init", init, None, Status),
 )

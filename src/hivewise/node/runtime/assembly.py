@@ -68,7 +68,7 @@ async def serve(
                 await enrolling.prepare()
         credentials = Credentials.load(config.credentials)
         with _setting("data", config.data):
-            closing.enter_context(folder.lock())
+            unlock = closing.enter_context(folder.lock())
             token, ask_token = folder.token(), folder.token("ask-token")
         editions = Following(config, credentials.authorities)
         archive = await Archive.load(config, editions.ids, editions.held.calendar, hooks)
@@ -81,6 +81,7 @@ async def serve(
         router = router or Peer
         device = Device(config, editions, credentials, archive, sock, router, hooks)
         device.desk.admitted = lambda: device.peering.admitted
+        device.before_sleep = unlock
         closing.callback(device.driver.close)
         if config.tcp_port and config.kind == "fog":
             with _setting("tcp_port", config.tcp_port):

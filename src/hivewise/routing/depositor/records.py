@@ -46,6 +46,8 @@ _LONGEST_WAIT_S: Final = 3600.0
 _HIGHEST: Final = 1 << 61
 """No clock gives a higher number, and to outbid one could leave the wire's range."""
 _LOWEST: Final = 1
+_ALL_DUE: Final = 0.4
+"""A share of the lease that is past any zone's renewal, and half of the least that one lasts."""
 _TRIES_KEPT: Final = 6
 _SHORT_BACKLOG: Final = 256
 """Up to so many waiting zones are all named in each batch, as a hub of 0.7.0 needs."""
@@ -619,6 +621,15 @@ class Depositing:
     def shared_s(self) -> float | None:
         """While a change has no receipt: how much longer what it replaces may be served."""
         return self._ledger.shared_s(self._is_filing or bool(self._unreviewed))
+
+    def rest_s(self) -> float:
+        """Until all that was sent together is due, so that one run renews it and not one each."""
+        now, lease_s = self._agenda.now, self._terms[0] if self._terms else 0.0
+        turns = [own.turn for own in self.zones.values() if own.contexts]
+        if self.due_at <= now or self.unsettled or not all(turn.safe for turn in turns):
+            return 0.0
+        oldest = min([inf] + [turn.sent_at for turn in turns])
+        return max(oldest + _ALL_DUE * lease_s - now, 0.0) if lease_s else inf
 
     def warnings(self) -> list[str]:
         return [f"the hubs refuse this device's answers: {self.refused}"] if self.refused else []
