@@ -91,3 +91,58 @@ class Apart:
 
     def broken(self, s: State) -> bool:
         return s.owed_s >= 0 and not self.pair.ask(s.pair, "labels")
+
+
+class Listener:
+    """A hub that is well, second by second."""
+
+    def __init__(self, rule: Rule) -> None:
+        self.now, self.pleas = 0.0, rule.Pleas()
+
+    def key(self) -> tuple:
+        return (self.pleas,)
+
+    def run(self, is_told: bool) -> None:
+        self.now += 1
+        if is_told and self.pleas.lasts("expert", self.now):
+            self.pleas.heed([ZONE], self.now)
+        self.pleas.zones(self.now)
+
+    def marks(self) -> bool:
+        return ZONE in self.pleas.zones(self.now)
+
+
+class Pleadings:
+    """A phone pleads with a hub that it cannot call, and any of its pleas may be lost.
+
+    The claim: once two have come that are `NEEDED_S` to `PLEADS_S` apart, the hub marks the zone
+    in that second and the next, so that an epoch carries it. It marks none for pleas that all came
+    in under `NEEDED_S`, as when a cut ends.
+    """
+
+    modules = (RULE, APART)
+    PLEADS_S = GRACE_S - 2
+    NEEDED_S = 3
+    """What is left of the grace after being stranded for 3 s, a delay of 3 s and an epoch."""
+
+    class State(NamedTuple):
+        hub: int
+        first_s: int = -1
+        """Since its first plea came."""
+        lasted: bool = False
+        owed_s: int = -1
+
+    def __init__(self, rule: Rule) -> None:
+        self.hub = Machine(Listener(rule), 2 * GRACE_S)
+        self.start = self.State(self.hub.start)
+
+    def after(self, s: State):
+        for is_told in (False, True) if s.first_s < self.PLEADS_S else (False,):
+            first_s = min(s.first_s + (is_told or s.first_s >= 0), self.PLEADS_S)
+            counts = is_told and first_s >= self.NEEDED_S
+            hub, owed_s = self.hub.do(s.hub, "run", is_told), 1 if counts else max(s.owed_s - 1, -1)
+            yield f"{is_told=}", self.State(hub, first_s, s.lasted or counts, owed_s)
+
+    def broken(self, s: State) -> bool:
+        marks = self.hub.ask(s.hub, "marks")
+        return not marks if s.owed_s >= 0 else marks and not s.lasted

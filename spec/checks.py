@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from spec.apart import Apart
+from spec.apart import Apart, Pleadings
 from spec.explore import Verdict, explore
 from spec.lists import Lists, Rosters, Successions
 from spec.origins import Origins
@@ -80,6 +80,7 @@ SIZES: dict[type, list[Size]] = {
     Clocks: [FEW_RESET, MOST_RESET, {"keepers": 4, "reset": 1}, HURRIED, HURRIED | {"keepers": 2}],
     Witnesses: [RELAY, KEEPER, ASKER],
     Apart: [LINKED, NUDGED, IN_A_GROUP, apart("link", "restart"), apart("nudges", "restart")],
+    Pleadings: [{}],
 }
 """The quick one comes first."""
 

@@ -1,6 +1,6 @@
 """Every clause of the rule, with the model and the size that are broken without it."""
 
-from spec.apart import Apart
+from spec.apart import Apart, Pleadings
 from spec.checks import (
     AGED,
     AND_BACK,
@@ -211,6 +211,8 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     ),
     "a phone that cannot get in calls for help": (Apart, Without(step="call for help"), NUDGED),
     "a warning is heeded": (Apart, Without("if is_quiet and ", "if "), NUDGED),
+    "pleas count only if they last": (Pleadings, Without("now >= began_at + for_s", "True"), {}),
+    "an epoch carries them": (Pleadings, Without("zones, now + 2 * EPOCH_S", "zones, now"), {}),
 }  # fmt: skip
 
 

@@ -84,6 +84,7 @@ FIELDS = {
     "zones",
     "Speaks": "protocol direct account has_most",
     "TooSlow": "",
+    "Unheard": "zones",
     "Account": "for_ms zones live own",
     "Passed": "id left_ms to question path seats known",
     "Carried": "id left_ms node ask onward",

@@ -32,17 +32,3 @@ def test_every_box_loses_most_packets(struck):
         town.publish("bob", {ROAD: 0.95})
         town.run(GRACE_S)
         should(town.status("bob").shared_s is None, f"no receipt, on seed {seed}")
-
-
-@pytest.mark.long
-@unless_spared("967: a phone may not get one exchange through to any box within the grace")
-def test_a_phone_and_four_of_five_boxes_lose_most_packets(struck):
-    for seed in range(1, 601 if struck else 5):
-        town = Town(5, seed=seed)
-        town.said_for(3, "bob")
-        town.impair("bob", *town.all_boxes[1:] * struck, **HEAVY_LOSS)
-        town.run(2.5)
-        town.publish("bob", {ROAD: 0.95})
-        town.run(GRACE_S + 0.02)
-        vouched = [node for node, reason in map(town.says, town.keepers()) if reason is None]
-        should(set(vouched) <= {"bob"}, f"a label is missing, on seed {seed}")

@@ -5,6 +5,7 @@ import pytest
 from hivewise.routing.params import GRACE_S
 from tests.deposits.town import ROAD, Town
 from tests.known.issues import should, unless_spared
+from tests.sim.test_pleas import kept_out
 
 
 @pytest.mark.parametrize("which", [["new"], ["f0", "f1"]], ids=["a new box", "a pair"])
@@ -22,20 +23,17 @@ def test_boxes_that_only_phones_reach_cost_no_label(which, struck):
     should(said == {("ann", None)}, f"the replies were {said}")
 
 
-@pytest.mark.parametrize("case", ["a slow phone", "a slow box that restarts", "a slower box"])
-@unless_spared("1920, a phone that delay keeps from every box can be missed with no label")
-def test_a_phone_that_delay_keeps_out_has_its_label(case, struck):
-    town = Town(4)
-    box, *well = town.all_boxes
-    town.run(GRACE_S)
-    town.sever(["bob"], well)
-    if struck:
-        slow = "bob" if case == "a slow phone" else box
-        town.impair(slow, delay_s=3.0 if case == "a slower box" else 1.5)
-    if case == "a slow box that restarts":
-        town.kill(box)
-        town.start(box)
-    town.publish("bob", {ROAD: 0.99})
-    town.run(GRACE_S)
+@pytest.mark.parametrize(
+    ("slow", "delay_s", "more"),
+    [
+        ("phone", 4.5, {}),
+        ("phone", 2.5, {"has_ticket": False}),
+        ("box", 4.0, {}),
+        ("box", 2.5, {"restarts": True}),
+    ],
+)
+@unless_spared("1920, a phone that a very long delay keeps out can be missed with no label")
+def test_a_phone_that_delay_keeps_out_has_its_label(slow, delay_s, more, struck):
+    town, well = kept_out(1, slow, delay_s * struck, **more)
     missed = [one for one in town.load(well, [ROAD], 4, 5) if one.vouched and one.node != "bob"]
     should(not missed, f"{len(missed)} labels were missing")

@@ -74,6 +74,7 @@ class Node:
     def __init__(self, network, credentials, address, **options):
         self.network, self.address = network, address
         self.sessions, self.inboxes, self.failed, self.nudges = [], [], [], []
+        self.words = []
         self.greeting = None
         self.unix_s = time.time()
         self.wire = SecureWire(
@@ -96,6 +97,9 @@ class Node:
 
     def nudged(self, address, token):
         self.nudges.append((address, token))
+
+    def told(self, token, sealed):
+        self.words.append((token, sealed))
 
     def wants(self, question):
         return True

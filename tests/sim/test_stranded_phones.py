@@ -27,6 +27,22 @@ def test_a_box_at_a_new_address_calls_a_dialable_phone_that_no_other_can_reach(s
     assert {one.node for one in ask_for(story, "f0", 3)} == {"p0"}
 
 
+@pytest.mark.parametrize("after_s", [0, 1, 2, 3, 4])
+def test_a_phone_hears_of_a_new_box_as_soon_as_its_entry_does(seed, after_s):
+    story = town(seed, boxes=1)
+    story.ask("ann", ROAD)
+    story.run(after_s)
+    story.add_box("new")
+    known = story.devices["f0"].router.role.mesh.directory.members
+    story.run_until(lambda: len(known) == 2, 5, 0.05)
+    story.run(0.3)
+    story.sever(["ann"], ["f0"])
+    story.run(TRUST_S)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(GRACE_S)
+    assert {one.node for one in ask_for(story, "bob", 3)} == {"ann"}
+
+
 def test_a_new_box_that_has_lost_the_old_ones_calls_a_restored_dialable_phone(seed):
     story = town(seed, boxes=1, phones=3)
     story.publish("p2", {ROAD: 0.9})

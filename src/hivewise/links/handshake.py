@@ -15,6 +15,9 @@
     RESUME (nonce, note, ticket)      ->    opens
     opens                             <-    RESUMED, and data
 
+    A word that needs no session, for a path on which no handshake ends
+    TELL (nonce, word, ticket)        ->    or on to the hub whose ticket it is
+
 A dialler that hears nothing sends a small KNOCK, for a COOKIE. Only the dialler resends. The
 answerer sends one packet for one packet, and never a larger one. LATER and BUSY name the caller's
 turn, before which it sends nothing.
@@ -76,6 +79,7 @@ class Kind(IntEnum):
     CLONE_FOUND = 14
     NUDGE = 15
     GONE = 16
+    TELL = 17
 
 
 class Note(msgspec.Struct, array_like=True, gc=False):

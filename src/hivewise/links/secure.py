@@ -21,13 +21,19 @@ from hivewise.links.handshake import (
     ID_BYTES,
     MAGIC,
     MAX_ANSWERING,
+    NONCE_BYTES,
     RUN_BYTES,
     VERSION,
     Kind,
     is_old_knock,
     knock,
     packet,
+    resume_key,
+    seal,
+    sized,
+    split_sized,
     turn_s,
+    unseal,
     version_of,
 )
 from hivewise.links.session import OVERHEAD_BYTES, Intake, SecureSession, Send
@@ -170,6 +176,24 @@ class SecureWire:
 
     def nudge(self, address: Address, token: int) -> None:
         self.send(packet(Kind.NUDGE, token.to_bytes(ID_BYTES)), address)
+
+    def seal(self, address: Address, word: bytes) -> bytes:
+        if (ticket := self._ticket_for(address)) is None:
+            return b""
+        nonce = secrets.token_bytes(NONCE_BYTES)
+        sealed = seal(resume_key(ticket.secret, b"", nonce), Kind.TELL, word)
+        return nonce + sized(sealed) + ticket.sealed
+
+    def unseal(self, sealed: bytes) -> tuple[str, bytes] | None:
+        body, sealed_ticket = split_sized(sealed[NONCE_BYTES:])
+        ticket = self.tickets.read(sealed_ticket)
+        if ticket is None or self.revocations.fault(ticket.peer) is not None:
+            return None
+        word = unseal(resume_key(ticket.secret, b"", sealed[:NONCE_BYTES]), Kind.TELL, body)
+        return None if word is None else (ticket.peer.name, word)
+
+    def tell(self, address: Address, token: int, sealed: bytes) -> None:
+        self.send(packet(Kind.TELL, token.to_bytes(ID_BYTES), sealed), address)
 
     def reload(self, credentials: Credentials) -> None:
         """Use these from now on, and drop the peers that they no longer admit."""
@@ -322,6 +346,8 @@ class SecureWire:
             self._answerer.take(kind, dial_id, body, address)
         elif kind == Kind.NUDGE and self.listener is not None:
             self.listener.nudged(address, int.from_bytes(dial_id))
+        elif kind == Kind.TELL and self.listener is not None:
+            self.listener.told(int.from_bytes(dial_id), body)
         elif kind == Kind.GONE:
             self._receive_gone(int.from_bytes(dial_id) ^ 1, address)
         elif kind in (Kind.CLONE_CHECK, Kind.CLONE_FOUND):

@@ -118,6 +118,9 @@ class Listener(Protocol):
     def nudged(self, address: Address, token: int) -> None:
         """A nudge has come, which anyone could have sent in that address's name."""
 
+    def told(self, token: int, sealed: bytes) -> None:
+        """A sealed word has come, perhaps for another hub. Anyone can forge the token."""
+
 
 class Revocations(Protocol):
     """What the router needs in order to spread the authority's revocations."""
@@ -204,3 +207,12 @@ class Wire(Protocol):
 
     def nudge(self, address: Address, token: int) -> None:
         """One small packet with a number of 64 bits, in the clear. Any node can be sent one."""
+
+    def seal(self, address: Address, word: bytes) -> bytes:
+        """So that only the hub there can read it, and knows whose it is. Empty with no ticket."""
+
+    def unseal(self, sealed: bytes) -> tuple[str, bytes] | None:
+        """Its sender's name, and the word. Anyone can repeat it for as long as the ticket lasts."""
+
+    def tell(self, address: Address, token: int, sealed: bytes) -> None:
+        """One packet with a sealed word, to any hub. It needs no session, and gets no reply."""

@@ -10,6 +10,9 @@ only the zones in it. With no account, the box is a witness against all of them.
 A box may answer pings and yet be too slow or busy for a link. Phones then ask it by a nudge, and it
 *warns* them unless its account is empty. That reply gets through wherever a ping's would.
 
+A path may be too slow or lossy for any handshake. So a stranded phone also *pleads*: it names its
+zones in single sealed packets. A hub that keeps getting them has those zones' keepers label.
+
 `spec/apart.py` checks this module. journal/sick-boxes.md has the reasons.
 """
 
@@ -30,6 +33,9 @@ COMPANY_S: Final = 2 * EPOCH_S
 """A hub that is cut off loses sight of the others over an epoch, and not all at once."""
 MOST_ZONES: Final = 256
 """An account that would name more is not given."""
+PLEADING_S: Final = 2.75
+"""Pleas count once they have come for so long. With less, a phone that gets in slowly would cost
+labels. With more, a path of 3 s would miss the grace."""
 
 # The tokens of nudges. An enquiry adds the number of the latest list that the phone knows of.
 STRANDED: Final = 1
@@ -94,6 +100,30 @@ class Harbour:
             if len(zones) > MOST_ZONES:
                 return None
         return None if now < self._since else (min(now - self._since, 2 * TRUST_S), sorted(zones))
+
+
+class Pleas:
+    """The zones of phones that keep pleading."""
+
+    def __init__(self) -> None:
+        self._runs: dict[str, tuple[float, float]] = {}
+        """When each one's pleas began, and when the latest came."""
+        self._until: dict[int, float] = {}
+
+    def lasts(self, teller: str, now: float, for_s: float = PLEADING_S) -> bool:
+        """Notes a plea, and returns whether it counts."""
+        began_at, _ = self._runs.get(teller, (now, now))
+        self._runs[teller] = began_at, now
+        return now >= began_at + for_s
+
+    def heed(self, zones: Collection[int], now: float) -> None:
+        """They are kept until an epoch has surely carried them to their keepers."""
+        self._until.update(dict.fromkeys(zones, now + 2 * EPOCH_S))
+
+    def zones(self, now: float) -> set[int]:
+        self._runs = {teller: run for teller, run in self._runs.items() if now < run[1] + GRACE_S}
+        self._until = {zone: until for zone, until in self._until.items() if now < until}
+        return set(self._until)
 
 
 def _lately(times: dict[int, float], now: float) -> dict[int, float]:

@@ -133,6 +133,17 @@ class Epoch(Part, frozen=True):
     marks: Marks | None = None
 
 
+PLEA_ZONES: Final = 80
+"""So many fit in a packet beside a ticket. A phone with more names them in turns."""
+
+
+class Plea(Part, frozen=True):
+    """It is sealed by a ticket, and needs no link. `apart.Pleas` has the rule."""
+
+    zones: Annotated[list[Zone], Meta(max_length=PLEA_ZONES)]
+    """Where a stranded phone has offers with no receipt."""
+
+
 class Roster(Part, frozen=True):
     """Where a phone that has lost its homes can look for others."""
 

@@ -11,6 +11,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Final, cast
 
+from msgspec import msgpack
+
 from hivewise.lab.sim.medium import Medium, Packet, Station
 from hivewise.lab.sim.processor import FLIGHT_S, SESSION_S
 from hivewise.lab.sim.sessions import SimRevocations, SimSession
@@ -63,6 +65,7 @@ _FLIGHT_BYTES: Final = {
     Kind.NO_TICKET: 12,
     Kind.NUDGE: 12,
     Kind.GONE: 12,
+    Kind.TELL: 160,
 }
 _WITH_NOTE: Final = Kind.RESUME, Kind.FINISH
 _TO_A_CALLER: Final = Kind.COOKIE, Kind.BUSY, Kind.LATER, Kind.WELCOME
@@ -211,6 +214,19 @@ class SimWire:
         if not self.station.is_old:
             self._send_flight(address, 0, Kind.NUDGE, token)
 
+    def seal(self, address: Address, word: bytes) -> bytes:
+        if not self.has_ticket(address) or self.station.is_old:
+            return b""
+        return msgpack.encode((self._disk.tickets[address], self.station.name, word))
+
+    def unseal(self, sealed: bytes) -> tuple[str, bytes] | None:
+        ticket, name, word = msgpack.decode(sealed)
+        is_valid = ticket == self._disk.ticket_key and name not in self._disk.revoked
+        return (name, word) if is_valid else None
+
+    def tell(self, address: Address, token: int, sealed: bytes) -> None:
+        self._send_flight(address, 0, Kind.TELL, (token, sealed), more=len(sealed))
+
     def receive(self, sender: Station, packet: Packet) -> None:
         own_id, number = packet[3], packet[4]
         if number > 0:
@@ -225,6 +241,9 @@ class SimWire:
         elif -number == Kind.NUDGE:
             if self.listener is not None:
                 self.listener.nudged(packet[6], packet[5])
+        elif -number == Kind.TELL:
+            if self.listener is not None:
+                self.listener.told(*packet[5])
         elif -number == Kind.GONE:
             session = next((s for s in self.sessions.values() if s.their_id == packet[5]), None)
             if session is not None and self.listener is not None:

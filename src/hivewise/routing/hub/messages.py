@@ -7,7 +7,7 @@ from typing import Annotated, Final, TypeAlias
 from msgspec import Meta
 
 from hivewise.model.context import Context
-from hivewise.routing.greetings import Count, Dialable, Milliseconds, Seat, Zone
+from hivewise.routing.greetings import PLEA_ZONES, Count, Dialable, Milliseconds, Seat, Zone
 from hivewise.routing.interface import Answer, Timed
 from hivewise.routing.messages import (
     Account,
@@ -54,6 +54,12 @@ class TooSlow(Message, tag=107):
     """A stranded phone is calling the sender, which is too slow to take the call. An epoch could
     not say so, since it may be over before it arrives.
     """
+
+
+class Unheard(Message, tag=109):
+    """A phone's plea, from a hub that hears no other and so has no epoch to put it in."""
+
+    zones: Annotated[list[Zone], Meta(max_length=PLEA_ZONES)]
 
 
 class Passed(Request, tag=97):
@@ -291,4 +297,4 @@ class Annals(Message):
     """The rest of `succession`. Release 0.8.0 wrote none, and went by the calendar."""
 
 
-ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, TooSlow, Passed, Carried, Post
+ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, TooSlow, Unheard, Passed, Carried, Post

@@ -32,6 +32,7 @@ from hivewise.routing.hub.answer.present_times import Timing
 from hivewise.routing.hub.answer.query import Judged
 from hivewise.routing.hub.entry.old_callers import OldCallers
 from hivewise.routing.hub.entry.phones import Riders
+from hivewise.routing.hub.entry.pleas import Pleading
 from hivewise.routing.hub.entry.receipts import FEW_HUBS, Intake
 from hivewise.routing.hub.forward.question import Serving
 from hivewise.routing.hub.forward.route import Splitting
@@ -128,6 +129,7 @@ class Hub:
         self._splitting = Splitting(parts, members, ways, self._serving, self.copies.has_copy_for)
         self._riders.add_load, self._riders.recalled = visits.add_load, memory.roster
         self._serving.follow_up = live.follow_up
+        self._pleading = Pleading(host, links, members, keepers, mesh.listening.harbour)
         self._door, self._old_callers = Door(host.agenda, host.wire), OldCallers(host, links)
         ways.deliver, mesh.on_presence = self._deliver, self._presence_changed
         mesh.listening.on_backlog = self._await_backlog
@@ -137,7 +139,7 @@ class Hub:
         self._volunteers = Volunteers(host, mesh)
         self._strangers, self._has_roster = strangers, False
         self._memory, self._saved = memory, (-1, False, False, 0)
-        self._placed_for = -1
+        self._placed_for = self._told_of = -1
         self._review_at = self._sweep_at = self._report_at = self._nudged_at = -inf
         self._alone_at, self._sure_at, self._retire_at = now, now, inf
         self._needy: list[int] = []
@@ -148,6 +150,7 @@ class Hub:
         """Once it is the links' role."""
         self._parts.depositing.on_change = self._deposit
         self._parts.links.endpoint.on_nudge = self._nudged
+        self._parts.links.endpoint.on_word = self._pleading.on_plea
         self._parts.links.greet_all()
         for link in self._parts.links.all.values():
             self.linked(link)
@@ -162,6 +165,7 @@ class Hub:
             m.Carry: partial(self._timely, self._riders.gathering.on_carry),
             m.Hearsay: partial(self._put_off, self._riders.heeding.on_hearsay),
             m.Elsewhere: self._on_elsewhere,
+            h.Unheard: partial(from_hub, self._pleading.on_unheard),
             h.Speaks: self._on_speaks,
             h.TooSlow: partial(from_hub, lambda link, word: self.mesh.listening.doubt_all()),
             h.Passed: partial(from_hub, self._serving.on_passed),
@@ -205,6 +209,7 @@ class Hub:
         self.copies.stop()
         self.tables.filing.slices.stop()
         self._parts.depositing.on_change = lambda: None
+        self._parts.links.endpoint.on_word = lambda seat, sealed: None
 
     def memory(self) -> Memory:
         """Its neighbours will tell it where the other hubs are."""
@@ -303,11 +308,12 @@ class Hub:
 
     def answered(self, address: Address) -> None:
         self.mesh.linking.answered(address)
+        self._pleading.answered(address)
 
     def _nudged(self, address: Address, token: int) -> None:
         """A box that this volunteer has never heard of may be calling. Anyone can forge that."""
         if token == STRANDED:
-            self.mesh.listening.harbour.was_called(self._agenda.now)
+            self._pleading.on_nudge(address)
         elif token >= ENQUIRY:
             self._riders.on_enquiry(address, token - ENQUIRY)
         elif self.mesh.seat < FIRST_LISTED and self._agenda.now >= self._nudged_at + EPOCH_S:
@@ -412,11 +418,13 @@ class Hub:
         mesh.load, mesh.phones = load.percent, len(self._riders.zones)
         mesh.owed = self._intake.kept_waiting()
         mesh.behind, mesh.given_up, mesh.zones = self._intake.overdue()
-        if self._hidden is None:
+        pleaded, keepers = self._pleading.overdue()
+        if self._hidden is None or pleaded is None:
             mesh.owed = self._members.everyone
-        elif self._hidden:  # to the keepers, that is a backlog which will never come
-            mesh.behind = mesh.given_up = self._members.everyone
-            mesh.zones = reduce(or_, map(zone_marks, self._hidden), mesh.zones)
+        elif hidden := self._hidden | pleaded:  # to the keepers, a backlog which will never come
+            keepers = self._members.everyone if self._hidden else keepers
+            mesh.behind, mesh.given_up = mesh.behind | keepers, mesh.given_up | keepers
+            mesh.zones = reduce(or_, map(zone_marks, hidden), mesh.zones)
         self._sure_at = self._sure_at if self.tables.lacks_own() else now
         mesh.troubled = now > self._sure_at + GRACE_S  # so that phones deposit here again
         if self._old_callers.may_be_stranded():
@@ -448,6 +456,9 @@ class Hub:
             self._hidden = self._versions.hidden(self._has_most())
             mesh.of_other_protocol = self._versions.seats()
             self._remember()
+        if mesh.directory.digest != self._told_of:
+            self._told_of = mesh.directory.digest
+            self._riders.note_new_addresses()
         if now >= self._sweep_at:
             self._sweep()
 

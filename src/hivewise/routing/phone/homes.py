@@ -16,6 +16,7 @@ from hivewise.routing.depositor.send_queue import REFRESH_S
 from hivewise.routing.messages import LEVEL, Carry, CheckIn, View
 from hivewise.routing.params import GRACE_S, HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.parts import Parts
+from hivewise.routing.phone.pleas import plead
 from hivewise.routing.phone.search import ROUND_S, Search
 from hivewise.routing.records import MOST_HOMES
 from hivewise.routing.ring import FIRST_LISTED, holds
@@ -383,11 +384,13 @@ class Homes:
             self._stranded_at = self._call_at = now
         elif now >= self._call_at + _FRESH_S / 2:
             self._call_at = now
-            if now > self._stranded_at + STRANDED_S and depositing.unreceipted():
+            if now > self._stranded_at + STRANDED_S and (zones := depositing.unreceipted()):
                 hubs = {*self.search.answering, *self._wanted(False)}
                 hubs -= {home.link.session.address for home in self.usable() if home.view}
                 for to in self._parts.host.random.sample(sorted(hubs), min(len(hubs), _CALLS)):
                     self._parts.host.wire.nudge(to, STRANDED)
+                prompt = {home.link.session.address for home in self._prompt()}
+                plead(self._parts, self.search, zones, self._stranded_at, prompt)
 
     def _stays_put(self, live: bool) -> bool:
         """A move costs the hubs as much as ten questions, and a strained one advises unasked."""

@@ -170,7 +170,7 @@ class Phone:
         self._soon()
 
     def _on_elsewhere(self, link: Neighbour, elsewhere: m.Elsewhere) -> None:
-        if not self.homes.usable():
+        if link in self.homes.all or not self.homes.usable():
             self.homes.search.roster = better_roster(elsewhere.roster, self.homes.search.roster, -1)
 
     def _deposit(self) -> None:

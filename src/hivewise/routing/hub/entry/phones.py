@@ -12,7 +12,7 @@ from hivewise.pki.identity import key_mark
 from hivewise.routing.apart import MOST_ZONES, WARNING, Harbour
 from hivewise.routing.depositor.hearsay import Errands
 from hivewise.routing.depositor.send_queue import REFRESH_S
-from hivewise.routing.greetings import in_ms
+from hivewise.routing.greetings import Roster, encode, in_ms
 from hivewise.routing.hub.answer.live_experts import Live
 from hivewise.routing.hub.entry.hearsay import Heeding, as_hearsay
 from hivewise.routing.hub.entry.home_advice import Advice
@@ -25,7 +25,16 @@ from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import LEVEL, Account, CheckIn, Deposit, Receipt, Receipts, View
+from hivewise.routing.messages import (
+    LEVEL,
+    Account,
+    CheckIn,
+    Deposit,
+    Elsewhere,
+    Receipt,
+    Receipts,
+    View,
+)
 from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, PRESENT_S, ROSTER_HUBS, TRUST_S
 from hivewise.routing.records import has_figures, seal_of
 from hivewise.routing.ring import FIRST_LISTED, seats_in
@@ -265,7 +274,6 @@ class Riders:
         check-in may be a minute away.
         """
         members, behind = self._members, self._behind
-        self._note_new_addresses()
         if self.gathering.has_news():
             behind.update(self.zones)
         if members.seat >= FIRST_LISTED and not all(
@@ -284,7 +292,8 @@ class Riders:
             if link.member is None and self._agenda.listened_s(link.heard_at) > _SILENT_S:
                 self._links.endpoint.drop(link)
 
-    def _note_new_addresses(self) -> None:
+    def note_new_addresses(self) -> None:
+        """Phones are told at once, since a cut may be about to leave them only the new box."""
         directory = self._members.directory
         addresses = {(seat, one.address) for seat, one in directory.items() if seat >= FIRST_LISTED}
         new, self._addresses = addresses - self._addresses, addresses
@@ -296,6 +305,8 @@ class Riders:
                 has_news[roster] = not new.isdisjoint(roster_of(roster).hubs)
             if has_news[roster]:
                 self._behind.add(link)
+                if len(new) <= FEW_HUBS:
+                    link.cast(Elsewhere(encode(Roster(sorted(new)))))
 
     def name_standbys(self) -> None:
         """Rosters name the strongest willing phones, which serve a side that has no hub."""

@@ -1,0 +1,83 @@
+"""Stranded phones whose handshakes never end, since the path is too slow or lossy.
+
+A plea names the zones in which a phone has offers with no receipt. It is sealed by a ticket and
+needs no reply, so it arrives wherever one packet can. `apart.Pleas` has the rule.
+"""
+
+from math import inf
+from typing import Final
+
+from hivewise.links.wire import Address
+from hivewise.routing import saved
+from hivewise.routing.apart import STRANDED, Harbour, Pleas
+from hivewise.routing.greetings import Plea
+from hivewise.routing.hub.membership.view import Membership
+from hivewise.routing.hub.messages import Unheard
+from hivewise.routing.hub.placement.keepers import Keepers
+from hivewise.routing.interface import Host
+from hivewise.routing.params import EPOCH_S, GRACE_S, ROSTER_HUBS
+from hivewise.routing.ring import FIRST_LISTED
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.neighbours import Links
+
+_CALLING_S: Final = GRACE_S / 5
+"""A phone that has not called for so long has got in somewhere."""
+_LINKING_S: Final = 0.75
+"""A box that is well has a link in this time, so one that nudges in two rounds is not."""
+
+
+class Pleading:
+    def __init__(
+        self, host: Host, links: Links, members: Membership, keepers: Keepers, harbour: Harbour
+    ) -> None:
+        self._host, self._agenda, self._wire, self._links = host, host.agenda, host.wire, links
+        self._members, self._keepers, self._harbour = members, keepers, harbour
+        self._pleas, self._any_until = Pleas(), -inf
+
+    def overdue(self) -> tuple[set[int] | None, int]:
+        """The zones in which offers may be missed, or None for any, and their keepers."""
+        zones = self._pleas.zones(self._agenda.now) & self._host.city.place_of.keys()
+        seats = {seat for zone in zones for seat in self._keepers.of(zone)}
+        return None if self._agenda.now < self._any_until else zones, sum([1 << s for s in seats])
+
+    def _is_alone(self) -> bool:
+        return self._members.present == 1 << self._members.seat
+
+    def on_plea(self, seat: int, sealed: bytes) -> None:
+        """With a seat, it is sealed for that hub, which the phone cannot reach."""
+        if self._agenda.behind:
+            return  # it still hears the phone's nudges
+        if (reader := self._members.directory.get(seat)) is not None and seat >= FIRST_LISTED:
+            self._wire.tell(reader.address, 0, sealed)
+        elif (word := self._wire.unseal(sealed)) and (plea := saved.read(word[1], Plea)):
+            self._note(word[0], plea.zones)
+
+    def _note(self, phone: str, zones: list[int]) -> None:
+        """A hub that hears no other may be the slow one, so it has no time to lose."""
+        now = self._agenda.now
+        if self._pleas.lasts(phone, now):
+            self._pleas.heed(zones, now)
+        if self._is_alone():
+            self._harbour.was_called(now)
+            for link in [link for link in self._links.all.values() if link.is_fellow]:
+                link.cast(Unheard(zones))
+
+    def on_unheard(self, link: Neighbour, word: Unheard) -> None:
+        self._pleas.heed(word.zones, self._agenda.now)
+
+    def answered(self, address: Address) -> None:
+        """A hub that gets answers and yet no link can pass a call on only by a nudge."""
+        if self._is_alone() and self._agenda.now < self._harbour.called_at + _CALLING_S:
+            self._wire.nudge(address, STRANDED)
+
+    def on_nudge(self, address: Address) -> None:
+        """It names no zone and can be forged, so it counts only in a missing box's name, and not
+        on a list so long that some box is always missing.
+        """
+        members, now = self._members, self._agenda.now
+        for seat, one in members.directory.items() if members.seating.count <= ROSTER_HUBS else ():
+            if one.address == address and seat >= FIRST_LISTED and not members.is_present(seat):
+                if self._pleas.lasts(one.name, now, _LINKING_S):
+                    self._any_until = now + 2 * EPOCH_S
+                return
+        self._harbour.was_called(now)

@@ -1,0 +1,97 @@
+"""A phone that can end no handshake still has its own zones labelled, and no others."""
+
+import pytest
+
+from hivewise.routing.apart import STRANDED
+from hivewise.routing.greetings import Plea, encode
+from hivewise.routing.params import GRACE_S
+from tests.deposits.test_delivery import HEAVY_LOSS
+from tests.deposits.town import ROAD, SPARE, Town
+from tests.sim.town import any_seed
+
+
+def kept_out(seed, slow, delay_s, boxes=4, restarts=False, has_ticket=True):
+    """Bob learns the road well, and can reach only one box. Returns the others too."""
+    town = Town(boxes, seed=seed)
+    box, *well = town.all_boxes
+    town.run(GRACE_S)
+    town.sever(["bob"], well)
+    if not has_ticket:
+        town.kill("bob")
+        town.devices["bob"].wire_disk.tickets.pop(town.devices[box].address)
+        town.start("bob")
+    town.impair(box if slow == "box" else "bob", delay_s=delay_s)
+    if restarts:
+        town.kill(box)
+        town.start(box)
+    town.publish("bob", {ROAD: 0.99})
+    town.run(GRACE_S)
+    return town, well
+
+
+def assert_no_label_is_missing(town, askers):
+    asked = town.load(askers, [ROAD], 4, 5)
+    assert any(one.node for one in asked)
+    assert not [one for one in asked if one.vouched and one.node != "bob"]
+
+
+@any_seed
+@pytest.mark.parametrize(
+    ("delay_s", "more"),
+    [
+        (1.5, {}),
+        (3.0, {"restarts": True}),
+        (0.7, {"has_ticket": False}),
+        (1.5, {"has_ticket": False}),
+    ],
+)
+def test_a_slow_phone_has_its_own_zone_labelled(seed, delay_s, more):
+    town, well = kept_out(seed, "phone", delay_s, **more)
+    assert_no_label_is_missing(town, well)
+    assert "unknown" in {one.outcome.reason for one in town.load(well, [SPARE], 2, 2)}
+
+
+@any_seed
+@pytest.mark.parametrize(("delay_s", "restarts"), [(3.0, False), (1.5, True)])
+def test_a_box_that_is_too_slow_for_the_others_passes_the_call_on(seed, delay_s, restarts):
+    assert_no_label_is_missing(*kept_out(seed, "box", delay_s, restarts=restarts))
+
+
+@any_seed
+@pytest.mark.parametrize("cut_s", [3, 5, 8, 30])
+def test_the_pleas_that_get_through_as_a_cut_ends_cost_no_label(seed, cut_s):
+    town = Town(4, seed=seed)
+    town.run(GRACE_S)
+    heal = town.partition("bob")
+    town.publish("bob", {ROAD: 0.99})
+    town.run(cut_s)
+    heal()
+    town.run(GRACE_S)
+    assert town.said_for(3, "f0") == {("bob", None)}
+
+
+@any_seed
+def test_a_stranger_s_calls_cost_no_label(seed):
+    town = Town(4, seed=seed)
+    wire, box = town.devices["cat"].router.parts.host.wire, town.devices["f0"].address
+    for_another = wire.seal(town.devices["f1"].address, encode(Plea(town.network.city.zones)))
+    assert for_another
+    for _ in range(2 * int(GRACE_S)):
+        wire.nudge(box, STRANDED)
+        wire.tell(box, 0, for_another)
+        town.run(0.5)
+    assert town.said_for(3, "f0") == {("ann", None)}
+
+
+@pytest.mark.long
+def test_a_phone_and_four_of_five_boxes_lose_most_packets():
+    """With no pleas, one seed in 60 lacked its label."""
+    for seed in range(1, 121):
+        town = Town(5, seed=seed)
+        town.said_for(3, "bob")
+        town.impair("bob", *town.all_boxes[1:], **HEAVY_LOSS)
+        town.run(2.5)
+        town.publish("bob", {ROAD: 0.95})
+        town.run(GRACE_S + 0.02)
+        vouched = [node for node, reason in map(town.says, town.keepers()) if reason is None]
+        assert set(vouched) <= {"bob"}, seed
