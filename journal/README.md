@@ -102,6 +102,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [second-test-of-files](second-test-of-files.md) | Other ways into the faults of imports, erases, restores, lulls and days of the week | |
 | [weekdays](weekdays.md) | A day of the week that differs gets its own figures | |
 | [lulls](lulls.md) | A drop that may be school holidays | |
+| [unsettled](unsettled.md) | A label for the first days of a change | |
 | [keys](keys.md) | Slots for trams and coarse answers | |
 | [news](news.md) | Three newer riders against a road's veterans | |
 | [now](now.md) | A road's present time, from fog boxes | |

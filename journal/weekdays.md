@@ -22,7 +22,7 @@ The latest weeks are [also compared by themselves](bugs/1800-new-market-day-is-m
 `tests/model/test_weekdays.py` compares every sum of groups from one step to the next. `lab check` counts the trips behind `weekdays.csv`.
 
 **The keeper** pools each expert's figures for the question's date. It leaves out riders of another day who differ. It labels if nobody else is left, if the most confident is left out and is 35% off, or if all who know the day contradict the pool.
-It labels too if a turn and the day both have figures, since nobody has those of both. A phone of 0.8.0 gets that consensus and label, but its reply's own `seconds` is of the usual days.
+It labels too if a turn and the day both have figures, since nobody has those of both. A phone of 0.8.0 gets that consensus and label, and [since 2122](bugs/2122-old-phone-on-a-market-day.md) the day's `seconds` too.
 A reply that depends on the day is cached by date, and is not lent as a copy, since volunteers of 0.8.0 would give it for any date.
 
 ## What it gains and costs

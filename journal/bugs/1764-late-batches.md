@@ -33,6 +33,11 @@ With rides of 300 fixes, 13 to 21% are left in the first row.
 **What failed.** Dropping each late batch left 57 of 259 legs timed. Asking only that delays do not add up over four batches took waits for delays: on short rides by a recorder that goes by distance,
 91 of 180 legs were wrong, against 7 before and 10 now. Asking that as much time is gained as lost spoiled up to 19% of the steps of real rides that were on time.
 
+**An independent test.** Rides that brake and wait at lights had 12% of their legs wrong, late or not. That was [another cause](2123-batches-that-are-on-time.md), and with it mended, late batches leave 2 to 7% wrong.
+A recorder that writes every 10 m has 8 to 15% wrong, and loses up to a quarter of its waits if its batches are late.
+
+**Proof for that recorder.** A batch holds places 10 m apart and one time. A rider who waited 20 s at its first place and one who waited at its last give the same batch at the same moment, and their two roads have other times. So do a rider who waited and one whose batch was late, until a later batch shows otherwise.
+
 **Left.** A recorder that goes by distance, a ride of under seven batches, and one whose delays happen to be alike, as in two of five made-up rides that were first tried. Only the app has the receiver's times, and the manual asks for them.
 
 **Cost.** The last column: waits are now and then taken for delays.

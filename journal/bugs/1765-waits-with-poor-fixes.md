@@ -24,6 +24,8 @@ Waits of 60 s, where the error is 20 m within 50 to 200 m of the junction, are o
 
 **Left.** Free runs are timed in 159 or 160. So 5 to 8% of such waits are still lost, and a third with a fix every 15 s. Four fixes that lie together 20 m aside are just those of a stop there.
 
+**An independent test.** Rides on Leipzig's streets had six places each where fixes were pushed steadily aside, by about 20 m. Of 135 waits, 131, 124 and 122 were timed, with a fix every 1, 5 and 15 s. With no such places, 99 to 100% were.
+
 **Cost.** 5 more of the 576 stops are believed.
 
 **Test.** `tests/rides/test_misleading.py`. What is left is expected to fail in `tests/known/test_wrong_matches.py`.

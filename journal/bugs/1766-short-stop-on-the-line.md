@@ -18,7 +18,14 @@ A segment does not say that it is a service road, and a new mark would change th
 | Service roads that are missed, for a higher limit | 172 of 5,533 | 4 of 1,556 | 4 of 440 |
 | Streets that are as slow, and so treated alike | 505 of 12,714 | 780 of 9,066 | 28 of 1,759 |
 
-**Left.** A stop on a service road with a higher limit, and one at the kerb of a street, which has the fixes of a queue.
+**At the kerb.** In an independent test on Leipzig's streets, 39 of 40 stops of 170 s were stored as their road's time. Now any road is left untimed if a driver or cyclist stood on it for 150 s, beyond what a jam's pace explains,
+and the 100 m before and after were clear, and the map has nothing to wait for. That leaves 16 of the 40, and 13 for stops of 270 s. It costs Porto's taxis 8 of 51,068 timed legs, and Kubička's tracks 9 of 5,008.
+With 125 s, waits of 150 s at unmarked junctions were lost. A true wait of 3 to 5 minutes on a clear road, as at roadworks' lights, is now lost too.
+
+**Left.** A shorter stop at the kerb or on a service road with a higher limit, and a longer one within 100 m before lights or beside another wait.
+
+**Proof.** A car that stands for a minute at the kerb is within a receiver's error of one that stands in the lane, behind a bus or at lights that the map lacks. One that parks before lights is as near to their queue.
+The fixes and the map are the same, and only one of them is travel time. The service road with a higher limit is not covered: a mark in the map would mend it, and was not built.
 
 **Cost.** A true wait on such a road, as at a barrier, is lost. With the fixes for 1764 and 1765, Porto's taxis have 51,068 timed legs, against 51,069.
 

@@ -7,8 +7,7 @@ two give the same observations, so no design can tell them apart.
 
 **Since 0.9.0.** An estimate is marked `guessed` if a quarter of its trips have no mode and are at walking pace, whichever way they were judged. Its reply is `disputed`,
 unless an estimate with no mark is within 35% of it. Trips that are too many a day for one walker bring no mark. Aarhus's weekday times were given with no mode:
-64 of 9,011 estimates are marked for one device, and 144 of 44,531 when they are dealt to eight. A bicycle is still taken for a car in traffic.
-To refuse slow rides with no mode was not built, since it would drop the jams of every driver whose app gives none.
+64 of 9,011 estimates are marked for one device, and 144 of 44,531 when they are dealt to eight. A ride with no mode is [refused if it is slow all the way](2120-bicycle-with-no-mode.md).
 
 **Found by:** the independent test of the model
 
