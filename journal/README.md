@@ -171,6 +171,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [enrolment-service](enrolment-service.md) | A key that can sign only phones | |
 | [address-families](address-families.md) | Phones on IPv6, and sockets that the system takes back | |
 | [tcp](tcp.md) | Phones whose network blocks UDP, and apps with no Python | |
+| [short-runs](short-runs.md) | `sync`, and a sleep with no file lock | |
 | [embedding](embedding.md) | An embedded node with no socket and no web library | |
 | [flapping-blocks](flapping-blocks.md) | Changes must get wherever heartbeats do | |
 | [two-boxes-backlog](two-boxes-backlog.md) | A thousand phones' first deposits at two boxes | |
