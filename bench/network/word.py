@@ -13,7 +13,8 @@ from collections import Counter
 from collections.abc import Callable
 from itertools import pairwise
 from math import inf
-from typing import Final
+from statistics import mean, median
+from typing import Final, NamedTuple
 
 from hivewise.lab.sim.medium import Station
 from hivewise.lab.sim.story import Story
@@ -26,20 +27,38 @@ HEADER_BYTES: Final = 20 + 8
 _STEP_S: Final = 0.1
 
 
+class Seen(NamedTuple):
+    median_s: float
+    worst_s: float
+    """Until a hub has word of all the others."""
+    steady: float
+    packets: float
+    """That a box sends in a second."""
+    gigabytes: float
+    """That it sends and receives in a day."""
+
+    def __str__(self) -> str:
+        return (
+            f"word: median {self.median_s:.1f} s, worst {self.worst_s:.1f} s; "
+            f"steady {self.steady:.1%}; {self.packets:.1f} packets a second; "
+            f"{self.gigabytes:.2f} GB a day"
+        )
+
+
 def mesh_of(story: Story, name: str) -> Mesh:
     router = story.devices[name].router
     assert isinstance(router, Peer) and isinstance(router.role, Hub)
     return router.role.mesh
 
 
-def formed(boxes: int, seed: int) -> Story:
+def formed(boxes: int, seed: int, calm_s: float = 15) -> Story:
     story = Story(Peer, seed=seed)
     names = [story.fog(f"f{n}", start=False).name for n in range(boxes)]
     for name in names:
         story.start(name)
         story.run(1 / boxes)
     story.settle(120)
-    story.run(15)
+    story.run(calm_s)
     return story
 
 
@@ -94,7 +113,7 @@ FAULTS: Final = {
 """Each returns the sides that are left. Both ends of a link add their delay and loss."""
 
 
-def watch(story: Story, sides: list[list[str]], seconds: float) -> str:
+def watch(story: Story, sides: list[list[str]], seconds: float) -> Seen:
     sent = Counter[str]()
 
     def note(sender: Station, receiver: Station, size: int) -> None:
@@ -123,11 +142,10 @@ def watch(story: Story, sides: list[list[str]], seconds: float) -> str:
         one.hearing.is_steady(story.now + story.devices[n].clock_s) for n, one in meshes.items()
     ]
     each = len(meshes) * seconds
-    return (
-        f"word: median {sorted(full_s or [inf])[len(full_s) // 2]:.1f} s, worst {worst_s:.1f} s; "
-        f"steady {sum(steady) / len(steady):.1%}; {sent['packets'] / each:.1f} packets a second; "
-        f"{2 * sent['bytes'] / each * 86400e-9:.2f} GB a day"
-    )
+    return Seen(
+        median(full_s or [inf]), worst_s, mean(steady), sent["packets"] / each,
+        2 * sent["bytes"] / each * 86400e-9,
+    )  # fmt: skip
 
 
 def main() -> None:

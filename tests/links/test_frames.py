@@ -2,6 +2,7 @@
 
 import pytest
 
+from hivewise.links.frames import PART
 from hivewise.links.link import Link
 from hivewise.links.stream import ACK_DELAY_S
 from tests.links.pair import Note, Pair
@@ -89,3 +90,21 @@ def test_a_link_that_ends_on_a_message_still_acknowledges_it(pair):
     pair.stream("ann", [Note(0)])
     pair.run(1)
     assert (len(anns), len(bobs)) == (1, 1) and pair.link("ann").drained
+
+
+def test_a_large_cast_that_must_not_be_late_arrives_whole_or_never(pair):
+    notes = [Note(number, bytes([number]) * 3000) for number in range(40)]
+    pair.impair("ann", loss=0.1, reordering=0.3, straggle_s=0.02)
+    for note in notes:
+        pair.use("ann", lambda link, note=note: link.cast_now(note))
+        pair.run(0.1)
+    heard = list(pair.bob.heard)
+    pair.run(5)
+    assert 20 < len(heard) < 40 and all(note == notes[note.number] for note in heard)
+    assert pair.bob.heard == heard and not pair.bob.endpoint.malformed
+
+
+@pytest.mark.parametrize(("place", "parts"), [(0, 0), (3, 3), (0, 200)])
+def test_a_part_that_belongs_to_no_cast_is_malformed(pair, place, parts):
+    pair.use("bob", lambda link: link.receive(bytes([PART, 0, 7, 0, 0, 0, 1, place, parts, 0])))
+    assert pair.bob.endpoint.malformed == 1
