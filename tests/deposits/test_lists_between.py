@@ -7,7 +7,7 @@ from hivewise.pki.hublist import IN_USE_S
 from hivewise.routing import saved
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.messages import Annals
-from tests.deposits.operator import LABELS_S, sign
+from tests.deposits.operator import LABELS_S, listed_keepers, sign
 from tests.deposits.town import ROAD, Town
 
 OLD, NEW = ["f0", "f1", "f2"], ["f3", "f4", "f5", "f6"]
@@ -96,12 +96,14 @@ def test_a_side_whose_list_was_passed_over_does_not_vouch_a_month_later():
     town = Town(3, lease_s=0)
     town.run(10)
     backups = {box: town.backup(box) for box in OLD}
+    town.pause("ann", "cat")  # or they would tell the restored boxes of that list
     grow_quietly(town)
     town.partition(*NEW, "bob")
     town.kill(*OLD)
     for box in OLD:
         town.restore(box, backups[box])
     replace_the_new_boxes(town)
+    town.resume("ann")
     town.publish("ann", {ROAD: 0.95})
     town.run(30)
     a_month_passes(town, NEW)
@@ -130,3 +132,32 @@ def test_the_first_boxes_are_not_needed_once_they_have_seen_the_month_out(how):
         a_month_passes(town, [box])
     town.run(15)
     assert all(town.devices[box].router.role.hearing.spell.lasts(town.now) for box in NEW)
+
+
+@pytest.mark.long
+def test_keepers_that_missed_a_long_list_do_not_vouch_with_restored_boxes():
+    """A third are cut off, with all but one of a zone's keepers. Another third join them."""
+    town = Town(66, lease_s=0)
+    town.run(10)
+    *keepers, last = listed_keepers(town)
+    boxes = [*keepers, *(box for box in town.all_boxes if box not in (*keepers, last)), last]
+    stale, expert = boxes[:22], boxes[-2]
+    backups = {box: town.backup(box) for box in boxes[22:44]}
+
+    def change(contents, number):
+        for box in boxes[:44]:
+            contents = contents.retiring(box, number)
+        return contents
+
+    heal = town.partition(*stale, "ann")
+    town.run(10)
+    sign(town, expert, change)
+    town.run(30)
+    town.partition(*stale, *backups, "ann")
+    heal()
+    for box, backup in backups.items():
+        town.restore(box, backup)
+    town.publish(expert, {ROAD: 0.95})
+    town.run(LABELS_S + 10)
+    assert town.status(expert).shared_s is None
+    assert town.says(keepers[0]) == ("ann", "catching_up")

@@ -51,7 +51,7 @@ def test_a_phone_that_lies_about_a_list_gets_no_other_phone_a_receipt():
 
 
 @pytest.mark.parametrize("has_shrunk", [False, True])
-def test_a_phone_keeps_only_a_list_that_some_box_has_left(has_shrunk):
+def test_a_phone_keeps_a_list_only_if_its_boxes_have_changed(has_shrunk):
     town = Town(3)
     sign(town, "f0", lambda old, n: old.retiring("f2", n) if has_shrunk else old.adding([], n))
     town.run(10)
@@ -61,7 +61,7 @@ def test_a_phone_keeps_only_a_list_that_some_box_has_left(has_shrunk):
     assert (homes.settled, homes.signed_list) == (current.number, word * has_shrunk)
 
 
-def test_one_phone_that_knows_of_a_retirement_gets_another_its_receipt():
+def bob_has_a_receipt_by_anns_word():
     town = Town(2)
     town.run(10)
     town.pause("bob")
@@ -76,7 +76,11 @@ def test_one_phone_that_knows_of_a_retirement_gets_another_its_receipt():
         town.publish(phone, {ROAD: 0 if phone == "bob" else 0.7})
     town.run(15)
     assert town.status("ann").shared_s is None
-    assert town.status("bob").shared_s is None
+    return town.status("bob").shared_s is None
+
+
+def test_one_phone_that_knows_of_a_retirement_gets_another_its_receipt():
+    assert bob_has_a_receipt_by_anns_word()
 
 
 @pytest.mark.parametrize("switched_off", [False, True])
@@ -125,3 +129,26 @@ def test_a_receipt_comes_though_new_lists_keep_coming(gap_s):
     town.run(GRACE_S)
     held = {town.devices[box].hubs.current.number for box in town.all_boxes}
     assert held == {town.network.authority.current.number}
+
+
+def test_one_phone_that_knows_of_new_boxes_gets_another_its_receipt():
+    town = Town(1)
+    town.run(10)
+    town.pause("bob")
+    for box in (new := ["f1", "f2", "f3"]):
+        town.add_box(box)
+        town.run(5)
+    town.run(20)
+    town.kill("f0")
+    town.said_for(15, "ann")
+    town.kill(*new)
+    for box in new:
+        town.wipe(box)
+    town.run(15)
+    town.resume("bob")
+    town.devices["bob"].router.role.homes.search.dial(town.devices["f1"].address)
+    for phone in "ann", "bob":
+        town.publish(phone, {ROAD: 0 if phone == "bob" else 0.7})
+    town.run(20)
+    assert town.status("ann").shared_s is None and town.status("bob").neighbours
+    assert town.status("bob").shared_s is None

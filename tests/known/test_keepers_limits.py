@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.routing.greetings import encode
-from hivewise.routing.hub.membership import quorum
+from hivewise.routing.hub.entry import split_receipts
 from hivewise.routing.hub.messages import PROTOCOL, Annals
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import Seating, seating_of
@@ -20,8 +20,8 @@ from tests.deposits.operator import (
     zone_of,
 )
 from tests.deposits.test_disks_of_0_7_0 import SAMPLE, stopped_town
-from tests.deposits.test_forgetting import stale_keepers_meet_restored_boxes
 from tests.deposits.test_pacing import city
+from tests.deposits.test_remembered_lists import bob_has_a_receipt_by_anns_word
 from tests.deposits.town import ROAD, Town
 from tests.known.issues import known_issue, should, unless_spared
 
@@ -81,29 +81,11 @@ def test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_r
     should(town.status("bob").shared_s is None, "no receipt")
 
 
-@unless_spared("1210, only a short list that has lost a box comes with a box's signed word")
-def test_one_phone_that_knows_of_new_boxes_gets_another_its_receipt(struck):
-    town = Town(1)
-    town.run(10)
-    town.pause(*["bob"] * struck)
-    for box in (new := ["f1", "f2", "f3"]):
-        town.add_box(box)
-        town.run(5)
-    town.run(20)
-    town.kill("f0")
-    for phone in "ann", *["bob"] * (not struck):
-        town.said_for(15, phone)
-    town.kill(*new)
-    for box in new:
-        town.wipe(box)
-    town.run(15)
-    town.resume("bob")
-    town.devices["bob"].router.role.homes.search.dial(town.devices["f1"].address)
-    for phone in "ann", "bob":
-        town.publish(phone, {ROAD: 0 if phone == "bob" else 0.7})
-    town.run(20)
-    assert town.status("ann").shared_s is None and town.status("bob").neighbours
-    should(town.status("bob").shared_s is None, "no receipt")
+@known_issue("1210, only a short list comes with a box's signed word")
+@pytest.mark.source
+def test_one_phone_that_knows_of_a_long_list_gets_another_its_receipt(monkeypatch):
+    monkeypatch.setattr(split_receipts, "ROSTER_HUBS", 1)  # in place of over 100 boxes
+    should(bob_has_a_receipt_by_anns_word(), "no receipt")
 
 
 @unless_spared("1600, no box can tell off from cut off")
@@ -138,12 +120,3 @@ def test_one_new_disk_hides_no_sleeper_though_two_heirs_were_down_in_the_handove
     town.run(30)
     assert len(heirs) == 2
     should(town.says(stayer)[0] == "ann", "the sleeper has no answer")
-
-
-@known_issue("1861, on a long list restored boxes make two thirds with most of a zone's keepers")
-@pytest.mark.long
-@pytest.mark.source
-def test_keepers_that_missed_a_long_list_do_not_vouch_with_restored_boxes(monkeypatch):
-    monkeypatch.setattr(quorum, "_TOLD_APART", 8)  # in place of over 64 boxes
-    town, keeper = stale_keepers_meet_restored_boxes()
-    should(town.says(keeper) != ("ann", None), "the poorer answer has no label")

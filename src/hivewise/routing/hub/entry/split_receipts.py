@@ -5,7 +5,7 @@ each replies with its `Word`. The sides then count as one, if they all spoke wit
 They must have one list, so a side with an older one is sent the newer in reply.
 
 A phone also remembers which list was settled, for hubs that have lost that with their disks.
-After a retirement it has a box's signed word for that, which then counts for every phone.
+On a short list it has a box's signed word for that, which then counts for every phone.
 """
 
 from functools import partial
@@ -95,25 +95,24 @@ class Gathering:
         """A phone has named the last settled list that it knows. Returns any for it to keep."""
         link.settled, self._rumoured = settled, max(self._rumoured, settled)
         own, hubs = self._hearing.lists.settled, self._host.hubs
-        if settled >= own or not self._has_shrunk_since(0):
+        if settled >= own or not self._has_changed_since(0):
             return b""
         if self._word is None or self._word.number != own:
             self._word = hubs.attest(own)
         return encode(self._word)
 
     def has_news(self) -> bool:
-        """Whether a retirement has just been settled, which even an idle phone is to hear."""
+        """Whether a change of boxes has just been settled, which even an idle phone is to hear."""
         before, self._settled = self._settled, self._hearing.lists.settled
-        return 0 < before < self._settled and self._has_shrunk_since(before)
+        return 0 < before < self._settled and self._has_changed_since(before)
 
-    def _has_shrunk_since(self, number: int) -> bool:
-        """Of a list that is short enough to carry."""
+    def _has_changed_since(self, number: int) -> bool:
+        """Whether boxes have come or gone, on a list that is short enough to carry."""
         hubs = self._host.hubs.current
-        seats, formers = hubs.contents.seats, hubs.contents.formers
-        if len(seats) > ROSTER_HUBS or len(hubs.signed) > _CARRIED_BYTES:
+        if len(hubs.contents.seats) > ROSTER_HUBS or len(hubs.signed) > _CARRIED_BYTES:
             return False
-        left = [e.removed for e in seats if e] + [one.until for one in formers if one.flips]
-        return max(left, default=0) > number
+        struck = [one.until for one in hubs.contents.formers if one.flips]
+        return max([at for at, _ in hubs.versions[1:]] + struck, default=0) > number
 
     def _recall(self, one: Pending, settled: int) -> None:
         """A phone's word that a list was settled bears on no other phone's records. It does on this
