@@ -133,7 +133,7 @@ def test_boxes_keep_even_shares(boxes):
     assert 0.7 * fair <= min(kept.values()) and max(kept.values()) <= 1.3 * fair
 
 
-@pytest.mark.parametrize("boxes", [20, 24, 30, 39])
+@pytest.mark.parametrize("boxes", [20, 24, 30, 39, 40])
 def test_eight_keepers_share_a_busy_district_with_the_other_boxes(boxes):
     """Nearly all offers lie in a third of the city, and the sectors are unlucky for some box."""
     seating, zones = listing(boxes, sectors=Random(1).choices("abcdef", k=boxes)), CITY.zones
@@ -156,11 +156,22 @@ def test_stand_ins_on_a_small_side_keep_within_the_cap(seed, boxes, side):
         assert all(kept) and max(held.values()) <= min(0.5, 20 / boxes) * len(kept)
 
 
-@pytest.mark.parametrize("boxes", [15, 24, 40, 120])
+@pytest.mark.parametrize("boxes", [8, 24, 60, 120])
 def test_a_box_that_is_added_takes_zones_and_hands_none_to_another(boxes):
     old, new = listing(boxes), listing(boxes + 1)
     before, after = keepers_of(old, old.listed), keepers_of(new, new.listed)
     assert {seat for z in before for seat in {*after[z]} - {*before[z]}} == {FIRST_LISTED + boxes}
+
+
+@pytest.mark.parametrize("boxes", [15, 17, 19, 39, 40, 50, 59])
+def test_while_zones_are_wound_or_unwound_a_box_gains_few_beside_those_that_it_has(boxes):
+    """It holds both until it has handed over. With 20 boxes the keepers double too."""
+    old, new = listing(boxes), listing(boxes + 1)
+    before, after = keepers_of(old, old.listed), keepers_of(new, new.listed)
+    held = Counter(seat for zone in before for seat in {*before[zone], *after[zone]})
+    assert max(held.values()) <= min(0.5, 20 / boxes) * len(before)
+    moved = sum(not {*before[zone]} <= {*after[zone], *before[zone][-1:]} for zone in before)
+    assert moved <= len(before) / (4 if boxes < 20 else 10)
 
 
 @pytest.mark.parametrize("first", [1, 3, 40])

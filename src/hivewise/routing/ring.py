@@ -39,6 +39,9 @@ _COPIES: Final = 20
 _TURNS: Final = 13
 """How often a city is wound round a ring of 20 to 39 hubs. With fewer turns some hub holds over
 half of the offers. With more, a route's legs are split among more keepers."""
+_UNWOUND: Final = 60
+"""Zones are wound a few at a time from 15 hubs on, and unwound likewise by this many. A hub holds
+the zones that it hands over beside those that it gains, which is too much if all move at once."""
 _GOLDEN: Final = 0x9E3779B9
 
 
@@ -87,6 +90,12 @@ def keepers_among(hubs: int, wide: bool = True) -> int:
     return min(hubs, 4 if hubs <= _SHORT_LIST else 8 if wide or hubs > FULL_MESH else 6)
 
 
+def wound_share(hubs: int) -> float:
+    """Of the zones."""
+    rising = (hubs + 1 - _INDEXED) / (_SHORT_LIST + 2 - _INDEXED)
+    return max(min(rising, 1.0, (_UNWOUND - hubs) / (_UNWOUND + 1 - 2 * _COPIES)), 0.0)
+
+
 def most_share(hubs: int) -> float:
     """Of the offers, the most that one hub may hold."""
     return min(0.5, _COPIES / hubs) if hubs >= _INDEXED else 1.0
@@ -118,7 +127,9 @@ class Seating:
         self.lists = self.lists_since(self.oldest)
         self._wide_from = hubs.contents.wide_from
         self.keepers_a_zone = keepers_among(self.count, self._is_wide(self.number))
-        self.turns = self.turns_by(self.count, self.number)
+        self.wound = wound_share(self.count) if self._is_wide(self.number) else 0.0
+        self.turns = _TURNS if self.wound > 0.5 else 1
+        """For most of its zones."""
         self.names = {seat + FIRST_LISTED: name for seat, name in hubs.names.items()}
         self.seat_of = {name: seat for seat, name in self.names.items()}
         self.order = sorted(self.names, key=place_of)
@@ -145,12 +156,13 @@ class Seating:
     def _is_wide(self, number: int) -> bool:
         return 0 < self._wide_from <= number
 
-    def turns_by(self, hubs: int, number: int) -> int:
-        return _TURNS if _SHORT_LIST < hubs < 2 * _COPIES and self._is_wide(number) else 1
+    def turns_by(self, place: int, hubs: int, number: int) -> int:
+        share = wound_share(hubs) if self._is_wide(number) else 0.0
+        return _TURNS if share and crc32(b"%d" % place) * _GOLDEN % LINE < share * LINE else 1
 
     def on_ring(self, place: int) -> int:
         """Where the zone at that place on the city's line lies among the hubs of this list."""
-        return place * self.turns % LINE
+        return place * self.turns_by(place, self.count, self.number) % LINE
 
     def sector_at(self, seat: int, number: int) -> str:
         """By the list with that number."""
@@ -178,7 +190,7 @@ class Seating:
         sector, and then the next of each. An earlier list has its `number`.
         """
         hubs, at = members.bit_count(), self.number if number is None else number
-        return self.keepers_at(place * self.turns_by(hubs, at) % LINE, members, number)
+        return self.keepers_at(place * self.turns_by(place, hubs, at) % LINE, members, number)
 
     def keepers_at(self, spot: int, members: int, number: int | None = None) -> list[int]:
         """The same for a place on the ring."""

@@ -75,7 +75,7 @@ class Keepers:
         ring, own = self._members.ring, self._members.seat
         if ring.present & VOLUNTEERS and not self._members.has_boxes:
             return True  # they spare it some zones, so the rest need not lie together
-        if ring.seating.turns > 1 or self._is_small_side():
+        if ring.seating.wound or self._is_small_side():
             return True  # its zones lie in several runs
         nearest = ring.seating.nearest(ring.place_of[zone], ring.seating.listed)
         return own in self.of(zone) or own in islice(nearest, candidates_among(ring.seating.count))
@@ -114,7 +114,7 @@ class Keepers:
         place, history = ring.place_of[zone], self.history(number)
         alike: dict[int, dict[int, list[int]]] = {}
         for at, members in history:
-            turns = ring.seating.turns_by(members.bit_count(), at)
+            turns = ring.seating.turns_by(place, members.bit_count(), at)
             if turns not in alike:
                 alike[turns] = self._placed(place, turns) if len(history) > _FEW_LISTS else {}
             if (seats := alike[turns].get(at)) is None:
