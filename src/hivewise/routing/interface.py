@@ -3,7 +3,6 @@
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from math import inf
 from random import Random
 from typing import Final, Literal, Protocol, TypeAlias
 
@@ -27,6 +26,8 @@ BOX_RATING: Final = 5000
 MAX_DEADLINE_S: Final = 5.0
 MAX_HOP_LIMIT: Final = 12
 NO_QUERY: Final = -1
+FOR_EVER_S: Final = 1e18
+"""The lab records each status as JSON, which has no infinity."""
 LONGEST_LEASE_S: Final = 3 * 86_400.0
 """Of a deposit."""
 OWN_ROWS: Final = b"o"
@@ -234,9 +235,9 @@ class Status:
     """While a change has no receipt: how much longer the old answers may be served."""
     epoch: int | None = None
     """Of a hub's disk."""
-    rest_s: float = inf
+    rest_s: float = FOR_EVER_S
     """How long a phone may now sleep and keep its deposits. It is 0 while any is due."""
-    viewed_at: float = inf
+    viewed_at: float = FOR_EVER_S
     """When a phone sent the latest check-in that a hub has answered."""
 
 

@@ -41,6 +41,7 @@ from hivewise.routing.hub.replica.shutdown import releasing
 from hivewise.routing.hub.role import Hub, retired_seat
 from hivewise.routing.hub.storage.disk import keepers_rows
 from hivewise.routing.interface import (
+    FOR_EVER_S,
     AlreadyInitialised,
     Event,
     Host,
@@ -341,7 +342,8 @@ class Peer:
             status.warnings += role.tables.warnings()
             status.epoch = role.tables.past.annals.disk
         elif not alone:
-            status.rest_s = depositing.rest_s()
-            status.viewed_at = max([-inf] + [home.viewed_at for home in role.homes.all.values()])
+            status.rest_s = min(depositing.rest_s(), FOR_EVER_S)
+            views = [home.viewed_at for home in role.homes.all.values()]
+            status.viewed_at = max([-FOR_EVER_S, *views])
         status.warnings += depositing.warnings()
         return status
