@@ -1,6 +1,6 @@
 # 1920. A phone that delay keeps from every box can be missed with no label
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** stories around the fix for [bug 1820](1820-phone-behind-a-slow-box.md)
 
@@ -12,12 +12,18 @@
 | Its only box is that slow, and has restarted since | 39 | The box can link to no other, and so can tell none. |
 | Its only box is 3 s away each way | 14, and all 40 before that fix | The phone nudges only after a ping's answer, so its first call comes after 10 s. |
 
-A list of over 100 boxes is left out of that fix, as it is for a shut door in [limit 85](85-labels-assumed-away.md).
+Among 20 boxes a delay of 0.7 s was enough, and now and then 0.3 s, if the phone had no ticket for its only box.
 
-**Fix.** None yet, and no proof that there is none. Each idea changes what sound networks send or label, and none has been built.
+**Cause.** A hub learned a phone's zones only over a link, and no handshake ends on such a path.
 
-- Any box could pass on calls that last. But anyone can forge a nudge, and would then label a whole network.
-- A slow box could warn the others by a nudge, which can be forged too.
-- A stranded phone could nudge every hub in its roster without waiting for an answer.
+**Fix.** The phone names its zones in single sealed packets. None of those cases now misses a label. [The journal](../pleas.md) has the figures, the cost and what failed.
 
-**Test.** `test_a_phone_that_delay_keeps_out_has_its_label` in `tests/known/test_sick_boxes.py`, expected to fail
+**What is left.** Longer delays, each way: over 3 s at the phone or at its only box, or over 1.5 s if it has no ticket for that box or a slow box has restarted.
+Among over 100 boxes, a slow one with no link passes nothing on, since its nudge would label every zone.
+
+No design helps from 10 s at the phone, or 5 s at its only box. Take a run in which the phone is asleep, and one in which it learns a better answer as that delay begins.
+No packet that depends on the answer reaches any other box within the grace, so those give the same replies in both. The second needs a label on each, so every good answer would get one.
+
+Between those figures there is no proof. The rule spends 5 s of the grace on telling such a phone from one that is merely leaving a tunnel, and each second less labels more of those.
+
+**Test.** `tests/sim/test_pleas.py`. `test_a_phone_that_delay_keeps_out_has_its_label` in `tests/known/test_sick_boxes.py` has the longer delays, and is expected to fail.

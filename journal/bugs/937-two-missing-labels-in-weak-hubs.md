@@ -9,12 +9,13 @@
 **Cause.** `init` waived every label for offers from before it, though weak boxes were still keeping phones out. That is the only way in which `weak-hubs` has been made to miss a label since.
 Whether it was the cause in that one run cannot be shown.
 
-**Fix.** Since 0.9.0 `init` [waives labels only once the hubs are calm](../named-disks.md#what-init-waives). These runs have 150 devices, three of them boxes.
+**Fix.** Since 0.9.0 `init` [waives labels only once the hubs are calm](../named-disks.md#what-init-waives). The simulated runs have 150 devices, three of them boxes.
 
 | Runs | Had a missing label on 0.8.0 | Now |
 | --- | ---: | ---: |
 | Simulated at 2, 4 and 10% of a core, with `init` after 2 or 20 s, on two seeds | 8 of 12, with 52 to 465 each | 0 of 12 |
 | Simulated at 8, 15 and 40% of a core, with `init` once all have settled, on eight new worlds at 1,500 questions a second | Not played | 0 of 24 |
+| 60 real processes on three cores, at 800 questions a second, on three new worlds | Not played | 0 of 3 |
 
 **Cost.** Where `init` comes before the phones have settled, answers are labelled for 130 s. In the first row 0.8.0 labelled 31 to 100% of such runs' answers, and now all are.
 

@@ -786,7 +786,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1504](1504-erased-rows-after-a-renumbering.md) | Erased rows return after a CSV map renumbers both roads and junctions | limit |
 | [1505](1505-replaced-answers-after-cuts.md) | Replaced answers are used for over 10 s in four schedules | fixed |
 | [1506](1506-judge-and-a-wiped-box-s-record.md) | `lab check` takes a wiped box's earlier record for a leak | fixed |
-| [1507](1507-blocked-phones-and-an-added-box.md) | A label is missing when phones are blocked from one of two boxes, and the other was added in a cut | open |
+| [1507](1507-blocked-phones-and-an-added-box.md) | A label is missing when phones are blocked from one of two boxes, and the other was added in a cut | partly fixed |
 | [1600](1600-switched-off-but-only-cut-off.md) | Boxes that are retired as switched off may only be cut off | partly fixed |
 | [1620](1620-half-alive-box-labels-everything.md) | A box that only phones could reach had every answer labelled | fixed |
 | [1621](1621-shut-door-labels-every-box.md) | One box that turned callers away stopped all the others vouching | fixed |
@@ -830,7 +830,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1861](1861-older-list-among-many-boxes.md) | Among over 64 boxes, restored ones let stale keepers vouch | open |
 | [1900](1900-a-list-between-had-a-quorum.md) | A list between the settled one and the latest had a quorum of its own | fixed |
 | [1901](1901-a-list-that-was-passed-over-ages.md) | A list that was passed over gets a quorum when phones leave the one before | fixed |
-| [1920](1920-other-delays-that-keep-a-phone-out.md) | A phone that delay keeps from every box can be missed with no label | open |
+| [1920](1920-other-delays-that-keep-a-phone-out.md) | A phone that delay keeps from every box can be missed with no label | partly fixed |
 | [1940](1940-wiped-boxes-swamp-slow-keepers.md) | Many wiped boxes that return together swamp slow keepers | open |
 | [1941](1941-strained-boxes-put-off-repair.md) | Boxes that stay strained put off the deposits that they need | fixed |
 | [2080](2080-nobody-remembers-a-settled-list.md) | No device in reach remembers that a list was settled | limit |

@@ -1,0 +1,48 @@
+# Labels for a phone that can end no handshake
+
+## The problem
+
+A phone's offer counts 10 s after it is made, however slow or lossy its path. Until now a hub learned of it only over a link, which takes three round trips or more:
+a ping, a handshake, a check-in. A dial lasts 3 s, so with 1.5 s each way none ended, and every label was missing ([bug 1920](bugs/1920-other-delays-that-keep-a-phone-out.md)).
+With 60% lost at both ends, 17 stories of 1,000 missed one too ([bug 967](bugs/967-late-receipts-after-piled-up-faults.md)).
+A nudge gets through such paths. But it names no zone and anyone can forge it, so only a box that was itself slow or shut acted on one.
+
+## The rule
+
+A stranded phone sends its zones in one packet, sealed by a ticket. That needs no reply and no state, outlasts the box's restart, and is as private as a deposit.
+A box that has had a phone's pleas for 2.75 s has the keepers of those zones label. `spec/apart.py` checks that step as `Pleadings`.
+
+The phone below reaches one box only. Each cell is the longest delay each way at which no story missed a label, of those tried from 0.3 to 4 s.
+
+| The delay is at | Before | Now | What is labelled |
+| --- | ---: | ---: | --- |
+| The phone | 0.7 s | 3 s | Its zones |
+| The phone, which has no ticket for that box | Under 0.3 s | 1.5 s | Its zones |
+| The box | 2 s | 3 s | Every zone |
+| The box, which has just restarted | 0.7 s | 1.5 s | Every zone |
+
+| The phone and four of five boxes lose 60% | Missing labels in 1,000 stories |
+| --- | ---: |
+| Before | 17 |
+| Pleas count after 2 s | 0 |
+| After 3 s | 1 |
+
+## What it costs
+
+- A phone that gets in only after 5 s has its own zones labelled for 130 s, which is needless if it is in time. That begins at about 1.2 s each way, or 0.5 s with no ticket.
+  With a wait of 2 s it began at 0.7 s, and with 3 s one story of four missed its label at a delay of 3 s.
+- A phone that can send but not hear has its own zones labelled after each change. No hub can tell it from one whose replies are slow.
+- A phone that is cut off with a change sends up to 24 more packets a second, for 8 s. It sends none if its hubs were lately busy.
+- A box passes a sealed packet on to a listed box for anyone, at the same size. Whoever has seen a plea can repeat it, and so keep that phone's zones labelled while its ticket lasts.
+
+The 18 small triggers came back as before.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| Put the plea in a dial's first packet, and void it when the handshake ends | It mended a phone's own delay among up to 11 boxes. But a restarted box takes no such packet, each one opens a session, and a dial that is under way blocks the next. |
+| Have a slow box plead with the others in the same way | Only the end that dialled has a ticket, and the first box has dialled nobody. It uses its open links, or else nudges. |
+| Name the zones by a Bloom filter, and mark every keeper | Rejected on paper. A few dozen pleading phones would fill the filter, and label a whole city. |
+| Make no dial brief while a change waits | A phone with no ticket then got in at 0.7 s each way, but not if one dial had already failed. Passing the plea on covers both, so it was taken out. |
+| Let any box act on nudges that last | Rejected on paper. One phone on a poor link, or any stranger, would label the whole network. |
