@@ -33,7 +33,7 @@ _NEW_LINK_PATIENCE_S: Final = 0.24
 """An entry that has just taken a call is alive, and may be taking a whole crowd's."""
 _FIRST_PINGS: Final = 2
 _STEP_S: Final = 0.06
-"""If neither of those spares has answered by then, the others are pinged."""
+"""If neither of those spares has answered by then, the likeliest other one is pinged."""
 _IN_VAIN_S: Final = 1.0
 """If none has answered they are probably all crowded, and are left alone for this long."""
 _PROMPT_S: Final = 0.002
@@ -114,10 +114,9 @@ class Questions:
             least_s = self._homes.search.patience_s(now > link.heard_at + RADIO_IDLE_S)
             if now < link.opened_at + _NEW_LINK_S and self._homes.is_entry(link):
                 least_s = max(least_s, _NEW_LINK_PATIENCE_S)
-            tries.plan_second(
-                view.list_number if view is not None and known else 0,
-                max(least_s, link.resend_s + _AT_HUBS_S),
-            )
+            # The silence is the link's, so what earlier questions have waited counts too.
+            patience_s = max(max(least_s, link.resend_s + _AT_HUBS_S) - link.unheard_s, 0.0)
+            tries.plan_second(view.list_number if view is not None and known else 0, patience_s)
             tries.entry = link
             tries.again = partial(self._ping_spares, tries, link.name, link.session.address)
 
@@ -166,15 +165,22 @@ class Questions:
         heard: dict[int, Neighbour] = {}
         ping = partial(self._ping, claim, tries.deadline, hubs, heard)
         won = partial(self._send_later_try, tries, question, first, heard)
-        tries.race = Race(self._agenda, len(hubs), _STEP_S, ping, won)
-        # A waking phone's pings are dials. After trying a few, it would be too late for the rest.
-        tries.race.widen(_FIRST_PINGS if tries.entry is not None else len(hubs))
+        race = tries.race = Race(self._agenda, len(hubs), _STEP_S, ping, won, most_a_step=1)
+        if tries.entry is None:  # its radio had to wake, so there is no time for a second step
+            race.widen(len(hubs))
+        elif any(map(self._spares.is_alive, hubs)):
+            race.widen(1)
+        else:
+            race.widen(_FIRST_PINGS)
+            self._spares.knock(list(hubs))
 
     def _ping(
         self, claim: Claim, deadline: float, hubs: list[Address], heard: dict[int, Neighbour],
         place: int, done: Callable[[Reply | None], None],
     ) -> None:  # fmt: skip
-        address, ping = hubs[place], self._calls.ping_for(claim)
+        """`hubs` are those that have not been pinged."""
+        hubs.remove(address := min(hubs, key=self._spares.rank))
+        ping = self._calls.ping_for(claim)
         answered = partial(_note_link, heard, place, done)
         if self._stopped:
             self._agenda.at(self._agenda.now, partial(done, None))

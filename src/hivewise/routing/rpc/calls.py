@@ -136,6 +136,8 @@ class Calls:
     ) -> Call:  # fmt: skip
         call = self.pending[link, request.id] = Call(self, link, request, deadline, done)
         link.calls += 1
+        if link.awaited_at < link.heard_at:
+            link.awaited_at = self.agenda.now
         return call
 
     def _claimed(

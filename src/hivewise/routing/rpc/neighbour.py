@@ -22,10 +22,10 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 
 class Neighbour(Link):
     __slots__ = (
-        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "compared", "far_seat",
-        "fault", "foreign", "hello", "late", "linked", "load", "load_at", "member", "on_demand",
-        "phones", "retest_at", "revoked_at", "same_protocol", "seat", "settled", "spares", "steady",
-        "usual_rtt_s",
+        "alias_key", "answered_at", "answers_since", "awaited_at", "beat_at", "calls", "compared",
+        "far_seat", "fault", "foreign", "hello", "late", "linked", "load", "load_at", "member",
+        "on_demand", "phones", "retest_at", "revoked_at", "same_protocol", "seat", "settled",
+        "spares", "steady", "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -60,6 +60,8 @@ class Neighbour(Link):
         # Learned from its replies
         self.calls = 0
         """Queries sent to it that await their replies."""
+        self.awaited_at = -inf
+        """When the first request was sent after it was last heard."""
         self.load = 0
         self.load_at = -inf
         self.fault = 0.0
@@ -69,6 +71,16 @@ class Neighbour(Link):
     @property
     def usable(self) -> bool:
         return self.open and self.suspect_since is None
+
+    @property
+    def unheard_s(self) -> float:
+        """How long it has owed a reply and sent nothing at all. That is known long before the link
+        is suspect, and every later request can go by it.
+        """
+        agenda = self._endpoint.agenda
+        if self.awaited_at < self.heard_at:
+            return 0.0
+        return max(agenda.listened_s(self.awaited_at) - agenda.waited_s, 0.0)
 
     @property
     def is_fellow(self) -> bool:

@@ -158,7 +158,7 @@ def _worth(reply: Reply) -> tuple[float, bool, bool, bool]:
 
 
 class Race:
-    """Pings some nodes in order, twice as many at each step, until one grants the claim.
+    """Pings some nodes in order, up to twice as many at each step, until one grants the claim.
 
     `ping` is given a node's place. `done` is given the winner's, or -1, and its reason.
     """
@@ -166,8 +166,9 @@ class Race:
     def __init__(
         self, agenda: Agenda, count: int, step_s: float,
         ping: Callable[[int, Callable[[Reply | None], None]], None],
-        done: Callable[[int, str], None],
+        done: Callable[[int, str], None], most_a_step: int = 0,
     ) -> None:  # fmt: skip
+        self._most_a_step = most_a_step or count
         self._agenda, self._count, self._step_s, self._ping = agenda, count, step_s, ping
         self._done: Callable[[int, str], None] | None = done
         self._sent = self._lost = 0
@@ -181,7 +182,7 @@ class Race:
         if self._sent < self._count:
             # A node that is behind has yet to read the replies.
             at = self._agenda.now + self._step_s + 2 * self._agenda.lag_s
-            self._timer = self._agenda.at(at, partial(self.widen, 2 * more))
+            self._timer = self._agenda.at(at, partial(self.widen, min(2 * more, self._most_a_step)))
         for place in range(first, self._sent):
             self._ping(place, partial(self._answered, place))
 

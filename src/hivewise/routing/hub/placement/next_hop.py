@@ -26,6 +26,10 @@ _UNSURE_S: Final = 5.0
 _QUEUE_S: Final = RETRY_S / 2
 """Records that would wait longer on their way through another hub are dropped."""
 
+_BATCHES: Final[tuple[type, ...]] = (Store,)
+_ACKNOWLEDGEMENTS: Final[tuple[type, ...]] = (Stored,)
+"""These go back by the detour that their batch took."""
+
 # What each doubt about a keeper costs, on a scale where a second's delay costs 1.
 _SILENT: Final = 2.0
 _STAND_IN: Final = 1.0
@@ -104,7 +108,7 @@ class Ways:
             self._agenda.at(self._agenda.now + gap_s, partial(self.deliver, own, letter))
             return
         way, came_at = self._way_back.get(to, ([], -inf))
-        if isinstance(letter, Stored) and self._agenda.now < came_at + EPOCH_S:
+        if isinstance(letter, _ACKNOWLEDGEMENTS) and self._agenda.now < came_at + EPOCH_S:
             self._forward(Post(to, [own], letter, list(way)))
         elif self.far.is_dialling(to) or self.can_reach(to):
             self.reach(to, partial(self._post_on, Post(to, [own], letter)))
@@ -128,7 +132,7 @@ class Ways:
         if link.foreign:
             return
         if post.to == self._members.seat:
-            if post.way is not None and isinstance(post.body, Store):
+            if post.way is not None and isinstance(post.body, _BATCHES):
                 self._way_back[post.seats[0]] = post.seats, self._agenda.now
             self.deliver(post.seats[0], post.body)
         elif len(post.seats) < MAX_POST_HOPS:
@@ -189,6 +193,7 @@ class Ways:
             return cost + (_SILENT if failed and not self.far.is_promising(seat) else _DIAL)
         if self._random.random() * (FULL - FILLING) < load_of(link, now) - FILLING:
             cost += _FULL
+        cost += max(link.unheard_s - 2 * link.rtt_s, 0.0)
         return cost + 3 * link.fault + max(link.rtt_s - 1.5 * link.usual_rtt_s, 0.0)
 
     def may_vouch(self, seat: int) -> bool:
