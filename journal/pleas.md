@@ -4,7 +4,7 @@
 
 A phone's offer counts 10 s after it is made, however slow or lossy its path. Until now a hub learned of it only over a link, which takes three round trips or more:
 a ping, a handshake, a check-in. A dial lasts 3 s, so with 1.5 s each way none ended, and every label was missing ([bug 1920](bugs/1920-other-delays-that-keep-a-phone-out.md)).
-With 60% lost at both ends, 17 stories of 1,000 missed one too ([bug 967](bugs/967-late-receipts-after-piled-up-faults.md)).
+With 60% lost at both ends, 17 stories of 1,000 missed one too ([bug 967](bugs/967-late-receipts.md)).
 A nudge gets through such paths. But it names no zone and anyone can forge it, so only a box that was itself slow or shut acted on one.
 
 ## The rule
