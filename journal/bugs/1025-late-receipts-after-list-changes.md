@@ -23,7 +23,7 @@ another list is what the model check's clause on agreed lists rules out.
 **A second reader's verdict.** The argument that boxes alone cannot do it holds. But the story that first showed this bug still failed. Its phone is running and idle for 40 s after the retirement,
 and the passing story has it ask first. The second cause had neither a proof nor an attempt: the model's clause rules out one design, and not all.
 
-**The rest of the fix.** A box now calls its connected phones when a retirement is settled, as it does for a new address. That wakes each radio once, on lists of up to 100 boxes.
+**The rest of the fix.** A box now calls its connected phones when a change of boxes is settled, as it does for a new address. That wakes each radio once, on lists of up to 100 boxes.
 And once lists have kept coming for 1.5 s, a hub takes no further one from the operator until 3 s have passed with none. All hubs leave the same gap, since each takes a fellow's list at once. Such a list is late by up to 3 s.
 Holding back every list that follows another within 3 s was built first. It delayed a retirement in two steps, and a box that was stopped meanwhile never took the second.
 

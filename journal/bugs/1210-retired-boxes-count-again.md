@@ -16,10 +16,10 @@
 because a revived erase is worse than a missing receipt.
 
 **A box's signed word.** A phone was at first believed only for its own receipts, since one lie could otherwise revive any rider's erase. A second reader pointed out that it need not be believed.
-After a retirement, it now keeps a box's signature on the settled list's number, with that box's certificate. Any box that knows less takes that as true for every phone, if the signer is on its list and not revoked.
+After boxes come or go, it now keeps a box's signature on the settled list's number, with that box's certificate. Any box that knows less takes that as true for every phone, if the signer is on its list and not revoked.
 The list, the certificate and the signature are under 3 kB, fetched once.
 
-**What is left.** That word is given only for a list of up to 100 boxes that some box has left. After growth alone, or on a longer list, one phone that knows still gets no other its receipt.
+**What is left.** That word is given only for a list of up to 100 boxes. On a longer one, one phone that knows still gets no other its receipt.
 The same word would mend that, at up to 800 bytes for every phone at every change of the list, which in a large city is daily. That was not built.
 If no device in reach knows, nothing can be done: see [limit 2080](2080-nobody-remembers-a-settled-list.md).
 

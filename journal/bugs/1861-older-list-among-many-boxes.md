@@ -1,6 +1,6 @@
 # 1861. Among over 64 boxes, restored ones let stale keepers vouch
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** looking for other ways into [bug 939](939-quorum-of-an-older-list.md)
 
@@ -9,11 +9,8 @@ The stale keepers' disks make their table whole. It vouches for a poorer answer,
 
 **Cause.** Heartbeats have 64 bits to say which boxes have lost their disks. On a longer list a box cannot tell whether its quorum needs them.
 
-**Fix.** None yet. On a list of up to 64 seats such a quorum counts no majority of disks.
+**Fix.** Word of which boxes have lost their disks is now exact on any list. So a quorum that needs them counts no majority of disks, however long the list is.
 
-**What failed.** Both were rejected on paper, and neither is a proof.
+**What failed.** Applying that rule to the 64 bits was rejected on paper. About 70 wiped boxes of 1,000 set two thirds of them. After a power cut every zone would then need `ca lost`, which drops all sleepers' deposits.
 
-- The same rule on any list. About 70 wiped boxes of 1,000 set two thirds of the bits. After a power cut every zone would then need `ca lost`, which drops all sleepers' deposits.
-- A bit for each seat. It doubles an epoch's seats, and a heartbeat of a long list already fills its packet. It could be sent in pieces, as the seats are.
-
-**Test.** `tests/known/test_keepers_limits.py`, expected to fail. It has 9 boxes, and lowers the 64 to 8.
+**Test.** `tests/deposits/test_lists_between.py::test_keepers_that_missed_a_long_list_do_not_vouch_with_restored_boxes`, with 66 boxes.

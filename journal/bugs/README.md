@@ -827,7 +827,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1820](1820-phone-behind-a-slow-box.md) | A phone that reaches only a very slow box has late receipts | open |
 | [1840](1840-handover-waits-out-a-back-off.md) | A handover waited out a back-off whose cause had ended | fixed |
 | [1860](1860-old-phone-at-a-busy-box.md) | A phone of 0.8.0 whose only box was busy or slow had no label | fixed |
-| [1861](1861-older-list-among-many-boxes.md) | Among over 64 boxes, restored ones let stale keepers vouch | open |
+| [1861](1861-older-list-among-many-boxes.md) | Among over 64 boxes, restored ones let stale keepers vouch | fixed |
 | [1900](1900-a-list-between-had-a-quorum.md) | A list between the settled one and the latest had a quorum of its own | fixed |
 | [1901](1901-a-list-that-was-passed-over-ages.md) | A list that was passed over gets a quorum when phones leave the one before | fixed |
 | [1920](1920-other-delays-that-keep-a-phone-out.md) | A phone that delay keeps from every box can be missed with no label | partly fixed |
