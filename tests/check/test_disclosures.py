@@ -93,10 +93,10 @@ FIELDS = {
     "Store": "records checked_by",
     "Stored": "held saved unmapped",
     "Pull": "stamp run cursor unsure clock succession handing_over only_clock saves_by met "
-    "zones origins_version",
+    "position until digests origins_version",
     "Changes": "stamp run cursor clock succession heads more is_reading list_number sound former "
     "whole blank watermark_ms intact_from loss lapsed_by disk voided_at fresh_from writes met "
-    "origins origins_version",
+    "origins origins_version position",
     "Fetch": "stamp wanted",
     "Fetched": "stamp run records checked_by leases",
     "HasNow": "zones",

@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.model.aliases import alias
 from hivewise.pki.identity import key_mark
-from hivewise.routing.hub.replica import sync as merging
+from hivewise.routing.hub.replica import pages
 from hivewise.routing.hub.storage.revoked import AT_ONCE
 from tests.deposits.operator import (
     FAR,
@@ -100,7 +100,7 @@ def test_a_deposit_outlasts_its_renewal_at_a_box_with_another_origin(confidence,
     town.said_for(30, "ann")
     town.pause("ann")
     if how == "many pages":
-        monkeypatch.setattr(merging, "_PAGE", 1)
+        monkeypatch.setattr(pages, "_PAGE", 1)
     heal()
     for box in ["f0", "f1"] * (how == "restarts"):
         town.start(box)

@@ -133,7 +133,7 @@ async def test_a_withdrawn_figure_leaves_a_full_disk_and_the_other_rows_stay(
         record = Record(1, "~ann", b"", number, items=items_of(*seconds))
         if is_old and number == 5:
             return msgpack.encode(saved.Shelved(record, 99.0))
-        return msgpack.encode(saved.Filed(pack(record), 99.0))
+        return msgpack.encode(saved.filed(pack(record), 99.0, None))
 
     figure = msgpack.encode(61.5) if is_old else pack_items(items_of(61.5)).entries[8:]
     assert figure in row(5, 61.5)

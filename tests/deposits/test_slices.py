@@ -117,7 +117,7 @@ def test_the_garbage_collector_visits_nothing_for_each_deposited_answer():
     town.until_receipt("ann", 20)
     tables = town.devices["f0"].router.role.tables.all.values()
     rows = [row for table in tables for row in table._rows.values()]
-    parts = [part for row in rows for part in (row, row.deposits, row.dating)]
+    parts = [part for row in rows for part in (row, row.deposits)]
     assert len(rows) >= 2000 and not any(map(gc.is_tracked, parts))
 
 

@@ -1,6 +1,7 @@
 """What a node keeps on its disk: `Memory`, which it can do without, and the rows of its shelf."""
 # ruff: noqa: RUF012  # msgspec copies an empty list that is a default
 
+from collections import defaultdict
 from typing import Final, TypeVar
 
 from msgspec import MsgspecError, msgpack
@@ -95,18 +96,30 @@ class PackedItems(Part, frozen=True):
 class Packed(PackedItems, frozen=True):
     head: Record
     """The record without its `items` and `coming`."""
-    coming: list[tuple[Milliseconds, Answers]] = []
+    coming: list[tuple[Milliseconds, Answers]]
 
 
 class Filed(Part, frozen=True):
-    """A record on a keeper's disk."""
+    """A record on a keeper's disk. It begins as a `Packed` does, so its bytes serve as one."""
 
-    packed: Packed
+    items: Answers | None
+    head: Record
+    coming: list[tuple[Milliseconds, Answers]]
     until: float
     """By the hubs' common clock."""
     lease_s: float | None = None
     doubt_s: float = 0.0
     """Both as in `Held`. 0.7.0 did not say."""
+
+    @property
+    def packed(self) -> Packed:
+        return Packed(self.items, self.head, self.coming)
+
+
+def filed(packed: Packed, until: float, lease_s: float | None, doubt_s: float = 0.0) -> Filed:
+    """Whole numbers take fewer bytes."""
+    lease_s = int(lease_s) if lease_s and lease_s % 1 == 0 else lease_s
+    return Filed(packed.items, packed.head, packed.coming, until, lease_s, doubt_s or 0)
 
 
 class Shelved(Part, frozen=True):
@@ -131,6 +144,18 @@ class Sent(Part, frozen=True):
     """The day on which they were sent, and `digest_until` that day."""
     is_highest: bool = False
     """Whether a receipt has shown its number to be the highest, and each since was saved first."""
+
+
+class Rows(dict[bytes, bytes]):
+    """A shelf's rows, with a keeper's records set apart. A node does that off its loop."""
+
+    def __init__(self, rows: dict[bytes, bytes]) -> None:
+        by_prefix = defaultdict[bytes, dict[bytes, bytes]](dict)
+        while rows:
+            key, row = rows.popitem()
+            (by_prefix[key[:6]] if key[:1] == RECORD else self)[key] = row
+        self.records = {zone_in(prefix): by_prefix[prefix] for prefix in sorted(by_prefix)}
+        """By zone, in order."""
 
 
 def key_of(kind: bytes, zone: int, node: str = "") -> bytes:

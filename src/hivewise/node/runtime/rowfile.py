@@ -11,15 +11,18 @@ That goes in steps, with writes between them.
 import os
 import struct
 import time
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Generator, Iterable, Iterator
+from contextlib import contextmanager
+from io import BytesIO
+from itertools import accumulate, islice
 from math import inf
 from pathlib import Path
-from typing import BinaryIO, Final, NamedTuple, TypeAlias
+from typing import BinaryIO, Final, TypeAlias
 from zlib import crc32
 
 from msgspec import msgpack
 
+from hivewise.node.runtime.places import Place, Places
 from hivewise.pki.disk import replacing, sync_file, sync_folder
 from hivewise.pki.stamps import (
     has_note,
@@ -31,6 +34,8 @@ from hivewise.pki.stamps import (
 Changes: TypeAlias = dict[bytes, bytes | None]
 _Entry: TypeAlias = tuple[bytes, int | None, int]
 """A key, its value's size or None if it is deleted, and the value's checksum."""
+_Frame: TypeAlias = tuple[str, list[_Entry], int]
+"""Its label, its index, and where its values begin."""
 
 _HEAD: Final = struct.Struct("<II")
 """The size and checksum of a frame's index."""
@@ -46,15 +51,13 @@ _RETRY_SORT_S: Final = 600.0
 """A sort that fails for lack of room fills the disk for a moment."""
 STEP_BYTES = 16 << 20
 """A write waits while a sort copies or wipes so much."""
+FRAME_ROWS = 4096
+"""A sort writes frames of so many, since the loop waits while one's index is encoded."""
+_GOES_ON: Final = "-"
+"""The label of each of those but the last."""
 _BEHIND: Final = "-behind"
 _BLOT: Final = b"\xc1"
 """No MessagePack begins with this byte. After it come a head, and the value that stands in."""
-
-
-class _Place(NamedTuple):
-    at: int
-    size: int
-    checksum: int
 
 
 class RowFile:
@@ -64,14 +67,17 @@ class RowFile:
         """Whether, when it was loaded, it may have lacked a write that was acknowledged."""
         self.is_behind = False
         """Whether it has been marked so, and not been written since."""
-        self._places: dict[bytes, _Place] = {}
-        self._replaced: list[_Place] = []
+        self._places = Places()
+        self._replaced: list[Place] = []
         self._is_pressing = False
         """Whether any of those is deleted or a keeper's. The rest are not worth a sync."""
         self._dropped: Changes = {}
         self._blotted: Changes = {}
         self._sort_at, self._rest_until, self._is_original = inf, -inf, False
         self._unsorted: set[bytes] = set()
+        """Enough of the keys that have come since the last sort to tell when the next is due."""
+        self._since_copied: set[bytes] | None = None
+        """While it sorts: the keys that have been written meanwhile."""
         self._sort: Generator[bool, None, None] | None = None
         self._is_own: Callable[[bytes], bool] = lambda key: False
         self._hung = path.with_name(f"{path.name}.hung")
@@ -80,43 +86,52 @@ class RowFile:
     def load(self, outlasts_restore: Callable[[bytes], bool]) -> dict[bytes, bytes]:
         """Call it before any write. Of a restored file, only rows with such keys are kept."""
         self._end_sort()
-        data, marked = b"", noted_label(self.path)
+        marked = noted_label(self.path)
         noted = marked and marked.removesuffix(_BEHIND)
-        with suppress(FileNotFoundError):
-            data = self.path.read_bytes()
-        self._places, self._replaced, self._label, self._end = {}, [], "", 0
+        self._places, self._replaced, self._label, self._end = Places(), [], "", 0
         self._is_own, self._unsorted = outlasts_restore, set()
-        while self._label != noted and (start := self._end + _HEAD.size) <= len(data):
-            size, checksum = _HEAD.unpack_from(data, self._end)
-            if not (index := data[start : start + size]) or crc32(index) != checksum:
-                break
-            is_first = not self._end
-            self._enter(*_INDEX.decode(index), start + size)
-            if is_first and list(self._places) == sorted(self._places):
-                self._unsorted = set()
+        with self.path.open("rb") if self.path.exists() else BytesIO() as file:
+            length = file.seek(0, os.SEEK_END)
+            self._read_indexes(file, length, noted)
+            self._replaced = [one for one in self._replaced if _bytes_at(file, one).strip(b"\0")]
+            rows = {
+                key: value
+                for key, place in self._places.items()
+                if (value := _value(_bytes_at(file, place), place[2])) is not None
+            }
         self._rest()
         self._sort_at = self._rest_until if self._unsorted else inf
-        self._replaced = [p for p in self._replaced if data[p.at : p.at + p.size].strip(b"\0")]
         self._is_pressing = bool(self._replaced)
-        rows = {
-            key: value
-            for key, (at, size, checksum) in self._places.items()
-            if (value := _value(data[at : at + size], checksum)) is not None
-        }
-        is_new = not data and not has_note(self.path)
+        is_new = not length and not has_note(self.path)
         self.restored = not is_new and (self._label != noted or len(rows) < len(self._places))
         self.is_behind = noted != marked or (is_new and self.path.exists()) or self._hung.exists()
         self._is_original = not (is_new or self.restored)
         if self.restored:
             rows = {key: value for key, value in rows.items() if outlasts_restore(key)}
         # The write that makes this file the original must also be the one that deletes them.
-        self._dropped = dict.fromkeys(self._places.keys() - rows.keys())
-        self._compact_at = 2 * sum(map(len, (*rows, *rows.values()))) + _SLACK_BYTES
+        self._dropped = {key: None for key in self.keys if key not in rows} if self.restored else {}
+        self._compact_at = _SLACK_BYTES + 2 * sum(len(key) + len(row) for key, row in rows.items())
         return rows
+
+    def _read_indexes(self, file: BinaryIO, length: int, noted: str | None) -> None:
+        last_key: bytes | None = b""  # while the frames are those of a sort
+        while self._label != noted and (start := file.seek(self._end) + _HEAD.size) <= length:
+            size, checksum = _HEAD.unpack(file.read(_HEAD.size))
+            if not 0 < size <= length - start or crc32(index := file.read(size)) != checksum:
+                break
+            label, entries = _INDEX.decode(index)
+            keys = [key for key, size, _ in entries if size is not None]
+            is_sorted = len(keys) == len(entries) and keys == sorted(keys)
+            if last_key is not None and is_sorted and all(key > last_key for key in keys[:1]):
+                self._label, self._end = label, _extend(self._places, entries, start + size)
+                last_key = keys[-1] if keys and label == _GOES_ON else None
+            else:
+                self._enter(label, entries, start + size)
+                last_key = None
 
     @property
     def keys(self) -> list[bytes]:
-        return list(self._places)
+        return [key for key, _ in self._places.items()]
 
     def write(self, changes: Changes) -> None:
         """All or nothing, and durable on return. None deletes. Raises OSError."""
@@ -154,11 +169,10 @@ class RowFile:
         `shorten` makes of it and the new one, if anything. Raises OSError.
         """
         self._end_sort()
-        new = [one for one in changes.items() - self._blotted.items() if one[0] in self._places]
-        if new:
+        new = dict(changes.items() - self._blotted.items())
+        if found := [(place, new[key]) for key in new if (place := self._places.get(key))]:
             with self._editing() as file:
-                for key, value in new:
-                    at, size, checksum = self._places[key]
+                for (at, size, checksum), value in found:
                     old = _value(os.pread(file.fileno(), size, at), checksum)
                     if (short := old and shorten(old, value)) and len(short) + _HEAD.size < size:
                         blot = _BLOT + _HEAD.pack(len(short), crc32(short)) + short
@@ -210,9 +224,9 @@ class RowFile:
         label = self._label + _BEHIND * self.is_behind
         is_noted = noted_label(self.path) == label
         with self._editing() as file:
-            for place in self._replaced:
-                file.seek(place.at)
-                file.write(bytes(place.size))
+            for at, size, _ in self._replaced:
+                file.seek(at)
+                file.write(bytes(size))
         self._replaced, self._is_pressing = [], False
         if is_due and self._sort is None:
             self._sort_at = self._rest_until = self._clock() + _RETRY_SORT_S
@@ -227,21 +241,25 @@ class RowFile:
 
     def _sorting(self) -> Generator[bool, None, None]:
         """It copies the rows as they were at first. What is written meanwhile is a second frame."""
-        first, frames = dict(sorted(self._places.items())), []
+        label, first, places, frames = self._label, self._places.items(), Places(), list[_Frame]()
+        changed = self._since_copied = set[bytes]()
         with self.path.open("r+b") as old:
             try:
                 with replacing(self.path, secret=True) as new:
-                    frames.append((yield from _copying(old, new, self._label, first, STEP_BYTES)))
-                    if self._label != frames[0][0]:
-                        changed = {key for key, _ in first.items() ^ self._places.items()}
-                        later = {key: self._places.get(key) for key in sorted(changed)}
-                        frames.append((yield from _copying(old, new, self._label, later, inf)))
+                    for frame in _copying(old, new, label, first, STEP_BYTES):
+                        if frame is None:
+                            yield True
+                        else:
+                            end = _extend(places, *frame[1:])
+                    if self._label != label:
+                        later = ((key, self._places.get(key)) for key in sorted(changed))
+                        frames = list(filter(None, _copying(old, new, self._label, later, inf)))
             finally:  # it can fail before the new file takes the name, or after
+                self._since_copied = None
                 if not os.path.samestat(os.fstat(old.fileno()), self.path.stat()):
-                    self._places = {}
-                    self._enter(*frames[0])
+                    self._places, self._end = places, end
                     self._unsorted, self._sort_at = set(), inf
-                    for frame in frames[1:]:
+                    for frame in frames:
                         self._enter(*frame)
                     self._rest()
                     self._plan_sort()
@@ -256,15 +274,17 @@ class RowFile:
                 all(wiping)
 
     def _enter(self, label: str, entries: list[_Entry], at: int) -> None:
+        enough = UNSORTED_SHARE * (len(self._places) + len(entries))
         for key, size, checksum in entries:
-            if (old := self._places.pop(key, None)) is not None:
+            is_pressing = size is None or not self._is_own(key)
+            if old := self._places.put(key, None if size is None else (at, size, checksum)):
                 self._replaced.append(old)
-                self._is_pressing |= size is None or not self._is_own(key)
-            if size is not None:
-                self._places[key] = _Place(at, size, checksum)
-                at += size
-            if size is None or not self._is_own(key):  # only a sort takes a deleted row's key out
+                self._is_pressing |= is_pressing
+            at += size or 0
+            if is_pressing and len(self._unsorted) <= enough:  # only a sort takes out a deleted key
                 self._unsorted.add(key)
+            if self._since_copied is not None:
+                self._since_copied.add(key)
         self._label, self._end = label, at
 
     @contextmanager
@@ -274,21 +294,43 @@ class RowFile:
             sync_file(file)
 
 
+def _extend(places: Places, entries: list[_Entry], at: int) -> int:
+    """With a frame of a sort. Returns where that ends."""
+    starts = list(accumulate([size or 0 for _, size, _ in entries], initial=at))
+    rows = zip(entries, starts, strict=False)
+    places.extend([(key, (start, size or 0, checksum)) for (key, size, checksum), start in rows])
+    return starts[-1]
+
+
 def _copying(
-    old: BinaryIO, new: BinaryIO, label: str, rows: Mapping[bytes, _Place | None], step: float
-) -> Generator[bool, None, tuple[str, list[_Entry], int]]:
-    entries: list[_Entry] = [
-        (key, None, 0) if place is None else (key, place.size, place.checksum)
-        for key, place in rows.items()
-    ]
-    values_at, room = _append(new, label, entries, ()), step
-    for place in filter(None, rows.values()):
-        if room <= 0:
-            sync_file(new)
-            room = step
-            yield True
-        room -= new.write(os.pread(old.fileno(), place.size, place.at))
-    return label, entries, values_at
+    old: BinaryIO,
+    new: BinaryIO,
+    label: str,
+    rows: Iterator[tuple[bytes, Place | None]],
+    step: float,
+) -> Iterator[_Frame | None]:
+    """Yields each frame that it has written, and None after each step."""
+    room, is_last = step, False
+    while not is_last:
+        some = list(islice(rows, FRAME_ROWS))
+        is_last = len(some) < FRAME_ROWS
+        entries: list[_Entry] = [
+            (key, None, 0) if place is None else (key, place[1], place[2]) for key, place in some
+        ]
+        its_label = label if is_last else _GOES_ON
+        values_at = _append(new, its_label, entries, ())
+        for at, size, _ in [place for _, place in some if place]:
+            if room <= 0:
+                sync_file(new)
+                room = step
+                yield None
+            room -= new.write(os.pread(old.fileno(), size, at))
+        yield its_label, entries, values_at
+
+
+def _bytes_at(file: BinaryIO, place: Place) -> bytes:
+    file.seek(place[0])
+    return file.read(place[1])
 
 
 def _wiping(file: BinaryIO) -> Iterator[bool]:

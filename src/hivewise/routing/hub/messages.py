@@ -6,6 +6,7 @@ from typing import Annotated, Final, TypeAlias
 
 from msgspec import Meta
 
+from hivewise.model.citymap import ZONES
 from hivewise.model.context import Context
 from hivewise.routing.greetings import PLEA_ZONES, Count, Dialable, Milliseconds, Seat, Zone
 from hivewise.routing.interface import Answer, Timed
@@ -24,6 +25,8 @@ PROTOCOL: Final = 3
 NOTES: Final = 1
 """The last protocol in which a `Note` changed. Hubs that share it give receipts together."""
 MAX_POST_HOPS: Final = 16
+COMPARED: Final = ZONES + 1
+"""As a position's zone, it is after them all."""
 
 Seats: TypeAlias = Annotated[list[Seat], Meta(max_length=MAX_POST_HOPS)]
 ClockReading: TypeAlias = tuple[Reading, Count, bool, Count, bool, Reading | None]
@@ -122,8 +125,11 @@ class Pull(Message, tag=101):
     saves_by: tuple[Count, Count] | None = None
     """The sender's list and its map's revision, unless what it takes does not reach its disk."""
     met: Met = ((), 0, 0)
-    zones: list[Zone] | None = None
-    """All of the sender's, if it is behind and they are few. It wants no others' records."""
+    position: tuple[Count, Count] = (COMPARED, 0)
+    """The zone and spot up to which it has compared their tables. replica/pages.py tells how."""
+    until: Count = COMPARED
+    digests: list[tuple[Zone, Count, bytes]] = []
+    """Of its tables from that zone to before `until`, in order, each after its origin's time."""
     origins_version: Count = 0
 
 
@@ -160,6 +166,8 @@ class Changes(Message, tag=102):
     origins: list[tuple[Zone, Count, bool, bool]] = []
     """Each with whether that table is whole. They are of the zones that it names, or of all."""
     origins_version: Count = 0
+    position: tuple[Count, Count] = (COMPARED, 0)
+    """For the next pull."""
 
 
 class Fetch(Message, tag=103):

@@ -5,17 +5,14 @@ limits only how long it serves the figures.
 """
 
 from collections.abc import Callable, Iterator
-from itertools import islice
 from math import inf
 from typing import Final
-
-from msgspec.structs import replace
 
 from hivewise.routing import saved
 from hivewise.routing.hub.replica.recovery import Past
 from hivewise.routing.hub.storage.change_log import Log
-from hivewise.routing.hub.storage.disk import Disk, read_row
-from hivewise.routing.hub.storage.packing import pack, size_of, unpack
+from hivewise.routing.hub.storage.disk import Disk, read_row, with_record
+from hivewise.routing.hub.storage.packing import is_well_formed, pack, size_of, unpack
 from hivewise.routing.hub.storage.revoked import Seals, has_no_signer
 from hivewise.routing.hub.storage.sliced_work import Slices
 from hivewise.routing.hub.storage.table import Held, Table, cut_down, is_cut
@@ -69,8 +66,10 @@ class Filing:
         disk, packed = self._disk, record if isinstance(record, Packed) else pack(record)
         node = packed.head.node
         if disk.unread and disk.is_dated:
-            self._read(saved.key_of(saved.RECORD, table.zone, node))
+            self._read(table.zone, node)
         old = table.held(node)
+        if packed is record and not is_well_formed(packed):
+            return old
         figures = None if old is None else old.answers
         held = self._file(table, packed, left_s, checked_by, lease_s, doubt_s)
         if held is None:
@@ -114,14 +113,16 @@ class Filing:
 
     def _file(
         self, table: Table, packed: Packed, left_s: float, checked_by: int, lease_s: float | None,
-        doubt_s: float,
+        doubt_s: float, row: bytes | None = None,
     ) -> Held | None:  # fmt: skip
+        """With the `row` that it was read from, it is not logged."""
         old, now, record = (
             table.held(packed.head.node),
             self._agenda.now,
             self.seals.shown(packed.head),
         )
-        packed = packed if record is packed.head else pack(record)
+        if record is not packed.head:
+            packed, row = pack(record), row and b""
         has_figures = packed.items is not None
         if not self.wants(old, record.number, is_cut(record) or not has_figures):
             return None
@@ -142,13 +143,14 @@ class Filing:
             serve_s = self._serve_s(lasts_s, lease_s)
         has_ended = serve_s <= 0 and not doubt_s
         if has_figures and (has_ended or (has_no_signer(record) and not self._trusts_unsigned)):
-            packed, has_figures = pack(cut_down(unpack(packed))), False
+            packed, has_figures, row = pack(cut_down(unpack(packed))), False, row and b""
         if old is not None:
             self.log.remove(old)
         cut_at = now + serve_s if has_figures and serve_s < lasts_s else inf
-        held = table.put(packed, now + left_s, cut_at)
+        held = table.put(packed, now + left_s, cut_at, row)
         held.lease_s, held.doubt_s = lease_s, doubt_s
-        self.log.add(held)
+        if row is None or old is not None:
+            self.log.add(held)
         if old is None and checked_by != self.seals.checksum and self.seals.is_checking(table.zone):
             table.keep_waiting(record.node)
             self._unchecked[table] = None
@@ -230,7 +232,7 @@ class Filing:
 
     def _age(self, table: Table) -> Iterator[int]:
         while table.is_due(now := self._agenda.now):
-            held = table.pop_due(now)
+            held = table.next_due(now)
             work = 1 if held is None else held.size
             if held is not None:
                 self._advance(table, held, now)
@@ -272,36 +274,38 @@ class Filing:
 
     def _sweep_unread(self, has_run_a_lease: bool) -> Iterator[int]:
         disk = self._disk
-        for key in list(disk.unread):
+        for key in (key for rows in list(disk.unread.values()) for key in list(rows)):
             row = None if disk.is_dated else disk.peek(key)
             if row is None:
                 yield 1
                 continue
             head, has_figures = row.packed.head, row.packed.items is not None
             if self.seals.is_revoked(head, self._past.annals.checked_by, has_figures):
-                del disk.unread[key]
+                disk.pop_unread(head.zone, key)
                 disk.delete(head.zone, head.node)
             elif has_figures and has_run_a_lease:
-                disk.rewrite(replace(row, packed=pack(cut_down(unpack(row.packed)))))
+                disk.rewrite(with_record(row, pack(cut_down(unpack(row.packed)))))
             yield size_of(row.packed)
 
     def loading(self) -> Iterator[int]:
         """Once the disk is dated. It begins with what has been taken meanwhile."""
-        disk, cursor, end = self._disk, 0, self.log.cursor
-        while run := [h for h in islice(self.log.since(cursor), _RUN) if h.logged <= end]:
-            cursor = run[-1].logged
-            for zone, node in [(held.zone, held.node) for held in run]:
-                work = self._read(saved.key_of(saved.RECORD, zone, node))
-                if (held := self._tables[zone].held(node)) is not None:
-                    self._shelve(self._tables[zone], held, True)
-                    work += held.size
-                yield work
-        while disk.unread:
-            yield self._file_row(*disk.unread.popitem())
+        disk, has_rows = self._disk, bool(self._disk.unread)
+        taken = [(table, held.node) for table in self._tables.values() for held in table.all_held()]
+        for table, node in taken:
+            work = self._read(table.zone, node)
+            if (held := table.held(node)) is not None:
+                self._shelve(table, held, True)
+                work += held.size
+            yield work
+        for zone in list(disk.unread):
+            while (row := disk.pop_unread(zone)) is not None:
+                yield self._file_row(row[0], row[1])
+        if has_rows:
+            self.log.start_anew()
 
-    def _read(self, key: bytes) -> int:
-        data = self._disk.unread.pop(key, None)
-        return 1 if data is None else self._file_row(key, data)
+    def _read(self, zone: int, node: str) -> int:
+        row = self._disk.pop_unread(zone, saved.key_of(saved.RECORD, zone, node))
+        return 1 if row is None else self._file_row(row[0], row[1])
 
     def _file_row(self, key: bytes, data: bytes) -> int:
         row, is_old = read_row(data)
@@ -310,19 +314,24 @@ class Filing:
             self._past.save()
             self._disk.spoil(key)
             return 1
-        packed, record, left_s = row.packed, row.packed.head, self._disk.left_s(row)
+        packed, record, left_s = (
+            Packed(row.items, row.head, row.coming),
+            row.head,
+            self._disk.left_s(row),
+        )
         table = self._table_for(record.zone)
         lease_s = row.lease_s or self._lease_of(left_s - record.after_ms / 1000)
         lease_s, doubt_s = self._disk.lease_of(row, lease_s)
         checked_by, held = self._past.annals.checked_by, None
         if left_s > 0:
-            held = self._file(table, packed, left_s, checked_by, lease_s, doubt_s)
+            as_read = b"" if is_old else data
+            held = self._file(table, packed, left_s, checked_by, lease_s, doubt_s, as_read)
         if held is not None:
             held.is_as_read = True
         if table.has_redated:
             self.slices.start(self._redate(table))
-        if held is not None and (doubt_s or is_old or held.packed != packed):
+        if held is not None and (doubt_s or is_old or not held.is_row(data, packed)):
             self._disk.put(held.packed, held, not held.has_figures)
         elif table.held(record.node) is None:
             self._disk.delete(record.zone, record.node)
-        return size_of(packed)
+        return size_of(packed) if is_old else 1 + size_of(packed) // 3  # no answer is unpacked

@@ -10,11 +10,7 @@ from hivewise.routing.hub.replica.zones import Tables
 
 def releasing(tables: Tables) -> Iterator[int]:
     """Its disk stays as it is. Freeing an answer is a small part of the work of filing one."""
+    tables.filing.log.start_anew()
     for table in list(tables.all.values()):
-        for held in table.freeing():
-            if isinstance(held, int):
-                yield 1 + held // 8
-                continue
-            if held.logged:
-                tables.filing.log.remove(held)
-            yield 1 + held.size // 8
+        for count in table.freeing():
+            yield 1 + count // 8

@@ -1,5 +1,5 @@
 """Keepers pull each other's changes. That repairs what a cut or a restart cost, and makes a table
-whole. A pull names only what has changed since the last, and a keeper fetches only what it lacks.
+whole. A pull's reply names only what may differ (pages.py), and a keeper fetches what it lacks.
 """
 
 from math import inf
@@ -9,11 +9,11 @@ from hivewise.links.stream import WINDOW
 from hivewise.routing.clock import OWN
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.membership.view import Membership
-from hivewise.routing.hub.messages import Changes, ClockReading, Fetch, Fetched, Pull
+from hivewise.routing.hub.messages import COMPARED, Changes, ClockReading, Fetch, Fetched, Pull
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
+from hivewise.routing.hub.replica.pages import START, add_digests, fill
 from hivewise.routing.hub.replica.zones import Tables
-from hivewise.routing.hub.storage.sliced_work import SLICE
 from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.interface import Host
 from hivewise.routing.origin import Origin
@@ -29,13 +29,8 @@ _UNSURE_PULL_S: Final = 1.0
 _REPEAT_S: Final = 0.01
 _LAGGING_S: Final = 0.08
 """A keeper so far behind turns new callers away, and would drop most pages that it asked for."""
-_PAGE: Final = 400
-_PAGE_ITEMS: Final = 2 * SLICE
-"""Its records may all be fetched in one message, and filed in one turn."""
 _STRANGERS: Final = 2
 """Of the hubs that share no zone with it, it pulls from so many in a tick. They may be all."""
-_FEW_ZONES: Final = 256
-_SCANNED: Final = 10 * _PAGE
 _MOST_WAIT_S: Final = 4 * _PULL_S
 _LAST_READING: Final = 1 << 50
 _BACKLOG_BYTES: Final = 100_000
@@ -62,14 +57,14 @@ class Fellow:
         """The pulls since it last got anywhere."""
         self.is_put_off = False
         """Whether its last page was left unused, since other records were on their way."""
-        self.has_more = True
+        self.position = START
         self.fetching: Changes | None = None
         self.guest_until = -inf
         """Until when to pull from it, though it shares no zone with this hub."""
         self.is_behind = False
         """Whether it has more than a page to pull from this hub."""
-        self.asked_cursor, self.asked_until = -1, -inf
-        """Its last pull's, and until when the replies to such pulls use up their allowance."""
+        self.asked_for, self.asked_until = (-1, START), -inf
+        """Its last pull's page, and until when the replies to such pulls use up their allowance."""
         self.is_apart = False
         """Whether only one of the two has come through some loss."""
         self.foreign: set[int] = set()
@@ -100,7 +95,7 @@ class Merging:
         self._gained_at, self._gains = self._agenda.now, self._gains + 1
         for fellow in self._fellows.values():
             fellow.run, fellow.cursor, fellow.fetching, fellow.is_apart = 0, 0, None, False
-            fellow.pulled_at, fellow.has_more = fellow.pulled_at if fellow.tries else -inf, True
+            fellow.pulled_at, fellow.position = fellow.pulled_at if fellow.tries else -inf, START
             fellow.foreign = set()
 
     def _fellow(self, seat: int) -> Fellow:
@@ -165,8 +160,8 @@ class Merging:
         pull.handing_over, pull.met = seat in tables.heirs, tables.past.met(seat)
         pull.origins_version = fellow.origins_version
         fellow.tries += 1
-        if fellow.has_more and len(tables.all) <= _FEW_ZONES and tables.is_loaded:
-            pull.zones = list(tables.all)
+        pull.position = fellow.position
+        add_digests(pull, tables)
         if tables.is_loaded and tables.saving and not (tables.writing.stuck or fellow.is_apart):
             pull.saves_by = self._members.seating.number, revision_of(self._host.city)
         self._ways.post(seat, pull)
@@ -196,26 +191,27 @@ class Merging:
             self._ways.post(seat, Changes(0, 0, 0, self._clock(), self._succession))
             return
         fellow = self._fellow(seat)
-        if pull.cursor == fellow.asked_cursor:
+        if (pull.cursor, pull.position) == fellow.asked_for:
             if fellow.asked_until > now + _UNSURE_PULL_S:
                 return
             fellow.asked_until = max(fellow.asked_until, now) + _REPEAT_S
-        fellow.asked_cursor = pull.cursor
+        fellow.asked_for = pull.cursor, pull.position
         if pull.handing_over:
             fellow.guest_until = now + 2 * _PULL_S
         if tables.past.hear_of_own_disk(pull.met, self._run):
             tables.disown()
-        cursor = pull.cursor if pull.run == self._run else 0
-        tables.handover.pulled(seat, cursor, pull.unsure, pull.saves_by)
-        is_reading = tables.load()
-        changes, annals = self._page(pull, cursor), tables.past.annals
+        is_reading, annals = tables.load(), tables.past.annals
+        is_anew = pull.run != self._run or not tables.filing.log.reaches(pull.cursor)
+        has_all_until = 0 if is_anew or pull.position[0] < COMPARED else pull.cursor
+        tables.handover.pulled(seat, has_all_until, pull.unsure, pull.saves_by)
+        changes = Changes(pull.stamp, self._run, 0, self._clock(), self._succession)
         changes.loss, changes.lapsed_by = tables.past.come_through, annals.lapsed_by or 0
         changes.is_reading, changes.disk = is_reading, annals.disk
         changes.voided_at = annals.voided_at
         changes.writes, changes.met = tables.writing.count, tables.past.met(seat)
-        if pull.unsure and not (changes.more or changes.is_reading):
-            self._say_how_tables_stand(changes, pull.unsure)
-        self._say_origins(changes, pull)
+        if merged := fill(changes, pull, tables, is_anew):
+            self._say_how_tables_stand(changes, merged)
+        self._say_origins(changes, pull, merged)
         link = self._ways.link_to(seat)
         if link is not None and link.window < WINDOW and (changes.more or fellow.is_behind):
             link.window = WINDOW - 1 if changes.more else FOG_WINDOW  # it asks one hub at a time
@@ -224,28 +220,12 @@ class Merging:
             tables.drained_at = now
         self._ways.post(seat, changes)
 
-    def _page(self, pull: Pull, cursor: int) -> Changes:
-        log, room = self._tables.filing.log, _PAGE_ITEMS
-        zones = None if pull.zones is None else set(pull.zones)
-        changes = Changes(pull.stamp, self._run, log.cursor, self._clock(), self._succession)
-        for count, held in enumerate(log.since(cursor)):
-            if room <= 0 or len(changes.heads) == _PAGE or count == _SCANNED:
-                changes.cursor, changes.more = cursor, True
-                break
-            cursor = held.logged
-            if zones is None or held.zone in zones:
-                changes.heads.append(
-                    (held.zone, held.node, held.number, held.is_cut or not held.has_figures)
-                )
-                room -= held.size
-        return changes
-
-    def _say_origins(self, changes: Changes, pull: Pull) -> None:
+    def _say_origins(self, changes: Changes, pull: Pull, merged: list[int]) -> None:
         now, tables, zones = self._agenda.now, self._tables, {head[0] for head in changes.heads}
         changes.origins_version = pull.origins_version if pull.run == self._run else 0
-        if not (changes.more or changes.is_reading):
-            is_news = changes.origins_version != tables.origins.version
-            zones.update(tables.all if is_news else pull.unsure)
+        zones.update(merged)
+        if not (changes.more or changes.is_reading) and changes.position[0] >= COMPARED:
+            zones.update(tables.all if changes.origins_version != tables.origins.version else ())
             changes.origins_version = tables.origins.version
         for table in filter(None, map(tables.all.get, sorted(zones))):
             origin, is_whole = tables.origins.of(table), table.standing.is_whole(now)
@@ -278,8 +258,13 @@ class Merging:
             tables.disown()
         if changes.more or changes.is_reading:
             tables.filled_at = self._agenda.now
-        if tables.load():
-            return  # it would fetch what is on its own disk
+        if tables.load():  # its own disk may have more to add to how the other tables stand
+            changes.whole = [zone for zone in changes.whole if zone < tables.read_until]
+            changes.sound, changes.former, changes.blank = [], [], []
+            changes.origins = [one for one in changes.origins if one[0] < tables.read_until]
+            if any(head[0] >= tables.read_until for head in changes.heads):
+                return  # it would fetch what is on its own disk
+            changes.origins_version = 0
         # One of the two may still have deposits that the other has given up as lost.
         fellow, is_apart = self._fellow(seat), changes.loss != tables.past.come_through
         if fellow.is_apart and not is_apart:
@@ -316,8 +301,9 @@ class Merging:
                 figures.setdefault(zone, {})[node] = number
         for zone, at, is_fixed, is_whole in changes.origins:
             table, theirs = tables.all.get(zone), Origin(at, is_fixed)
+            more = changes.more or changes.is_reading or zone >= changes.position[0]
             if table is not None and not tables.origins.meet(
-                table, theirs, is_whole, figures.get(zone, {}), changes.more
+                table, theirs, is_whole, figures.get(zone, {}), more
             ):
                 foreign.add(zone)
         if foreign:
@@ -373,7 +359,7 @@ class Merging:
         """It now has all that those changes named. Times count from when it asked for them."""
         fellow, asked_at = self._fellow(seat), changes.stamp / 1000
         fellow.run, fellow.cursor, fellow.fetching = changes.run, changes.cursor, None
-        fellow.tries, fellow.has_more = 0, changes.more
+        fellow.tries, fellow.position = 0, changes.position
         fellow.origins_version = changes.origins_version
         if changes.more and (seat in self._tables.fellows or not self._agenda.behind):
             self._pull(seat, fellow)

@@ -17,6 +17,7 @@ from hivewise.routing.clock import AGREED_S
 from hivewise.routing.greetings import Range, encode
 from hivewise.routing.hub.membership.remarks import Remarks
 from hivewise.routing.hub.membership.view import Membership
+from hivewise.routing.hub.messages import COMPARED
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.replica.changes import Filing
 from hivewise.routing.hub.replica.handover import Handover
@@ -176,6 +177,15 @@ class Tables:
     def saving(self) -> bool:
         """Whether what it takes will outlast a restart."""
         return self._disk.is_dated and not self.past.has_news_of_loss()
+
+    @property
+    def read_until(self) -> int:
+        """The first zone that it is still reading from its disk. Earlier ones may be merged."""
+        if self.is_loaded or not self._disk.is_dated:
+            return COMPARED
+        if self.clock.lost_s > AGREED_S or self._settled != self.clock.settled:
+            return 0  # what it has read is to be dated anew
+        return next(iter(self._disk.unread), COMPARED)
 
     def load(self) -> bool:
         """Reads the disk, if it can and has yet to. Returns whether that is still under way."""
@@ -411,8 +421,9 @@ class Tables:
         has_handed_over = self._host.settings.kind == "fog" and self.is_empty()
         left = self._disk.clear(encode(self.past.annals) if has_handed_over else None)
         self._host.hubs.common_s = inf
-        for held in self.filing.log.since(0):
-            self._disk.delete(held.zone, held.node)
+        for table in self.all.values():
+            for held in table.all_held():
+                self._disk.delete(held.zone, held.node)
         self.all.clear()
         self.writing.flush()
         return left

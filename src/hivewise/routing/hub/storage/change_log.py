@@ -1,36 +1,42 @@
-"""A keeper's records in the order in which it took them, so that a fellow can ask what is new."""
+"""A keeper's latest changes, in order, so that a fellow can ask what is new.
 
-from bisect import bisect_left
+A fellow that is further behind than the log reaches compares digests instead.
+"""
+
 from collections.abc import Iterator
 from typing import Final
 
-from hivewise.routing.hub.storage.held import Held
+from hivewise.routing.hub.storage.held import UNLOGGED, Held, hide
 
-_PAGE: Final = 256
+LENGTH: Final = 1 << 16
 
 
 class Log:
     def __init__(self) -> None:
-        self.cursor = 0
-        self._pages: dict[int, dict[int, Held]] = {}
-        self._numbers: list[int] = []
+        self.cursor = self._start = 0
+        self._ring: list[Held | None] = []
+        hide(self._ring)
 
     def add(self, held: Held) -> None:
+        if len(self._ring) < LENGTH:
+            self._ring.append(None)
+        self._ring[(self.cursor - self._start) % LENGTH] = held
         self.cursor = held.logged = self.cursor + 1
-        if (number := self.cursor // _PAGE) not in self._pages:
-            self._pages[number] = {}
-            self._numbers.append(number)
-        self._pages[number][self.cursor] = held
 
     def remove(self, held: Held) -> None:
-        number = held.logged // _PAGE
-        del self._pages[number][held.logged]
-        if not self._pages[number]:
-            del self._pages[number], self._numbers[bisect_left(self._numbers, number)]
+        if held.logged != UNLOGGED and self.reaches(held.logged - 1):
+            self._ring[(held.logged - 1 - self._start) % LENGTH] = None
+
+    def start_anew(self) -> None:
+        """The tables have gained records that it lacks, so every fellow must compare digests."""
+        self.cursor = self._start = self.cursor + 1
+        self._ring.clear()
+
+    def reaches(self, cursor: int) -> bool:
+        return self.cursor - len(self._ring) <= cursor <= self.cursor
 
     def since(self, cursor: int) -> Iterator[Held]:
-        """The log must not change meanwhile."""
-        for index in range(bisect_left(self._numbers, cursor // _PAGE), len(self._numbers)):
-            for place, held in self._pages[self._numbers[index]].items():
-                if place > cursor:
-                    yield held
+        """It must reach that far, and not change meanwhile."""
+        for place in range(cursor - self._start, self.cursor - self._start):
+            if (held := self._ring[place % LENGTH]) is not None:
+                yield held

@@ -4,8 +4,8 @@ Exact days would help a thief to join a phone's aliases. So they are kept only w
 so far apart that it may matter which are the newer.
 """
 
-from collections.abc import Callable
-from math import inf
+from collections.abc import Callable, Iterator
+from itertools import islice
 from typing import Final
 
 from mypy_extensions import mypyc_attr
@@ -17,7 +17,7 @@ from hivewise.routing.hub.storage.held import Held, hide
 
 _ALIKE: Final = 1.3
 """Times within this factor are too close for either to be news against the other."""
-_FEW: Final = 16
+_FEW: Final = 12
 """Up to so many are read again when they are needed."""
 
 
@@ -45,34 +45,33 @@ def _extremes(every: list[Glance]) -> list[Glance]:
 
 @mypyc_attr(acyclic=True)
 class Dating:
-    def __init__(self) -> None:
-        self.contested = False
-        self._least_s, self._most_s, self._shared_day = inf, 0.0, 0
+    """A row has one only once it has had an exact day that the disk may lack."""
+
+    def __init__(self, glances: Iterator[Glance]) -> None:
+        self.contested, self._shared_day = False, 0
         self._extremes: list[Glance] | None = None
         hide(self)
+        self._judge(glances)
 
-    def add(self, new: Glance, read_all: Callable[[], list[Glance]] | None) -> bool:
-        """Returns whether that changes `on_disk` for the others. With no `read_all` it is alone."""
-        self._least_s, self._most_s = min(self._least_s, new.least_s), max(self._most_s, new.most_s)
-        every, before = self._extremes, self._shared_day
-        if every is not None:
-            every.append(new)
-        is_newer = new.day > max(before, blurred(new.day))
-        is_spread = self._most_s > _ALIKE * self._least_s
-        if every is None and read_all is not None and (is_newer or is_spread):
-            every = read_all()
-        if every is None:
-            return False
-        if len(every) > _FEW:
-            every = self._extremes = _extremes(every)
-        if is_newer:
-            self._shared_day = max(before, shared_day([one.day for one in every]))
-        if is_spread:
-            times = [(one.least_s, one.most_s) for one in sorted(every, key=_rank)]
-            self.contested = may_hold_news(times)
-        if self.contested:
-            self._extremes = None
+    def add(self, new: Glance, read_all: Callable[[], Iterator[Glance]]) -> bool:
+        """Returns whether that changes `on_disk` for the others."""
+        before = self._shared_day
+        self._judge(read_all() if self._extremes is None else iter([*self._extremes, new]))
         return self.contested or self._shared_day != before
+
+    def _judge(self, glances: Iterator[Glance]) -> None:
+        """It reads no more of a crowd than it needs to."""
+        every, is_crowd = list[Glance](), self._extremes is not None
+        while not self.contested and (more := list(islice(glances, 2 * _FEW))):
+            every += more
+            if len(every) > _FEW:
+                every, is_crowd = _extremes(every), True
+            self._shared_day = max(self._shared_day, shared_day([one.day for one in every]))
+            least_s, most_s = min([o.least_s for o in every]), max([o.most_s for o in every])
+            if most_s > _ALIKE * least_s:
+                times = [(one.least_s, one.most_s) for one in sorted(every, key=_rank)]
+                self.contested = may_hold_news(times)
+        self._extremes = every if is_crowd and not self.contested else None
 
     def remove(self, held: Held) -> None:
         if self._extremes is not None and any(one.held is held for one in self._extremes):

@@ -4,6 +4,7 @@ Its records are *unread* until the hubs' common clock is known, since that tells
 Deleting figures does not wait for that.
 """
 
+from itertools import chain
 from typing import Final
 
 from msgspec import MsgspecError, msgpack
@@ -27,7 +28,8 @@ _read_filed: Final = msgpack.Decoder(saved.Filed).decode
 
 def keepers_rows(shelved: dict[bytes, bytes]) -> list[bytes]:
     kinds = saved.HEADER, saved.RECORD, saved.STANDING, saved.ANNALS
-    return [key for key in shelved if key[:1] in kinds]
+    zones = shelved.records.values() if isinstance(shelved, saved.Rows) else ()
+    return [*[key for key in shelved if key[:1] in kinds], *chain.from_iterable(zones)]
 
 
 def _key(packed: saved.Packed) -> bytes:
@@ -43,7 +45,7 @@ def read_row(data: bytes) -> tuple[saved.Filed | None, bool]:
     except MsgspecError:
         if (old := saved.read(data, saved.Shelved)) is None:
             return None, False
-        return saved.Filed(pack(old.record), old.until, old.lease_s, old.doubt_s), True
+        return saved.filed(pack(old.record), old.until, old.lease_s, old.doubt_s), True
 
 
 def _standing(data: bytes) -> saved.Kept:
@@ -51,14 +53,18 @@ def _standing(data: bytes) -> saved.Kept:
     return saved.read(data, saved.Kept) or saved.Kept(keepers, keepers > 0)
 
 
+def with_record(row: saved.Filed, packed: saved.Packed) -> saved.Filed:
+    return saved.filed(packed, row.until, row.lease_s, row.doubt_s)
+
+
 def _without_figures(old: saved.Filed, later: saved.Packed | None) -> saved.Filed | None:
     """What to leave of a row whose successor cannot be saved, if it has to change at all. It still
     outbids all that it replaced, so the disk has lost nothing that it confirmed.
     """
     if later is not None and not (later.items or later.head.offers):
-        return replace(old, packed=replace(later, head=replace(later.head, after_ms=0)))
+        return with_record(old, replace(later, head=replace(later.head, after_ms=0)))
     if old.packed.items and (later is None or old.packed.items != later.items):
-        return replace(old, packed=pack(cut_down(unpack(old.packed))))
+        return with_record(old, pack(cut_down(unpack(old.packed))))
     return None
 
 
@@ -79,20 +85,21 @@ class Disk:
             header = saved.Header(city.register, 0, 0, 0.0)
         self.had_other_map = not city.shares_ids_with(header.lineage or [header.register])
         """Whether its records' ids may have meant other roads."""
-        rows = [key for key in keepers_rows(shelved) if key not in (saved.HEADER, saved.ANNALS)]
-        self.had_other_map |= is_void and bool(rows)
+        split = shelved if isinstance(shelved, saved.Rows) else saved.Rows(dict(shelved))
+        rows, records = [key for key in split if key[:1] == saved.STANDING], split.records
+        self.had_other_map |= is_void and bool(rows or records)
         if self.had_other_map:
-            for key in rows:
+            for key in chain(rows, *records.values()):
                 self.writing.put(key, None)
-            header, rows = replace(header, register=city.register, lineage=city.lineage), []
+            header = replace(header, register=city.register, lineage=city.lineage)
+            rows, records = [], {}
             self.writing.put(saved.HEADER, encode(header))
         self.header = header
-        self.unread = {key: shelved[key] for key in rows if key[:1] == saved.RECORD}
-        self.standings = {
-            saved.zone_in(key): _standing(shelved[key]) for key in rows if key[:1] == saved.STANDING
-        }
-        for key in () if header.read_at else self.unread:  # 0.7.0 noted only the sound ones
-            self.standings.setdefault(saved.zone_in(key), _UNSOUND)
+        self.unread = records
+        """By zone, in order. None is empty."""
+        self.standings = {saved.zone_in(key): _standing(shelved[key]) for key in rows}
+        for zone in () if header.read_at else self.unread:  # 0.7.0 noted only the sound ones
+            self.standings.setdefault(zone, _UNSOUND)
         reading = max(host.wall() + header.ahead_s, header.read_at)
         self.clock = Clock(reading, header.era, header.doubt_s, host.agenda.now, header.vote_s)
         if header.era and host.wall() + header.ahead_s < header.read_at - AGREED_S:
@@ -121,7 +128,7 @@ class Disk:
 
     def put(self, packed: saved.Packed, held: Held, erases: bool) -> None:
         if self._dated_by is not None:
-            row = saved.Filed(packed, held.until + self._dated_by, held.lease_s, held.doubt_s)
+            row = saved.filed(packed, held.until + self._dated_by, held.lease_s, held.doubt_s)
             self.writing.put(_key(packed), encode(row), erases)
         elif (old := self.peek(_key(packed))) is not None and old.packed.head.number < held.number:
             bare = _without_figures(old, packed)
@@ -129,15 +136,25 @@ class Disk:
                 self.rewrite(bare)
 
     def delete(self, zone: int, node: str) -> None:
-        if (key := saved.key_of(saved.RECORD, zone, node)) not in self.unread:
+        if (key := saved.key_of(saved.RECORD, zone, node)) not in self.unread.get(zone, ()):
             self.writing.put(key, None)
 
     def peek(self, key: bytes) -> saved.Filed | None:
-        return read_row(self.unread[key])[0] if key in self.unread else None
+        data = self.unread.get(saved.zone_in(key), {}).get(key)
+        return None if data is None else read_row(data)[0]
+
+    def pop_unread(self, zone: int, key: bytes | None = None) -> tuple[bytes, bytes] | None:
+        """That row of the zone's, or any."""
+        rows = self.unread.get(zone)
+        if rows is None or not (key is None or key in rows):
+            return None
+        if len(rows) == 1:
+            del self.unread[zone]
+        return rows.popitem() if key is None else (key, rows.pop(key))
 
     def rewrite(self, row: saved.Filed) -> None:
         """One that stays unread."""
-        data = self.unread[_key(row.packed)] = encode(row)
+        data = self.unread[row.head.zone][_key(row.packed)] = encode(row)
         self.writing.put(_key(row.packed), data, True)
 
     def spoil(self, key: bytes) -> None:
@@ -149,7 +166,8 @@ class Disk:
         for zone in self.standings:
             self._spoil(zone)
         while self.unread:
-            self.writing.put(self.unread.popitem()[0], None)
+            for key in self.unread.popitem()[1]:
+                self.writing.put(key, None)
 
     def _spoil(self, zone: int) -> None:
         if (kept := self.standings.get(zone)) is not None and (kept.sound or kept.sound_until):
@@ -188,7 +206,7 @@ class Disk:
         standings = [saved.key_of(saved.STANDING, zone) for zone in self.standings]
         rows = {saved.HEADER: encode(self.header), saved.WRITES: encode(self.writing.count)}
         left = {} if annals is None else rows | {saved.ANNALS: annals}
-        for key in [*standings, saved.ANNALS, saved.WRITES, *self.unread]:
+        for key in [*standings, saved.ANNALS, saved.WRITES, *chain(*self.unread.values())]:
             self.writing.put(key, left.get(key))
         self.unread, self.standings, self.writing.count = {}, {}, 0
         return left

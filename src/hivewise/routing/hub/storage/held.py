@@ -6,8 +6,10 @@ which would stall the node to visit them all.
 
 import ctypes
 import gc
+from hashlib import blake2s
 from math import inf
 from typing import Final
+from zlib import crc32
 
 from msgspec import msgpack
 from mypy_extensions import mypyc_attr
@@ -20,6 +22,7 @@ from hivewise.routing.interface import LONGEST_LEASE_S, Answer
 from hivewise.routing.messages import Record
 from hivewise.routing.saved import Answers, Packed, PackedItems
 
+UNLOGGED: Final = -1
 _read: Final = msgpack.Decoder(Packed).decode
 _read_items: Final = msgpack.Decoder(PackedItems).decode
 
@@ -37,13 +40,15 @@ def is_cut(record: Record) -> bool:
 class Held:
     """A deposit stays packed, but for the few fields that a keeper goes through."""
 
-    def __init__(self, packed: Packed, until: float) -> None:
+    def __init__(self, packed: Packed, until: float, row: bytes | None = None) -> None:
+        """One from the disk comes with its `row`, which is empty if it has been changed since."""
         self.zone, self.node = packed.head.zone, packed.head.node
+        self.spot = crc32(self.node.encode())
         self._kept: Packed | bytes = b""
-        self.number = self.size = 0
+        self.number = self.size = self.mark = 0
         self.until = self.lapses_at = self.midnight_at = inf
         self.has_figures = self.is_cut = False
-        self.hold(packed, until)
+        self.hold(packed, until, row)
         self.lease_s = LONGEST_LEASE_S
         """It was sent no longer than this before it lapses."""
         self.doubt_s = 0.0
@@ -52,23 +57,33 @@ class Held:
         """When this keeper's own lease ends for it, if that comes before it lapses."""
         self.told_at = -inf
         """When the device last sent it here, if that was in this run."""
-        self.is_as_read = False
+        self.is_as_read = row is not None
         """Whether it came from the disk, which so has all that is known of its days."""
-        self.logged = 0
-        """Its place in the keeper's log of changes, or 0 once it is gone."""
+        self.logged = UNLOGGED
+        """Its place in the keeper's log of changes if it has had one, and 0 once it is gone."""
         self.failed_at, self.failures = -inf, 0
         """When it missed an ask, unless it has answered since, and how many it has missed."""
         self.renewed_at = -inf
         """When it was last asked ahead of need. One such ask renews all its answers here."""
         hide(self)
 
-    def hold(self, packed: Packed, until: float) -> None:
+    def hold(self, packed: Packed, until: float, row: bytes | None = None) -> None:
         head = packed.head
-        self._kept = packed if head.homes else encode(packed)
+        self._kept = packed if head.homes else row or encode(packed)
         self.number, self.size = head.number, size_of(packed)
         self.until, self.lapses_at = until, until - head.after_ms / 1000
         self.midnight_at = until - packed.coming[0][0] / 1000 if packed.coming else inf
         self.has_figures, self.is_cut = packed.items is not None, is_cut(head)
+        said = b"%d %d %b" % (self.number, self.lacks_figures, self.node.encode())
+        self.mark = int.from_bytes(blake2s(said).digest()[:7])
+
+    @property
+    def lacks_figures(self) -> bool:
+        return self.is_cut or not self.has_figures
+
+    def is_row(self, row: bytes, packed: Packed) -> bool:
+        """Whether it is still as that row, which has that record."""
+        return self._kept is row or self.packed == packed
 
     @property
     def is_live(self) -> bool:

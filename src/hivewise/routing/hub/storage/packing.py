@@ -16,7 +16,7 @@ so it is frozen: tests/deposits/test_packing.py keeps sample bytes.
 import struct
 from typing import Any, Final
 
-from msgspec import convert, msgpack, to_builtins
+from msgspec import MsgspecError, convert, msgpack, to_builtins
 from msgspec.structs import astuple, replace
 
 from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context
@@ -159,7 +159,7 @@ def items_in(answers: Answers | None) -> list[Item]:
 
 def pack(record: Record) -> Packed:
     if not (record.items or record.coming):
-        return Packed(None, record)
+        return Packed(None, record, [])
     coming = [(left_ms, pack_items(items)) for left_ms, items in record.coming]
     items = pack_items(record.items) if record.items else None
     return Packed(items, replace(record, items=[], coming=[]), coming)
@@ -176,6 +176,44 @@ def size_of(packed: Packed) -> int:
     """The work that it takes to file, send or save, in answers."""
     coming = sum([count_of(answers) for _, answers in packed.coming])
     return 2 + count_of(packed.items) + len(packed.head.offers) + coming // 2
+
+
+def is_well_formed(packed: Packed) -> bool:
+    """Of one from another hub. A bad one on the disk would raise an error at every start."""
+    if packed.head.items or packed.head.coming or (packed.items and not packed.items.entries):
+        return False
+    try:
+        every = [answers for _, answers in packed.coming] + [packed.items] * bool(packed.items)
+        return all(answers is not None and _are_well_formed(answers) for answers in every)
+    except (MsgspecError, LookupError):
+        return False
+
+
+def _are_well_formed(answers: Answers) -> bool:
+    entries, keys = answers.entries, set[int]()
+    for place in range(len(entries) // _SIZE):
+        at = place * _SIZE
+        key, is_odd = _word(entries, at), entries[at + 15] >> _ODD_AT % 8 != 0
+        if key == _UNSERVED:
+            if entries[at + 15] >> _ODD_AT % 8 != _IS_WHOLE:
+                return False
+            item_at(answers, place)
+        elif key >> SLOT_BITS >= len(answers.segments) or key in keys:
+            return False
+        elif is_odd or place in answers.odd:
+            if not may_be_served(item_at(answers, place)):
+                return False
+        elif not (0 < confidence_at(answers, place) <= 1000 and _has_times(entries, at)):
+            return False
+        keys.add(key)
+    return len(entries) % _SIZE == 0 and len(set(answers.segments)) == len(answers.segments)
+
+
+def _has_times(entries: bytes, at: int) -> bool:
+    for field in range(at + 16, at + 22, 2):
+        if _value(entries[field] | entries[field + 1] << 8) <= 0:
+            return False
+    return True
 
 
 # Reading entries without making their answers

@@ -30,6 +30,9 @@ _HASH: Final = 16
 _OFFER: Final = 40
 """The steps that it takes to try a seal of 0.7.0's against one key, and to remove one offer."""
 _ZONE: Final = 500
+_RECORD: Final = 50
+_RECORDS: Final = SLICE // _RECORD
+"""So many of a table's records are tried together."""
 _FEW_TAGS: Final = 4
 """Searching for one tag is about so many times faster than going through all the marks' tags."""
 _REST_S: Final = 0.005
@@ -83,6 +86,8 @@ class Seals:
         self._owed: tuple[dict[int, int], dict[int, int]] = {}, {}
         """For a zone, the first mark that its records have yet to be tried against. Short jobs are
         apart and go first, so that a new revocation does not wait behind a refill."""
+        self._untried: dict[tuple[int, int], list[Held]] = {}
+        """What is left of a job that has been begun, by its zone and first mark."""
         self._is_resting = False
         self._as_of = self._revocations.digest()
         self._take_marks()
@@ -155,6 +160,7 @@ class Seals:
             done = still.intersection(self._in_order[: self._count(self.checked_by)])
             first = next((at for at, mark in enumerate(marks) if mark not in done), len(marks))
             self.marks, self._in_order, self._owed = set(), [], ({}, {})
+            self._untried = {}
             self._blocks, self._sums, new = b"", array("Q", [0]), marks
         else:
             new, first = marks[known:], known
@@ -202,6 +208,7 @@ class Seals:
         short, long = self._owed
         jobs = long if len(self._in_order) - first > AT_ONCE else short
         for zone in zones:
+            self._untried.pop((zone, jobs.get(zone, first)), None)
             jobs[zone] = min(first, jobs.get(zone, first))
 
     def _filled(self) -> list[int]:
@@ -212,15 +219,17 @@ class Seals:
         while steps < SLICE and (jobs := self._owed[0] or self._owed[1]):
             zone = next(iter(jobs))
             first, table = jobs.pop(zone), self._tables.get(zone)
-            steps += _ZONE + (0 if table is None else self._clear(table, first))
+            helds = self._untried.pop((zone, first), None) or (table.all_held() if table else [])
+            steps += _ZONE + (0 if table is None else self._clear(table, first, helds))
         self._is_resting = any(self._owed)
         if self._is_resting:
             self._agenda.at(self._agenda.now + 2 * _REST_S * steps / SLICE, self._sweep)
 
-    def _clear(self, table: Table, first: int) -> int:
-        """Returns the steps that it took."""
-        helds, steps = table.all_held(), _HASH * table.record_count
-        is_shut_out = self.is_shut_out
+    def _clear(self, table: Table, first: int, untried: list[Held]) -> int:
+        """Tries the last of those, and owes the rest. Returns the steps that it took."""
+        helds = [held for held in untried[-_RECORDS:] if held.logged]
+        del untried[-_RECORDS:]
+        steps, is_shut_out = _RECORD * len(helds), self.is_shut_out
         if len(self._in_order) - first > AT_ONCE and not is_shut_out:
             helds = [held for held in helds if held.has_figures or held.is_cut or held.is_live]
         heads = [held.packed.head for held in helds]
@@ -239,10 +248,13 @@ class Seals:
             is_revoked = is_shut_out or self._binds(marks, head)
             if is_revoked or self._has_fallen(seal[_TAGS:]):
                 if removing >= SLICE:
-                    self._owe([table.zone], first)
-                    break
+                    untried.append(held)
+                    continue
                 removing += _OFFER * (1 + len(held.contexts))
                 (self._remove if is_revoked else self._withdraw)(table, held)
+        if untried:
+            self._owe([table.zone], first)
+            self._untried[table.zone, first] = untried
         return steps + removing
 
 

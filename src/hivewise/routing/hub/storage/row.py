@@ -5,6 +5,7 @@ only its latest rankings.
 """
 
 from collections import deque
+from collections.abc import Iterator
 from typing import Final
 
 from mypy_extensions import mypyc_attr
@@ -141,7 +142,7 @@ class Row:
         self.live = _NO_OFFERS
         self.withheld = _NO_COUNTS
         """How many offers of each confidence count for labels, but have no figures to serve."""
-        self.dating = Dating()
+        self.dating: Dating | None = None
         self.ranking: Ranking | None = None
         self.weight = 0
         """What it counts for in `Rankings`."""
@@ -165,7 +166,8 @@ class Row:
 
     def remove(self, held: Held) -> None:
         self.ranking = None
-        self.dating.remove(held)
+        if self.dating is not None:
+            self.dating.remove(held)
         if self.live.pop(held, None) is None:
             self.deposits.remove(held)
             if (front := self._front) is not None and held in front.helds:
@@ -184,14 +186,19 @@ class Row:
         offers = [self.live.get(held) or deposit_in(held, self.context, now) for held in helds]
         return [offer for offer in offers if offer is not None]
 
-    def glances(self) -> list[Glance]:
-        glances = [glance_of(offer) for offer in self.live.values()]
+    def glances(self) -> Iterator[Glance]:
+        for offer in self.live.values():
+            yield glance_of(offer)
         for held in self.deposits:
             answers = held.answers
             place = None if answers is None else packing.place_of(answers, self.context)
             if answers is not None and place is not None:
-                glances.append(glance_at(held, answers, place))
-        return glances
+                yield glance_at(held, answers, place)
+
+    def on_disk(self, day: int) -> int:
+        if self.dating is None:
+            self.dating = Dating(self.glances())
+        return self.dating.on_disk(day)
 
     def front(self) -> list[Offer]:
         front = self._front

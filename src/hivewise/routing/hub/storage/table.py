@@ -18,8 +18,9 @@ from hivewise.model.estimate import MOST_TURNS
 from hivewise.model.news import Verdict
 from hivewise.model.recency import blurred
 from hivewise.routing.clock import AGREED_S
+from hivewise.routing.hub.storage.buckets import Buckets
 from hivewise.routing.hub.storage.cached_reply import Made
-from hivewise.routing.hub.storage.dating import Glance
+from hivewise.routing.hub.storage.dating import Dating, Glance
 from hivewise.routing.hub.storage.held import Held as Held
 from hivewise.routing.hub.storage.held import Offer as Offer
 from hivewise.routing.hub.storage.held import is_cut as is_cut
@@ -66,6 +67,7 @@ class Table:
         self.revision = 0
         """Of the map that brought the zone, if this hub saw it come."""
         self._held: dict[str, Held] = {}
+        self.buckets = Buckets()
         self._rows: dict[Context, Row] = {}
         self.context_count = 0
         """Of the rows that are for an hour. Coarse answers are left out."""
@@ -74,11 +76,10 @@ class Table:
         self._ready: dict[Context, Made] = {}
         """The replies that have been made in this generation."""
         self._city: CityMap | None = None
-        self._due: list[tuple[float, str]] = []
-        self._due_at: dict[str, float] = {}
-        """When to look at each device again. The heap may have later entries too."""
         self._lapsed: dict[str, tuple[float, list[Offered]]] = {}
         """An asker may just have been given these deposits, so they count for labels until then."""
+        self._lapsed_until: list[tuple[float, str]] = []
+        """A heap of those times."""
         self._redated: dict[str, Held] = {}
         """Records whose exact days have come to matter since they were saved."""
         self._waiting: set[str] = set()
@@ -114,8 +115,13 @@ class Table:
         self.keepers = max(self.keepers, keepers)
         self.whole_list = min(self.whole_list or whole_list, whole_list or self.whole_list)
 
-    def put(self, packed: Packed, until: float, cut_at: float = inf) -> Held:
-        """In place of that device's earlier record. A mere renewal disturbs no row."""
+    def put(
+        self, packed: Packed, until: float, cut_at: float = inf, row: bytes | None = None
+    ) -> Held:
+        """In place of that device's earlier record. A mere renewal disturbs no row.
+
+        `row` is as in `Held`.
+        """
         node = packed.head.node
         self._forget_lapsed(node)
         if node in self._doubted:
@@ -124,18 +130,20 @@ class Table:
         held = self._held.get(node)
         if held is not None and held.until > until + AGREED_S:
             packed, until = _outlasting(packed, round(1000 * (held.until - until))), held.until
+            row = row and b""
         if held is not None and self._says_the_same(held.packed, packed):
             if packed.head.number > held.number:  # so its device is running
                 held.failed_at = -inf
-            held.hold(packed, until)
+            self.buckets.remove(held)
+            held.hold(packed, until, row)
         else:
             left = [] if held is None else self._take_out(held)
-            held = Held(packed, until)
+            held = Held(packed, until, row)
             self._held[held.node] = held
             self._index(held, packed, None)
             self._prune(left)
         held.cut_at = cut_at
-        self._look_again(held.node, held.due_at)
+        self.buckets.add(held)
         return held
 
     def next_generation(self) -> None:
@@ -174,15 +182,15 @@ class Table:
             if answers is not None and context is not None and (only is None or context in only):
                 row = self._row(context)
                 row.add(held)
-                if not row.dating.contested:
-                    self._date(row, glance_at(held, answers, place))
+                if row.dating is not None and not row.dating.contested:
+                    self._date(row, row.dating, glance_at(held, answers, place))
         for context, one in _live_offers(head, contexts).items():
             if only is None or context in only:
                 said = outline(one.count, one.idle, one.exits[:MOST_TURNS])
                 row, offer = self._row(context), Offer(held, one.confidence, one.day, said, None)
                 row.add_live(offer)
-                if not row.dating.contested:
-                    self._date(row, glance_of(offer))
+                if row.dating is not None and not row.dating.contested:
+                    self._date(row, row.dating, glance_of(offer))
         if held.is_cut:
             self._withhold(head.offers, 1)
 
@@ -193,8 +201,8 @@ class Table:
             self.context_count += context & SLOT_MASK < SLOTS
         return row
 
-    def _date(self, row: Row, new: Glance) -> None:
-        if row.dating.add(new, row.glances if row.count > 1 else None):
+    def _date(self, row: Row, dating: Dating, new: Glance) -> None:
+        if dating.add(new, row.glances):
             for one in row.glances():
                 if (
                     one.day != blurred(one.day)
@@ -230,12 +238,13 @@ class Table:
 
     def _take_out(self, held: Held) -> list[Context]:
         del self._held[held.node]
+        self.buckets.remove(held)
         self._redated.pop(held.node, None)
         self._doubted.discard(held.node)
         left = self._unindex(held, held.packed, None)
         # Others may point to it for a while yet, and must not keep withdrawn figures.
         held.logged = 0
-        held.hold(Packed(None, Record(self.zone, held.node, b"", 0)), held.until)
+        held.hold(Packed(None, Record(self.zone, held.node, b"", 0), []), held.until)
         return left
 
     def go_by(self, calendar: Calendar) -> None:
@@ -255,28 +264,19 @@ class Table:
     # The passing of time, a record at a time
 
     def is_due(self, now: float) -> bool:
-        return bool(self._due) and self._due[0][0] <= now
+        return self.buckets.is_due(now) or self._has_lapsed(now)
 
-    def _look_again(self, node: str, at: float) -> None:
-        if at < self._due_at.get(node, inf):
-            self._due_at[node] = at
-            heappush(self._due, (at, node))
+    def _has_lapsed(self, now: float) -> bool:
+        return bool(self._lapsed_until) and self._lapsed_until[0][0] <= now
 
-    def pop_due(self, now: float) -> Held | None:
+    def next_due(self, now: float) -> Held | None:
         """The caller passes its midnight, cuts it down or lets it lapse."""
-        at, node = heappop(self._due)
-        if self._due_at.get(node) != at:
-            return None
-        del self._due_at[node]
-        if node in self._lapsed and self._lapsed[node][0] > now:
-            self._look_again(node, self._lapsed[node][0])
-        else:
+        if not self._has_lapsed(now):
+            return self.buckets.next_due(now)
+        node = heappop(self._lapsed_until)[1]
+        if node in self._lapsed and self._lapsed[node][0] <= now:
             self._forget_lapsed(node)
-        held = self._held.get(node)
-        if held is not None and held.due_at > now:
-            self._look_again(node, held.due_at)
-            return None
-        return held
+        return None
 
     def pass_midnight(self, held: Held) -> None:
         record = held.record
@@ -288,34 +288,36 @@ class Table:
         self._unindex(held, held.packed, changed)
         items += later.values()
         packed = pack(replace(record, items=items, offers=offers, coming=record.coming[1:]))
+        self.buckets.remove(held)
         held.hold(packed, held.until)
         self._index(held, packed, changed)
-        self._look_again(record.node, held.due_at)
+        self.buckets.add(held)
 
     def doubt(self, held: Held, cut_at: float) -> None:
         self._doubted.add(held.node)
-        held.cut_at = cut_at
-        self._look_again(held.node, held.due_at)
+        held.cut_at = cut_at  # it is later, so its bucket need not know
         self.next_generation()
 
     def note_lapse(self, record: Record, at: float) -> None:
         if not record.homes and (offers := cut_down(record).offers):
             self._lapsed[record.node] = at + TRUST_S, offers
             self._withhold(offers, 1)
-            self._look_again(record.node, at + TRUST_S)
+            heappush(self._lapsed_until, (at + TRUST_S, record.node))
 
     def _forget_lapsed(self, node: str) -> None:
         if node in self._lapsed:
             self._prune(self._withhold(self._lapsed.pop(node)[1], -1))
             self.next_generation()
 
-    def freeing(self) -> Iterator[Held | int]:
-        """Empties it in steps. Each gives the number of offers that it freed, or a record."""
+    def freeing(self) -> Iterator[int]:
+        """Empties it in steps. Each gives the number of things that it freed."""
         self.next_generation()
+        self.buckets = Buckets()
         while self._rows:
             yield self._rows.popitem()[1].count
         while self._held:
-            yield self._held.popitem()[1]
+            self._held.popitem()
+            yield 1
 
     # The disk
 
@@ -338,7 +340,7 @@ class Table:
             day = day_at(answers, place)
             if day != blurred(day):
                 row = None if context is None else self._rows.get(context)
-                days[place] = max(blurred(day) if row is None else row.dating.on_disk(day), 0)
+                days[place] = max(blurred(day) if row is None else row.on_disk(day), 0)
         return with_days(answers, days)
 
     # The contexts
