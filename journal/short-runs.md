@@ -12,7 +12,7 @@ So the node asks to run when its oldest record has had 40% of the lease. All tha
 
 A run is not done until a hub has answered a check-in that was sent in it. Otherwise a phone with nothing due would sleep again without hearing that its keepers had lost their disks.
 
-The fortnight in `tests/deposits/test_short_runs.py` is scaled to a lease of 15 minutes, and drives the router as `sync` does. `sync` itself is tested on real nodes, for one run at a time.
+The fortnight in `tests/deposits/test_short_runs.py` is scaled to a lease of 15 minutes, and drives the router as `sync` does. It was also played once with the real lease and one box, which took four minutes, and passed. `sync` itself is tested on real nodes, for one run at a time.
 
 ## The lock
 
