@@ -43,7 +43,7 @@ FIELDS = {
     "after_ms blind",
     "Item": "segment slot version estimate day",
     "Estimate": "seconds low_s high_s confidence count variance entropy stops turns jam "
-    "weekdays lull guessed unsettled",
+    "weekdays lull guessed unsettled hours",
     "Stops": "share wait_s wait_deviation_s moving_s moving_spread",
     "Turn": "exit own",
     "Weekdays": "mask own",
@@ -59,7 +59,8 @@ FIELDS = {
     "Answer": "node version estimate outdated",
     "Attempt": "span_ms list_number number first_entry claims_phones",
     "Reply": "id load held_ms answer reason keeper reached age_ms deposited consensus best "
-    "edition nearby steps gap_ms digest items now expert home",
+    "edition nearby steps gap_ms digest items now expert home paces",
+    "Paces": "road road_trips kind kind_trips hour nearby_hour",
     "Consensus": "seconds low_s high_s experts stops crowded trips jam other_turn turns_s "
     "pace_spread divided",
     "Step": "node chose expected why",

@@ -131,6 +131,10 @@ class Recorder(Observer):
         models = [(answer.node, answer.version) for answer in answers]
         self._write(records.Pooled(self._clock(), query_id, zone, models))
 
+    def paced(self, query_id: int, zone: int, answers: list[Answer]) -> None:
+        models = [(answer.node, answer.version) for answer in answers]
+        self._write(records.Pooled(self._clock(), query_id, zone, models, True))
+
     def renews(self, zone: int) -> None:
         self._write(records.Renewal(self._clock(), zone))
 
@@ -290,6 +294,7 @@ def _details(said: Estimate) -> int:
         said.lull,
         said.guessed,
         said.unsettled,
+        said.hours,
     )
     return (crc32(msgspec.msgpack.encode(details)) or 1) if any(details) else 0
 

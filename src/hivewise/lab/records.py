@@ -137,6 +137,7 @@ class Pooled(msgspec.Struct, tag=True):
     zone: int
     answers: list[tuple[str, int]]
     """Each one's node, or its alias, and its model's version."""
+    are_coarse: bool = False
 
 
 class Renewal(msgspec.Struct, tag=True):

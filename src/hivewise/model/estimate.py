@@ -72,6 +72,8 @@ class Estimate(Figures, frozen=True, array_like=True, gc=False):
     lull: Lull | None = None
     guessed: bool = False
     """Whether many of its trips have no mode, and may be either walks or queues."""
+    hours: bytes | None = None
+    """Only in a fog box's answer for a class of road: its pace by the hour, as `coarse.py` says."""
     unsettled: int = 0
     """A mask of the days of the week on which its latest dates contradict its figures."""
 
@@ -96,6 +98,23 @@ class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The deviation of log time between riders, if they plainly differ. The interval has it."""
     divided: bool = False
     """Whether several experts have quite another time, or most have none of its stops."""
+
+
+class Paces(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A keeper's pool of coarse answers, in hundredths of log time over what `paces.py` guesses.
+
+    It names no device, so it shows a reader nobody's way through the zone.
+    """
+
+    road: int
+    road_trips: int
+    """With `road`: of the road at any hour. With no trips, nobody has such an answer."""
+    kind: int
+    kind_trips: int
+    """The same for its class of road in its zone."""
+    hour: int | None = None
+    nearby_hour: int | None = None
+    """What boxes have found the question's hour to add, and the hour of the reply's `nearby`."""
 
 
 class Published(Protocol):

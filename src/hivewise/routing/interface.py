@@ -14,7 +14,7 @@ from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.consensus import Consensus
 from hivewise.model.context import Context
-from hivewise.model.estimate import Estimate, Published
+from hivewise.model.estimate import Estimate, Paces, Published
 from hivewise.model.now import Now
 from hivewise.pki.hublist import KnownList
 
@@ -123,6 +123,8 @@ class Outcome(msgspec.Struct, gc=False):
     nearby_disputed: bool = False
     deposited: bool = False
     now: Now | None = None
+    paces: Paces | None = None
+    """Beside a refusal: the coarse answers, pooled."""
 
 
 class AlreadyInitialised(Exception):
@@ -155,6 +157,9 @@ class Observer:
 
     def pooled(self, query_id: int, zone: int, answers: list[Answer]) -> None:
         """This hub made a reply from these answers."""
+
+    def paced(self, query_id: int, zone: int, answers: list[Answer]) -> None:
+        """This hub pooled these coarse answers beside a refusal."""
 
     def renews(self, zone: int) -> None:
         """This keeper asks a live expert for the sake of the copies that it lends."""

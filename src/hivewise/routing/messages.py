@@ -19,7 +19,7 @@ from msgspec import Meta
 from hivewise.links.stream import UNREADABLE
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.context import Context, context_of
-from hivewise.model.estimate import Consensus, Estimate
+from hivewise.model.estimate import Consensus, Estimate, Paces
 from hivewise.model.now import Now
 from hivewise.routing.greetings import Count, Dialable, Milliseconds, Range, Salt, Thousandths, Zone
 from hivewise.routing.interface import Answer, Step
@@ -364,6 +364,8 @@ class Reply(Response, tag=69):
     """A better live expert that only a hub earlier on the path can ask. Hops are left for that."""
     home: Seat | None = None
     """The hub to ask it at, unless that is on the path."""
+    paces: Paces | None = None
+    """Beside a refusal."""
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
         if self.answer is not None:
