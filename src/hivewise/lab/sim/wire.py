@@ -215,7 +215,7 @@ class SimWire:
             self._send_flight(address, 0, Kind.NUDGE, token)
 
     def seal(self, address: Address, word: bytes) -> bytes:
-        if not self.has_ticket(address) or self.station.is_old:
+        if not self.has_ticket(address):
             return b""
         return msgpack.encode((self._disk.tickets[address], self.station.name, word))
 
@@ -225,7 +225,8 @@ class SimWire:
         return (name, word) if is_valid else None
 
     def tell(self, address: Address, token: int, sealed: bytes) -> None:
-        self._send_flight(address, 0, Kind.TELL, (token, sealed), more=len(sealed))
+        if not self.station.is_old:
+            self._send_flight(address, 0, Kind.TELL, (token, sealed), more=len(sealed))
 
     def receive(self, sender: Station, packet: Packet) -> None:
         own_id, number = packet[3], packet[4]
