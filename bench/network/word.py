@@ -31,6 +31,8 @@ class Seen(NamedTuple):
     median_s: float
     worst_s: float
     """Until a hub has word of all the others."""
+    late: float
+    """The share of pairs in which one is steering round the other, at any moment."""
     steady: float
     packets: float
     """That a box sends in a second."""
@@ -40,7 +42,7 @@ class Seen(NamedTuple):
     def __str__(self) -> str:
         return (
             f"word: median {self.median_s:.1f} s, worst {self.worst_s:.1f} s; "
-            f"steady {self.steady:.1%}; {self.packets:.1f} packets a second; "
+            f"late {self.late:.2%}; steady {self.steady:.1%}; {self.packets:.1f} packets a second; "
             f"{self.gigabytes:.2f} GB a day"
         )
 
@@ -123,10 +125,12 @@ def watch(story: Story, sides: list[list[str]], seconds: float) -> Seen:
     meshes = {name: mesh_of(story, name) for side in sides for name in side}
     seats = [sum([1 << meshes[name].seat for name in side]) for side in sides]
     worst_s, full_s, seen = 0.0, list[float](), set[tuple[str, int]]()
+    late = list[float]()
     while story.now < began_at + seconds:
         story.run(_STEP_S)
         for side, everyone in zip(sides, seats, strict=True):
             for name in side:
+                late.append((everyone & ~meshes[name].lately).bit_count() / len(side))
                 now, hubs = story.now + story.devices[name].clock_s, 0
                 for epoch in meshes[name].presence.epochs:
                     hubs |= epoch.hubs  # later word does as well
@@ -143,7 +147,7 @@ def watch(story: Story, sides: list[list[str]], seconds: float) -> Seen:
     ]
     each = len(meshes) * seconds
     return Seen(
-        median(full_s or [inf]), worst_s, mean(steady), sent["packets"] / each,
+        median(full_s or [inf]), worst_s, mean(late), mean(steady), sent["packets"] / each,
         2 * sent["bytes"] / each * 86400e-9,
     )  # fmt: skip
 

@@ -41,7 +41,7 @@ def test_those_that_are_left_still_vouch_after_60_percent_die_at_once(seed):
 @pytest.mark.long
 @any_seed
 def test_one_open_pair_joins_two_groups_for_good(seed):
-    """The bridge was once closed while the blocked links, though silent, were still open."""
+    """The blocked links stay open for some seconds, and must not seem to spare the bridge."""
     story = formed(60, seed, calm_s=8)
     names = list(story.devices)
     one, other = names[::2], names[1::2]
@@ -49,6 +49,7 @@ def test_one_open_pair_joins_two_groups_for_good(seed):
     story.sever(one[1:], other)
     story.sever(one[:1], [name for name in other if name != far])
     story.run(7)
+    assert not any(mesh_of(story, name).linking.spares_bridges for name in (one[0], far))
     assert watch(story, [names], 12).worst_s < IN_TIME_S
 
 
