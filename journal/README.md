@@ -66,6 +66,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [ledger](ledger.md) | One ledger of what a device has out | |
 | [sick-boxes](sick-boxes.md) | Boxes that are sick, and not dead | |
 | [pleas](pleas.md) | Labels for a phone that can end no handshake | |
+| [few-heartbeats](few-heartbeats.md) | Presence among 10,000 boxes, with eight heartbeats a second | |
 | [cells](cells.md) | A proposed rule for several cells, checked before it is built | |
 | [pacing](pacing.md) | Pacing a device's records | |
 | **Links and certificates** | | |

@@ -115,6 +115,8 @@ A roster also misses a group that has none of its beacons. For a tenth of the bo
 
 ## What step 1 must do: one cell of any size
 
+The first three are [done](few-heartbeats.md). `LateRaces` and `Carries` are now `Races` and `Sides`, whose clauses include hole 17.
+
 1. Put `WORD_S` and its four periods in `routing/rule.py`. Make 3 s the default lateness of `Races` and `Sides`, delete `LateRaces` and `Carries`, and run all of `spec/` again.
 2. Count a keeper as heard when word of it arrives in any of the four epochs, even one that is over 3 s old. `Presence.since` drops those, and the models do not.
 3. Measure how late word is, at the worst. The periods are right only up to `WORD_S`.

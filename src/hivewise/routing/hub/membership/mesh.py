@@ -206,7 +206,10 @@ class Mesh:
         lately_s = EPOCH_S + self._pace.spread_s
         lately = presence.heard_since(now - lately_s)
         expected = presence.heard_since(now - m.MAX_EPOCHS * EPOCH_S)
-        self._pace.see(expected, lately, self.linking.unreached)
+        number = self.directory.seating.number
+        epochs = presence.since(now - PRESENT_S)
+        lists_differ = not all(one.oldest_list == number == one.newest_list for one in epochs)
+        self._pace.see(expected, lately, self.linking.unreached, lists_differ)
         if present != were or lately != self.lately:
             self.changes, self.lately = self.changes + 1, lately
             self._count_neighbours()
@@ -222,7 +225,7 @@ class Mesh:
         linked_up = present == self.ring.present and now > self.hearing.spell.began_at + EPOCH_S
         self.age.advance(linked_up)
         is_failing = self.door_shut or bool(self.owed or self.behind)
-        self.calm.see(is_failing, any(epoch.restless for epoch in presence.since(now - PRESENT_S)))
+        self.calm.see(is_failing, any(epoch.restless for epoch in epochs))
         if present != were:
             self._comings.see(were, present, now)
             self.on_presence(were & ~present)

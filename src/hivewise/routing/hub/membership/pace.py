@@ -4,7 +4,7 @@ A hub sends few, to one neighbour after another, and only to those that are pres
 passes on what it has heard, so the hubs that know of an epoch multiply by e with each round.
 That is too slow just after many neighbours have died, or along a chain. So a hub that misses many
 of those that it has just heard, or is blocked from many neighbours, *hurries*: it sends more, and
-asks for an answer to each.
+asks for an answer to each. So it does while hubs have different lists, which holds up receipts.
 """
 
 from collections.abc import Iterable
@@ -46,11 +46,11 @@ class Pace:
         self.spread_s = max(min(rounds / self.rate, self.turn_s), _SOONEST_S)
         """How long an epoch takes to reach all hubs, if all is well."""
 
-    def see(self, expected: int, lately: int, unreached: int) -> None:
+    def see(self, expected: int, lately: int, unreached: int, lists_differ: bool) -> None:
         """A hub that is behind would only add to its own queue."""
         misses_many = (expected & ~lately).bit_count() > _MANY * expected.bit_count()
         is_blocked = unreached > NEIGHBOURS / 4
-        self.is_hurried = (misses_many or is_blocked) and not self._agenda.behind
+        self.is_hurried = (misses_many or is_blocked or lists_differ) and not self._agenda.behind
 
     def asks(self, heard_at: float) -> bool:
         """Its neighbours' turns may by chance fall together, and leave it a gap with none."""
