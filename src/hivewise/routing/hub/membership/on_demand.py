@@ -19,9 +19,11 @@ from hivewise.routing.rpc.neighbours import Links
 KEPT_S = 600.0
 """After a link was last heard. Longer saves dials and costs memory: journal/links-on-demand.md."""
 _REDIAL_S: Final = DIAL_TIMEOUT_S + 2.0
-"""A hub that has not answered is reached through others for this long."""
-_MOST_DIALS: Final = 512
-"""Under way, or lately failed."""
+_FAILED_S: Final = 100.0
+"""A hub that has not answered is reached through others, for this long or until it does. It is
+dialled again meanwhile, ever less often, with no question waiting."""
+_MOST_DIALS: Final = 1024
+"""Under way, or failed."""
 _MOST_WAITING: Final = 1024
 """For one dial."""
 _USUAL_S: Final = 0.025
@@ -30,7 +32,7 @@ _USUAL_S: Final = 0.025
 
 class _Dial:
     def __init__(self, began_at: float) -> None:
-        self.began_at = began_at
+        self.began_at, self.again_at = began_at, began_at + _REDIAL_S
         self.waiting: list[Callable[[Neighbour | None], None]] = []
 
     def end(self, link: Neighbour | None) -> None:
@@ -55,8 +57,10 @@ class OnDemand:
 
     @property
     def patience_s(self) -> float:
-        """A dial that has taken longer has probably met a dead hub, or a block."""
-        return 1.5 * self._usual_s + 0.01
+        """A dial that has taken longer has probably met a dead hub, or a block. This leaves
+        time for a ping too.
+        """
+        return 1.5 * self._usual_s + 0.02
 
     def is_promising(self, seat: int) -> bool:
         """Whether a hub that it has no link to will probably take a call."""
@@ -74,9 +78,7 @@ class OnDemand:
         if dial is None and self.is_promising(seat):
             dial = self._dials[seat] = _Dial(agenda.now)
             agenda.at(agenda.now + BRIEF_DIAL_S, partial(dial.end, None))
-            if (member := self._members.directory[seat]).name not in self._links.all:
-                self.dialled += 1
-                self._links.dial(member.address, brief=True)
+            self._call(seat)
         ends_at = -inf if dial is None else dial.began_at + BRIEF_DIAL_S
         if dial is None or agenda.now >= ends_at or len(dial.waiting) >= _MOST_WAITING:
             agenda.at(agenda.now, partial(then, None))
@@ -84,6 +86,12 @@ class OnDemand:
         dial.waiting.append(then)
         if deadline < ends_at:
             agenda.at(deadline, partial(dial.give_up, then))
+
+    def _call(self, seat: int) -> None:
+        member = self._members.directory.get(seat)
+        if member is not None and member.name not in self._links.all:
+            self.dialled += 1
+            self._links.dial(member.address, brief=True)
 
     def is_dialling(self, seat: int) -> bool:
         dial = self._dials.get(seat)
@@ -101,9 +109,10 @@ class OnDemand:
         if link.on_demand:
             self.by_seat[seat], link.far_seat = link, seat
             link.flush()  # or what is cast next would overtake this hub's own greeting
-        if (dial := self._dials.pop(seat, None)) is not None:
+        if (dial := self._dials.pop(seat, None)) is not None and dial.waiting:
             took_s = min(self._agenda.now - dial.began_at, 2 * self.patience_s, BRIEF_DIAL_S / 2)
-            self._usual_s += (took_s - self._usual_s) / 16
+            usual_s = min(self._usual_s, 1.5 * took_s)  # a burst of slow ones is soon forgotten
+            self._usual_s = usual_s + (took_s - usual_s) / 16
             dial.end(None if link.foreign else link)
 
     def parted(self, link: Neighbour) -> None:
@@ -124,8 +133,12 @@ class OnDemand:
     def tick(self) -> None:
         now, members = self._agenda.now, self._members
         for seat, dial in list(self._dials.items()):
-            if now > dial.began_at + _REDIAL_S or not members.is_present(seat):
+            is_wanted = members.is_present(seat) and members.is_far(seat)
+            if now > dial.began_at + _FAILED_S or not is_wanted:
                 del self._dials[seat]
+            elif now >= dial.again_at and not self._agenda.behind:
+                dial.again_at = 2 * now - dial.began_at
+                self._call(seat)
         if now < self._review_at and members.seating is self._reviewed_by:
             return
         self._review_at, self._reviewed_by = now + DIAL_TIMEOUT_S, members.seating

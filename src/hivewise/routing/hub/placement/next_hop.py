@@ -16,7 +16,7 @@ from hivewise.routing.hub.messages import MAX_POST_HOPS, Fetched, Letter, Post, 
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Claim
-from hivewise.routing.params import EPOCH_S, FULL_MESH, PRESENT_S, RETRY_S, SOONEST_S
+from hivewise.routing.params import ALL_LINKED, EPOCH_S, FULL_MESH, PRESENT_S, RETRY_S, SOONEST_S
 from hivewise.routing.rpc.load import FILLING, FULL, load_of
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rule import Hearing
@@ -79,15 +79,15 @@ class Ways:
         return link.on_demand and self._agenda.now > link.heard_at + EPOCH_S
 
     def relay_to(self, seat: int, visited: list[int]) -> Neighbour | None:
-        """A neighbour that should have its own link to that hub, and has not been visited."""
+        """A neighbour that should get to that hub in one step, and has not been visited."""
         if self._members.is_late(seat):
             return None
-        told = [link for link in self._members.peers if link.linked]
-        if not told:  # on a long list, hubs do not say
-            return self._source(seat, visited)
-        links = [link for link in told if link.may_reach(seat) and link.usable and link.seat >= 0]
-        links = [link for link in links if link.seat != seat and link.seat not in visited]
-        return min(links, key=lambda link: 3 * link.fault + link.rtt_s + link.late, default=None)
+        links = [link for link in self._members.peers if link.linked and link.may_reach(seat)]
+        links = [link for link in links if link.usable and link.seat >= 0 and link.seat != seat]
+        if links := [link for link in links if link.seat not in visited]:
+            return min(links, key=lambda link: 3 * link.fault + link.rtt_s + link.late)
+        # Where hubs are not all neighbours, one that has no link there can dial it.
+        return self._source(seat, visited) if self._members.seating.count > ALL_LINKED else None
 
     def detour(self, seat: int, visited: list[int]) -> Neighbour | None:
         """The first step. A message that has had its relay follows word of that hub."""

@@ -1,0 +1,118 @@
+"""Among many boxes, one dials another when it first needs it, and forgets the link when idle.
+
+A story fails by itself at any second visit.
+"""
+
+import pytest
+
+from hivewise.model.context import SLOT_BITS
+from hivewise.routing.hub.membership import on_demand
+from hivewise.routing.hub.messages import Passed
+from hivewise.routing.messages import Ping, Route
+from tests.deposits.town import Town
+from tests.sim.town import entry_of, listen, members_of, mesh_of
+
+pytestmark = pytest.mark.long
+
+
+@pytest.fixture(scope="module")
+def town():
+    town = Town(130)
+    town.roads = [town.context(segment) for segment in range(0, 256, 2)]
+    town.publish("ann", dict.fromkeys(town.roads, 0.8))
+    town.until_receipt("ann")
+    return town
+
+
+def links_of(town, box):
+    return town.devices[box].router.parts.links.all
+
+
+def stranger(town, boxes=None):
+    """A box, a road and its keepers, to none of which that box has a link."""
+    for box in boxes or town.all_boxes:
+        for road in town.roads:
+            keepers = town.keepers(road)
+            if len(keepers) == 8 and {box, *links_of(town, box)}.isdisjoint(keepers):
+                return box, road, keepers
+    raise AssertionError("every box has a link to a keeper of every road")
+
+
+def first_choice(town, box, road):
+    hub, zone = town.devices[box].router.role, town.network.city.zone_of[road >> SLOT_BITS]
+    return members_of(town, box).seating.names[hub._ways.reserved(zone, hub.mesh.seat)]
+
+
+def test_a_first_question_goes_straight_to_a_keeper_and_the_dial_is_its_only_ping(town):
+    box, road, keepers = stranger(town)
+    said = listen(town)
+    asked = town.ask(box, road)
+    assert asked.vouched and asked.node == "ann" and asked.wait_s < 0.04
+    assert asked.visits == [box, first_choice(town, box, road)]
+    assert len(links_of(town, box).keys() & keepers) == 1
+    assert not any(isinstance(one, Ping) for *_, one in said)
+
+
+def test_the_legs_of_a_route_wait_for_one_dial_and_go_together(town):
+    town.ask("cat", town.roads[0])
+    entry = town.devices[entry_of(town, "cat")]
+    for link in [link for link in links_of(town, entry.name).values() if link.on_demand]:
+        town.network.call(entry, lambda router, link=link: router.parts.links.close(link))
+    town.run(0.01)
+    box, road, _ = stranger(town, [entry.name])
+    said = listen(town)
+    legs = town.send_route("cat", [road] * 10)
+    town.run(0.4)
+    assert all(leg.vouched and leg.node == "ann" for leg in legs)
+    routes = [(by, len(one.legs)) for by, _, one in said if isinstance(one, Route)]
+    assert routes == [("cat", routes[0][1]), (box, routes[0][1])]
+
+
+def test_a_box_that_is_blocked_from_every_keeper_answers_in_time_by_a_detour(town):
+    box, road, keepers = stranger(town)
+    mend = town.sever([box], keepers)
+    asked = town.load([box], [road], 2, 12)
+    mend()
+    assert all(one.vouched and one.node == "ann" for one in asked)
+    assert max(one.wait_s for one in asked[1:]) < 0.1  # only the first waits for the dials
+    town.run(10)
+    assert len(town.ask(box, road).visits) == 2
+
+
+def test_no_question_is_sent_on_a_quiet_link_to_a_keeper_that_has_restarted(town):
+    box, road, _ = stranger(town)
+    keeper = town.ask(box, road).visits[1]
+    town.run(2)
+    town.start(keeper)
+    said = listen(town)
+    asked = town.ask(box, road)
+    assert asked.vouched and asked.node == "ann" and keeper not in asked.visits
+    assert not [one for by, to, one in said if (by, to) == (box, keeper) and type(one) is Passed]
+
+
+def test_a_keeper_that_has_just_died_costs_a_question_only_another_dial(town):
+    box, road, _ = stranger(town, town.all_boxes[::-1])
+    town.kill(dead := first_choice(town, box, road))
+    asked = town.ask(box, road)
+    town.start(dead)
+    assert asked.vouched and asked.node == "ann" and asked.wait_s < 0.1
+
+
+def test_idle_links_are_forgotten_at_both_ends(town, monkeypatch):
+    box, road, _ = stranger(town)
+    keeper = town.ask(box, road).visits[1]
+    monkeypatch.setattr(on_demand, "KEPT_S", 5.0)
+    town.run(4)
+    assert keeper in links_of(town, box) and box in links_of(town, keeper)
+    town.run(5)
+    assert keeper not in links_of(town, box) and box not in links_of(town, keeper)
+
+
+def test_after_a_new_list_every_neighbour_has_heartbeats_and_no_other_link_does(town):
+    town.load(town.all_boxes, town.roads, 200, 2)
+    town.add_box("f130")
+    town.run(8)
+    for box in town.all_boxes:
+        mesh = mesh_of(town, box)
+        assert mesh.directory.seating.count == 131 and mesh.linking.complete
+        assert not any(link.on_demand for link in [*mesh.peers, *mesh.linking.by_seat.values()])
