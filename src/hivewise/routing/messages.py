@@ -125,7 +125,7 @@ class View(Message, tag=65):
     settled: Count = 0
     """The number of the last settled list. The phone remembers it, should the hubs forget."""
     signed_list: bytes = b""
-    """With news of that, if the list is short and some box has left it: a `Settlement`. The phone
+    """With news of that, if the list is short and its boxes have changed: a `Settlement`. The phone
     carries it, unread, to any box that knows less."""
 
 
