@@ -91,6 +91,8 @@ FIELDS = {
     "Carried": "id left_ms node ask onward",
     "Post": "to seats body way",
     "Call": "phones",
+    "Give": "stamp checked_by records about asked notes",
+    "Given": "is_able has_time stamp held receipts notes",
     "Store": "records checked_by",
     "Stored": "held saved unmapped",
     "Pull": "stamp run cursor unsure clock succession handing_over only_clock saves_by met "

@@ -21,7 +21,7 @@ _PATIENCE: Final = 8
 """It repeats them after so small a part of the time for which they have gone unheeded."""
 
 
-class Errands:
+class Retelling:
     def __init__(self, agenda: Agenda) -> None:
         self._agenda, self._bytes = agenda, 0
         self._records: dict[tuple[int, str], tuple[Record, float]] = {}

@@ -13,11 +13,13 @@ from hivewise.routing.interface import Answer, Timed
 from hivewise.routing.messages import (
     Account,
     Ask,
+    Carry,
     Hearsay,
     Leased,
     Message,
     Question,
     Reading,
+    Receipt,
     Request,
 )
 
@@ -91,6 +93,42 @@ class Carried(Request, tag=98):
 
 
 # Inside `Post`. The sender repeats them until they are answered.
+
+
+BOX: Final = 0
+"""The ticket of an entry's own records."""
+LACKS: Final = 0
+HOLDS: Final = 1
+SPREAD: Final = 2
+"""The giver holds it, and so does every keeper in its reach."""
+
+
+class Give(Message, tag=113):
+    """From an entry to a giver."""
+
+    stamp: Reading
+    """0 if it has only notes, and needs no reply."""
+    checked_by: Count
+    records: list[Leased] = []
+    about: list[tuple[Count, Count, Milliseconds, bool]] = []
+    """For each: its device's ticket and `CheckIn.settled`, its wait, and whether it is news."""
+    asked: list[tuple[Zone, str, Count]] = []
+    """The zone, node and number of further records, which it has sent before."""
+    notes: list[tuple[Count, bytes]] = []
+    """What the phone with each ticket has carried from another side."""
+
+
+class Given(Message, tag=114):
+    is_able: bool
+    """Whether the giver can give a receipt while a keeper is absent."""
+    has_time: bool
+    """Whether it would take records that are no news."""
+    stamp: Reading = 0
+    held: list[tuple[Zone, str, Count, Count]] = []
+    """Each record of the `Give` with that stamp that has no receipt, with `LACKS` or the like."""
+    receipts: list[tuple[Count, str, Receipt]] = []
+    """Each after its ticket and node."""
+    notes: list[tuple[Count, Carry]] = []
 
 
 class Store(Message, tag=99):
@@ -213,8 +251,9 @@ class Call(Message, tag=106):
 
 
 Letter: TypeAlias = (
-    Store | Stored | Pull | Changes | Fetch | Fetched | HasNow | AskNow | NowIs | Call | Hearsay
-)
+    Give | Given | Store | Stored | Pull | Changes | Fetch | Fetched | HasNow | AskNow | NowIs
+    | Call | Hearsay
+)  # fmt: skip
 
 
 class Post(Message, tag=105):

@@ -30,6 +30,8 @@ from hivewise.routing.hub.answer.choose import Consulting
 from hivewise.routing.hub.answer.live_experts import Live
 from hivewise.routing.hub.answer.present_times import Timing
 from hivewise.routing.hub.answer.query import Judged
+from hivewise.routing.hub.entry.errands import Errands
+from hivewise.routing.hub.entry.giving import Giving
 from hivewise.routing.hub.entry.old_callers import OldCallers
 from hivewise.routing.hub.entry.phones import Riders
 from hivewise.routing.hub.entry.pleas import Pleading
@@ -89,6 +91,10 @@ class Hub:
         self._ways = ways = Ways(host, self._far, members, keepers, hearing)
         self._merging = Merging(host, members, keepers, hearing, tables, ways)
         self._intake = intake = Intake(host, members, mesh.remarks, keepers, hearing, tables, ways)
+        self._errands = errands = Errands(
+            host, members, keepers, hearing, tables.seals, ways, intake, self._on_receipts
+        )
+        self._giving = Giving(host, members, ways, intake, errands.gathering)
         calls, visits, expert = parts.calls, parts.visits, parts.expert
         answering = Answering(host, visits, expert, parts.depositing)
         self._live = live = Live(host, members, hearing, tables, ways, calls, answering)
@@ -106,9 +112,9 @@ class Hub:
             hearing,
             tables,
             ways,
-            intake,
+            errands,
             live,
-            parts.errands,
+            parts.retelling,
             Rostering(directory),
             mesh.listening.harbour,
             parts.depositing.zones,
@@ -162,7 +168,7 @@ class Hub:
             m.Route: self._on_route,
             m.CheckIn: partial(self._timely, self._riders.on_check_in),
             m.Deposit: self._on_deposit,
-            m.Carry: partial(self._timely, self._riders.gathering.on_carry),
+            m.Carry: partial(self._timely, self._errands.on_carry),
             m.Hearsay: partial(self._put_off, self._riders.heeding.on_hearsay),
             m.Elsewhere: self._on_elsewhere,
             h.Unheard: partial(from_hub, self._pleading.on_unheard),
@@ -297,6 +303,7 @@ class Hub:
     def parted(self, link: Neighbour) -> None:
         self._far.parted(link)
         self._riders.parted(link)
+        self._errands.parted(link)
         self._live.link_changed(link)
         self.mesh.parted(link)
 
@@ -365,6 +372,8 @@ class Hub:
             return  # the mere offers that a volunteer was given must not replace phones' deposits
         if isinstance(letter, h.Stored):
             self._intake.on_stored(origin, letter)
+        elif isinstance(letter, h.Given):
+            self._errands.on_given(origin, letter)
         elif isinstance(letter, h.HasNow | h.AskNow | h.NowIs):
             self._timing.on_letter(origin, letter)
         else:
@@ -375,6 +384,9 @@ class Hub:
             return
         if isinstance(letter, h.Store):
             self._intake.on_store(origin, letter)
+        elif isinstance(letter, h.Give):
+            self.tables.seals.follow()
+            self._giving.on_give(origin, letter)
         elif isinstance(letter, m.Hearsay):
             self._riders.heeding.on_letter(origin, letter)
         elif isinstance(letter, h.Call):
@@ -417,7 +429,7 @@ class Hub:
         load.advance()
         mesh.load, mesh.phones = load.percent, len(self._riders.zones)
         mesh.owed = self._intake.kept_waiting()
-        mesh.behind, mesh.given_up, mesh.zones = self._intake.overdue()
+        mesh.behind, mesh.given_up, mesh.zones = self._errands.overdue()
         pleaded, keepers = self._pleading.overdue()
         if self._hidden is None or pleaded is None:
             mesh.owed = self._members.everyone
@@ -435,7 +447,9 @@ class Hub:
             self._placed_for = mesh.ring.present
             self.tables.place()
         self._deposit()
+        self._errands.tick()
         self._intake.tick()
+        self._giving.tick()
         self._timing.tick()
         self.copies.tick()
         if now >= self._review_at:
@@ -479,7 +493,7 @@ class Hub:
             return
         records = self._parts.depositing.due(0.0, [self.mesh.seat], self.tables.clock.ahead_s)
         if records:
-            self._intake.admit(self._parts.depositing.batch(records), self._on_receipts, None)
+            self._errands.admit(self._parts.depositing.batch(records), None)
 
     def _on_receipts(self, receipts: list[m.Receipt]) -> None:
         with_most = self._agenda.now <= self.hearing.most_at + PRESENT_S

@@ -105,7 +105,7 @@ class Phone:
             m.Receipts: self._on_receipts,
             **self.copies.handlers(),
             m.Carry: self.homes.carrying.on_carry,
-            m.Hearsay: self._parts.errands.on_heeded,
+            m.Hearsay: self._parts.retelling.on_heeded,
         }
 
     # Questions
@@ -291,7 +291,7 @@ class Phone:
         if self._lacks_spares():
             self._spares.fetch()
             next_at = min(next_at, now + _TICK_S)
-        next_at = min(next_at, self._parts.errands.run([home.link for home in homes.sides()]))
+        next_at = min(next_at, self._parts.retelling.run([home.link for home in homes.sides()]))
         next_at = min(next_at, quiet_at, self._pressing.run(), self._questions.send_waiting())
         self._set_timer(max(next_at, now + SOONEST_S))
         self._remember()

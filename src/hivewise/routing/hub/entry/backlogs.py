@@ -1,4 +1,4 @@
-"""Changes that a device has announced to its entry, but that the entry does not have yet."""
+"""Changes that a device has announced to its entry, but that no giver has yet."""
 
 from collections.abc import Callable, Iterable
 from math import inf
@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 from hivewise.routing.hub.membership.remarks import zone_marks
 from hivewise.routing.rpc.neighbour import Neighbour
 
-_OVERDUE_S: Final = 5.0
+OVERDUE_S: Final = 5.0
 """The zones' keepers are then told to label, which takes up the rest of the grace."""
 _HEARD_S: Final = 2.0
 """A phone that runs with a backlog is heard at least this often."""
@@ -17,7 +17,10 @@ _TOLD_S: Final = 3.0
 """For so long before that, the keepers are told that it may never come."""
 _ROUND_TRIPS: Final = 8
 """The first word of a backlog comes with a batch, which has taken about so many."""
+_SLOWEST_S: Final = 0.5
 _ZONES_A_LOOK: Final = 1000
+_HELD: Final = object()
+_LOST: Final = object()
 
 
 class Overdue(NamedTuple):
@@ -46,7 +49,7 @@ class Backlog:
         another entry, which answers for them.
         """
         heard_at = inf if self.link is None else self.link.heard_at
-        return heard_at > self.began_at + _OVERDUE_S - _HEARD_S
+        return heard_at > self.began_at + OVERDUE_S - _HEARD_S
 
 
 class Backlogs:
@@ -58,11 +61,20 @@ class Backlogs:
         self, sender: object, zones: Iterable[int], come: list[int], now: float, rtt_s: float = 0.0
     ) -> None:
         """Adds the `zones`, and takes out those that have `come`."""
-        one = self._all.pop(sender, None) or Backlog(now - _ROUND_TRIPS * rtt_s)
+        one = self._all.pop(sender, None) or Backlog(now - _ROUND_TRIPS * min(rtt_s, _SLOWEST_S))
         one.zones.difference_update(come)
         one.zones.update(zones)
         if one.zones:
             self._all[sender], one.heard_at = one, now
+
+    def note_overdue(self, zones: set[int], lost: set[int], now: float) -> None:
+        """Of records that the entry has. The `zones` replace the last, and the `lost` run out."""
+        self.clear(_HELD)
+        for sender, its in (_HELD, zones), (_LOST, lost):
+            if its or sender is _HELD:
+                self.note(sender, its, [], now)
+            if its:
+                self._all[sender].began_at = -inf
 
     def date(self, link: Neighbour, began_at: float) -> None:
         """By the phone's own word."""
@@ -88,7 +100,7 @@ class Backlogs:
                 one.seats, one.found, one.marks, one.marked = one.found, 0, one.marked, 0
             if is_slow:
                 one.link = None
-            if now > one.began_at + _OVERDUE_S and one.may_count():
+            if now > one.began_at + OVERDUE_S and one.may_count():
                 seats, marks = seats | one.seats | one.found, marks | one.marks | one.marked
                 if now > one.heard_at + _GIVEN_UP_S - _TOLD_S:
                     given_up |= one.seats | one.found

@@ -1,7 +1,6 @@
 """A hub's phones: it tells them how it stands and which homes to have, and takes their deposits."""
 
 from collections.abc import Callable, Collection
-from functools import partial
 from typing import Final
 from zlib import crc32
 
@@ -10,15 +9,15 @@ from msgspec.structs import replace
 from hivewise.links.wire import Address
 from hivewise.pki.identity import key_mark
 from hivewise.routing.apart import MOST_ZONES, WARNING, Harbour
-from hivewise.routing.depositor.hearsay import Errands
+from hivewise.routing.depositor.hearsay import Retelling
 from hivewise.routing.depositor.send_queue import REFRESH_S
 from hivewise.routing.greetings import Roster, encode, in_ms
 from hivewise.routing.hub.answer.live_experts import Live
+from hivewise.routing.hub.entry.errands import Errands, tell
 from hivewise.routing.hub.entry.hearsay import Heeding, as_hearsay
 from hivewise.routing.hub.entry.home_advice import Advice
 from hivewise.routing.hub.entry.new_box import Introducing
-from hivewise.routing.hub.entry.receipts import FEW_HUBS, Intake
-from hivewise.routing.hub.entry.split_receipts import Gathering
+from hivewise.routing.hub.entry.receipts import FEW_HUBS
 from hivewise.routing.hub.membership.rosters import Rostering
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.placement.keepers import Keepers
@@ -32,7 +31,6 @@ from hivewise.routing.messages import (
     Deposit,
     Elsewhere,
     Receipt,
-    Receipts,
     View,
 )
 from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, PRESENT_S, ROSTER_HUBS, TRUST_S
@@ -59,19 +57,18 @@ _SILENT_S: Final = 70.0
 class Riders:
     def __init__(
         self, host: Host, links: Links, members: Membership, keepers: Keepers, hearing: Hearing,
-        tables: Tables, ways: Ways, intake: Intake, live: Live, errands: Errands,
+        tables: Tables, ways: Ways, errands: Errands, live: Live, retelling: Retelling,
         rosters: Rostering, harbour: Harbour, own_zones: Collection[int],
     ) -> None:  # fmt: skip
         self._host, self._agenda, self._links, self._members = host, host.agenda, links, members
         self._keepers, self._hearing, self._tables = keepers, hearing, tables
-        self._ways, self._intake, self._live = ways, intake, live
+        self._ways, self._errands, self._live = ways, errands, live
         self._rosters, self._advice = rosters, Advice(host, members, keepers, ways)
         self._harbour, self._outspoken = harbour, set[Neighbour]()
         """The phones that say so when they are stranded."""
         self._own_zones = own_zones
         self.introducing = Introducing(host, ways)
-        self.heeding, self._errands = Heeding(host, links, keepers, tables, ways), errands
-        self.gathering = Gathering(host, members, keepers, hearing, intake)
+        self.heeding, self._retelling = Heeding(host, links, keepers, tables, ways), retelling
         self._started_at, self._addresses = host.agenda.now, set[tuple[int, Address]]()
         self._behind: set[Neighbour] = set()
         """The phones that have yet to hear of some box's address, or of a retirement."""
@@ -105,7 +102,9 @@ class Riders:
         view = View(LEVEL, check_in.stamp, members.seat, in_ms(lease_s), clock_ms, number, kept)
         view.most_ms = in_ms(now - hearing.most_at) if now <= hearing.most_at + PRESENT_S else None
         view.settled = hearing.lists.settled
-        view.signed_list = self.gathering.exchange_lists(link, check_in.settled)
+        link.settled, own = check_in.settled, self._errands.own
+        own.settled = max(own.settled, link.settled)
+        view.signed_list = self._errands.gathering.list_for(link.settled)
         view.born_ms = in_ms(now - hearing.born_at) if now < hearing.born_at + TRUST_S else None
         view.steady, view.needy = hearing.is_steady(now), self._needy_for(link, zones)
         roster = self.roster(link.name)
@@ -248,15 +247,15 @@ class Riders:
                 taken.append((record, left_ms))
         news = set(deposit.news if self._members.seat < FIRST_LISTED else ())
         for record, left_ms in [one for one in taken if one[0].zone in news] if news else ():
-            self._errands.add(as_hearsay(record, mark), left_ms / 1000)
+            self._retelling.add(as_hearsay(record, mark), left_ms / 1000)
         if refused:
-            _tell(link, refused)
+            tell(link, refused)
         if taken and link not in self._outspoken:  # it may be stranded until it next sends them
             zones = [*[record.zone for record, _ in taken], *deposit.backlog]
             for zone in self._host.city.place_of.keys() & zones:
                 self._harbour.note(zone, [zone], self._agenda.now + REFRESH_S)
         if taken:
-            self._intake.admit(replace(deposit, records=taken), partial(_tell, link), link)
+            self._errands.admit(replace(deposit, records=taken), link)
 
     def parted(self, link: Neighbour) -> None:
         for zone in self.zones.pop(link, ()) if self._live.phones else ():
@@ -274,7 +273,7 @@ class Riders:
         check-in may be a minute away.
         """
         members, behind = self._members, self._behind
-        if self.gathering.has_news():
+        if self._errands.gathering.has_news():
             behind.update(self.zones)
         if members.seat >= FIRST_LISTED and not all(
             members.present & one for one in members.ring.seating.lists
@@ -315,7 +314,3 @@ class Riders:
         hellos = [link.hello for link in self.zones if link.hello and link.hello.willing]
         willing = {(hello.capacity, hello.address) for hello in hellos if hello.address}
         self._rosters.name_standbys(willing)
-
-
-def _tell(link: Neighbour, receipts: list[Receipt]) -> None:
-    link.send(Receipts(receipts))

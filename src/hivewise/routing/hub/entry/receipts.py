@@ -1,12 +1,11 @@
-"""Deposits on their way in. The entry hub gives each record to the zone's keepers, gathers their
-word, and gives the receipt. It keeps nothing afterwards, and no keeper is told who the phone is.
+"""A giver's part in a deposit. It sends each record to the zone's keepers, gathers their word, and
+gives the receipt. It keeps nothing afterwards, and no keeper is told who the phone is.
 
-One batch at a time is on its way to each keeper. So a slow keeper is sent less, and not more.
 A tick looks at the records that have news, and at a slice of the rest.
 """
 
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial
 from itertools import islice
 from math import inf
@@ -16,18 +15,17 @@ from msgspec.structs import replace
 
 from hivewise.links.stream import WINDOW
 from hivewise.links.wire import Address
-from hivewise.pki.identity import key_mark
 from hivewise.routing.greetings import in_ms
-from hivewise.routing.hub.entry.backlogs import Backlogs, Overdue
+from hivewise.routing.hub.entry.backlogs import OVERDUE_S
+from hivewise.routing.hub.entry.outbox import BATCH_BYTES, Key, Outbox, Pending, Sender
 from hivewise.routing.hub.membership.remarks import Remarks
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Store, Stored
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
-from hivewise.routing.hub.storage.revoked import resealed
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Carry, Deposit, Leased, Receipt, Record
+from hivewise.routing.messages import Carry, Leased, Receipt
 from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S, PRESENT_S, TRUST_S
 from hivewise.routing.records import HELD_S, size_of
 from hivewise.routing.ring import seats_in
@@ -36,84 +34,19 @@ from hivewise.routing.rpc.neighbours import FOG_WINDOW
 from hivewise.routing.rpc.pressure import STRAINED, RoundTrip
 from hivewise.routing.rule import SETTLE_S, Hearing, are_half
 
-_BATCH_BYTES: Final = 24_000
-"""Unless one record alone is larger."""
 _PACKET_BYTES: Final = 900
 _PACKETS: Final = 4
 MOST_BYTES = 16 << 20
-"""Of records at one entry. Beyond that only news is taken, up to as much again. Devices repeat the
+"""Of records at one hub. Beyond that only news is taken, up to as much again. Devices repeat the
 rest."""
-_PENDING_BYTES: Final = 100
-"""What a record counts for beside its size, since this hub notes much about even the smallest."""
 _SLICE: Final = 400
 _BULK_CHUNKS: Final = WINDOW - 1
 """In flight to a keeper from all hubs together. Where they are few, each link has much to carry."""
-_OVERDUE_S: Final = 5.0
-"""A keeper that is present, and has been owed a record for this long, is told to label."""
 _SILENT_S: Final = 0.75
 """A keeper that is well has replied by then, though one packet was lost."""
 _EARLIER: Final = 4
 FEW_HUBS: Final = 8
 _UNSAVED: Final = 4096
-
-
-class Sender:
-    """Gathers one deposit's receipts, so that they share a packet."""
-
-    def __init__(self, tell: Callable[[list[Receipt]], None], link: Neighbour | None) -> None:
-        self.tell, self.link = tell, link
-        self.mark = -1 if link is None else key_mark(link.session.alias_key)
-        self.receipts: list[Receipt] = []
-        self.passed: list[Address] = []
-        """The keepers that those have left out."""
-
-
-class Pending:
-    def __init__(self, sender: Sender, record: Record, left_s: float, now: float) -> None:
-        self.size, self.is_news = size_of(record), False
-        self.sender, self.record, self.key = sender, record, (record.zone, record.node)
-        self.began_at, self.until = now, now + left_s
-        self.stuck_since = now
-        """When it came, or else the first of those that it replaced with no receipt."""
-        self.have: set[int] = set()
-        self.elsewhere: set[int] = set()
-        """The keepers that have it by their own word, and by another side's."""
-        self.saved: set[int] = set()
-        self.unmapped_at: dict[int, float] = {}
-        """When each keeper last said that its map lacks the zone."""
-        self.earlier: list[tuple[int, set[int], set[int]]] = []
-        """The number of each record that it replaced, and who had that one, and has it on disk."""
-        self.whole = self.told_spread = self.tallied = self.answered = self.gathered = False
-
-    def lacks(self, seat: int) -> bool:
-        return seat not in self.have and seat not in self.elsewhere
-
-
-class Outbox:
-    """What one keeper is owed."""
-
-    def __init__(self) -> None:
-        self.since: dict[tuple[int, str], float] = {}
-        """For each record's zone and node, the oldest first."""
-        self.news: dict[tuple[int, str], None] = {}
-        """Those that go first, since they must be there within the grace."""
-        self.sent_at = self.due_at = -inf
-        """When the batch that is under way was first sent, and when it is next."""
-        self.press_at = inf
-        """When a scattered batch goes again, if its keeper is heard and so is lossy, not dead."""
-        self.tries = 0
-        self.has_more = False
-        """Whether the last batch left some out."""
-
-    def in_turn(self) -> Iterator[tuple[int, str]]:
-        yield from self.news
-        for key in self.since:
-            if key not in self.news:
-                yield key
-
-    def remove(self, key: tuple[int, str]) -> None:
-        self.since.pop(key, None)
-        self.news.pop(key, None)
 
 
 class Intake:
@@ -125,54 +58,38 @@ class Intake:
         self._host, self._agenda, self._members, self._keepers = host, host.agenda, members, keepers
         self._hearing, self._tables, self._ways = hearing, tables, ways
         self._round_trip = RoundTrip(host.random)
-        self.pending: dict[tuple[int, str], Pending] = {}
-        self._bytes = 0
+        self.pending: dict[Key, Pending] = {}
+        self.bytes = 0
         self._stirred: dict[Pending, None] = {}
         self._unseen: list[Pending] = []
         """The records that have news, and those that the present round has yet to look at."""
         self.on_stuck: Callable[[list[Pending]], None] = lambda pending: None
-        self._backlogs, self._poll_at = Backlogs(keepers.of), -inf
-        self._slow_at = self._flushed_at = self._heard_again_at = -inf
+        self._poll_at = self._slow_at = self._flushed_at = self._heard_again_at = -inf
         self._replied_at: dict[int, float] = {}
         self._sent_twice: dict[int, tuple[Stored, float]] = {}
         """A keeper's first reply to a batch that was sent again, and how long it took."""
         self._outboxes: dict[int, Outbox] = {}
         self._unsaved: deque[tuple[int, Stored]] = deque(maxlen=_UNSAVED)
-        """What this keeper took while it could not use its disk, with each entry."""
+        """What this keeper took while it could not use its disk, with each giver."""
 
-    # At the entry
+    # At the giver
 
-    def admit(
-        self, deposit: Deposit, tell: Callable[[list[Receipt]], None], link: Neighbour | None
-    ) -> None:
-        """With no `link` it is this hub's own."""
-        now, sender, places = self._agenda.now, Sender(tell, link), self._host.city.place_of
-        news, taken, shed = set(deposit.news), [], []
-        may_skip = any(record.blind for record, _ in deposit.records) and self._has_missed_none()
-        for record, left_ms in [one for one in deposit.records if one[0].zone in places]:
-            if record.blind and not may_skip:
-                record = replace(record, blind=False)
-            one = Pending(sender, self._resealed(record, sender), left_ms / 1000, now)
-            one.is_news = link is None or record.zone in news
-            if self._bytes < MOST_BYTES * (1 + one.is_news):
-                self._bytes += one.size + _PENDING_BYTES
-                taken.append(one)
-            else:
-                shed.append(record.zone)
-        device = None if link is None else link.name
-        if not deposit.more:
-            self._backlogs.clear(device)
-        come = [record.zone for record, _ in deposit.records]
-        rtt_s = 0.0 if link is None else min(link.rtt_s, _OVERDUE_S / 10)
-        self._backlogs.note(device, places.keys() & deposit.backlog, come, now, rtt_s)
-        if link is not None and deposit.waited_ms is not None:
-            self._backlogs.date(link, now - deposit.waited_ms / 1000)
-        if shed:
-            self._backlogs.note(self, shed, [], now)
-        if link is None:
-            self._take(taken)
-        else:
-            self._agenda.chore(partial(self._take, taken), False)
+    def take(self, taken: list[Pending]) -> None:
+        now = self._agenda.now
+        may_skip = any(one.record.blind for one in taken) and self._has_missed_none()
+        for one in taken:
+            if one.record.blind and not may_skip:
+                one.record = replace(one.record, blind=False)
+            self.owe(one, now - one.stuck_since)
+            if (old := self.pending.get(one.key)) is not None:
+                earlier = [*old.earlier, (old.record.number, old.have | old.elsewhere, old.saved)]
+                one.stuck_since = min(one.stuck_since, old.stuck_since)
+                one.earlier = earlier[-_EARLIER:]
+                self._drop(old)
+            self.pending[one.key] = one
+            self.bytes += one.weight
+        if taken:
+            self._send_all()
 
     def _has_missed_none(self) -> bool:
         """Any hub that has been away may hold records as a stand-in, and hand them over later."""
@@ -180,26 +97,15 @@ class Intake:
         watched = self._hearing.stalled_at < now - TRUST_S
         return watched and all(self._hearing.has_been_with(s, now) for s in seats_in(counted))
 
-    def _resealed(self, record: Record, sender: Sender) -> Record:
-        if sender.link is None:
-            return resealed(record, key_mark(self._host.settings.alias_key), b"")
-        session = sender.link.session
-        return resealed(record, sender.mark, session.signer, session.pseudonym)
-
-    def _take(self, taken: list[Pending]) -> None:
-        for one in taken:
-            if (old := self.pending.get(one.key)) is not None:
-                earlier = [*old.earlier, (old.record.number, old.have | old.elsewhere, old.saved)]
-                one.stuck_since, one.earlier = old.stuck_since, earlier[-_EARLIER:]
-                self._drop(old)
-            self.pending[one.key] = one
-            self._owe(one)
-        self._send_all()
+    def is_able(self) -> bool:
+        """Whether it can give a receipt while a keeper is absent."""
+        is_settled = self._hearing.lists.settled >= self._members.seating.number
+        return is_settled and self._hearing.has_listened(self._agenda.now)
 
     def _drop(self, one: Pending) -> None:
         del self.pending[one.key]
         self._stirred.pop(one, None)
-        self._bytes -= one.size + _PENDING_BYTES
+        self.bytes -= one.weight
 
     def stir(self, one: Pending) -> None:
         """It may have its receipt now."""
@@ -214,10 +120,11 @@ class Intake:
         return [one for one in dict.fromkeys(some) if self.pending.get(one.key) is one]
 
     def tick(self) -> None:
-        now, senders = self._agenda.now, list[Sender]()
+        now, told = self._agenda.now, dict[Sender, list[Receipt]]()
+        passed = dict[Sender, list[Address]]()
         if any(not self.is_silent(seat) for seat in seats_in(self.kept_waiting())):
             self._slow_at = now
-        slow = now < self._slow_at + _OVERDUE_S
+        slow = now < self._slow_at + OVERDUE_S
         looked_at = self._to_look_at()
         for one in looked_at:
             # Were it given up while it waits its turn for a slow keeper, it would be sent again.
@@ -228,15 +135,13 @@ class Intake:
             if expired or done:
                 self._drop(one)
             if done and one.is_news and self._members.has_boxes and not self._members.is_strained:
-                self._name_passed(one)
+                self._name_passed(one, passed.setdefault(one.sender, []))
             if receipt is not None:
-                senders += [] if one.sender.receipts else [one.sender]
-                one.sender.receipts.append(receipt)
-        for sender in senders:
-            if sender.passed and sender.link is not None:
-                sender.link.send(Carry(b"", sender.passed))
-            sender.passed = []
-            receipts, sender.receipts = sender.receipts, []
+                for sender in one.sender, *one.others:
+                    told.setdefault(sender, []).append(receipt)
+        for sender, receipts in told.items():
+            if passed.get(sender) and sender.is_phone:
+                sender.carry(Carry(b"", passed[sender]))
             sender.tell(receipts)
         if self.pending and now >= self._poll_at:
             self._poll_at = now + EPOCH_S / 2
@@ -244,27 +149,28 @@ class Intake:
         self._remarks.passed_over = self._hearing.passing(now)
         self._send_all()
 
-    def _name_passed(self, one: Pending) -> None:
+    def _name_passed(self, one: Pending, named: list[Address]) -> None:
         """A keeper that comes and goes is in no view's `absent`, but the phone may reach it."""
         passing, directory = self._hearing.passing(self._agenda.now), self._members.directory
         for seat in self._keepers.listed(one.record.zone) if passing else ():
             is_passed = passing >> seat & 1 and one.lacks(seat) and seat in directory
-            if is_passed and directory[seat].address not in one.sender.passed:
-                one.sender.passed.append(directory[seat].address)
+            if is_passed and directory[seat].address not in named:
+                named.append(directory[seat].address)
 
     def _awaits_disks(self, one: Pending) -> bool:
         listed = self._keepers.listed(one.record.zone)
         unsaved = are_half(one.have, listed) and not are_half(one.saved, listed)
         return unsaved and self._hearing.has_most(self._agenda.now)
 
-    def overdue(self) -> Overdue:
-        return self._backlogs.overdue(self._agenda.now, self._members.is_strained)
+    def is_sending(self) -> bool:
+        """Whether a keeper that is not silent has yet to take what it is owed."""
+        return any(box.since and not self.is_silent(seat) for seat, box in self._outboxes.items())
 
     def kept_waiting(self) -> int:
         """The keepers that this hub is failing."""
         waited_s, seats = self._agenda.listened_s, 0
         for seat, outbox in self._outboxes.items():
-            if outbox.since and waited_s(next(iter(outbox.since.values()))) > _OVERDUE_S:
+            if outbox.since and waited_s(next(iter(outbox.since.values()))) > OVERDUE_S:
                 seats |= 1 << seat
         return seats
 
@@ -279,16 +185,14 @@ class Intake:
         lately = listened_s(self._replied_at.get(seat, -inf)) < PRESENT_S
         return listened_s(outbox.sent_at) > _SILENT_S and not lately
 
-    def _owe(self, one: Pending) -> bool:
+    def owe(self, one: Pending, waited_s: float = 0.0) -> bool:
         """Returns whether any keeper that is present lacks it."""
         seats = self._keepers.of(one.record.zone)
         lacking = [seat for seat in seats if one.lacks(seat) and self._members.is_present(seat)]
         for seat in lacking:
             if seat not in self._outboxes:
                 self._outboxes[seat] = Outbox()
-            self._outboxes[seat].since.setdefault(one.key, self._agenda.now)
-            if one.is_news:
-                self._outboxes[seat].news[one.key] = None
+            self._outboxes[seat].add(one, self._agenda.now - waited_s)
         return bool(lacking)
 
     def awaited(self, one: Pending) -> list[int]:
@@ -298,7 +202,7 @@ class Intake:
 
     def _receipt(self, one: Pending) -> Receipt | None:
         zone, number = one.record.zone, one.record.number
-        now, hearing, owed = self._agenda.now, self._hearing, self._owe(one)
+        now, hearing, owed = self._agenda.now, self._hearing, self.owe(one)
         listed = self._keepers.listed(zone)
         is_saved = are_half(one.saved, listed)
         if is_saved or one.earlier:
@@ -359,7 +263,7 @@ class Intake:
     def _presses(self, seat: int, outbox: Outbox) -> bool:
         if self._agenda.now < outbox.press_at:
             return False
-        link = self._members.any_link_to(seat)
+        link = self._ways.any_link_to(seat)
         since = outbox.sent_at + self._round_trip.counts_s / 2  # what came before was on its way
         is_heard = link is not None and link.heard_at > since
         return is_heard or bool(self._members.heard_since(since) >> seat & 1)
@@ -373,16 +277,13 @@ class Intake:
             link.window = max(share * outbox.has_more, FOG_WINDOW)
         if not store.records:
             return
-        outbox.sent_at = outbox.sent_at if outbox.tries else now
-        outbox.tries += 1
-        outbox.due_at = now + self._round_trip.wait_s(outbox.tries)
+        outbox.sent(now, self._round_trip)
         self._post(seat, outbox, store)
 
     def _scatter(self, seat: int, outbox: Outbox) -> None:
         """Repeats a few packets. Each is of use, whichever others are lost."""
         store, room, parts = self._batch(outbox, _PACKETS * _PACKET_BYTES), 0, list[Store]()
-        outbox.tries += 1
-        outbox.due_at = self._agenda.now + self._round_trip.wait_s(outbox.tries)
+        outbox.sent(self._agenda.now, self._round_trip)
         outbox.press_at = self._agenda.now + self._round_trip.counts_s / 2
         for leased in store.records:
             if (size := size_of(leased[0])) <= _PACKET_BYTES:
@@ -404,7 +305,7 @@ class Intake:
         """Whether small records go unanswered, though neither end is short of time."""
         if (outbox := self._outboxes.get(seat)) is None or not outbox.since:
             return False
-        link, waited_s = self._members.any_link_to(seat), self._agenda.now - outbox.sent_at
+        link, waited_s = self._ways.any_link_to(seat), self._agenda.now - outbox.sent_at
         if not (outbox.tries and _SILENT_S < waited_s < HELD_S) or self._members.is_strained:
             return False
         first = self.pending.get(next(outbox.in_turn()))
@@ -414,26 +315,23 @@ class Intake:
     def _may_be_blocked(self, seat: int, since: float) -> bool:
         """A detour would only add to the work of hubs that are slow."""
         link = self._ways.link_to(seat)
-        unheard = link is None or link.answered_at < max(since, self._agenda.now - _SILENT_S)
+        heard_at = -inf if link is None else link.heard_at if link.on_demand else link.answered_at
+        unheard = heard_at < max(since, self._agenda.now - _SILENT_S)
         return unheard and seat != self._members.seat and not self._members.is_strained
 
-    def _batch(self, outbox: Outbox, room: int = _BATCH_BYTES) -> Store:
-        now, gone, records = self._agenda.now, [], list[Leased]()
-        seals = self._tables.seals
-        for key in islice(outbox.in_turn(), 10 * _SLICE):
-            one = self.pending.get(key)
-            if one is not None and one.sender.mark in seals.marks:
+    def _batch(self, outbox: Outbox, room: int = BATCH_BYTES) -> Store:
+        """Only an entry can check a record against its phone's key, so keepers must know by which
+        revocations that was done. Records that were checked by others wait for the next batch.
+        """
+        now, seals, stores = self._agenda.now, self._tables.seals, dict[int, list[Leased]]()
+        for one in outbox.batch(self.pending, room):
+            checked_by = seals.checksum if one.sender.checked_by is None else one.sender.checked_by
+            if one.sender.mark in seals.marks:
                 self._drop(one)
-            if one is None or key not in self.pending:
-                gone.append(key)
-            elif records and one.size > room:
-                break
             else:
-                room -= one.size
-                records.append((one.record, in_ms(one.until - now)))
-        for key in gone:
-            outbox.remove(key)
-        return Store(records, seals.checksum)
+                stores.setdefault(checked_by, []).append((one.record, in_ms(one.until - now)))
+        first = next(iter(stores), 0)
+        return Store(stores.get(first, []), first)
 
     def heard_again(self, link: Neighbour) -> None:
         """One heartbeat on that link, and askers take this hub to be back on its side, however
@@ -452,7 +350,7 @@ class Intake:
         for one in islice(reversed(self.pending.values()), _SLICE):
             for seat in self._keepers.listed(one.record.zone):
                 if one.lacks(seat) and members.is_late(seat):
-                    owed.setdefault(seat, Outbox()).since[one.key] = now
+                    owed.setdefault(seat, Outbox()).add(one, now)
         for seat, outbox in owed.items():
             self._ways.post_round(seat, self._batch(outbox), link)
         if owed:
@@ -484,11 +382,9 @@ class Intake:
         if first is not None and first[0] == stored:  # nothing was lost, so the keeper is slow
             self._round_trip.measured(first[1])
         if len(outbox.since) < owed and not (was_small and self._may_be_lossy(seat)):
-            if outbox.tries == 1:
-                self._round_trip.measured(self._agenda.now - outbox.sent_at)
-            elif outbox.tries == 2:
+            if outbox.tries == 2:
                 self._sent_twice[seat] = stored, self._agenda.now - outbox.sent_at
-            outbox.tries, outbox.due_at = 0, -inf
+            outbox.answered(self._agenda.now, self._round_trip)
             self._send(seat, outbox)
 
     def _is_queued(self, one: Pending) -> bool:
@@ -499,7 +395,7 @@ class Intake:
 
     # At a keeper
 
-    def on_store(self, entry: int, store: Store) -> None:
+    def on_store(self, giver: int, store: Store) -> None:
         """It holds number 0 of a zone that it does not keep, and of a device that is revoked."""
         now, tables, checked_by = self._agenda.now, self._tables, store.checked_by
         stored = Stored([], tables.saving and not tables.writing.stuck)
@@ -517,13 +413,13 @@ class Intake:
                 held.told_at = now
             stored.held.append((record.zone, record.node, number, whole))
         if not stored.saved or tables.writing.is_slow:  # the next batch must not wait for the disk
-            self._ways.post(entry, replace(stored, saved=False))
+            self._ways.post(giver, replace(stored, saved=False))
         if stored.saved:
-            tables.writing.then(partial(self._ways.post, entry, stored))
+            tables.writing.then(partial(self._ways.post, giver, stored))
         else:
-            self._unsaved.append((entry, Stored(stored.held, True)))
+            self._unsaved.append((giver, Stored(stored.held, True)))
 
     def confirm_unsaved(self) -> None:
         while self._unsaved and self._tables.saving and not self._tables.writing.stuck:
-            entry, stored = self._unsaved.popleft()
-            self._tables.writing.then(partial(self._ways.post, entry, stored))
+            giver, stored = self._unsaved.popleft()
+            self._tables.writing.then(partial(self._ways.post, giver, stored))

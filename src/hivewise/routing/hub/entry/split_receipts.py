@@ -1,7 +1,7 @@
 """A receipt from several sides, where a phone reaches hubs that cannot reach each other.
 
-The phone deposits on each side. An entry that is stuck has it carry a `Poll` to the others, and
-each replies with its `Word`. The sides then count as one, if they all spoke within `POLL_S`.
+The phone deposits on each side. A giver that is stuck has it carry a `Poll` to the others, whose
+givers reply with their `Word`s. The sides then count as one, if they all spoke within `POLL_S`.
 They must have one list, so a side with an older one is sent the newer in reply.
 
 A phone also remembers which list was settled, for hubs that have lost that with their disks.
@@ -14,7 +14,8 @@ from typing import Final
 from hivewise.pki.hublist import Settlement
 from hivewise.routing import saved
 from hivewise.routing.greetings import Members, encode, pack_seats, unpack_seats
-from hivewise.routing.hub.entry.receipts import FEW_HUBS, Intake, Pending
+from hivewise.routing.hub.entry.outbox import Pending, Sender
+from hivewise.routing.hub.entry.receipts import FEW_HUBS, Intake
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import NOTES, Note, Poll, Tally, Word
 from hivewise.routing.hub.placement.keepers import Keepers
@@ -22,7 +23,6 @@ from hivewise.routing.interface import Host
 from hivewise.routing.messages import Carry
 from hivewise.routing.params import PRESENT_S, ROSTER_HUBS
 from hivewise.routing.ring import FIRST_LISTED, seats_in
-from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.pressure import STRAINED
 from hivewise.routing.rule import LISTEN_S, POLL_S, WORD_S, Hearing, Succession, are_half
 
@@ -31,7 +31,7 @@ _STUCK_S: Final = 1.0
 _SLOWER: Final = 3
 """Polls are so much rarer where no other side answers them, as when those boxes are dead."""
 _NAMED: Final = 4
-"""Of the keepers that an entry cannot get to, the phone tries so many at a time."""
+"""Of the keepers that a giver cannot get to, the phone tries so many at a time."""
 _CARRIED_BYTES: Final = 2000
 """No phone is given a longer list. Only in a small network are all boxes restored together."""
 
@@ -53,47 +53,44 @@ class Gathering:
         self._keepers, self._hearing, self._intake = keepers, hearing, intake
         self._rounds: dict[int, Round] = {}
         self._turn, self._list_at = 0, host.agenda.now
-        self._rumoured = 0
-        """The last list that any phone has called settled."""
         self._settled = hearing.lists.settled
         self._word: Settlement | None = None
         intake.on_stuck = self._poll_all
 
     def _poll_all(self, pending: list[Pending]) -> None:
-        now, stuck = self._agenda.now, dict[Neighbour, list[Pending]]()
-        tallies = dict[Neighbour, Tally]()
+        now, stuck = self._agenda.now, dict[Sender, list[Pending]]()
+        tallies = dict[Sender, Tally]()
         self._rounds = {n: one for n, one in self._rounds.items() if now <= one.began_at + POLL_S}
         # Polls are dear. Between phones, a keeper that has many batches to take seems silent.
         spared = self._members.is_strained or not self._members.has_boxes
         for one in () if spared or self._members.seat < FIRST_LISTED else pending:
-            link, listed = one.sender.link, self._keepers.listed(one.record.zone)
+            sender, link, listed = one.sender, one.sender.link, self._keepers.listed(one.key[0])
             if now <= one.stuck_since + _STUCK_S:
                 continue
-            self._recall(one, self._rumoured if link is None else link.settled)
-            if link is None or not link.usable:
+            self._recall(one, sender.settled if link is None else link.settled)
+            if not sender.is_phone or (link is not None and not link.usable):
                 continue
             if self._hearing.has_most(now) and not any(map(self._intake.is_silent, listed)):
                 continue  # slow keepers would be given every record once more, by another entry
             if not one.tallied:
                 one.tallied, had = True, (one.record.zone, one.record.number, sorted(one.have))
-                tallies.setdefault(link, Tally([])).had.append(had)
+                tallies.setdefault(sender, Tally([])).had.append(had)
             if not (self._hearing.has_listened(now) and are_half(one.saved, listed) and one.whole):
-                stuck.setdefault(link, []).append(one)
-        for link, tally in tallies.items():
-            link.send(Carry(self._note(tally), keep=True))
+                stuck.setdefault(sender, []).append(one)
+        for sender, tally in tallies.items():
+            sender.carry(Carry(self._note(tally), keep=True))
         heard, company = self._side() if stuck else (0, 0)
         self._turn += 1
         unsettled = now < self._hearing.most_at + LISTEN_S
-        for link, asked in stuck.items():
+        for sender, asked in stuck.items():
             hopeful = any(one.answered or now < one.began_at + _STUCK_S for one in asked)
             if (
                 (hopeful or unsettled) and 2 * self._members.load < STRAINED
             ) or not self._turn % _SLOWER:
-                self._poll(link, Round(now, asked, heard, company))
+                self._poll(sender, Round(now, asked, heard, company))
 
-    def exchange_lists(self, link: Neighbour, settled: int) -> bytes:
+    def list_for(self, settled: int) -> bytes:
         """A phone has named the last settled list that it knows. Returns any for it to keep."""
-        link.settled, self._rumoured = settled, max(self._rumoured, settled)
         own, hubs = self._hearing.lists.settled, self._host.hubs
         if settled >= own or not self._has_changed_since(0):
             return b""
@@ -133,7 +130,7 @@ class Gathering:
             one.gathered = True
             self._intake.stir(one)
 
-    def _poll(self, link: Neighbour, round: Round) -> None:
+    def _poll(self, sender: Sender, round: Round) -> None:
         random, directory = self._host.random, self._members.directory
         number, silent = random.getrandbits(48), set[int]()
         self._rounds[number], unspoken = round, self._unspoken_for(round)
@@ -146,7 +143,7 @@ class Gathering:
         others = [seat for seat in seats_in(unspoken) if seat in directory and seat not in silent]
         named += random.sample(others, min(len(others), _NAMED))
         poll = Poll(number, [(one.record.zone, one.record.number) for one in round.asked])
-        link.send(Carry(self._note(poll), [directory[seat].address for seat in named]))
+        sender.carry(Carry(self._note(poll), [directory[seat].address for seat in named]))
 
     def _unspoken_for(self, round: Round) -> int:
         """The hubs that must speak for themselves, as this one has not heard them throughout."""
@@ -171,27 +168,27 @@ class Gathering:
         epochs = self._members.epochs_since(self._agenda.now - WORD_S)
         return number if all(e.oldest_list == number == e.newest_list for e in epochs) else 0
 
-    def on_carry(self, link: Neighbour, carry: Carry) -> None:
+    def on_note(self, sender: Sender, carried: bytes) -> None:
         """A note is signed, or bears only on its carrier's own records."""
-        note, own = saved.read(carry.note, Note), self._list_number()
-        if note is None and (theirs := saved.read(carry.note, Members)) is not None:
+        note, own = saved.read(carried, Note), self._list_number()
+        if note is None and (theirs := saved.read(carried, Members)) is not None:
             self._take_list(theirs.signed_list)
-        elif note is None and (word := saved.read(carry.note, Settlement)) is not None:
+        elif note is None and (word := saved.read(carried, Settlement)) is not None:
             self._take_list(word.signed_list)
             is_news = self._hearing.lists.settled < word.number <= self._members.seating.number
             if is_news and self._host.hubs.believes(word):
                 self._hearing.lists.hear((word.number, {}))
         elif note is not None and 0 < note.list_number < own and self._agenda.now > self._list_at:
             self._list_at = self._agenda.now + POLL_S  # the phone may be the only way to that side
-            link.send(Carry(encode(Members([], self._host.hubs.current.signed))))
+            sender.carry(Carry(encode(Members([], self._host.hubs.current.signed))))
         if note is None or not own or (note.protocol, note.list_number) != (NOTES, own):
             return
         if isinstance(note.body, Poll):
-            self._on_poll(link, note.body)
+            self._on_poll(sender, note.body)
         elif isinstance(note.body, Word):
-            self._on_word(link, note.body)
+            self._on_word(sender, note.body)
         else:  # after the deposit that it came with
-            self._agenda.chore(partial(self._on_tally, link, note.body), False)
+            self._agenda.chore(partial(self._on_tally, sender, note.body), False)
 
     def _take_list(self, signed: bytes) -> None:
         """A box that it retires would step down, and could leave its side with no hub. One that has
@@ -203,24 +200,24 @@ class Gathering:
             if name in newer.seat_of or not any(e and e.name == name for e in seats):
                 hubs.accept(signed)
 
-    def _on_tally(self, link: Neighbour, tally: Tally) -> None:
+    def _on_tally(self, sender: Sender, tally: Tally) -> None:
         for zone, number, have in tally.had:
-            one = self._intake.pending.get((zone, link.public(zone)))
+            one = self._intake.pending.get((zone, sender.aliases.get(zone, "")))
             if one is not None and not one.earlier:
                 one.earlier = [(number, set(have), set())]
 
-    def _on_poll(self, link: Neighbour, poll: Poll) -> None:
+    def _on_poll(self, sender: Sender, poll: Poll) -> None:
         heard, company = self._side()
         word = Word(poll.number, pack_seats(heard), pack_seats(company), [])
         for place, (zone, number) in enumerate(poll.records):
-            one = self._intake.pending.get((zone, link.public(zone)))
+            one = self._intake.pending.get((zone, sender.aliases.get(zone, "")))
             if one is not None and one.record.number == number:
                 word.held.append(
                     (place, sorted(one.have), sorted(one.saved), one.whole, self._waits(one))
                 )
-        link.send(Carry(self._note(word)))
+        sender.carry(Carry(self._note(word)))
 
-    def _on_word(self, link: Neighbour, word: Word) -> None:
+    def _on_word(self, sender: Sender, word: Word) -> None:
         round, seating = self._rounds.get(word.number), self._members.seating
         if round is None or self._agenda.now > round.began_at + POLL_S:
             return
@@ -228,7 +225,7 @@ class Gathering:
         if self._hearing.lists.has_most(round.heard, seating):
             self._hearing.joined_at = self._agenda.now
         for place, have, on_disk, whole, waits in word.held:
-            if place < len(round.asked) and (one := round.asked[place]).sender.link is link:
+            if place < len(round.asked) and (one := round.asked[place]).sender is sender:
                 one.elsewhere.update(have)
                 one.saved.update(on_disk)
                 one.whole, one.answered = one.whole or whole, True

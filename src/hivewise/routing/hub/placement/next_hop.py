@@ -12,7 +12,16 @@ from zlib import crc32
 
 from hivewise.routing.hub.membership.on_demand import OnDemand
 from hivewise.routing.hub.membership.view import Membership
-from hivewise.routing.hub.messages import MAX_POST_HOPS, Fetched, Letter, Post, Store, Stored
+from hivewise.routing.hub.messages import (
+    MAX_POST_HOPS,
+    Fetched,
+    Give,
+    Given,
+    Letter,
+    Post,
+    Store,
+    Stored,
+)
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Claim
@@ -26,8 +35,8 @@ _UNSURE_S: Final = 5.0
 _QUEUE_S: Final = RETRY_S / 2
 """Records that would wait longer on their way through another hub are dropped."""
 
-_BATCHES: Final[tuple[type, ...]] = (Store,)
-_ACKNOWLEDGEMENTS: Final[tuple[type, ...]] = (Stored,)
+_BATCHES: Final[tuple[type, ...]] = (Store, Give)
+_ACKNOWLEDGEMENTS: Final[tuple[type, ...]] = (Stored, Given)
 """These go back by the detour that their batch took."""
 
 # What each doubt about a keeper costs, on a scale where a second's delay costs 1.
@@ -152,7 +161,7 @@ class Ways:
             return
         # A sender waits only for its own link to the receiver, so repeats would fill any other.
         is_own = len(post.seats) == 1 and link is own
-        if is_own or link.backlog_s < _QUEUE_S or not isinstance(post.body, Store | Fetched):
+        if is_own or link.backlog_s < _QUEUE_S or not isinstance(post.body, Store | Give | Fetched):
             link.cast(post)
 
     # Keepers
