@@ -249,6 +249,7 @@ def test_most_of_a_zones_keepers_do_not_vouch_by_an_old_list_beside_restored_box
 @pytest.mark.long
 def test_a_restored_box_gives_no_quorum_to_keepers_that_missed_a_list():
     town, keeper = stale_keepers_meet_restored_boxes(restored=1)
+    assert not town.devices[keeper].router.role.hearing.spell.lasts(town.now)
     assert town.says(keeper) == ("ann", "catching_up")
 
 
