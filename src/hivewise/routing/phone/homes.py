@@ -16,7 +16,7 @@ from hivewise.routing.depositor.send_queue import REFRESH_S
 from hivewise.routing.messages import LEVEL, Carry, CheckIn, View
 from hivewise.routing.params import GRACE_S, HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.parts import Parts
-from hivewise.routing.phone.pleas import plead
+from hivewise.routing.phone.pleas import Pleader
 from hivewise.routing.phone.search import ROUND_S, Search
 from hivewise.routing.records import MOST_HOMES
 from hivewise.routing.ring import FIRST_LISTED, holds
@@ -124,6 +124,7 @@ class Homes:
         self._where = where
         self.search = Search(parts.host, parts.links, memory.roster, memory.slow_radio)
         self.settled, self.signed_list = memory.settled, memory.signed_list
+        self._pleader = Pleader(parts, self.search)
         self.carrying = Carrying(parts.host, parts.links)
         self.all: dict[Neighbour, Home] = {}
         self.advised: list[tuple[int, Address]] = list(memory.homes)
@@ -389,8 +390,8 @@ class Homes:
                 hubs -= {home.link.session.address for home in self.usable() if home.view}
                 for to in self._parts.host.random.sample(sorted(hubs), min(len(hubs), _CALLS)):
                     self._parts.host.wire.nudge(to, STRANDED)
-                prompt = {home.link.session.address for home in self._prompt()}
-                plead(self._parts, self.search, zones, self._stranded_at, prompt)
+                views = [home.view for home in self._prompt() if home.view is not None]
+                self._pleader.plead(zones, self._stranded_at, views)
 
     def _stays_put(self, live: bool) -> bool:
         """A move costs the hubs as much as ten questions, and a strained one advises unasked."""

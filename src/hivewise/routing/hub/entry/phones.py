@@ -70,6 +70,7 @@ class Riders:
         self.introducing = Introducing(host, ways)
         self.heeding, self._retelling = Heeding(host, links, keepers, tables, ways), retelling
         self._started_at, self._addresses = host.agenda.now, set[tuple[int, Address]]()
+        self._unswept = set[tuple[int, Address]]()
         self._behind: set[Neighbour] = set()
         """The phones that have yet to hear of some box's address, or of a retirement."""
         self.recalled = b""
@@ -272,7 +273,10 @@ class Riders:
         whose zones have become needy, or who must hear of a box's new address, since their next
         check-in may be a minute away.
         """
-        members, behind = self._members, self._behind
+        members, behind, new, self._unswept = self._members, self._behind, self._unswept, set()
+        for seat, _ in sorted(new) if len(new) <= FEW_HUBS else ():
+            self.introducing.introduce(seat)
+        behind.update(self._concerned(new))
         if self._errands.gathering.has_news():
             behind.update(self.zones)
         if members.seat >= FIRST_LISTED and not all(
@@ -296,16 +300,16 @@ class Riders:
         directory = self._members.directory
         addresses = {(seat, one.address) for seat, one in directory.items() if seat >= FIRST_LISTED}
         new, self._addresses = addresses - self._addresses, addresses
-        for seat, _ in sorted(new) if len(new) <= FEW_HUBS else ():  # or this hub is the new one
-            self.introducing.introduce(seat)
-        has_news: dict[bytes, bool] = {}
-        for link in self.zones if new else ():
-            if (roster := self.roster(link.name)) not in has_news:
-                has_news[roster] = not new.isdisjoint(roster_of(roster).hubs)
-            if has_news[roster]:
-                self._behind.add(link)
-                if len(new) <= FEW_HUBS:
-                    link.cast(Elsewhere(encode(Roster(sorted(new)))))
+        self._unswept |= new
+        if len(new) <= FEW_HUBS:  # or this hub is the new one
+            for link in self._concerned(new):
+                link.cast(Elsewhere(encode(Roster(sorted(new)))))
+
+    def _concerned(self, new: set[tuple[int, Address]]) -> list[Neighbour]:
+        """The phones whose rosters have any of these."""
+        rosters = {link: self.roster(link.name) for link in (self.zones if new else ())}
+        with_news = {one for one in set(rosters.values()) if new.intersection(roster_of(one).hubs)}
+        return [link for link, roster in rosters.items() if roster in with_news]
 
     def name_standbys(self) -> None:
         """Rosters name the strongest willing phones, which serve a side that has no hub."""
