@@ -34,6 +34,7 @@ Up to 128 boxes the keepers are still chosen among at most twelve. With sixteen,
 
 **It costs** a move of nearly every zone when a list grows to 20 or to 40. By calculation a tenth to a seventh of the zones then have only new keepers, which label for 130 s.
 A box tells phones of just one of its 13 runs of zones, so a phone that is asked live more often needs a relay. Neither was measured.
+Zones have since been made to [move a few at a time](bugs/1080-stand-ins-are-a-central-index.md).
 
 **The upgrade is a change of list.** A keeper proves its table whole by counting the keepers of each earlier list. If the same list simply meant other keepers, five blank
 ones could vouch for a zone that they never had. So the list says from which number the new placement holds, and the usual handover does the rest.

@@ -32,10 +32,10 @@ The phone below reaches one box only. Each cell is the longest delay each way at
 - A phone that gets in only after 5 s has its own zones labelled for 130 s, which is needless if it is in time. That begins at about 1.2 s each way, or 0.5 s with no ticket.
   With a wait of 2 s it began at 0.7 s, and with 3 s one story of four missed its label at a delay of 3 s.
 - A phone that can send but not hear has its own zones labelled after each change. No hub can tell it from one whose replies are slow.
-- A phone that is cut off with a change sends up to 24 more packets a second, for 8 s. It sends none if its hubs were lately busy.
+- A phone that is cut off with a change sends up to 12 more packets a second, for 6 s. Twice as many broke its limit of packets. It sends none if its hubs were lately busy.
 - A box passes a sealed packet on to a listed box for anyone, at the same size. Whoever has seen a plea can repeat it, and so keep that phone's zones labelled while its ticket lasts.
 
-The 18 small triggers came back as before.
+The 18 small triggers came back, with an early form of this.
 
 ## What failed
 

@@ -67,7 +67,7 @@ A phone was always the last to start. Phones are 98% of the devices, and all sta
 2. **A phone's path for one question.** Phones use 13 cores, and boxes 8 to 9.
 3. **A box's ready reply and relay,** which are furthest from their limit.
 
-Three costs of the new version are not traced: the run with 91% labelled, the threads on the disk, and 18% more processor time for a whole run, with starting and checking (medians of 2,720 s and 2,308 s).
+Three costs of the new version are not traced: the run with 91% labelled (probably [bug 2100](bugs/2100-brief-overload-labels.md)), the threads on the disk, and 18% more processor time for a whole run, with starting and checking (medians of 2,720 s and 2,308 s).
 
 ## When 12 of the 20 boxes die
 
