@@ -36,11 +36,10 @@ def stolen(town: Town) -> list[tuple[Piece, saved.Shelved, str]]:
     """Each record once, with its rider's name for the scoring."""
     rows = {key: row for box in town.story.devices.values() for key, row in box.shelf.items()}
     found = []
-    for filed in [
-        saved.read(row, saved.Filed) for key, row in rows.items() if key[:1] == saved.RECORD
-    ]:
+    for key in [key for key in rows if key[:1] == saved.RECORD]:
+        filed = saved.read(rows[key], saved.Filed)
         assert filed is not None
-        one = saved.Shelved(unpack(filed.packed), filed.until)
+        one = saved.Shelved(unpack(saved.packed_in(filed, key)), filed.until)
         said = {context_of(item.segment, item.slot): item.estimate for item in one.record.items}
         if said:
             name = town.story.resolve(one.record.node, min(said))

@@ -19,6 +19,7 @@ from hivewise.model.context import context_of, slot_of, split
 from hivewise.model.estimate import Estimate
 from hivewise.routing import messages
 from hivewise.routing.hub.messages import Post, Store
+from hivewise.routing.hub.storage.packing import pack
 from hivewise.routing.interface import Answer, Outcome
 
 SEGMENTS = [2**63 - 1, 8812, 0, 77]
@@ -166,4 +167,4 @@ def deposit(road=0, thousandths=800):
 
 def passed_on(road=0, thousandths=800):
     """The same, as a hub gives it to a keeper."""
-    return Post(65, [64], Store(deposit(road, thousandths).records, 0))
+    return Post(65, [64], Store([(pack(r), ms) for r, ms in deposit(road, thousandths).records], 0))

@@ -10,8 +10,10 @@ from msgspec import inspect
 from hivewise.lab.recorder import SILENT, Recorder
 from hivewise.lab.records import STATEMENT, Tapes
 from hivewise.model.estimate import Estimate
+from hivewise.routing.hub.storage.packing import pack_items
 from hivewise.routing.interface import Answer
 from hivewise.routing.messages import Item, Offered
+from hivewise.routing.saved import Answers
 from tests.routing.garble import KINDS, fields_within, type_info
 
 ESTIMATE = Estimate(60.0, 45.0, 80.0, 0.8, 12, 0.05, -1.0)
@@ -19,6 +21,7 @@ KNOWLEDGE = {
     Answer: Answer("ann", 1, ESTIMATE),
     Item: Item(7, 32, 1, ESTIMATE),
     Offered: Offered(7, 32, 800),
+    Answers: pack_items([Item(7, 32, 1, ESTIMATE)]),
 }
 UNREAD = ".coming", ".question.own"
 """What a model will say at midnight is not yet published, so nothing could be checked against it.
@@ -93,6 +96,8 @@ FIELDS = {
     "Call": "phones",
     "Give": "stamp checked_by records about asked notes",
     "Given": "is_able has_time stamp held receipts notes",
+    "Packed": "items head coming",
+    "Answers": "segments entries odd",
     "Store": "records checked_by",
     "Stored": "held saved unmapped",
     "Pull": "stamp run cursor unsure clock succession handing_over only_clock saves_by met "
@@ -117,6 +122,8 @@ def blank(kind):
             return tuple(map(blank, kind.item_types))
         case inspect.ListType():
             return []
+        case inspect.UnionType() if kind.includes_none:
+            return None
     return {inspect.StrType: "ann", inspect.BytesType: b"", inspect.BoolType: False}.get(
         type(kind), 0
     )

@@ -83,7 +83,7 @@ def test_a_model_gives_an_exact_day_only_for_knowledge_that_is_new(times, day):
 def test_a_keepers_disk_has_exact_days_only_in_a_row_that_may_hold_news(last_s, dated):
     story = crowd([VETERAN, newcomer(62), newcomer(last_s)])
     rows = [row for key, row in story.devices["f0"].shelf.items() if key[:1] == saved.RECORD]
-    items = [item for row in rows for item in items_in(saved.read(row, saved.Filed).packed.items)]
+    items = [item for row in rows for item in items_in(saved.read(row, saved.Filed).items)]
     assert sorted(item.estimate.seconds for item in items if item.day == DAY) == dated
 
 

@@ -45,11 +45,11 @@ PACKED = bytes.fromhex(
     "6010ff42d2423e43b63878faff0b00000300003c0000000000000020000000000000000000008301c4169195c402"
     "3c61c4024411c40242e6c4024386c4023ba102c47095c0929209c092fc98c4024405c4024349c40245a4c4023b09"
     "06c4023c37c4023bf895c4023c61c4024411c40242e6c4024386c4023ba1c391920398c4024405c4024349c40245"
-    "a4c4023b0906c4023c37c4023bf895c4023c61c4024411c40242e6c4024386c4023ba192c4023efdc303c44e95cf"
-    "ffffffffffffffffcd03ff099ecb402e400000000000cb4025333333333333cb4035666666666666cb3fceb851eb"
-    "851eb803cb3faa858793dd97f6cbbff6a7ef9db22d0ec090c290c0c200009e05a47e616e6ec4047365616c4d9091"
-    "970304cd01f400000090900c90ce000b4a8406c200c29192cd23289391cd042fc41a20000000824a0b3cffffffff"
-    "ffff7f00ff42d2423e43b63878fa80cb4058e00000000000cd025800"
+    "a4c4023b0906c4023c37c4023bf895c4023c61c4024411c40242e6c4024386c4023ba192c4023efdc303c44f95cf"
+    "ffffffffffffffffcd03ff099fcb402e400000000000cb4025333333333333cb4035666666666666cb3fceb851eb"
+    "851eb803cb3faa858793dd97f6cbbff6a7ef9db22d0ec090c290c0c2c000009e00a0c4047365616c4d9091970304"
+    "cd01f400000090900c90ce000b4a8406c200c29192cd23289391cd042fc41a20000000824a0b3cffffffffffff7f"
+    "00ff42d2423e43b63878fa80cb4058e00000000000cd025800"
 )
 OF_0_8_0 = bytes.fromhex(
     "949e05a47e616e6ec4047365616c4d9295cd042f20cf001fffffffffffff9acb402e333333333333cb4025333333"
@@ -65,8 +65,13 @@ OF_0_8_0 = bytes.fromhex(
 
 def test_the_format_is_frozen():
     filed, is_old = read_row(PACKED)
-    assert (unpack(filed.packed), filed.until, filed.lease_s, is_old) == (RECORD, 99.5, 600, False)
-    assert pack(RECORD).items.entries == filed.packed.items.entries
+    assert (unpack(saved.named(filed, 5, "~ann")), filed.until, filed.lease_s, is_old) == (
+        RECORD,
+        99.5,
+        600,
+        False,
+    )
+    assert pack(RECORD).items.entries == filed.items.entries
 
 
 def test_a_row_of_0_8_0_is_read_whole():
@@ -126,12 +131,14 @@ def test_a_disk_whose_conversion_was_cut_off_opens_whole_and_is_converted(conver
     town.kill("f0", "ann", "bob")
     shelf = town.devices["f0"].shelf
     rows = {key: read_row(data)[0] for key, data in shelf.items() if key[:1] == saved.RECORD}
-    deposits = {key: one for key, one in rows.items() if one.packed.items}
+    deposits = {key: one for key, one in rows.items() if one.items}
     for key, one in list(deposits.items())[converted:]:
-        shelf[key] = encode(saved.Shelved(unpack(one.packed), one.until, one.lease_s))
+        shelf[key] = encode(
+            saved.Shelved(unpack(saved.packed_in(one, key)), one.until, one.lease_s)
+        )
     town.start("f0")
     town.run(20)
     assert len(deposits) == 2 and town.says("f0")[0] == "ann"
     for key, one in deposits.items():
         now, is_old = read_row(shelf[key])
-        assert (now.packed, is_old) == (one.packed, False)
+        assert (now.items, now.head, is_old) == (one.items, one.head, False)

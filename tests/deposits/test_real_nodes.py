@@ -256,7 +256,7 @@ async def test_a_suspended_box_goes_on_withdrawing_until_its_fellow_has_heard(st
 
 async def test_a_suspended_box_deletes_riders_figures_when_they_lapse(street):
     async def is_deleted():
-        return reply.node.encode() + b"\xc4" not in file.read_bytes()  # its seal follows
+        return reply.model_version.to_bytes(8, "little")[:6] not in file.read_bytes()  # as packed
 
     file = street.town.folder / "box/data/deposits"
     async with street.box(deposit_s=600) as box:

@@ -148,7 +148,7 @@ async def test_a_withdrawn_figure_leaves_a_full_disk_and_the_other_rows_stay(
     file, rows = loaded(path)
     assert (figure in path.read_bytes()) == (how == "renewed")
     assert (rows[b"r2"], file.restored) == (b"other", False)
-    assert read_row(rows[b"r1"])[0].packed.head.number >= 5
+    assert read_row(rows[b"r1"])[0].head.number >= 5
 
 
 async def test_a_disk_with_no_room_for_a_sort_takes_other_writes_and_sorts_later(path, monkeypatch):

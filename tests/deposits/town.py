@@ -6,7 +6,7 @@ from hivewise.routing.greetings import encode
 from hivewise.routing.hub.storage.disk import read_row
 from hivewise.routing.hub.storage.packing import unpack
 from hivewise.routing.peer import Peer
-from hivewise.routing.saved import RECORD
+from hivewise.routing.saved import RECORD, packed_in
 
 LEASE_S = 3 * 86_400.0
 ROAD, SPARE = Story.context(7), Story.context(100)
@@ -55,6 +55,6 @@ class Town(Story):
     def disks(self, *boxes):
         """All their bytes, and each record again with its figures unpacked, to search in."""
         rows = [row for name in boxes or self.all_boxes for row in self.devices[name].shelf.items()]
-        filed = [read_row(value)[0] for key, value in rows if key[:1] == RECORD]
-        records = [encode(unpack(one.packed)) for one in filed if one is not None]
+        filed = [(read_row(value)[0], key) for key, value in rows if key[:1] == RECORD]
+        records = [encode(unpack(packed_in(one, key))) for one, key in filed if one is not None]
         return b"".join([*[key + value for key, value in rows], *records])

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOT_MASK
 from hivewise.routing.hub.messages import Changes, Passed, Post, Pull, Store
+from hivewise.routing.hub.storage.packing import pack
 from hivewise.routing.messages import Deposit, Question
 from hivewise.routing.params import GRACE_S, TRUST_S
 from hivewise.routing.peer import Peer
@@ -243,7 +244,7 @@ def test_a_hub_that_floods_a_keeper_costs_it_bounded_work_and_memory():
     bodies = [(by, type(getattr(message, "body", None))) for by, _, message in said]
     assert 0 < bodies.count(("f0", Changes)) < 150
     boast = replace(record, offers=[replace(record.offers[0], confidence=900)])
-    ghosts = [(replace(boast, node=f"ghost{n}"), int(1000 * LIVE_S)) for n in range(900)]
+    ghosts = [(pack(replace(boast, node=f"ghost{n}")), int(1000 * LIVE_S)) for n in range(900)]
     tell(story, "f1", "f0", replace(pull, body=Store(ghosts, 0)))
     story.run(3)
     assert story.ask("f0", road("p0")).outcome.reason is not None

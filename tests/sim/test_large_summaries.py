@@ -50,7 +50,7 @@ def test_a_batch_that_is_long_on_its_way_is_not_sent_again():
     assert story.status("f1").gauges["contexts_kept"] == len(knows)
     bodies = [getattr(message, "body", None) for _, _, message in said]
     batches = [one for one in bodies if isinstance(one, Store)]
-    zones = [record.zone for one in batches for record, _ in one.records]
+    zones = [packed.head.zone for one in batches for packed, _ in one.records]
     assert sorted(zones) == story.network.city.zones
 
 

@@ -163,7 +163,7 @@ def test_a_slow_keeper_is_waited_for_as_long_as_it_has_lately_taken(seed, deposi
     assert len(kept_by) <= len(sent(said, Stored, to=agent))
     assert len(sent(said, Store, agent)) == len(sent(said, Stored, to=agent))
     (number,) = {record.number for record, _ in sent(said, Deposit, "best")[-1].records}
-    numbers = [record.number for store in sent(said, Store, agent) for record, _ in store.records]
+    numbers = [one.head.number for store in sent(said, Store, agent) for one, _ in store.records]
     assert numbers.count(number) == len(kept_by), "no keeper is sent it twice"
 
 

@@ -20,7 +20,9 @@ from hivewise.model.context import Context, context_of, split
 from hivewise.model.dates import on_day
 from hivewise.model.estimate import Estimate, Figures, Published
 from hivewise.routing import greetings, messages
+from hivewise.routing.hub.storage.packing import unpack
 from hivewise.routing.interface import Answer, Observer, Status
+from hivewise.routing.saved import Packed
 
 _WINDOW_BYTES: Final = VISIT.size * mmap.ALLOCATIONGRANULARITY
 _OWN: Final[int] = records.OWN
@@ -175,13 +177,15 @@ class Recorder(Observer):
         if claims:
             self._state(b"".join(claims))
 
-    def _passed_on(self, record: messages.Record) -> list[bytes]:
+    def _passed_on(self, sent: messages.Record | Packed) -> list[bytes]:
         """A hub's own record is held to its model, and another's to what somebody published.
 
         A wiped box gets its former records back from fellows. They were judged when it made them.
         """
+        record = sent.head if isinstance(sent, Packed) else sent
         if not self._is_new((record.zone, record.node, record.number)):
             return []
+        record = unpack(sent) if isinstance(sent, Packed) else sent
         claims, is_own = [], record.node == self._device and record.zone in self._sent_at
         for context, what in messages.Deposit(0, [(record, 0)]).disclosures():
             confidence = what.estimate.confidence if isinstance(what, Answer) else what

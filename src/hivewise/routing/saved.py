@@ -5,6 +5,7 @@ from collections import defaultdict
 from typing import Final, TypeVar
 
 from msgspec import MsgspecError, msgpack
+from msgspec.structs import replace
 
 from hivewise.routing.greetings import Dialable, Member, Milliseconds
 from hivewise.routing.interface import OWN_ROWS
@@ -100,7 +101,10 @@ class Packed(PackedItems, frozen=True):
 
 
 class Filed(Part, frozen=True):
-    """A record on a keeper's disk. It begins as a `Packed` does, so its bytes serve as one."""
+    """A record on a keeper's disk. It begins as a `Packed` does, so its bytes serve as one.
+
+    Its head has no zone or node, since its key has those.
+    """
 
     items: Answers | None
     head: Record
@@ -111,15 +115,23 @@ class Filed(Part, frozen=True):
     doubt_s: float = 0.0
     """Both as in `Held`. 0.7.0 did not say."""
 
-    @property
-    def packed(self) -> Packed:
-        return Packed(self.items, self.head, self.coming)
+
+def nameless(head: Record) -> Record:
+    return replace(head, zone=0, node="")
+
+
+def named(one: Packed | Filed, zone: int, node: str) -> Packed:
+    return Packed(one.items, replace(one.head, zone=zone, node=node), one.coming)
+
+
+def packed_in(row: Filed, key: bytes) -> Packed:
+    return named(row, int.from_bytes(key[1:6]), key[6:].decode(errors="replace"))
 
 
 def filed(packed: Packed, until: float, lease_s: float | None, doubt_s: float = 0.0) -> Filed:
     """Whole numbers take fewer bytes."""
     lease_s = int(lease_s) if lease_s and lease_s % 1 == 0 else lease_s
-    return Filed(packed.items, packed.head, packed.coming, until, lease_s, doubt_s or 0)
+    return Filed(packed.items, nameless(packed.head), packed.coming, until, lease_s, doubt_s or 0)
 
 
 class Shelved(Part, frozen=True):

@@ -22,6 +22,7 @@ from hivewise.routing.messages import (
     Receipt,
     Request,
 )
+from hivewise.routing.saved import Packed
 
 PROTOCOL: Final = 3
 NOTES: Final = 1
@@ -30,6 +31,8 @@ MAX_POST_HOPS: Final = 16
 COMPARED: Final = ZONES + 1
 """As a position's zone, it is after them all."""
 
+LeasedPacked: TypeAlias = tuple[Packed, Milliseconds]
+"""A record as keepers hold it, with how long it has left."""
 Seats: TypeAlias = Annotated[list[Seat], Meta(max_length=MAX_POST_HOPS)]
 ClockReading: TypeAlias = tuple[Reading, Count, bool, Count, bool, Reading | None]
 """The common clock, its era, whether it is more than a guess, the doubt about it in milliseconds,
@@ -132,7 +135,7 @@ class Given(Message, tag=114):
 
 
 class Store(Message, tag=99):
-    records: list[Leased]
+    records: list[LeasedPacked]
     checked_by: Count
     """A checksum of the revocations that they have been checked against."""
 
@@ -216,7 +219,7 @@ class Fetch(Message, tag=103):
 class Fetched(Message, tag=104):
     stamp: Reading
     run: Count
-    records: list[Leased]
+    records: list[LeasedPacked]
     checked_by: Count
     leases: list[tuple[Count, Count]] = []
     """The lease that each was sent under, and its `Held.doubt_s`, in milliseconds."""

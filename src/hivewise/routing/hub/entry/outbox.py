@@ -10,10 +10,13 @@ from math import inf
 from typing import Final, TypeAlias, TypeVar
 
 from hivewise.pki.identity import key_mark
+from hivewise.routing.greetings import encode
+from hivewise.routing.hub.storage.packing import pack
 from hivewise.routing.messages import Carry, Receipt, Record
 from hivewise.routing.records import size_of
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.pressure import RoundTrip
+from hivewise.routing.saved import Packed
 
 BATCH_BYTES: Final = 24_000
 """Unless one record alone is larger."""
@@ -51,6 +54,8 @@ class Pending:
         self.others: list[Sender] = []
         """The same device, by other entries."""
         self.size, self.is_news = size_of(record), is_news
+        self.packed = Packed(None, record, [])
+        """As its giver sends it, once that has called `pack`."""
         self.began_at, self.until = now, now + left_s
         self.stuck_since = now
         """When its entry had it, or else the first of those that it replaced with no receipt."""
@@ -67,6 +72,11 @@ class Pending:
     @property
     def weight(self) -> int:
         return self.size + _PENDING_BYTES
+
+    def pack(self) -> None:
+        """Once for all the keepers."""
+        self.packed = pack(self.record)
+        self.size = len(encode(self.packed))
 
     def lacks(self, seat: int) -> bool:
         return seat not in self.have and seat not in self.elsewhere

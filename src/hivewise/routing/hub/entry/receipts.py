@@ -15,19 +15,19 @@ from msgspec.structs import replace
 
 from hivewise.links.stream import WINDOW
 from hivewise.links.wire import Address
-from hivewise.routing.greetings import in_ms
+from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.hub.entry.backlogs import OVERDUE_S
 from hivewise.routing.hub.entry.outbox import BATCH_BYTES, Key, Outbox, Pending, Sender
 from hivewise.routing.hub.membership.remarks import Remarks
 from hivewise.routing.hub.membership.view import Membership
-from hivewise.routing.hub.messages import Store, Stored
+from hivewise.routing.hub.messages import LeasedPacked, Store, Stored
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Carry, Leased, Receipt
+from hivewise.routing.messages import Carry, Receipt
 from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S, PRESENT_S, TRUST_S
-from hivewise.routing.records import HELD_S, size_of
+from hivewise.routing.records import HELD_S
 from hivewise.routing.ring import seats_in
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.neighbours import FOG_WINDOW
@@ -80,6 +80,7 @@ class Intake:
         for one in taken:
             if one.record.blind and not may_skip:
                 one.record = replace(one.record, blind=False)
+            one.pack()
             self.owe(one, now - one.stuck_since)
             if (old := self.pending.get(one.key)) is not None:
                 earlier = [*old.earlier, (old.record.number, old.have | old.elsewhere, old.saved)]
@@ -286,7 +287,7 @@ class Intake:
         outbox.sent(self._agenda.now, self._round_trip)
         outbox.press_at = self._agenda.now + self._round_trip.counts_s / 2
         for leased in store.records:
-            if (size := size_of(leased[0])) <= _PACKET_BYTES:
+            if (size := len(encode(leased[0]))) <= _PACKET_BYTES:
                 if size > room:
                     parts.append(Store([], store.checked_by))
                     room = _PACKET_BYTES
@@ -323,13 +324,13 @@ class Intake:
         """Only an entry can check a record against its phone's key, so keepers must know by which
         revocations that was done. Records that were checked by others wait for the next batch.
         """
-        now, seals, stores = self._agenda.now, self._tables.seals, dict[int, list[Leased]]()
+        now, seals, stores = self._agenda.now, self._tables.seals, dict[int, list[LeasedPacked]]()
         for one in outbox.batch(self.pending, room):
             checked_by = seals.checksum if one.sender.checked_by is None else one.sender.checked_by
             if one.sender.mark in seals.marks:
                 self._drop(one)
             else:
-                stores.setdefault(checked_by, []).append((one.record, in_ms(one.until - now)))
+                stores.setdefault(checked_by, []).append((one.packed, in_ms(one.until - now)))
         first = next(iter(stores), 0)
         return Store(stores.get(first, []), first)
 
@@ -399,16 +400,17 @@ class Intake:
         """It holds number 0 of a zone that it does not keep, and of a device that is revoked."""
         now, tables, checked_by = self._agenda.now, self._tables, store.checked_by
         stored = Stored([], tables.saving and not tables.writing.stuck)
-        zones = dict.fromkeys([record.zone for record, _ in store.records])
+        zones = dict.fromkeys([packed.head.zone for packed, _ in store.records])
         stored.unmapped = [zone for zone in zones if zone not in self._host.city.place_of]
-        for record, left_ms in store.records:
+        for packed, left_ms in store.records:
+            record = packed.head
             table = tables.kept(record.zone)
             whole = table is not None and table.standing.is_whole(now)
             if record.blind and whole and table is not None and table.held(record.node) is None:
                 stored.held.append((record.zone, record.node, record.number, whole))
                 continue
-            held = None if table is None else tables.take(table, record, left_ms / 1000, checked_by)
-            number = 0 if held is None else held.record.number
+            held = None if table is None else tables.take(table, packed, left_ms / 1000, checked_by)
+            number = 0 if held is None else held.number
             if held is not None and number == record.number:
                 held.told_at = now
             stored.held.append((record.zone, record.node, number, whole))

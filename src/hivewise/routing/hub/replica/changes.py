@@ -11,7 +11,7 @@ from typing import Final
 from hivewise.routing import saved
 from hivewise.routing.hub.replica.recovery import Past
 from hivewise.routing.hub.storage.change_log import Log
-from hivewise.routing.hub.storage.disk import Disk, read_row, with_record
+from hivewise.routing.hub.storage.disk import Disk, cut_row, read_row
 from hivewise.routing.hub.storage.packing import is_well_formed, pack, size_of, unpack
 from hivewise.routing.hub.storage.revoked import Seals, has_no_signer
 from hivewise.routing.hub.storage.sliced_work import Slices
@@ -273,19 +273,22 @@ class Filing:
     # The disk
 
     def _sweep_unread(self, has_run_a_lease: bool) -> Iterator[int]:
+        for rows in list(self._disk.unread.values()):
+            for key in list(rows):
+                yield self._sweep_row(key, has_run_a_lease)
+
+    def _sweep_row(self, key: bytes, has_run_a_lease: bool) -> int:
         disk = self._disk
-        for key in (key for rows in list(disk.unread.values()) for key in list(rows)):
-            row = None if disk.is_dated else disk.peek(key)
-            if row is None:
-                yield 1
-                continue
-            head, has_figures = row.packed.head, row.packed.items is not None
-            if self.seals.is_revoked(head, self._past.annals.checked_by, has_figures):
-                disk.pop_unread(head.zone, key)
-                disk.delete(head.zone, head.node)
-            elif has_figures and has_run_a_lease:
-                disk.rewrite(with_record(row, pack(cut_down(unpack(row.packed)))))
-            yield size_of(row.packed)
+        if disk.is_dated or (row := disk.peek(key)) is None:
+            return 1
+        packed = saved.packed_in(row, key)
+        head, has_figures = packed.head, packed.items is not None
+        if self.seals.is_revoked(head, self._past.annals.checked_by, has_figures):
+            disk.pop_unread(head.zone, key)
+            disk.delete(head.zone, head.node)
+        elif has_figures and has_run_a_lease:
+            disk.rewrite(key, cut_row(row))
+        return size_of(packed)
 
     def loading(self) -> Iterator[int]:
         """Once the disk is dated. It begins with what has been taken meanwhile."""
@@ -314,12 +317,8 @@ class Filing:
             self._past.save()
             self._disk.spoil(key)
             return 1
-        packed, record, left_s = (
-            Packed(row.items, row.head, row.coming),
-            row.head,
-            self._disk.left_s(row),
-        )
-        table = self._table_for(record.zone)
+        packed, left_s = saved.packed_in(row, key), self._disk.left_s(row)
+        record, table = packed.head, self._table_for(packed.head.zone)
         lease_s = row.lease_s or self._lease_of(left_s - record.after_ms / 1000)
         lease_s, doubt_s = self._disk.lease_of(row, lease_s)
         checked_by, held = self._past.annals.checked_by, None

@@ -329,7 +329,7 @@ class Merging:
             table = self._tables.all.get(zone)
             held = None if table is None else table.held(node)
             if held is not None and held.until > now:
-                fetched.records.append((held.record, in_ms(held.until - now)))
+                fetched.records.append((held.packed, in_ms(held.until - now)))
                 fetched.leases.append((_length(held.lease_s), _length(held.doubt_s)))
         self._ways.post(seat, fetched)
 
@@ -337,11 +337,11 @@ class Merging:
         take = self._tables.filing.take
         if fetched.stamp / 1000 < self._tables.gave_up_at - 0.001:
             return
-        for (record, left_ms), lease in zip(fetched.records, fetched.leases, strict=False):
-            if (table := self._table_for(record.zone, record.node)) is not None:
+        for (packed, left_ms), lease in zip(fetched.records, fetched.leases, strict=False):
+            if (table := self._table_for(packed.head.zone, packed.head.node)) is not None:
                 take(
                     table,
-                    record,
+                    packed,
                     left_ms / 1000,
                     fetched.checked_by,
                     lease[0] / 1000,

@@ -53,8 +53,12 @@ def _standing(data: bytes) -> saved.Kept:
     return saved.read(data, saved.Kept) or saved.Kept(keepers, keepers > 0)
 
 
-def with_record(row: saved.Filed, packed: saved.Packed) -> saved.Filed:
+def _with_record(row: saved.Filed, packed: saved.Packed) -> saved.Filed:
     return saved.filed(packed, row.until, row.lease_s, row.doubt_s)
+
+
+def cut_row(row: saved.Filed) -> saved.Filed:
+    return _with_record(row, pack(cut_down(unpack(saved.named(row, 0, "")))))
 
 
 def _without_figures(old: saved.Filed, later: saved.Packed | None) -> saved.Filed | None:
@@ -62,15 +66,19 @@ def _without_figures(old: saved.Filed, later: saved.Packed | None) -> saved.File
     outbids all that it replaced, so the disk has lost nothing that it confirmed.
     """
     if later is not None and not (later.items or later.head.offers):
-        return with_record(old, replace(later, head=replace(later.head, after_ms=0)))
-    if old.packed.items and (later is None or old.packed.items != later.items):
-        return with_record(old, pack(cut_down(unpack(old.packed))))
+        return _with_record(old, replace(later, head=replace(later.head, after_ms=0)))
+    if old.items and (later is None or old.items != later.items):
+        return cut_row(old)
     return None
 
 
 def row_without_figures(data: bytes, unsaved: bytes | None) -> bytes | None:
     old, later = read_row(data)[0], read_row(unsaved or b"")[0]
-    bare = None if old is None else _without_figures(old, None if later is None else later.packed)
+    bare = (
+        None
+        if old is None
+        else _without_figures(old, None if later is None else saved.named(later, 0, ""))
+    )
     return None if bare is None else encode(bare)
 
 
@@ -130,10 +138,10 @@ class Disk:
         if self._dated_by is not None:
             row = saved.filed(packed, held.until + self._dated_by, held.lease_s, held.doubt_s)
             self.writing.put(_key(packed), encode(row), erases)
-        elif (old := self.peek(_key(packed))) is not None and old.packed.head.number < held.number:
+        elif (old := self.peek(_key(packed))) is not None and old.head.number < held.number:
             bare = _without_figures(old, packed)
             if bare is not None:
-                self.rewrite(bare)
+                self.rewrite(_key(packed), bare)
 
     def delete(self, zone: int, node: str) -> None:
         if (key := saved.key_of(saved.RECORD, zone, node)) not in self.unread.get(zone, ()):
@@ -152,10 +160,10 @@ class Disk:
             del self.unread[zone]
         return rows.popitem() if key is None else (key, rows.pop(key))
 
-    def rewrite(self, row: saved.Filed) -> None:
+    def rewrite(self, key: bytes, row: saved.Filed) -> None:
         """One that stays unread."""
-        data = self.unread[row.head.zone][_key(row.packed)] = encode(row)
-        self.writing.put(_key(row.packed), data, True)
+        data = self.unread[saved.zone_in(key)][key] = encode(row)
+        self.writing.put(key, data, True)
 
     def spoil(self, key: bytes) -> None:
         """Deletes a record that it may have confirmed, and in the same write its table's claims."""

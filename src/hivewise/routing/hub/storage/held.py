@@ -20,7 +20,7 @@ from hivewise.routing.greetings import encode
 from hivewise.routing.hub.storage.packing import contexts_of, size_of, unpack
 from hivewise.routing.interface import LONGEST_LEASE_S, Answer
 from hivewise.routing.messages import Record
-from hivewise.routing.saved import Answers, Packed, PackedItems
+from hivewise.routing.saved import Answers, Packed, PackedItems, named, nameless
 
 UNLOGGED: Final = -1
 _read: Final = msgpack.Decoder(Packed).decode
@@ -69,7 +69,11 @@ class Held:
 
     def hold(self, packed: Packed, until: float, row: bytes | None = None) -> None:
         head = packed.head
-        self._kept = packed if head.homes else row or encode(packed)
+        self._kept = (
+            packed
+            if head.homes
+            else row or encode(Packed(packed.items, nameless(head), packed.coming))
+        )
         self.number, self.size = head.number, size_of(packed)
         self.until, self.lapses_at = until, until - head.after_ms / 1000
         self.midnight_at = until - packed.coming[0][0] / 1000 if packed.coming else inf
@@ -92,7 +96,13 @@ class Held:
     @property
     def packed(self) -> Packed:
         kept = self._kept
-        return _read(kept) if isinstance(kept, bytes) else kept
+        return named(_read(kept), self.zone, self.node) if isinstance(kept, bytes) else kept
+
+    @property
+    def head(self) -> Record:
+        """It may lack its zone and node."""
+        kept = self._kept
+        return _read(kept).head if isinstance(kept, bytes) else kept.head
 
     @property
     def answers(self) -> Answers | None:

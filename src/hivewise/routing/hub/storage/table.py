@@ -164,13 +164,15 @@ class Table:
 
     def _says_the_same(self, old: Packed, new: Packed) -> bool:
         was, now = old.head, new.head
-        alike = was.digest == now.digest and self._is_outdated(old) == self._is_outdated(new)
-        alike = alike and bool(was.homes) == bool(now.homes)
-        return alike and was.offers == now.offers and old.items == new.items
+        alike = was.digest == now.digest and old.items == new.items
+        alike = alike and bool(was.homes) == bool(now.homes) and was.offers == now.offers
+        if old.items is None:
+            return alike and was.outdated == now.outdated
+        return alike and self._is_outdated(was) == self._is_outdated(now)
 
-    def _is_outdated(self, packed: Packed) -> bool:
-        head = packed.head
-        if self._calendar is None or packed.items is None:
+    def _is_outdated(self, head: Record) -> bool:
+        """Of a deposit."""
+        if self._calendar is None:
             return head.outdated
         return head.outdated or head.calendar != digest_until(self._calendar, head.day)
 
@@ -257,7 +259,7 @@ class Table:
         ranking.calendar = self._calendar
         for offer in ranking.offers:
             if offer.deposited and (answer := offer.answer) is not None:
-                outdated = self._is_outdated(offer.held.packed)
+                outdated = self._is_outdated(offer.held.head)
                 if answer.outdated != outdated:
                     offer.answer = replace(answer, outdated=outdated)
 
