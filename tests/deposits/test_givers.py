@@ -4,6 +4,7 @@ import pytest
 
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.entry import errands, giving
+from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import Give, Given, Store
 from hivewise.routing.messages import Carry
 from hivewise.routing.params import GRACE_S
@@ -134,3 +135,16 @@ def test_a_revoked_phone_s_record_goes_no_further():
     town.network.drops = None
     town.run(GRACE_S)
     assert {town.says(box)[0] for box in town.keepers()} == {"ann"}
+
+
+def test_a_strained_entry_that_misses_the_others_waits_for_a_giver(monkeypatch):
+    town = far_town()
+    monkeypatch.setattr(Mesh, "is_strained", True)
+    mend = town.sever(town.entries, town.all_boxes)
+    town.run(7)
+    said = listen(town)
+    town.publish("dan", {ROAD: 0.95})
+    town.run(2)
+    mend()
+    town.until_receipt("dan")
+    assert town.entries[0] not in {by for by, _, _ in letters(said, Store)}

@@ -9,6 +9,7 @@ from hivewise.model.context import SLOT_BITS
 from hivewise.routing.hub.membership import on_demand
 from hivewise.routing.hub.messages import Passed
 from hivewise.routing.messages import Ping, Route
+from hivewise.routing.rpc.pressure import STRAINED
 from tests.deposits.town import Town
 from tests.sim.town import entry_of, listen, members_of, mesh_of
 
@@ -116,3 +117,20 @@ def test_after_a_new_list_every_neighbour_has_heartbeats_and_no_other_link_does(
         mesh = mesh_of(town, box)
         assert mesh.directory.seating.count == 131 and mesh.linking.complete
         assert not any(link.on_demand for link in [*mesh.peers, *mesh.linking.by_seat.values()])
+
+
+@pytest.mark.parametrize("is_strained", [False, True])
+def test_a_strained_box_keeps_its_link_to_a_hub_that_it_misses(town, is_strained):
+    box, road, _ = stranger(town)
+    keeper = town.ask(box, road).visits[1]
+    mesh, far = mesh_of(town, box), town.devices[box].router.role._far
+    present, seat = mesh.present, mesh_of(town, keeper).seat
+
+    def miss(_):
+        mesh.present, mesh.load = present & ~(1 << seat), STRAINED * is_strained
+        far.lost(1 << seat)
+        mesh.present = present
+
+    town.network.call(town.devices[box], miss)
+    town.run(1)
+    assert (keeper in links_of(town, box)) == is_strained

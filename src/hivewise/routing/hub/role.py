@@ -314,6 +314,7 @@ class Hub:
             self._intake.heard_again(link)
 
     def answered(self, address: Address) -> None:
+        self._far.answered(address)
         self.mesh.linking.answered(address)
         self._pleading.answered(address)
 

@@ -176,25 +176,28 @@ class Errands:
         """Those that have no giver are given one."""
         members, now, own = self._members, self._agenda.now, list[Pending]()
         is_far = members.seating.count > OWN_GIVER_UP_TO and members.seat >= FIRST_LISTED
-        is_far &= self._hearing.spell.lasts(now)  # on a small side stand-ins matter, not links
+        # On a small side stand-ins matter more than links. But a strained hub may only seem to be
+        # on one, and would make that worse by dialling every keeper.
+        has_quorum = self._hearing.spell.lasts(now)
+        is_far &= has_quorum or members.is_strained
         zones = [one.record.zone for one in errands if is_far]
         kept = Counter([seat for zone in zones for seat in self._keepers.listed(zone)])
         for one in errands:
-            if one.giver < 0:
-                one.giver = self._giver_for(one, kept) if is_far else members.seat
-            if one.giver == members.seat:
+            if one.giver < 0 and is_far:
+                one.giver = self._giver_for(one, kept)
+            may_wait = is_far and not has_quorum and now < one.stuck_since + HELD_S
+            one.handed_at, one.held_at, one.is_wanted = now, -inf, True
+            one.told_spread = one.is_taken_over = False
+            if one.giver == members.seat or (one.giver < 0 and not may_wait):
                 self._drop(one)
-                one.told_spread = False
                 own.append(one)
-            else:
-                one.handed_at, one.held_at, one.is_wanted = now, -inf, True
-                one.told_spread = one.is_taken_over = False
+            elif one.giver >= 0:
                 self._ask_about(one)
         self._intake.take(own)
         self._send_all()
 
     def _giver_for(self, one: Errand, kept: Counter[int]) -> int:
-        """`kept` has how many of the zones in hand each hub keeps."""
+        """-1 if no keeper will do. `kept` has how many of the zones in hand each hub keeps."""
         members, now, listed = self._members, self._agenda.now, self._keepers.listed(one.key[0])
         if members.seat in listed or one.key in self._intake.pending:
             return members.seat
@@ -208,7 +211,7 @@ class Errands:
             is_linked = self._ways.link_to(seat) is not None
             return seat in fresh, is_well, seat in self._outboxes, is_linked, kept[seat]
 
-        return max(seats, key=merit, default=members.seat)
+        return max(seats, key=merit, default=-1)
 
     def _ask_about(self, one: Errand) -> None:
         if one.giver not in self._outboxes:
@@ -337,7 +340,7 @@ class Errands:
                 moved.append(one)
             elif now >= one.ask_at:
                 self._ask_about(one)
-        for one in moved:
+        for one in [one for one in moved if one.giver >= 0]:
             shunned[one.giver] = now + OVERDUE_S
             if one.giver in self._outboxes:
                 self._outboxes[one.giver].remove(one.key)

@@ -414,7 +414,8 @@ class Intake:
             if held is not None and number == record.number:
                 held.told_at = now
             stored.held.append((record.zone, record.node, number, whole))
-        if not stored.saved or tables.writing.is_slow:  # the next batch must not wait for the disk
+        # The next batch must not wait for the disk. But to a strained hub every write seems slow.
+        if not stored.saved or (tables.writing.is_slow and not self._members.is_strained):
             self._ways.post(giver, replace(stored, saved=False))
         if stored.saved:
             tables.writing.then(partial(self._ways.post, giver, stored))

@@ -10,7 +10,7 @@ from functools import partial
 from math import inf
 from typing import Final
 
-from hivewise.links.wire import BRIEF_DIAL_S, DIAL_TIMEOUT_S
+from hivewise.links.wire import BRIEF_DIAL_S, DIAL_TIMEOUT_S, Address
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.interface import Host
 from hivewise.routing.rpc.neighbour import Neighbour
@@ -51,6 +51,8 @@ class OnDemand:
         self._agenda, self._links, self._members = host.agenda, links, members
         self.by_seat: dict[int, Neighbour] = {}
         self._dials: dict[int, _Dial] = {}
+        self._missed: dict[Address, Neighbour] = {}
+        """The links that it has kept, though their hubs are absent."""
         self._usual_s = _USUAL_S
         self._review_at, self._reviewed_by = -inf, members.seating
         self.dialled = 0
@@ -125,13 +127,29 @@ class OnDemand:
     # Forgetting
 
     def lost(self, hubs: int) -> None:
-        """A hub that is absent may restart, and the mesh may need to dial it itself."""
-        for seat, link in list(self.by_seat.items()):
+        """A hub that is absent may restart, and the mesh may need to dial it itself. But a strained
+        hub may miss others only by its own slowness, and would then have to dial them all again.
+        """
+        for seat, link in self.by_seat.items():
             if hubs >> seat & 1:
-                self._links.close(link)
+                self._missed[link.session.address] = link
+        self._close_missed()
+
+    def answered(self, address: Address) -> None:
+        """The mesh has found that hub by a ping."""
+        if address in self._missed and not self._agenda.behind:
+            self._links.close(self._missed.pop(address))
+
+    def _close_missed(self) -> None:
+        for address, link in list(self._missed.items()):
+            if self._members.is_present(link.far_seat) or not link.open:
+                del self._missed[address]
+            elif not self._members.is_strained:
+                self._links.close(self._missed.pop(address))
 
     def tick(self) -> None:
         now, members = self._agenda.now, self._members
+        self._close_missed()
         for seat, dial in list(self._dials.items()):
             is_wanted = members.is_present(seat) and members.is_far(seat)
             if now > dial.began_at + _FAILED_S or not is_wanted:
@@ -146,6 +164,6 @@ class OnDemand:
             seat, is_own = self._seat_of(link), link.session.dialled
             # The caller hangs up first. And a caller that has just started is not yet present.
             is_idle = now > link.heard_at + KEPT_S + (0.0 if is_own else _REDIAL_S)
-            is_gone = is_own and not members.is_present(seat)
+            is_gone = is_own and not (members.is_present(seat) or members.is_strained)
             if (is_idle and not link.calls) or is_gone or not members.is_far(seat):
                 self._links.close(link)
