@@ -1,6 +1,6 @@
 """What one shipped box costs on a list of any length. All the other boxes are scripted.
 
-    python -m bench.network.one_box 10000
+    HIVEWISE_BUILD=source python -m bench.network.one_box 10000
 
 They greet it, send heartbeats at the real rate and size, and pull as often as it does. A tenth are
 out, and there are no phones. Bytes count both ways, with IP and UDP headers. `router_ms` is the
@@ -23,6 +23,7 @@ from typing import Any, Final
 from msgspec.structs import replace
 
 from bench.network.word import HEADER_BYTES
+from hivewise import _build
 from hivewise.lab.sim.network import Device, Network
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.links.handshake import Kind
@@ -182,6 +183,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("boxes", type=int)
     count = parser.parse_args().boxes
+    if _build.compiled:
+        parser.error("it patches the simulator, so give HIVEWISE_BUILD=source")
     gc.disable()
     city = Scripted(count)
     others = [device for device in city.devices[1:] if device is not city.box]

@@ -98,6 +98,8 @@ def main() -> None:
     options = parser.parse_args()
     gc.disable()
     city = Slice(options.boxes, options.seats, options.seed)
+    for _ in range(2):  # until most of the links that questions need are open
+        city.play("warm-up", 1.0, options.rate, options.joins)
     city.play("before", options.speed, options.rate, options.joins)
     city.play("slow", options.speed / 6, options.rate, options.joins)
     for second in range(0, options.seconds, 10):

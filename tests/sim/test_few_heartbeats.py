@@ -86,3 +86,15 @@ def test_a_keeper_of_which_word_comes_too_late_for_presence_is_still_awaited():
     assert not hearing.awaits(1, 20.0)
     hearing.heard_late(0b10, 20.0)
     assert hearing.awaits(1, 20.5 + AWAITED_S) and not hearing.awaits(1, 21.5 + AWAITED_S)
+
+
+@pytest.mark.long
+def test_lists_that_follow_each_other_hold_up_receipts_only_while_they_spread():
+    story = formed(60, 1, calm_s=8)
+    mesh, clock_s = mesh_of(story, "f1"), story.devices["f1"].clock_s
+    story.run(mesh.presence.epochs[0].began_at + 1.2 * EPOCH_S - story.now - clock_s)
+    for name in "f7", "f8", "f9":
+        story.retire(name, via="f1")
+        story.run(EPOCH_S)
+    story.run_until(lambda: mesh.hearing.has_most(story.now + clock_s), 4)
+    assert mesh.hearing.has_listened(story.now + clock_s)

@@ -189,6 +189,7 @@ class Hearing:
         self.present, self.lists = 0, Succession()
         self._passed: dict[int, tuple[float, float]] = {}
         """For each keeper that this hub has lately passed over, from when to when."""
+        self._listened_at = -inf
         self._late: dict[int, float] = {}
         """When word of a hub last came too late to make it present."""
         self._most_since = self._shut_at = self._seen_at = now
@@ -211,11 +212,18 @@ class Hearing:
                 self.spell = Spell(now, -inf)
             self.spell.began_at = now
         self.spell.heard_at = max(self.spell.heard_at, third_at)
-        if now > self.most_at + PRESENT_S:
+        if now > max(self.most_at, self._listened_at) + PRESENT_S:
             self._most_since = now
         self.most_at = max(self.most_at, most_at)
         if shut:
             self._shut_at = now
+
+    def listen(self, at: float) -> None:
+        """It heard two thirds then, of whom none had a newer list. Some may lack its own, which
+        holds up receipts. But it misses no keeper for that, so need not listen anew. Call after
+        `see`.
+        """
+        self._listened_at = max(self._listened_at, at)
 
     def heard_late(self, hubs: int, now: float) -> None:
         """Their spells may last, so they are awaited as if they had been present for an epoch."""

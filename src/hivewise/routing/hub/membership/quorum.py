@@ -57,12 +57,14 @@ class Listening:
                 third_at = most_at = -inf
         if passed_over >> self._seat & 1:
             self.hearing.was_passed_over(now)
+        listened_at = most_at
         if any(epoch.oldest_list < seating.number for epoch in presence.since(most_at)):
             most_at = -inf
         if most_at > -inf and self.hearing.lists.settled < seating.number:
             self.hearing.lists.hear((seating.number, {}))
         self._follow_backlogs(now, present)
         self.hearing.see(now, present, third_at, most_at, self.shut)
+        self.hearing.listen(listened_at)
         is_alone = present == 1 << self._directory.own.seat
         self.harbour.see(now, now <= self.hearing.most_at + PRESENT_S, is_alone)
 
