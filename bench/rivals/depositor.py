@@ -11,7 +11,7 @@ import msgspec
 from bench.rivals.base import Rival
 from bench.rivals.deposits import Deposit
 from hivewise.links.agenda import Timer, cancel
-from hivewise.model.context import Context, split
+from hivewise.model.context import Context, is_coarse, split
 from hivewise.routing.interface import Answer, Host, Outcome, Reason
 
 
@@ -52,7 +52,9 @@ class Depositor(Rival, ABC):
         self.send(pending.question)
 
     def own_deposits(self, contexts: Iterable[Context]) -> list[Deposit]:
-        return [Deposit(*split(c), self.name, self.own_answer(c)) for c in contexts]
+        """No rival has a use for coarse answers, so none pays for them."""
+        asked = (context for context in contexts if not is_coarse(context))
+        return [Deposit(*split(c), self.name, self.own_answer(c)) for c in asked]
 
     def ask(
         self,

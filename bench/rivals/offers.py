@@ -1,11 +1,12 @@
 """Who claims what confidence, indexed by context."""
 
 from collections.abc import Iterable, Iterator
+from itertools import filterfalse
 from typing import Final, Self
 
 import msgspec
 
-from hivewise.model.context import Context, context_of, split
+from hivewise.model.context import Context, context_of, is_coarse, split
 from hivewise.model.estimate import Published
 
 PAIRS_PER_MESSAGE: Final = 2000
@@ -35,8 +36,8 @@ def in_messages(
 
 def own_confidences(model: Published, contexts: Iterable[Context]) -> list[tuple[Context, int]]:
     """In thousandths, with zero for a context that the model does not have."""
-    get = model.estimates.get
-    return [(c, round(e.confidence * 1000) if (e := get(c)) else 0) for c in contexts]
+    get, asked = model.estimates.get, filterfalse(is_coarse, contexts)
+    return [(c, round(e.confidence * 1000) if (e := get(c)) else 0) for c in asked]
 
 
 class OfferTable:

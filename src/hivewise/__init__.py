@@ -6,9 +6,18 @@ from typing import TYPE_CHECKING
 from hivewise import _build as _build  # first, so that compiled modules are found
 
 if TYPE_CHECKING:
-    from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Stored, Withheld
+    from hivewise.api.device import (
+        Controls,
+        Erased,
+        Erasure,
+        Shared,
+        SharedCoarse,
+        Status,
+        Stored,
+        Withheld,
+    )
     from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
-    from hivewise.api.replies import Consensus, Leg, Nearby, Now, Reply, Step, Stops, Trip
+    from hivewise.api.replies import Coarse, Consensus, Leg, Nearby, Now, Reply, Step, Stops, Trip
     from hivewise.api.rides import Fix, Ride, RideLeg, read_trace
     from hivewise.blocking import BlockingClient
     from hivewise.client import Client
@@ -22,6 +31,7 @@ __all__ = [
     "BadRequest",
     "BlockingClient",
     "Client",
+    "Coarse",
     "Conflict",
     "Consensus",
     "Controls",
@@ -38,6 +48,7 @@ __all__ = [
     "Ride",
     "RideLeg",
     "Shared",
+    "SharedCoarse",
     "Status",
     "Step",
     "Stops",

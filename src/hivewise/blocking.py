@@ -298,6 +298,7 @@ class BlockingClient:
     status = _blocking(Client.status)
     wait_until_ready = _blocking(Client.wait_until_ready)
     shared = _blocking(Client.shared)
+    shared_coarse = _blocking(Client.shared_coarse)
     speeds = _blocking(Client.speeds)
     withheld = _blocking(Client.withheld)
     private_areas = _blocking(Client.private_areas)

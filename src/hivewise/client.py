@@ -21,6 +21,7 @@ from hivewise.api.device import (
     Itemized,
     Period,
     Shared,
+    SharedCoarse,
     Status,
     Stored,
     Switches,
@@ -202,6 +203,11 @@ class Client(AskingClient[CallLine]):
     async def shared(self) -> list[Shared]:
         """Everything that other devices can learn from this one."""
         return await self._call("GET", "shared", list[Shared], timeout_s=_WHOLE_STORE_S)
+
+    async def shared_coarse(self) -> list[SharedCoarse]:
+        """Its answers for roads at any hour, and for classes of road."""
+        how = list[SharedCoarse]
+        return await self._call("GET", "shared/coarse", how, timeout_s=_WHOLE_STORE_S)
 
     async def speeds(
         self,

@@ -2,6 +2,7 @@
 
 import asyncio
 from pathlib import Path
+from statistics import mode
 
 import pytest
 from msgspec.structs import replace
@@ -33,11 +34,14 @@ async def export(options):
 
 
 async def exported(pairs):
-    """Speeds by pair of nodes, once there are so many. A busy machine may miss a deadline."""
+    """Speeds by pair of nodes, once so many differ from those that the map alone gives."""
 
     async def check():
         rows = [row.split(",") for row in (await export("08:10 rain")).stdout.splitlines()]
-        return len(rows) == pairs and {(int(a), int(b)): int(kmh) for a, b, kmh, _ in rows}
+        speeds = {(int(a), int(b)): int(kmh) for a, b, kmh, _ in rows}
+        usual = mode(speeds.values() or [0])
+        known = {pair: kmh for pair, kmh in speeds.items() if kmh != usual}
+        return len(speeds) > 2 * 2 * 12 * 13 and len(known) == pairs and known
 
     return await eventually(check, 120)
 

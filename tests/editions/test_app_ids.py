@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from hivewise import BadRequest
 from hivewise.model.areas import Area
+from hivewise.model.context import is_coarse
 from hivewise.routing.depositor import records as depositing
 from tests.client.town import answered, trips
 from tests.editions.publishing import (
@@ -195,6 +196,7 @@ async def test_the_loop_turns_while_a_new_map_s_offers_are_made(town, monkeypatc
         await asyncio.sleep(0)
         if desk.router not in (old, None):
             zones = desk.router.parts.depositing.zones.values()
-            made.append(sum(len(own.contexts) for own in zones if own.digest != -1))
+            offers = (one for own in zones if own.digest != -1 for one in own.contexts)
+            made.append(sum(not is_coarse(one) for one in offers))
     await reload
     assert made[-1] == 90 and max(b - a for a, b in pairwise(made)) < 20

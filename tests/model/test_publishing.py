@@ -187,7 +187,7 @@ def test_a_model_changes_only_when_a_publication_is_applied():
 def test_a_slimmed_model_learns_the_same():
     history = [(c, DAY, s) for c in (ROAD, OTHER) for s in (50.0, 60.0, 75.0)]
     whole, slim = Model.from_history(history, TODAY), Model.from_history(history, TODAY)
-    slim.keep_learning({ROAD})
+    slim.keep_learning({ROAD >> 10})
     assert learn(slim, 61, 62, 63) == learn(whole, 61, 62, 63)
     assert (slim.estimates, list(slim.cells)) == (whole.estimates, [ROAD])
 

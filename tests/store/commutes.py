@@ -1,8 +1,8 @@
 from datetime import timedelta
 
 from hivewise.model.citymap import CityMap, Segment
-from hivewise.model.context import split
 from hivewise.model.observation import Observation
+from tests.store.trips import roads_in
 
 STREET = CityMap(Segment(n, n, n + 1, 200.0 * n + 100, 0.0, 200.0, 30.0) for n in range(60))
 """Junction n lies at 200 n metres."""
@@ -15,4 +15,4 @@ def drive(segments, leaves, leg_s=30):
 
 
 def roads_of(store):
-    return {split(context)[0] for context in store.snapshot().estimates}
+    return roads_in(store.snapshot().estimates)

@@ -38,7 +38,7 @@ from hivewise.node.store.learn import cache
 from hivewise.node.store.learn.freshness import Freshness
 from hivewise.node.store.sqlite.database import FILE_NAME
 from hivewise.node.store.store import Store, StoreUnwritable
-from tests.store.trips import TODAY, files_of, full_disk, replace_store
+from tests.store.trips import TODAY, by_hour, files_of, full_disk, replace_store, roads_in
 
 WEEKDAYS = [day for n in range(28) if (day := date(2025, 12, 1) + timedelta(n)).weekday() < 5]
 SURELY_SHOWN = 8
@@ -451,7 +451,10 @@ class Machine:
                 scale = self.open[id].length_m / self.every_road[row.segment].length_m
                 context = replace(row, segment=id + self.offset).context_in(self.calendar)
                 times_s.setdefault(context, []).append(row.seconds * scale)
-        for context, estimate in shown.items():
+        for segment in roads_in(shown):
+            count = sum(len(some) for c, some in times_s.items() if split(c)[0] == segment)
+            assert count >= 3, f"{segment} is shown, from {count} observations"
+        for context, estimate in by_hour(shown).items():
             # A holiday leaves a context as it was if it would move by less than a step.
             road = [
                 s for c, some in times_s.items() if split(c)[0] == split(context)[0] for s in some

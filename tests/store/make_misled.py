@@ -28,7 +28,11 @@ FIRST = CityMap(Segment(n, n, n + 1, 400.0 * n + n * n, 0.0, 400.0 + 2 * n, 30) 
 
 
 def times_of(store):
-    return {split(c)[0]: estimate.seconds for c, estimate in store.snapshot().estimates.items()}
+    return {
+        split(c)[0]: estimate.seconds
+        for c, estimate in store.snapshot().estimates.items()
+        if split(c)[1] < 768
+    }
 
 
 def live(home):

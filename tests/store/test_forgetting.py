@@ -14,7 +14,7 @@ from hivewise.model import cells
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.node.store.store import Store
-from tests.store.trips import TODAY, anew, erase, sharing, trip
+from tests.store.trips import TODAY, anew, by_hour, erase, sharing, trip
 
 SEGMENTS = range(300)
 CITY = CityMap(Segment(n, n, n + 1, 10.0 * n, 0.0, 200.0, 100.0) for n in SEGMENTS)
@@ -40,7 +40,7 @@ class Phone:
         self.store = Store(folder, CITY, TODAY)
 
     def show(self):
-        self.shown.append(self.store.snapshot().estimates)
+        self.shown.append(by_hour(self.store.snapshot().estimates))
 
     def add(self, *rounds):
         self.store.add(rounds)

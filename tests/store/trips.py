@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hivewise.api.device import Erasure, Switches
 from hivewise.model.calendar import USUAL
+from hivewise.model.context import BY_CLASS, is_coarse, split
 from hivewise.model.observation import Observation
 from hivewise.node.store.sqlite.database import Database, StoreUnwritable
 
@@ -50,7 +51,17 @@ def settled(store):
 
 
 def shown(store):
-    return store.snapshot().estimates
+    return by_hour(store.snapshot().estimates)
+
+
+def by_hour(estimates):
+    """Without the coarse answers, which test_coarse.py is about."""
+    return {context: one for context, one in estimates.items() if not is_coarse(context)}
+
+
+def roads_in(estimates):
+    """Those that an answer names, by the hour or at any hour."""
+    return {segment for segment, slot in map(split, estimates) if slot < BY_CLASS}
 
 
 def files_of(folder):

@@ -28,6 +28,7 @@ from hivewise.node.store.learn.freshness import Freshness
 from hivewise.node.store.sqlite.database import stored_ids
 from hivewise.node.store.store import Store
 from tests.store.machine import WEEKDAYS, main, name_of
+from tests.store.trips import roads_in
 
 STEP_M = 100
 """Places along the road are counted in these."""
@@ -228,7 +229,7 @@ class Life:
         finally:
             fresh.close()
         assert own == theirs, f"extra: {own - theirs}; missing: {theirs - own}"
-        shown = {split(context)[0] for context in self.store.snapshot().estimates}
+        shown = roads_in(self.store.snapshot().estimates)
         for stretch, id in self.open_ids().items():
             on_it = {leg.journey or leg.id for at, leg in self.rows if overlap(at, stretch)}
             if len(on_it) < 3 or any(has(stretch) for has in self.areas.values()):

@@ -18,7 +18,7 @@ from bench.rivals.relay import Message, Relay
 from hivewise.links.link import Link
 from hivewise.links.wire import Address
 from hivewise.model.citymap import ZONE_M
-from hivewise.model.context import SLOT_BITS
+from hivewise.model.context import SLOT_BITS, is_coarse
 from hivewise.routing.interface import Host
 
 HUB_LINKS: Final = 32
@@ -65,7 +65,7 @@ class Neighbour:
 
 
 def _centre(host: Host) -> tuple[float, float]:
-    known = [host.city.segments[context >> SLOT_BITS] for context in host.model.estimates]
+    known = [host.city.segments[c >> SLOT_BITS] for c in host.model.estimates if not is_coarse(c)]
     known = known or [host.random.choice(list(host.city.segments.values()))]
     return median(s.x for s in known), median(s.y for s in known)
 

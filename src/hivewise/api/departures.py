@@ -7,17 +7,19 @@ from typing import Final
 from hivewise.api.allowances import widened
 from hivewise.api.doubts import doubted
 from hivewise.api.hours import Hours, Span
-from hivewise.api.legs import KnownLegs, Times, between, pace_of, part_of, times_of, unhindered_s
+from hivewise.api.legs import KnownLegs, Times, between, part_of, times_of
 from hivewise.api.present import now_factor, slowed
 from hivewise.api.replies import Leg, Reply, Trip
 from hivewise.api.sums import total
 from hivewise.model.citymap import Segment
-from hivewise.model.context import SLOT_BITS, Context, Mode, with_mode
+from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context, Mode, with_mode
+from hivewise.model.paces import pace_of, unhindered_s
 
 _MOST_LOST_S: Final = 7200.0
 """Even a long trip seldom loses more. Two times so far apart also leave no hour between theirs."""
 _SLOWEST: Final = 10.0  # times the free-flow time, for a leg that has yet to be asked about
 _OFTEN_RED: Final = 1 / 3  # of all trips. Rarer stops say little about the lights of other legs
+_MAP_WORTH: Final = 8  # in known legs, for the pace of a route's others
 _NONE_KNOWN: Final = KnownLegs()
 
 
@@ -49,12 +51,27 @@ class Heard:
         self.replies: dict[Context, Reply] = {}
         self.marks_stops = marks_stops
         self._times: dict[Context, Times] = {}
+        self._hour_paces: dict[int, float] = {}
+
+    def take(self, replies: Mapping[Context, Reply]) -> None:
+        self.replies.update(replies)
+        told: dict[int, list[float]] = {}
+        for context, reply in self.replies.items():
+            coarse = None if reply.nearby is None else reply.nearby.coarse
+            if coarse is not None and coarse.hour_pace is not None:
+                told.setdefault(context & SLOT_MASK, []).append(coarse.hour_pace)
+        self._hour_paces = {slot: math.fsum(paces) / len(paces) for slot, paces in told.items()}
+
+    def hour_pace(self, slot: int) -> float:
+        """Zones that no box knows take it from the route's others."""
+        return self._hour_paces.get(slot, 1.0)
 
     def times(self, road: _Road, slot: int, reply: Reply, rest: KnownLegs) -> Times:
         times = self._times.get(road.context(slot))
         if times is None:
+            rest = KnownLegs(rest.slower, rest.with_stops, self.hour_pace(slot))
             times = times_of(road.segment, slot, reply, rest, self.marks_stops)
-            if times.source != "free_flow":  # which depends on the other legs
+            if times.source == "answer":  # any other depends on the other legs
                 self._times[road.context(slot)] = times
         return times
 
@@ -94,8 +111,10 @@ class Departure:
         """Returns the contexts that its legs still need."""
         known = [_NONE_KNOWN] * len(self._heard.roads)
         missing = self._walk(known)
-        if not missing and any("free_flow" in (x.own.source, x.other.source) for x in self.legs):
-            missing = self._walk(known := _known(self.legs))
+        if not missing and any(
+            x.own.source != "answer" or x.other.source != "answer" for x in self.legs
+        ):
+            missing = self._walk(known := _known(self.legs, self._heard))
         return missing and missing + self._walk(known, keeps_pace=True)
 
     def in_doubt(self, route_s: float) -> set[int]:
@@ -125,37 +144,41 @@ class Departure:
         return missing
 
 
-def _known(legs: list[_Walked]) -> list[KnownLegs]:
-    """For each leg, from the others. Their pace counts by their share of the route."""
-    shown = [_shown(leg) for leg in legs]
+def _known(legs: list[_Walked], heard: Heard) -> list[KnownLegs]:
+    """For each leg, from the others. Their pace counts by their number or share of the route."""
+    shown = [_shown(leg, heard) for leg in legs]
     totals: list[float] = [math.fsum(column) for column in zip(*shown, strict=True)]
     free_s = math.fsum([leg.free_s for leg in legs]) or 1.0
     each = []
     for own in shown:
         known, slower, stops = totals[0] - own[0], totals[1] - own[1], totals[2] - own[2]
         stops += max(1 - known, 0.0) / len(legs)  # if none is known, one leg in all may have them
-        each.append(KnownLegs(math.exp(slower / free_s), stops / max(known, 1.0)))
+        weight_s = min(free_s, totals[3] - own[3] + _MAP_WORTH * free_s / len(legs))
+        each.append(KnownLegs(math.exp(slower / weight_s), stops / max(known, 1.0)))
     return each
 
 
-def _shown(leg: _Walked) -> tuple[float, float, float]:
-    """How far a leg is known, its log pace times its free-flow time, and how far it may stop.
+def _shown(leg: _Walked, heard: Heard) -> tuple[float, float, float, float]:
+    """How far a leg is known, its log pace times its free-flow time, how far it may stop, and the
+    free-flow time behind that pace.
 
     Each of its two hours counts by its weight, so that nothing leaps on the hour.
     """
-    known = slower = stops = 0.0
+    known = slower = stops = seen_s = 0.0
     span, free_s, share = leg.span, leg.free_s, leg.span.weight(leg.second)
     hours = (leg.own, span.slot, 1 - share), (leg.other, span.other_slot, share)
     for times, slot, weight in hours:
-        if times.source != "free_flow":
+        if times.rests_on in ("answer", "other_hour"):
             known += weight
             if times.waits:
                 stops += weight * min(times.waits[0][1].share / _OFTEN_RED, 1.0) ** 2
             elif times.allowance.blind:
                 stops += weight
-            if min(times.moving[0], free_s) > 0:
-                slower += weight * free_s * math.log(times.moving[0] / free_s / pace_of(slot))
-    return known, slower, stops
+        if times.rests_on != "map" and min(times.moving[0], free_s) > 0:
+            seen_s += weight * free_s
+            usual_s = free_s * pace_of(slot) * heard.hour_pace(slot)
+            slower += weight * free_s * math.log(times.moving[0] / usual_s)
+    return known, slower, stops, seen_s
 
 
 def trip_of(departure: Departure) -> Trip:
@@ -165,7 +188,8 @@ def trip_of(departure: Departure) -> Trip:
     for leg in departure.legs:
         times, id, enters = leg.times, leg.road.id, leg.span.clock(leg.second)
         seconds, low, high = widened(times.whole, [times.allowance], leg.free_s)
-        legs.append(Leg(id, enters, times.source, seconds, low, high, leg.reply, leg.now_factor))
+        how = leg.reply, leg.now_factor, leg.own.rests_on
+        legs.append(Leg(id, enters, times.source, seconds, low, high, *how))
         whole_s += times.with_delay_s
         vouched_s += times.with_delay_s * times.vouched
         free_s += leg.free_s

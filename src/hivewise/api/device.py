@@ -74,6 +74,21 @@ class Shared(msgspec.Struct, frozen=True):
     """Whether this node's `map` has no id for the road, so that `segment` is the network's."""
 
 
+class SharedCoarse(msgspec.Struct, frozen=True):
+    """One coarse answer of this device: a `segment` at any hour, or a `road_class` in its zone.
+
+    `pace` is a multiple of what the map suggests. Keepers see the `alias`, and no rider does.
+    """
+
+    zone: int
+    segment: int | None
+    road_class: int | None
+    mode: Mode
+    pace: float
+    count: int
+    alias: str
+
+
 class Withheld(msgspec.Struct, frozen=True):
     """A road on which this device has trips, and about which it tells others nothing."""
 

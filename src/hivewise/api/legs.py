@@ -1,38 +1,32 @@
 """One leg's times, from the replies about the two hours that it lies between."""
 
 import math
-from functools import cache
 from typing import Final, Literal, TypeAlias
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from hivewise.api import replies
 from hivewise.api.allowances import NO_ALLOWANCE, Allowance, allowance_for, blended, towards
-from hivewise.api.replies import Reply
+from hivewise.api.replies import Coarse, Reply, RestsOn
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NORMAL_90
-from hivewise.model.context import (
-    SLOTS_A_MODE,
-    Weather,
-    describe_slot,
-    mode_of,
-    slot_of,
-    usual_pace,
-)
+from hivewise.model.context import mode_of, slot_of
 from hivewise.model.estimate import Stops
+from hivewise.model.paces import OWN_KMH, pace_of, paces_of, unhindered_s
+from hivewise.model.posterior import STEP
+from hivewise.model.shrinking import shrunk
 from hivewise.model.sifting import ORDINARY_WAIT_S
 from hivewise.model.stops import expected_on, times_with
 from hivewise.model.walks import LONGEST_LIGHT_S, hidden_light_s
 
-SLOWER_IN: Final[dict[Weather, float]] = {"clear": 1.0, "rain": 1.15, "snow": 1.3, "fog": 1.1}
-"""Rules of thumb, used only where nobody knows a leg in the trip's weather."""
-OWN_KMH: Final = {"bike": 16.0, "walk": 4.8}
-"""Likewise, for the modes that go at their own pace whatever the traffic and the weather."""
-BUS_PACE: Final = 1.4
-"""Times a car's, for the bus stops."""
 # How far off a filled leg is taken to be, in log time.
 NEARBY_DEVIATION: Final = 0.15
 FREE_FLOW_DEVIATION: Final = 0.34
+_ROAD_DEVIATION: Final = 0.3
+_COARSE_DOUBT: Final = 0.3  # of the allowance for a guess from the map alone
+_NEARBY_WORTH: Final = 12  # trips at most, since no number tells how this hour differs from theirs
+_GUESS_WORTH: Final = 1
+_NOTHING: Final = Coarse(1.0, 0, 1.0, 0)
 _FERRY: Final = 5  # times the moving time, which with a long wait is more than a rush adds
 
 Three: TypeAlias = tuple[float, float, float]
@@ -50,6 +44,7 @@ class Times:
         delay_s: float = 0.0,
     ) -> None:  # fmt: skip
         self.source: Source = source
+        self.rests_on: RestsOn = "answer"
         self.whole = whole
         """Of all trips."""
         self.moving = moving
@@ -98,11 +93,15 @@ class Times:
 class KnownLegs:
     """What a trip's known legs suggest about those that are filled from the map."""
 
-    def __init__(self, slower: float = 1.0, with_stops: float = 0.0) -> None:
+    def __init__(
+        self, slower: float = 1.0, with_stops: float = 0.0, hour_pace: float = 1.0
+    ) -> None:
         self.slower = slower
         """How much slower than usual they are."""
         self.with_stops = with_stops
         """From 0 to 1, how far they show frequent stops, or have too few trips to rule them out."""
+        self.hour_pace = hour_pace
+        """What boxes along the route have found the hour to multiply a time by."""
 
 
 def times_of(road: Segment, slot: int, reply: Reply, known: KnownLegs, marks_stops: bool) -> Times:
@@ -125,42 +124,51 @@ def times_of(road: Segment, slot: int, reply: Reply, known: KnownLegs, marks_sto
 def _filled_in(
     road: Segment, slot: int, reply: Reply, known: KnownLegs, marks_stops: bool
 ) -> Times:
-    free_s = unhindered_s(road, slot)
-    guess_s = free_s * pace_of(slot)
-    if (near := reply.nearby) and (times := _said("nearby", near.consensus or near)):
+    free_s, near = unhindered_s(road, slot), reply.nearby
+    coarse = _NOTHING if near is None or near.coarse is None else near.coarse
+    guess = guess_of(road, slot, coarse, known)
+    if (
+        near
+        and near.rests_on == "other_hour"
+        and (times := _said("nearby", near.consensus or near))
+    ):
         other = slot_of(near.days, near.hour, near.weather, mode_of(slot))
         stops = times.waits[0][1] if times.waits else None
-        seconds = _moved(times.moving[0], other, slot, guess_s)
+        seconds = _moved(times.moving[0], other, slot, free_s * pace_of(slot), coarse)
         if seconds and not (stops and _may_be_rush(stops, other, slot)):
+            if coarse is not _NOTHING and stops is None:
+                trips = min(near.consensus.trips if near.consensus else STEP, _NEARBY_WORTH)
+                others = coarse.road_trips + _GUESS_WORTH
+                seconds = _by_ratio(seconds, guess.whole[0], others / (others + trips))
             deviation = math.hypot(deviation_of(times.moving), NEARBY_DEVIATION)
             times = _filled("nearby", seconds, deviation, stops)
             if stops and near.consensus:
                 times.allowance = allowance_for(road, near.consensus, seconds, free_s, marks_stops)
+            times.rests_on = "other_hour"
             return times
-    stops = expected_on(road, guess_s, FREE_FLOW_DEVIATION)
-    times = _filled("free_flow", guess_s * known.slower, FREE_FLOW_DEVIATION, stops)
     if mode_of(slot) not in OWN_KMH:
         red_s = hidden_light_s(road) if not marks_stops and mode_of(slot) == "car" else 0.0
         red_s *= math.sqrt(known.with_stops)
-        times.allowance = Allowance(walked_s=red_s, guessed_s=times.moving[0])
+        doubt = 1.0 if coarse is _NOTHING else _COARSE_DOUBT
+        guess.allowance = Allowance(walked_s=red_s, guessed_s=doubt * guess.moving[0])
+    return guess
+
+
+def guess_of(road: Segment, slot: int, coarse: Coarse, known: KnownLegs) -> Times:
+    """From all but the road's answers by the hour: the map, made right by coarse answers."""
+    route = math.log(known.slower)
+    paces = math.log(coarse.road_pace), math.log(coarse.class_pace)
+    pace = shrunk(paces[0], coarse.road_trips, paces[1], coarse.class_trips, route)
+    usual_s, hour = unhindered_s(road, slot) * pace_of(slot), coarse.hour_pace or known.hour_pace
+    deviation = _ROAD_DEVIATION if coarse.road_trips else FREE_FLOW_DEVIATION
+    if (stops := expected_on(road, usual_s, deviation)) and coarse is not _NOTHING:
+        longer = hour * math.exp(pace)
+        stops = replace(stops, wait_s=longer * stops.wait_s)
+        stops = replace(stops, wait_deviation_s=longer * stops.wait_deviation_s)
+    source: Literal["nearby", "free_flow"] = "nearby" if coarse.road_trips else "free_flow"
+    times = _filled(source, usual_s * hour * math.exp(pace), deviation, stops)
+    times.rests_on = "road" if coarse.road_trips else "class" if coarse.class_trips else "map"
     return times
-
-
-def unhindered_s(road: Segment, slot: int) -> float:
-    """The free-flow time of the slot's mode."""
-    if slot < SLOTS_A_MODE or road.ferry:  # cars have the first slots
-        return road.free_flow_s
-    mode = mode_of(slot)
-    if mode == "bus":
-        return BUS_PACE * road.free_flow_s
-    return max(3.6 * road.length_m / OWN_KMH[mode], road.free_flow_s)
-
-
-@cache
-def pace_of(slot: int) -> float:
-    """A typical time, as a multiple of the unhindered one."""
-    hour, weather = _paces(slot)
-    return hour * weather
 
 
 def deviation_of(times_s: Three) -> float:
@@ -230,22 +238,18 @@ def _by_ratio(one_s: float, two_s: float, weight: float) -> float:
     return one_s * math.pow(two_s / one_s, weight)
 
 
-@cache
-def _paces(slot: int) -> tuple[float, float]:
-    """What the hour and the weather each multiply a time by."""
-    if mode_of(slot) in OWN_KMH:
-        return 1.0, 1.0
-    return usual_pace(slot), SLOWER_IN[describe_slot(slot)[2]]
-
-
-def _moved(seconds: float, source: int, slot: int, guess_s: float) -> float | None:
+def _moved(seconds: float, source: int, slot: int, guess_s: float, coarse: Coarse) -> float | None:
     """Another slot's time as it would be in this one, or None if the map's guess is better.
 
     A busier hour's delay may be all congestion, so its time is only a ceiling.
     """
-    (busy, weather), (was_busy, was_weather) = _paces(slot), _paces(source)
+    (busy, weather), (was_busy, was_weather) = paces_of(slot), paces_of(source)
     seconds = seconds * weather / was_weather
+    if coarse.hour_pace and coarse.nearby_hour_pace:
+        busy, was_busy = busy * coarse.hour_pace, was_busy * coarse.nearby_hour_pace
     if was_busy <= busy:
+        return seconds * busy / was_busy
+    if coarse is not _NOTHING:
         return seconds * busy / was_busy
     return None if 0 < guess_s < seconds else seconds
 
@@ -255,7 +259,7 @@ def _may_be_rush(stops: Stops, source: int, slot: int) -> bool:
 
     A light that stops fewer than half of the trips, or a ferry, is there at any hour.
     """
-    if _paces(source)[0] <= _paces(slot)[0]:
+    if paces_of(source)[0] <= paces_of(slot)[0]:
         return False
     if stops.wait_s > max(ORDINARY_WAIT_S, _FERRY * stops.moving_s):
         return False

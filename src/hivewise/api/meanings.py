@@ -34,7 +34,7 @@ REPLY_FIELDS: Final = {
     "stops": "Where some trips stop and wait: their share, the wait, and the time of the others.",
     "age_ms": "How long ago a repeated answer's device was asked. For a deposit, the lease.",
     "deposited": "Whether a keeper gave the answer that a phone had left with it.",
-    "nearby": "Beside a refusal: an answer for other days, another hour or other weather.",
+    "nearby": "Beside a refusal: an answer for other days, hours or weather, or a coarse one.",
 }
 
 

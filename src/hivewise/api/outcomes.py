@@ -1,12 +1,16 @@
 """Turns what routing found into the reply that an app sees."""
 
 from collections.abc import Callable
+from math import erf, exp, sqrt
 from typing import Any, Final
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
-from hivewise.api.replies import Consensus, Nearby, Now, Reply, Step, Stops
+from hivewise.api.legs import KnownLegs, deviation_of, guess_of
+from hivewise.api.replies import Coarse, Consensus, Nearby, Now, Reply, Step, Stops
 from hivewise.model import estimate as model
+from hivewise.model.citymap import Segment
+from hivewise.model.confidence import TOLERANCE, significant
 from hivewise.model.consensus import interval
 from hivewise.model.context import describe_slot
 from hivewise.model.now import Now as Timing
@@ -14,6 +18,7 @@ from hivewise.model.stops import is_sound
 from hivewise.routing.interface import Answer, Outcome
 
 _BY_TURN: Final = 1.6  # the slowest way out of a road, over the quickest
+_FURTHEST: Final = 300  # of a pace, so that no peer can hand an app what JSON cannot carry
 
 # Compiled code would look each of these up by name at every call, and each field of a struct too.
 _reply: Final[Any] = Reply
@@ -64,6 +69,25 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
     if steps is not None:
         reply.steps = [Step(s.node, s.chose, s.expected, s.why) for s in steps]
     return reply
+
+
+def with_paces(reply: Reply, paces: model.Paces, road: Segment, slot: int) -> Nearby:
+    """A refusal's `nearby`, or in place of none the time that a trip would give the road."""
+    road_pace, kind, hour, other = [
+        None if pace is None else round(exp(min(max(pace, -_FURTHEST), _FURTHEST) / 100), 3)
+        for pace in (paces.road, paces.kind, paces.hour, paces.nearby_hour)
+    ]
+    trips = max(paces.road_trips, 0), max(paces.kind_trips, 0)
+    coarse = Coarse(road_pace or 1.0, trips[0], kind or 1.0, trips[1], hour, other)
+    if reply.nearby is not None:
+        return replace(reply.nearby, coarse=coarse)
+    whole = guess_of(road, slot, coarse, KnownLegs()).whole
+    times_s, deviation = [significant(time_s) for time_s in whole], deviation_of(whole) or 1.0
+    return Nearby(
+        *describe_slot(slot), times_s[0], times_s[1], times_s[2],
+        reply.vouched_by or reply.path[-1], 0, round(erf(TOLERANCE / deviation / sqrt(2)), 3),
+        rests_on="road" if coarse.road_trips else "class", coarse=coarse,
+    )  # fmt: skip
 
 
 def now_of(now: Timing) -> Now:

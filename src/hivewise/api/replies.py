@@ -9,6 +9,7 @@ from hivewise.model.context import Days, Weather
 from hivewise.routing import interface as routing
 
 Reason: TypeAlias = Literal[routing.Reason, "invalid", "not_admitted", "retired"]
+RestsOn: TypeAlias = Literal["answer", "other_hour", "road", "class", "map"]
 WORTH_A_RETRY: Final[frozenset[Reason]] = frozenset(
     ("busy", "timeout", "no_route", "expert_lost", "catching_up", "unavailable")
 )
@@ -48,8 +49,28 @@ class Consensus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     by_turn: bool = False
 
 
+class Coarse(msgspec.Struct, frozen=True, gc=False):
+    """Pooled coarse answers. Each pace is a multiple of the time that the map alone suggests.
+
+    One is of this road at any hour, and one of its class of road in its zone. A pace with no trips
+    is 1. `hour_pace` is what fog boxes have found the hour that was asked about to multiply a time
+    by, beyond the rule of thumb, and `nearby_hour_pace` the same for the hour in `nearby`.
+    """
+
+    road_pace: float
+    road_trips: int
+    class_pace: float
+    class_trips: int
+    hour_pace: float | None = None
+    nearby_hour_pace: float | None = None
+
+
 class Nearby(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    """An answer for another context of the same segment."""
+    """An answer for another context of the same segment, if it `rests_on` an `other_hour`.
+
+    Otherwise it is worked out from `coarse`, for the days, hour and weather that were asked about.
+    Its `node` is then the hub that pooled those, and its `model_version` is 0.
+    """
 
     days: Days
     hour: int
@@ -63,6 +84,8 @@ class Nearby(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     disputed: bool = False
     stops: Stops | None = None
     consensus: Consensus | None = None
+    rests_on: Literal["other_hour", "road", "class"] = "other_hour"
+    coarse: Coarse | None = None
 
 
 class Now(msgspec.Struct, frozen=True, gc=False):
@@ -138,6 +161,9 @@ class Leg(msgspec.Struct, frozen=True):
     reply: Reply
     now_factor: float = 1.0
     """What the road's `now` has multiplied the three times by."""
+    rests_on: RestsOn = "answer"
+    """The finest knowledge behind it: its own hour's answer, the road in another hour or weather,
+    the road at any hour, its class of road in its zone, or only the map."""
 
 
 class Trip(msgspec.Struct, frozen=True):

@@ -4,6 +4,7 @@ import datetime as dt
 
 import msgspec
 
+from hivewise.api.replies import RestsOn
 from hivewise.model.context import Mode, Weather
 
 
@@ -23,6 +24,8 @@ class Speed(msgspec.Struct, frozen=True, gc=False):
     osm_nodes: list[int]
     kmh: float
     degraded: bool
+    rests_on: RestsOn = "answer"
+    """As for a trip's leg. A road that nobody knows is filled in, or routes would seek it out."""
 
 
 class Speeds(msgspec.Struct, frozen=True):

@@ -64,7 +64,7 @@ async def ask_trip(
         await pause()
     trips: dict[int, Trip] = {}
     while waiting:
-        heard.replies.update(await ask_all(list(dict.fromkeys(wanted))))
+        heard.take(await ask_all(list(dict.fromkeys(wanted))))
         wanted = []
         for number, departure in list(waiting.items()):
             if missing := departure.walk():
@@ -116,7 +116,7 @@ async def ask_arrival(
             for early_s in [*range(int(_QUICK_PACE * free_s), most_s, 3600)[:24], most_s]:
                 wanted += departure(early_s).likely(_QUICK_PACE)
                 await pause()
-            replies.update(await ask_all([c for c in dict.fromkeys(wanted) if c not in replies]))
+            heard.take(await ask_all([c for c in dict.fromkeys(wanted) if c not in replies]))
 
     return await _latest(tried, leaving, math.ceil(SLOW_PACE * free_s))
 

@@ -46,8 +46,9 @@ def export(
     api: ApiOption = None,
     token: TokenOption = None,
 ) -> None:
-    """Print every known road's mean speed, for a routing engine. This makes a central copy."""
-    day, refused, known, labelled = date.date() if date else None, Counter[str](), 0, 0
+    """Print every road's mean speed, for a routing engine. This makes a central copy."""
+    day, labelled = date.date() if date else None, 0
+    refused, kinds = Counter[str](), Counter[str]()
     with (
         errors_reported(),
         connect(config, api, token) as client,
@@ -63,14 +64,18 @@ def export(
                 "".join(osrm_rows(speed, whole_kmh, reweigh) for speed in got.speeds).encode()
             )
             refused.update(got.refused)
-            known += len(got.speeds)
-            labelled += sum(speed.degraded for speed in got.speeds)
+            kinds.update(speed.rests_on for speed in got.speeds)
+            labelled += sum(speed.degraded for speed in got.speeds if speed.rests_on == "answer")
             day, page = got.date, got.next_page
-            progress(f"{known + refused.total():,} segments asked about")
+            progress(f"{kinds.total() + refused.total():,} segments asked about")
         reasons = ", ".join(f"{count:,} {reason}" for reason, count in refused.most_common())
-        if not known:
-            raise Unavailable(f"no {mode} segment has an answer ({reasons or 'the map has none'})")
-    summary = f"Exported {known:,} segments, {labelled:,} of them from degraded answers."
+        if kinds.total() == kinds["map"]:
+            why = reasons or ("all are unknown" if kinds else "the map has none")
+            raise Unavailable(f"no {mode} segment has an answer ({why})")
+    summary = (
+        f"Exported {kinds.total():,} segments: {kinds['answer']:,} from answers, {labelled:,} of"
+        f" them degraded, {kinds['map']:,} from the map alone, and the rest from coarser answers."
+    )
     typer.echo(f"{summary} Left out: {reasons or 'none'}.", err=True)
 
 

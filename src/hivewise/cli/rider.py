@@ -99,6 +99,7 @@ def shared(
     """List everything that other devices can learn from this one, and what it withholds."""
     with connect(config, api, token) as client:
         contexts, roads = [] if withheld else client.shared(), client.withheld()
+        coarse = [] if withheld or as_json else client.shared_coarse()
     if as_json:
         return print_json(roads if withheld else contexts)
     if withheld:
@@ -109,6 +110,13 @@ def shared(
         f"from {c.count} or more observations, as {c.alias}{_OFF_MAP * c.off_map}"
         for c in contexts
     ]
+    for one in coarse:
+        what = f"class {one.road_class} in zone {one.zone}"
+        what = what if one.segment is None else f"segment {one.segment:<8}"
+        lines.append(
+            f"{what} {one.mode:4} at any hour: {one.pace:.2f} times the map's time, "
+            f"from {one.count} or more observations, as {one.alias}"
+        )
     typer.echo("\n".join([*lines, *_reasons(roads), f"{len(contexts):,} contexts are shared."]))
 
 

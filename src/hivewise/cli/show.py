@@ -6,7 +6,12 @@ from hivewise.api.meanings import REASONS, step_in_words
 from hivewise.api.replies import Leg, Reply, Trip
 from hivewise.model.aliases import ALIAS_MARK
 
-_SOURCES: Final = {"nearby": "another hour or weather", "free_flow": "the map's free-flow time"}
+_RESTS_ON: Final = {
+    "other_hour": "another hour or weather",
+    "road": "the road at any hour",
+    "class": "like roads in its zone",
+    "map": "the map's free-flow time",
+}
 
 
 def describe_reply(reply: Reply) -> str:
@@ -38,7 +43,10 @@ def describe_reply(reply: Reply) -> str:
             lines.append(f"  {pooled.experts} devices together say {times}")
     if (now := reply.now) is not None:
         lines.append(f"  now: {now.seconds:g} s, timed by {now.node} {now.age_ms // 1000} s ago")
-    if (near := reply.nearby) is not None:
+    if (near := reply.nearby) is not None and near.rests_on != "other_hour":
+        times = _times(near.seconds, near.low_s, near.high_s)
+        lines.append(f"  going by {_RESTS_ON[near.rests_on]}: {times}")
+    elif near is not None:
         lines.append(
             f"  nearest known: {near.days} {near.hour:02}:00, {near.weather}: "
             f"{_times(near.seconds, near.low_s, near.high_s)}, from {_who(near.node)}"
@@ -68,12 +76,18 @@ def describe_trip(trip: Trip) -> str:
 
 def _whole(name: str, trip: Trip) -> list[str]:
     lines = [f"{name}: {_times(trip.seconds, trip.low_s, trip.high_s)}"]
-    for source, count in (("nearby", trip.from_nearby), ("free_flow", trip.from_free_flow)):
-        if count:
-            lines.append(f"  {count} of {len(trip.legs)} legs filled from {_SOURCES[source]}")
+    for kind, words in _RESTS_ON.items():
+        if count := sum(_rests_on(leg) == kind for leg in trip.legs):
+            lines.append(f"  {count} of {len(trip.legs)} legs filled from {words}")
     if trip.degraded:
         lines.append(f"  degraded: {trip.vouched_share:.0%} of the time is vouched for")
     return lines
+
+
+def _rests_on(leg: Leg) -> str:
+    """A node of 0.8.0 tells only the source."""
+    by_source = {"nearby": "other_hour", "free_flow": "map"}.get(leg.source, "answer")
+    return by_source if leg.rests_on == "answer" else leg.rests_on
 
 
 def _leg(leg: Leg) -> str:
@@ -81,7 +95,7 @@ def _leg(leg: Leg) -> str:
     if leg.source == "answer":
         origin = f"{reply.node}{f', degraded ({reply.reason})' if reply.degraded else ''}"
     else:
-        origin = f"refused ({reply.reason}), so {_SOURCES[leg.source]}"
+        origin = f"refused ({reply.reason}), so {_RESTS_ON[_rests_on(leg)]}"
     if leg.now_factor != 1:
         origin += f"; now {leg.now_factor:.1f} times the typical time"
     return f"{leg.enters:%H:%M:%S}  segment {leg.segment:<8} {leg.seconds:7.1f} s  {origin}"

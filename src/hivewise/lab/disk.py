@@ -9,11 +9,13 @@ from operator import not_
 from typing import Self
 
 import numpy as np
+from msgspec.structs import replace
 
 from hivewise.lab.recorder import Recorder
 from hivewise.lab.records import Tapes
 from hivewise.lab.world import Ints, Observations, World
 from hivewise.model.citymap import CityMap
+from hivewise.model.coarse import Coarse
 from hivewise.model.ends import Ends, driven
 from hivewise.model.holdback import HoldBack, Leg
 from hivewise.model.observation import Observation, Sample
@@ -50,10 +52,14 @@ class Disk:
     """Observations are known by their rows in the world. Only the tapes outlive a wipe."""
 
     model: Model
+    city: CityMap
+    is_box: bool
     ids: list[str] = field(default_factory=list)
     """The observations that it has acknowledged during the run."""
     tapes: Tapes = field(default_factory=Tapes.blank)
     _defences: _Defences | None = None
+    _coarse: Coarse | None = None
+    """Kept only where it may learn more, to save memory."""
 
     @classmethod
     def trained(
@@ -64,32 +70,35 @@ class Disk:
         live: Ints,
         secret: bytes,
         defends: bool,
+        is_box: bool = False,
     ) -> Self:
         """`live` are the world's rows that it may yet be given. A phone `defends` its rider."""
         roads, later = world.city.segments, world.observations[live]
         if not defends:
             model = Model.from_history(history.samples(), today, secret=secret, roads=roads)
-            model.keep_learning({context for context, _, _ in later.samples()})
-            return cls(model)
+            coarse = Coarse(model, world.city, is_box)
+            model.keep_learning(set(later.segment.tolist()))
+            return cls(model, world.city, is_box, _coarse=coarse if len(live) else None)
         by_row = dict(zip(live.tolist(), later.records(), strict=True))
         defences, past = _Defences.blank(world.city, by_row, secret), history.records()
         samples = defences.take_in(past, past)
         private = defences.ends.hidden.__contains__
         model = Model.from_history(samples, today, secret=secret, roads=roads, private=private)
-        return cls(model, _defences=defences)
+        coarse = Coarse(model, world.city, is_box)
+        return cls(model, world.city, is_box, _defences=defences, _coarse=coarse)
 
     def wiped(self, secret: bytes) -> "Disk":
         old, defences = self.model, self._defences
         model = Model(old.today, old.version + 1, secret=secret, roads=old.roads)
         defences = defences and _Defences.blank(defences.city, defences.live, secret)
-        return Disk(model, [], self.tapes, defences)
+        return Disk(model, self.city, self.is_box, [], self.tapes, defences)
 
     def erase(self, recorder: Recorder, router: Router) -> None:
         """All of its observations."""
         model, ids, self.ids = self.model, self.ids, []
         if (defences := self._defences) is not None:
             self._defences = _Defences.blank(defences.city, defences.live, model.secret)
-        nothing = dict.fromkeys(model.cells)
+        nothing, self._coarse = dict.fromkeys(model.cells), None
         self._publish(
             model.review(model.today, model.version + 1, replace=nothing), recorder, router
         )
@@ -136,6 +145,11 @@ class Disk:
 
     def _publish(self, publication: Publication, recorder: Recorder, router: Router) -> None:
         self.model.apply(publication)
+        if self._coarse is None:
+            self._coarse = Coarse(self.model, self.city, self.is_box)
+            publication = replace(publication, estimates=publication.estimates | self._coarse.first)
+        else:
+            publication = self._coarse.follow(publication, self.city)
         if publication.estimates:
             recorder.published(self.model, publication.estimates)
             router.published(publication.estimates)

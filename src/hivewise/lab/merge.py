@@ -16,7 +16,7 @@ from hivewise.lab.names import Names
 from hivewise.lab.records import Acknowledged, Erased, Note, Opaque, Snapshot, Tapes
 from hivewise.lab.resolving import Resolver
 from hivewise.lab.world import World
-from hivewise.model.context import SLOTS, describe_slot
+from hivewise.model.context import ANY_HOUR, SLOTS, describe_slot
 
 BATCH_BYTES: Final = 64 << 20
 _START_S: Final = 2.0
@@ -42,6 +42,7 @@ _NOTED: Final[dict[str, dict[str, type]]] = {
     "volunteers.csv": {"hub": bool},
     "receipts.csv": {"zone": int, "sent_s": float, "until_s": float},
     "served.csv": {"id": int, "pooled": str},
+    "served_coarse.csv": {"id": int, "pooled": str},
     "renewals.csv": {"zone": int},
     "held.csv": {"zone": int, "contexts": int},
     "keepers.csv": {"zone": int, "devices": str},
@@ -216,12 +217,19 @@ def _spell_slots(frame: pl.DataFrame) -> pl.DataFrame:
 
 
 def _write_statements(out: _Output, statements: pl.DataFrame) -> None:
-    statements, mark = _spell_slots(statements), pl.col("mark")
+    mark, is_coarse = pl.col("mark"), pl.col("slot") >= ANY_HOUR
     stops = {
         name: pl.when(mark == records.STOPS).then(figure).shift(-1).fill_nan(None)
         for name, figure in zip(records.STOP_COLUMNS, _FIGURES, strict=False)
     }
-    offers = statements.with_columns(**stops).filter(mark == records.PUBLISHED)
+    statements, key = statements.with_columns(**stops), ("at_s", "device", "segment", "slot")
+    coarse = statements.filter(is_coarse)  # in files of their own, since no question names one
+    offers = coarse.filter(mark == records.PUBLISHED)
+    out.add("coarse.csv", offers.select(*key, "model_version", *_FIGURES, "details"))
+    sent = coarse.filter(mark.is_in([records.OFFER, records.HEARSAY]))
+    out.add("sent_coarse.csv", sent.select(*key, "confidence", own=mark == records.OFFER))
+    statements = _spell_slots(statements.filter(~is_coarse))
+    offers = statements.filter(mark == records.PUBLISHED)
     offers = offers.select("at_s", "device", "model_version", *_CONTEXT, *_FIGURES, *stops)
     out.add("offers.csv", offers)
     turns = statements.filter(mark == records.TURN).rename({"model_version": "exit"})
@@ -292,7 +300,9 @@ def _cells(note: Note, at_s: float, resolver: Resolver | None) -> tuple[str, lis
                 f"{resolver.device(node, note.zone) if resolver else node}:{version}"
                 for node, version in note.answers
             )
-            return "served.csv", [(note.id, " ".join(models))]
+            return "served_coarse.csv" if note.are_coarse else "served.csv", [
+                (note.id, " ".join(models))
+            ]
         case records.Renewal():
             return "renewals.csv", [(note.zone,)]
         case records.Held():

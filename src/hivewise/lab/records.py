@@ -260,7 +260,7 @@ class ReplyLog:
         if (pooled := r.consensus) is not None:
             row.consensus_seconds, row.consensus_experts = pooled.seconds, pooled.experts
             row.consensus_low_s, row.consensus_high_s = pooled.low_s, pooled.high_s
-        elif r.nearby is not None:
+        elif r.nearby is not None and r.nearby.rests_on == "other_hour":
             for name in _NEARBY:
                 setattr(row, name, getattr(r.nearby, name.removeprefix("nearby_")))
         self._write(self._encode(row) + b"\n")

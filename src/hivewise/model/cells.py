@@ -68,6 +68,8 @@ class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The mask of the one day of the week on which nearly all its trips were made, if any."""
     lull: Lull | None = None
     unsettled: int = 0
+    taken: bytes = b""
+    """Those of its waiting trips that count for its road at any hour. See `threes.py`."""
 
 
 EMPTY: Final = Cell()

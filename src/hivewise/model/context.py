@@ -3,9 +3,13 @@
 The low bits are the *slot*: mode, days, hour and weather. The rest is the segment. A segment id may
 use all of 64 bits, so files and messages carry segment and slot apart.
 
+Slots from `ANY_HOUR` on are of coarse answers, which no question names. From `BY_CLASS` on, the
+segment is a zone's number. See journal/keys.md.
+
 The turn that a rider takes at the road's end is no part of a context. See journal/turns.md.
 """
 
+from collections.abc import Mapping
 from typing import Final, Literal, TypeAlias
 
 Weather: TypeAlias = Literal["clear", "rain", "snow", "fog"]
@@ -20,6 +24,11 @@ SLOTS_A_MODE: Final = len(DAYS) * 24 * len(WEATHERS)
 SLOTS: Final = len(MODES) * SLOTS_A_MODE
 SLOT_BITS: Final = 10
 SLOT_MASK: Final = (1 << SLOT_BITS) - 1
+ANY_HOUR: Final = 960
+"""Plus the mode's number: a road at any hour."""
+BY_CLASS: Final = 984
+CLASSES: Final = 8
+"""`BY_CLASS` + `CLASSES` * the mode's number + the class: that class of road in a zone."""
 NIGHT_PACE, DAY_PACE, RUSH_PACE = 1.0, 1.2, 1.5
 """Rules of thumb: a typical time in clear weather, as a multiple of the free-flow time."""
 
@@ -53,6 +62,16 @@ def context_of(segment: int, slot: int) -> Context:
 def split(context: Context) -> tuple[int, int]:
     """The segment and the slot."""
     return context >> SLOT_BITS, context & SLOT_MASK
+
+
+def is_coarse(context: Context) -> bool:
+    return context & SLOT_MASK >= ANY_HOUR
+
+
+def zone_for(zone_of: Mapping[int, int], context: Context) -> int | None:
+    """None if its road is not on the map."""
+    segment = context >> SLOT_BITS
+    return segment if context & SLOT_MASK >= BY_CLASS else zone_of.get(segment)
 
 
 def usual_pace(slot: int) -> float:

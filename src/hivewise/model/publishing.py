@@ -36,7 +36,7 @@ from hivewise.model.cells import Cell as Cell
 from hivewise.model.cells import too_like as too_like
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NO_PRIOR, Prior, estimate, mode_number, prior_of
-from hivewise.model.context import SLOT_BITS, Context, split
+from hivewise.model.context import SLOT_BITS, Context, is_coarse, split
 from hivewise.model.dates import in_lull
 from hivewise.model.estimate import Estimate, Figures, Turn, Weekdays
 from hivewise.model.history import CARRIED, TOLD, last_day, trips_of
@@ -45,6 +45,7 @@ from hivewise.model.moments import evidence_of
 from hivewise.model.observation import Observation
 from hivewise.model.posterior import STEP, Evidence
 from hivewise.model.rounding import PERIOD_DAYS, rounded
+from hivewise.model.threes import with_threes
 from hivewise.model.turns import queues_for_a_withheld_exit, turns_of
 
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
@@ -82,7 +83,7 @@ class Publication(msgspec.Struct, frozen=True):
 class Snapshot:
     """What a model has published, and nothing else. Implements `Published`."""
 
-    __slots__ = ("coming", "days", "estimates", "secret", "version")
+    __slots__ = ("coarse", "coming", "days", "estimates", "secret", "version")
 
     def __init__(
         self, version: int, estimates: dict[Context, Estimate], secret: bytes = b"",
@@ -92,6 +93,8 @@ class Snapshot:
         """Up to 64 random bytes that stay on the device and outlast a restart."""
         self.version = version
         self.estimates = estimates
+        self.coarse = set(filter(is_coarse, estimates))
+        """Those of its contexts that `coarse.py` has added."""
         self.days = {} if days is None else days
         self.coming: Sequence[tuple[float, Snapshot]] = ()
 
@@ -106,9 +109,14 @@ class Snapshot:
 
     def apply(self, publication: Publication) -> None:
         self.version = publication.version
-        _update(self.estimates, publication.estimates)
+        self.put(publication.estimates)
+
+    def put(self, changes: Mapping[Context, Estimate | None]) -> None:
+        _update(self.estimates, changes)
+        for context in filter(is_coarse, changes):
+            (self.coarse.add if changes[context] else self.coarse.discard)(context)
         for _, later in self.coming:
-            for context in publication.estimates:
+            for context in changes:
                 later.estimates.pop(context, None)
 
 
@@ -249,7 +257,7 @@ class Model(Snapshot):
         if renews:
             prior = prior_of((context, evidence) for context, (_, evidence) in shared.items())
         estimates: dict[Context, Estimate | None] = {
-            context: None for context in self.estimates if context not in shared
+            c: None for c in self.estimates if c not in shared and not is_coarse(c)
         }
         for context, (cell, evidence) in shared.items():
             new = self._said(context, cell, evidence, prior, day, private)
@@ -302,9 +310,9 @@ class Model(Snapshot):
                 before = then
         return found
 
-    def keep_learning(self, contexts: Collection[Context]) -> None:
-        """Frees most of the memory of a model that will only `learn`, and only of these."""
-        self.cells = {c: cell for c, cell in self.cells.items() if c in contexts}
+    def keep_learning(self, segments: Collection[int]) -> None:
+        """Frees most of the memory of a model that will only `learn`, and only on these roads."""
+        self.cells = {c: cell for c, cell in self.cells.items() if c >> SLOT_BITS in segments}
 
     def _with(self, samples: Iterable[Timed]) -> dict[Context, Cell]:
         """The cells of these trips' contexts, once the trips are in them."""
@@ -317,7 +325,8 @@ class Model(Snapshot):
             # A wrong date far ahead must not make every real trip look old.
             day = day if day < today + 1 else today + day % 1
             arrived[sample[0]].append((day, log(sample[2]), marks, exit))
-        return {context: self._cell_with(context, trips) for context, trips in arrived.items()}
+        cells = {context: self._cell_with(context, trips) for context, trips in arrived.items()}
+        return cells | with_threes(cells, self.cells, self.roads)
 
     def _days_of(self, slots: set[int]) -> dict[int, Days]:
         """Copies. Each group's are worked out when first needed, and then follow its steps."""

@@ -88,6 +88,10 @@ def walked_s(road: Segment, stops: Stops, count: int) -> float:
     return 0.0
 
 
+def may_be_walked(road: Segment, log_s: float) -> bool:
+    return _is_walking_pace(road, exp(log_s))
+
+
 def _is_walking_pace(road: Segment, seconds: float) -> bool:
     return _is_slow(road, seconds) and _kmh(road, seconds) >= _WALKING_KMH[0]
 

@@ -22,6 +22,7 @@ from hivewise.api.device import (
     Erased,
     Erasure,
     Shared,
+    SharedCoarse,
     Status,
     Switches,
     Withheld,
@@ -33,7 +34,19 @@ from hivewise.model.aliases import alias
 from hivewise.model.areas import Area
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import Context, describe_slot, mode_of, slot_distance, split
+from hivewise.model.coarse import PER
+from hivewise.model.context import (
+    ANY_HOUR,
+    BY_CLASS,
+    CLASSES,
+    MODES,
+    Context,
+    describe_slot,
+    mode_of,
+    slot_distance,
+    split,
+    zone_for,
+)
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication
 from hivewise.node.config import RELOADED, Config, ConfigError, join_address, path_text, reread
@@ -344,10 +357,29 @@ class Device:
             return msgspec.Raw(b"[]")
         return await self.archive.call(self._shared_json)
 
+    async def shared_coarse(self) -> list[SharedCoarse]:
+        return [] if self._store.wishes.suspended else await self.archive.call(self._shared_coarse)
+
+    def _shared_coarse(self) -> list[SharedCoarse]:
+        model, credentials, rows = self._store.snapshot(), self.peering.credentials, []
+        for context in sorted(model.coarse):
+            zone, said = zone_for(self._store.city.zone_of, context) or 0, model.estimates[context]
+            (segment, slot), name = split(context), credentials.name
+            if self.config.kind == "phone":
+                name = alias(credentials.identity.alias_key, zone)
+            figures = round(said.seconds / PER, 3), said.count, name
+            if slot >= BY_CLASS:
+                mode, kind = divmod(slot - BY_CLASS, CLASSES)
+                rows.append(SharedCoarse(zone, None, kind, MODES[mode], *figures))
+            else:
+                id = self._own_id(segment)[0]
+                rows.append(SharedCoarse(zone, id, None, MODES[slot - ANY_HOUR], *figures))
+        return rows
+
     def _shared_json(self) -> msgspec.Raw:
         model, credentials = self._store.snapshot(), self.peering.credentials
         by_segment: defaultdict[int, list[Context]] = defaultdict(list)
-        for context in model.estimates:
+        for context in model.estimates.keys() - model.coarse:
             by_segment[split(context)[0]].append(context)
         text, zone_of = bytearray(), self._store.city.zone_of
         for segment in sorted(by_segment):
@@ -466,7 +498,7 @@ class Device:
             settled=routed.settled and admitted,
             observations=self._store.count,
             model_version=self.archive.model.version,
-            contexts=len(self.archive.model.estimates),
+            contexts=len(self.archive.model.estimates) - len(self.archive.model.coarse),
             neighbours=routed.neighbours,
             advertised=self.peering.address and join_address(*self.peering.address),
             map=path_text(self.config.map),

@@ -1,6 +1,6 @@
 """A device's reply when a keeper asks it live."""
 
-from hivewise.model.context import SLOTS, context_of, split
+from hivewise.model.context import ANY_HOUR, SLOT_MASK, Context, context_of, split, zone_for
 from hivewise.routing.asker.questions import Expert
 from hivewise.routing.depositor.records import Depositing
 from hivewise.routing.interface import NO_QUERY, Host
@@ -25,15 +25,16 @@ class Answering:
             return self._visits.admit(link, request, NO_QUERY, OPINION)
         return self._visits.admit(link, request, ask.query, ASK)
 
-    def goes_by(self, node: str, segment: int) -> bool:
-        zone = self._host.city.zone_of.get(segment)
+    def goes_by(self, node: str, ask: Ask) -> bool:
+        zone = zone_for(self._host.city.zone_of, _context(ask))
         return zone is not None and node == self._expert.name_in(zone)
 
     def reply_to(self, ask: Ask) -> Reply:
         """The digest tells the keeper whether all that it holds from this zone still stands."""
         reply, answer = Reply(0), self._expert.answer
-        reply.answer = answer(context_of(ask.segment, ask.slot)) if ask.slot < SLOTS else None
-        own = self._depositing.zones.get(self._host.city.zone_of.get(ask.segment, -1))
+        reply.answer = answer(_context(ask))
+        zone = zone_for(self._host.city.zone_of, _context(ask))
+        own = None if zone is None else self._depositing.zones.get(zone)
         if own is not None and not self._host.outdated():
             reply.digest = own.digest
             for context in () if ask.digest in (None, own.digest) else sorted(own.contexts):
@@ -41,3 +42,8 @@ class Answering:
                     segment, slot = split(context)
                     reply.items.append(Item(segment, slot, one.version, one.estimate))
         return reply
+
+
+def _context(ask: Ask) -> Context:
+    """A slot that is out of range must not be taken for another road's."""
+    return context_of(ask.segment, ask.slot if ask.slot <= SLOT_MASK else ANY_HOUR - 1)

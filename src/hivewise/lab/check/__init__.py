@@ -3,7 +3,16 @@
 import json
 from pathlib import Path
 
-from hivewise.lab.check import durability, held, knowledge, network, privacy, service, traces
+from hivewise.lab.check import (
+    coarse,
+    durability,
+    held,
+    knowledge,
+    network,
+    privacy,
+    service,
+    traces,
+)
 from hivewise.lab.check.clocks import Clocks
 from hivewise.lab.check.lookup import Section
 from hivewise.lab.check.observed import Observed
@@ -34,6 +43,7 @@ def check_slice(folder: Path, world: World, index: int, slices: int, out: Path) 
     judge = Judge(run := Run(folder, world))
     run.unchecked += [
         "privacy: a world in parts keeps no record of what messages disclose",
+        "coarse answers: a world in parts keeps no record of them",
         "durability: packed devices have no disks",
         "late offers and a central index: no slice has all of a device's records",
     ]
@@ -49,8 +59,10 @@ def _whole(run: Run) -> Section:
     offering, late_offers, late_steps = durability.offer_delays(run, offers, observed)
     skew, clocks_apart = clocks.report()
     max_held_share, central = held.check(run, offers)
-    findings = {
-        "privacy": privacy.check(run, offers, observed, clocks) | traces.check(run, offers),
+    findings, coarse_offers = coarse.check(run, offers, scores, clocks)
+    leaks = privacy.check(run, offers, coarse_offers, observed, clocks) | traces.check(run, offers)
+    findings |= {
+        "privacy": leaks | findings.get("privacy", {}),
         "durability": durability.check(run, observed),
         "quality": {"late_offer": late_offers, "central_index": central},
         "warnings": {"clocks_apart": clocks_apart},

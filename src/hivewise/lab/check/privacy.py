@@ -16,7 +16,20 @@ from hivewise.lab.check.run import Run
 from hivewise.lab.world import Floats, Ints
 
 
-def check(run: Run, offers: Offers, observed: Observed, clocks: Clocks) -> Findings:
+def check(run: Run, offers: Offers, coarse: Offers, observed: Observed, clocks: Clocks) -> Findings:
+    findings = steps(run, offers, observed)
+    if run.needs("sent_answers.csv", "privacy of the messages sent"):
+        opaque = run.read("opaque.csv", {"device": str, "message": str}).rows()
+        findings |= {
+            "unpublished_answer": _unpublished_answers(run, offers, coarse),
+            "unpublished_confidence": unpublished_confidences(run, offers, clocks),
+            "opaque_message": listed([f"{device} sent a {kind}" for device, kind in opaque]),
+        }
+    return findings
+
+
+def steps(run: Run, offers: Offers, observed: Observed, may_wait: int = 0) -> Findings:
+    """So many observations `may_wait` even after a step."""
     rows = _distinct_versions(offers)
     held = observed.at_most(offers.holding[rows], offers.at_s[rows])
     if len(rows) and np.isnan(offers.count).all():
@@ -29,7 +42,7 @@ def check(run: Run, offers: Offers, observed: Observed, clocks: Clocks) -> Findi
 
     holdings = offers.holding[rows]
     # The count that it shows is coarse, so it is only a floor.
-    least = np.fmax(offers.count[rows], observed.surely_in(holdings, offers.at_s[rows]))
+    least = np.fmax(offers.count[rows], observed.surely_in(holdings, offers.at_s[rows]) - may_wait)
     # A version that lost trips is no step, and nothing says how many it has or has left waiting.
     undone = _after_losses(run, offers, observed, rows)
     lost_s = run.timeline.next_loss(offers.device[rows], np.full(len(rows), -np.inf))
@@ -53,13 +66,6 @@ def check(run: Run, offers: Offers, observed: Observed, clocks: Clocks) -> Findi
         findings["early_step"] = found(early & ~small & (held >= ENOUGH), describe)
         findings |= observed.held_back.timing(offers)
         findings |= observed.ends.leaks(offers, observed.erased)
-    if run.needs("sent_answers.csv", "privacy of the messages sent"):
-        opaque = run.read("opaque.csv", {"device": str, "message": str}).rows()
-        findings |= {
-            "unpublished_answer": _unpublished_answers(run, offers),
-            "unpublished_confidence": _unpublished_confidences(run, offers, clocks),
-            "opaque_message": listed([f"{device} sent a {kind}" for device, kind in opaque]),
-        }
     return findings
 
 
@@ -142,23 +148,27 @@ def _small_steps(chains: Ints, held: Ints, least: Floats, fading: Bools) -> Bool
     return small
 
 
-def _unpublished_answers(run: Run, offers: Offers) -> Finding:
+def _unpublished_answers(run: Run, offers: Offers, coarse: Offers) -> Finding:
     """An answer names no context, so it is looked for by its version and figures.
 
     A phone that relays records others' answers too, since it cannot tell their aliases from its
     own. They may be on another machine, so only a device's own are held to its clock.
     """
-    file, figures = "sent_answers.csv", {**offers.figures, **offers.spreads, "count": offers.count}
+
+    def table(of: Offers) -> pl.DataFrame:
+        tags = {"by": of.device, "published_s": of.at_s, "model_version": of.version}
+        return pl.DataFrame(
+            tags | of.figures | of.spreads | {"count": of.count, "details": of.details}
+        )
+
+    file, figures = "sent_answers.csv", [*offers.figures, *offers.spreads, "count"]
     sent = run.read(
         file,
         {"at_s": float, "device": str, **dict.fromkeys(figures, float)},
         {"model_version": int, "details": float},
     )
-    if sent["details"].is_not_null().any():
-        figures["details"] = offers.details
-    published = pl.DataFrame(
-        {"by": offers.device, "published_s": offers.at_s, "model_version": offers.version} | figures
-    )
+    figures += ["details"] * sent["details"].is_not_null().any()
+    published = pl.concat([table(offers), table(coarse)], how="vertical_relaxed")
     backed = (
         sent.with_columns(device=run.devices(sent["device"], file))
         .with_row_index()
@@ -169,7 +179,7 @@ def _unpublished_answers(run: Run, offers: Offers) -> Finding:
     return found(unbacked, lambda row: "{1} at {0:.3f} s, said {3} s".format(*sent.row(row)))
 
 
-def _unpublished_confidences(run: Run, offers: Offers, clocks: Clocks) -> Finding:
+def unpublished_confidences(run: Run, offers: Offers, clocks: Clocks) -> Finding:
     """A device's own must be one that it published. Any other must be of a published context.
 
     The publisher may be on another machine, so a relay's time is read on that machine's clock.

@@ -20,18 +20,23 @@ _OFTEN: Final = 0.15
 
 
 def check(run: Run, offers: Offers) -> Findings:
-    figures = {**offers.figures, **offers.spreads, "count": offers.count}
+    has_names = run.needs("shown.csv", "the names that riders were shown")
+    return figures(run, offers) | (_names(run) if has_names else {})
+
+
+def figures(run: Run, offers: Offers) -> Findings:
+    said = {**offers.figures, **offers.spreads, "count": offers.count}
     rows = pl.DataFrame(
         {
             **{name: getattr(offers, name) for name in ("at_s", "device", "holding", "version")},
             "zone": run.zones(offers.context),
             "commute": offers.device * SLOTS + offers.context % SLOTS,
-            **figures,
+            **said,
         },
         nan_to_null=True,
     ).filter((offers.confidence > 0) & ~run.is_fog[offers.device])
     spread = rows.group_by("device", "version").agg(zones=pl.col("zone").n_unique())
-    findings = {
+    return {
         "version_links_zones": listed(
             [
                 f"{run.names[device]} has version {version} in {zones} zones"
@@ -40,11 +45,8 @@ def check(run: Run, offers: Offers) -> Findings:
         ),
         "version_not_opaque": _telling_versions(rows),
         "exact_count": _exact_counts(rows["count"]),
-        "figure_links_zones": _telling_figures(rows, [*figures]),
+        "figure_links_zones": _telling_figures(rows, [*said]),
     }
-    if run.needs("shown.csv", "the names that riders were shown"):
-        findings |= _names(run)
-    return findings
 
 
 def _names(run: Run) -> Findings:

@@ -209,7 +209,8 @@ class TripEnds:
         )
         leg = np.concatenate((np.arange(len(legs)), moved))
         slots = np.concatenate((legs.slots(), shifted.slots())).astype(np.int64)
-        known = roads[leg].with_columns(context=self._road[leg] * SLOTS + slots).filter(counts[leg])
+        contexts = self._run.contexts(legs.segment[leg], slots)
+        known = roads[leg].with_columns(context=contexts).filter(counts[leg])
         known = known.join(passed, on=["device", "end"], how="semi")
         return passed, known.group_by("device", "context").len().filter(pl.col("len") >= STEP)
 

@@ -117,8 +117,9 @@ class City:
     def _train(self, device: Device, past: Ints, to_come: Ints) -> None:
         world, defends = self.world, self._hold_back and device.kind != "fog"
         self.disks[device] = Disk.trained(
-            world, world.today, world.observations[past], to_come, device.alias_key, defends
-        )
+            world, world.today, world.observations[past], to_come, device.alias_key, defends,
+            device.kind == "fog",
+        )  # fmt: skip
 
     def rows_here(self, devices: NDArray[np.int32]) -> Ints:
         """The rows of a table's column whose devices run here."""

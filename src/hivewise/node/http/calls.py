@@ -16,6 +16,7 @@ from hivewise.api.device import (
     Itemized,
     Period,
     Shared,
+    SharedCoarse,
     Status,
     Stored,
     Switches,
@@ -199,6 +200,11 @@ async def shared(device: Device, _: None) -> msgspec.Raw:
     return await device.shared_json()
 
 
+async def shared_coarse(device: Device, _: None) -> list[SharedCoarse]:
+    """The coarse answers that this device offers beside those."""
+    return await device.shared_coarse()
+
+
 async def speeds(device: Device, wanted: SpeedsWanted) -> Speeds:
     """Ask the network for the mean speeds of a page of the map's roads."""
     return await speeds_of(device.desk, wanted)
@@ -287,6 +293,7 @@ CALLS: Final = (
     Call("GET", "/v1/status", status, None, Status),
     Call("GET", "/v1/fleet", fleet, None, Fleet),
     Call("GET", "/v1/shared", shared, None, list[Shared]),
+    Call("GET", "/v1/shared/coarse", shared_coarse, None, list[SharedCoarse]),
     Call("POST", "/v1/speeds", speeds, SpeedsWanted, Speeds),
     Call("GET", "/v1/withheld", withheld, None, list[Withheld]),
     Call("GET", "/v1/private-areas", private_areas, None, list[Area]),

@@ -10,7 +10,7 @@ from typing import Final, TypeAlias
 
 from msgspec.structs import replace
 
-from hivewise.api.outcomes import now_of, reply_to
+from hivewise.api.outcomes import now_of, reply_to, with_paces
 from hivewise.api.present import is_at_hand
 from hivewise.api.questions import Question, check_question, time_of_day
 from hivewise.api.replies import Reason, Reply
@@ -96,6 +96,10 @@ class _Asked:
                 said = on_day(self._weekday(), answer.estimate)
                 outcome = replace(outcome, answer=replace(answer, estimate=said))
             reply = reply_to(self._query_id, outcome)
+            if outcome.paces is not None and answer is None:
+                segment, slot = split(self.context)
+                if (road := self._desk.ids.city.segments.get(segment)) is not None:
+                    reply.nearby = with_paces(reply, outcome.paces, road, slot)
             if now is not None and self._is_about_now():
                 reply.now = now_of(now)
             if not self._desk.is_admitted(reply.reason is not None):

@@ -8,8 +8,9 @@ from collections import Counter
 from math import exp
 from typing import Final
 
+from hivewise.api.departures import Heard
 from hivewise.api.errors import BadRequest, Unavailable
-from hivewise.api.legs import KnownLegs, deviation_of, times_of
+from hivewise.api.legs import KnownLegs, Times, deviation_of, times_of
 from hivewise.api.questions import HOP_LIMIT, time_of_day
 from hivewise.api.replies import Reply
 from hivewise.api.speeds import Speed, Speeds, SpeedsWanted
@@ -26,6 +27,8 @@ _DEADLINE_MS: Final = 1000
 _RESTS_S: Final = (0, 0.25, 0.5, 1, 2)
 """Before each try."""
 _PASSING: Final = ("busy", "timeout")
+_NOT_KNOWN: Final = ("unknown", "catching_up", "expert_lost")
+"""A keeper has replied, with whatever stands in for an answer."""
 
 
 async def speeds_of(desk: Desk, wanted: SpeedsWanted) -> Speeds:
@@ -40,18 +43,19 @@ async def speeds_of(desk: Desk, wanted: SpeedsWanted) -> Speeds:
     while at < len(city.zones) and len(roads) < _PAGE:
         roads += [road for road in city.in_zone(city.zones[at]) if wanted.mode in road.modes]
         at += 1
-    speeds, refused = [], Counter[str]()
+    heard = Heard(roads, wanted.mode, True, {})
     for first in range(0, len(roads), _AT_ONCE):
-        some = {context_of(road.segment, slot): road for road in roads[first : first + _AT_ONCE]}
-        for context, reply in (await _ask(desk, list(some), date)).items():
-            if reply.outcome == "answer":
-                road = some[context]
-                kmh = 3.6 * road.length_m / _mean_s(road, slot, reply)
-                speeds.append(
-                    Speed(city.lines[road.segment].real_nodes(), kmh, bool(reply.degraded))
-                )
-            else:
-                refused[str(reply.reason)] += 1
+        some = [context_of(road.segment, slot) for road in roads[first : first + _AT_ONCE]]
+        heard.take(await _ask(desk, some, date))
+    speeds, refused, known = [], Counter[str](), KnownLegs(hour_pace=heard.hour_pace(slot))
+    for road in roads:
+        reply = heard.replies[context_of(road.segment, slot)]
+        times = times_of(road, slot, reply, known, True)
+        if (reply.outcome == "answer" or reply.reason in _NOT_KNOWN) and _mean_s(times):
+            nodes, kmh = city.lines[road.segment].real_nodes(), 3.6 * road.length_m / _mean_s(times)
+            speeds.append(Speed(nodes, kmh, reply.degraded is not False, times.rests_on))
+        else:
+            refused[str(reply.reason)] += 1
     return Speeds(speeds, refused, date, city.zones[at] if at < len(city.zones) else None)
 
 
@@ -70,7 +74,6 @@ async def _ask(desk: Desk, contexts: list[Context], date: dt.date) -> dict[Conte
     return replies
 
 
-def _mean_s(road: Segment, slot: int, reply: Reply) -> float:
+def _mean_s(times: Times) -> float:
     """A router adds times up, and medians would sum to too little."""
-    times = times_of(road, slot, reply, KnownLegs(), True)
     return times.moving[0] * exp(deviation_of(times.moving) ** 2 / 2) + times.delay_s

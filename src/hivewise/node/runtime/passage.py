@@ -1,11 +1,11 @@
 """An app's route as roads of the network's present map, and the way back to the app's own legs."""
 
 from itertools import groupby
-from typing import Final, NamedTuple, Self
+from typing import Final, NamedTuple, Self, get_args
 
 from msgspec.structs import replace
 
-from hivewise.api.replies import Leg, Trip
+from hivewise.api.replies import Leg, RestsOn, Trip
 from hivewise.matching.routes import Planned
 from hivewise.model.citymap import Segment
 from hivewise.node.ids import AppIds
@@ -17,7 +17,7 @@ _NO_ROAD: Final = 1 << 63
 """Ids from here on are on no map, so a leg with one is never asked of the network."""
 _AGAIN: Final = _NO_ROAD + (1 << 32)
 """Those from here on stand for a road that is driven again."""
-_SOURCES: Final = ("answer", "nearby", "free_flow")
+_FINEST_FIRST: Final = get_args(RestsOn)
 
 
 class _Piece(NamedTuple):
@@ -117,7 +117,7 @@ class Passage:
         legs = [(trip.legs[place], share) for place, share in parts]
         worst = max(
             (leg for leg, _ in legs),
-            key=lambda leg: (_SOURCES.index(leg.source), bool(leg.reply.reason)),
+            key=lambda leg: (_FINEST_FIRST.index(leg.rests_on), bool(leg.reply.reason)),
         )
         reply = worst.reply
         if _NO_ROAD <= worst.segment < _AGAIN:

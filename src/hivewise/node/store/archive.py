@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from hivewise.api.errors import BadObservations, Unavailable
 from hivewise.model.calendar import Calendar
-from hivewise.model.context import Context, split
+from hivewise.model.context import Context, zone_for
 from hivewise.model.estimate import Estimate
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication
@@ -76,8 +76,9 @@ class Archive:
         worker = Worker("store")
         stamp = config.credentials / "controls-stamp"
         opening = partial(
-            Store, calendar=calendar, freshness=freshness, stamp=stamp, ids=ids, mode=config.mode
-        )
+            Store, calendar=calendar, freshness=freshness, stamp=stamp, ids=ids, mode=config.mode,
+            is_box=config.kind == "fog",
+        )  # fmt: skip
         try:
             opened = worker.submit(opening, config.data, ids.city, config.today_by(calendar))
             return cls(worker, await asyncio.wrap_future(opened))
@@ -142,7 +143,7 @@ class Archive:
         zone_of = self.store.city.zone_of
         by_zone: _ByZone = {}
         for context, estimate in publication.estimates.items():
-            by_zone.setdefault(zone_of.get(split(context)[0]), {})[context] = estimate
+            by_zone.setdefault(zone_for(zone_of, context), {})[context] = estimate
         self._arriving.append((replace(publication, estimates={}, cells={}), by_zone))
 
     async def _publish(self) -> None:

@@ -76,6 +76,7 @@ class Store:
         stamp: Path | None = None,
         ids: AppIds | None = None,
         mode: Mode | None = None,
+        is_box: bool = False,
     ) -> None:
         """`today` is the city's date. Without `freshness`, no trip is held back or trimmed.
 
@@ -89,6 +90,7 @@ class Store:
         if zone is not UTC:
             calendar = replace(calendar, zone=str(zone), offsets=offsets_of(str(zone)))
         self.ids, self._freshness, self._mode = ids or AppIds(city, city), freshness, mode
+        self._is_box = is_box
         self._to_erase: set[int] | None = set()
         """The segments of erasures that are put off. None stands for all."""
         self._uncounted: Wishes | None = None
@@ -141,6 +143,7 @@ class Store:
             ErasedRows(self._tally.path.parent, wishes.secret),
             ids,
             private.inside,
+            self._is_box,
         )
         stored.set_mode(self._mode)
         stored.adopt(on_disk)

@@ -5,7 +5,7 @@ from functools import partial
 from math import isfinite
 from typing import Final, cast
 
-from hivewise.model.context import SLOT_BITS, SLOTS, Context, split
+from hivewise.model.context import SLOT_BITS, SLOTS, Context, split, zone_for
 from hivewise.routing.interface import Answer, Host, Outcome, Reason, Step
 from hivewise.routing.messages import LEVEL, Question, Reply
 from hivewise.routing.params import TRUST_S
@@ -38,7 +38,7 @@ class Expert:
     def answer(self, context: Context) -> Answer | None:
         model = self._host.model
         estimate = model.estimates.get(context)
-        zone = None if estimate is None else self._host.city.zone_of.get(context >> SLOT_BITS)
+        zone = None if estimate is None else zone_for(self._host.city.zone_of, context)
         if estimate is None or zone is None:
             return None
         return Answer(
@@ -130,6 +130,7 @@ class Asking:
         if pooled is not None and isfinite(pooled.seconds + pooled.low_s + pooled.high_s):
             outcome.consensus = pooled
         if answer is None:
+            outcome.paces = reply.paces
             if reply.nearby is not None and reply.nearby[0] < SLOTS and is_sound(reply.nearby[1]):
                 outcome.nearby = reply.nearby[0], _renamed(reply.nearby[1], alias, name)
                 outcome.nearby_disputed = reply.nearby[2]

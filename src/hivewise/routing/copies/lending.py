@@ -7,7 +7,7 @@ from heapq import nlargest
 from math import inf
 from typing import Final
 
-from hivewise.model.context import split
+from hivewise.model.context import is_coarse, split
 from hivewise.routing.copies.holding import Key
 from hivewise.routing.copies.messages import Copy, Ready, WantCopy, ZoneCopy
 from hivewise.routing.copies.renewing import Renewing, Watched
@@ -123,7 +123,8 @@ class Lending:
 
     def _make(self, lent: _Lent) -> None:
         earlier, old = lent.experts, lent.replies
-        best = nlargest(_CONTEXTS, lent.table.contexts(), key=lent.table.offer_count)
+        asked = [context for context in lent.table.contexts() if not is_coarse(context)]
+        best = nlargest(_CONTEXTS, asked, key=lent.table.offer_count)
         keys: dict[Key, None] = {(context, None): None for context in best} | lent.asked_for
         lent.experts, lent.changes = {}, lent.changes + 1
         for expert in earlier.values():

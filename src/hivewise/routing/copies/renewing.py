@@ -8,7 +8,7 @@ from functools import partial
 from math import inf
 from typing import Final
 
-from hivewise.model.context import SLOT_BITS
+from hivewise.model.context import split
 from hivewise.routing.answering import Answering
 from hivewise.routing.hub.answer.live_experts import Live
 from hivewise.routing.hub.storage.table import Held
@@ -58,12 +58,12 @@ class Renewing:
                     self._ask(one)
 
     def _ask(self, one: Watched) -> None:
-        now, segment = self._agenda.now, one.held.contexts[0] >> SLOT_BITS
-        ask = Ask(self._host.random.getrandbits(63), 0, segment, 0, digest=one.digest)
+        now, (segment, slot) = self._agenda.now, split(one.held.contexts[0])
+        ask = Ask(self._host.random.getrandbits(63), 0, segment, slot, digest=one.digest)
         one.sent_at, done = now, partial(self._answered, one, now)
         if self._host.observer is not None:
             self._host.observer.renews(one.held.record.zone)
-        if self._own.goes_by(one.held.record.node, segment):
+        if self._own.goes_by(one.held.record.node, ask):
             done(self._own.reply_to(ask))
         elif self._live.carry(one.held, ask, now + _RENEW_S, done):
             self._credit -= 1

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from hivewise.model.calendar import digest_until
 from hivewise.model.confidence import idle_of
-from hivewise.model.context import SLOT_BITS, Context, split
+from hivewise.model.context import Context, split, zone_for
 from hivewise.model.estimate import Published
 from hivewise.pki.identity import key_mark
 from hivewise.routing.asker.questions import Expert
@@ -227,12 +227,12 @@ class Depositing:
     def _refile(self, zone: int) -> None:
         zone_of, own = self._host.city.zone_of, self.zones.get(zone)
         if own is not None:
-            kept = {one: 0 for one in own.contexts if zone_of.get(one >> SLOT_BITS) == zone}
+            kept = {one: 0 for one in own.contexts if zone_for(zone_of, one) == zone}
             own.contexts, own.offers = kept, {}
             self._suspect(zone)
 
     def _file(self, context: Context) -> None:
-        zone = self._host.city.zone_of.get(context >> SLOT_BITS)
+        zone = zone_for(self._host.city.zone_of, context)
         is_offered = context in self._host.model.estimates
         if zone is not None and (is_offered or zone in self.zones):
             own = self._own(zone)

@@ -135,7 +135,8 @@ class Devices:
             self._enrol(device, first=True)
             secret, later = self._random.randbytes(16), np.array(to_learn.get(row, ()), np.int64)
             defends = self._plan.hold_back and device.listed.kind != "fog"
-            device.disk = Disk.trained(part.world, part.today, history, later, secret, defends)
+            how = secret, defends, device.kind == "fog"
+            device.disk = Disk.trained(part.world, part.today, history, later, *how)
             device.fold()
             self.by_row[row] = self._switch.stations[device.number] = device
             now_and_then()

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from hivewise.model.calendar import Calendar
 from hivewise.model.context import SLOT_BITS, Context, context_of, split
 from hivewise.model.publishing import Cell, Model, Publication, too_like
+from hivewise.model.threes import is_few
 from hivewise.node.store.learn.cell_log import Changes, Debt, Entry, LogEnd, append_log
 from hivewise.node.store.learn.relearning import Samples, ahead_of, refiled, relearn
 from hivewise.node.store.rows.false_dates import SetBacks
@@ -189,6 +190,10 @@ class Cache:
             touched.setdefault(segment, set()).add(slot)
         unsure = {split(context)[0] for context in self._guarded}
         unsure.update(segment for segment, debt in self._debts.items() if debt.slots is None)
+        for segment, contexts in self._contexts(touched).items():
+            others = [self._cell(c) for c in contexts if split(c)[1] not in touched[segment]]
+            if others and all(cell and is_few(cell) for cell in others):
+                unsure.add(segment)  # its answer at any hour rests on all its slots
         self.owe(whole := {*whole, *(unsure & touched.keys())}, withdraw=True)
         segments, digest, self._job = whole | touched.keys(), self.calendar.digest, None
         for segment in segments - whole:

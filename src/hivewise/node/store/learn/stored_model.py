@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from hivewise.model.app_clock import without_times
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
+from hivewise.model.coarse import Coarse
 from hivewise.model.confidence import NO_PRIOR
 from hivewise.model.context import Context, Mode, describe_slot, split
 from hivewise.model.ends import MOST_SHIFT_S
@@ -74,6 +75,7 @@ class StoredModel:
         erased_rows: ErasedRows,
         ids: AppIds | None = None,
         in_areas: frozenset[int] = frozenset(),
+        is_box: bool = False,
     ) -> None:
         """`private` is what the rider withholds. The ends of journeys are added to it here, and
         the ways on from `in_areas`, which are the roads in private areas.
@@ -94,6 +96,7 @@ class StoredModel:
         if today != state.today or state.revision != REVISION:
             self.state = replace(self.state, today=today, owes_prior=True)
             self.model.apply(self.model.review(today, state.version))
+        self._coarse = Coarse(self.model, city, is_box)
         if not self.roads.is_on(city, ids):
             redrawn = self._follow(city, ids)
             self._review(today)
@@ -654,6 +657,7 @@ class StoredModel:
 
     def _apply(self, publication: Publication) -> None:
         self.model.apply(publication)
+        publication = self._coarse.follow(publication, self.city)
         self.state = replace(self.state, version=publication.version, prior=publication.prior)
         if publication.estimates:
             self.on_published(publication)

@@ -108,8 +108,11 @@ class ReadyZone:
         ready.judged.count(made.reply)
         if ready.parts.double_checks:
             self._consult_too(made, context, day, app_id)
-        elif ready.observer is not None and made.basis.pooled is not None:
-            ready.observer.pooled(app_id, self._table.zone, made.basis.pooled)
+        elif ready.observer is not None:
+            if made.basis.pooled is not None:
+                ready.observer.pooled(app_id, self._table.zone, made.basis.pooled)
+            if made.basis.paced:
+                ready.observer.paced(app_id, self._table.zone, made.basis.paced)
 
     def _stands(self, made: Made) -> bool:
         consulting, basis = self._ready.consulting, made.basis

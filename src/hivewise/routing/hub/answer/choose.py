@@ -14,15 +14,18 @@ from typing import Final
 from msgspec.structs import replace
 
 from hivewise.links.agenda import cancel
+from hivewise.model.coarse import any_hour_of, class_of
 from hivewise.model.context import (
     SLOT_BITS,
     SLOT_MASK,
     Context,
+    is_coarse,
     slot_distance,
     slots_like,
 )
 from hivewise.model.dates import goes_by_weekday, judge_on, on_day
 from hivewise.model.news import Verdict
+from hivewise.model.shrinking import pooled_paces
 from hivewise.model.weekdays import bit_of
 from hivewise.routing.asker.questions import Expert
 from hivewise.routing.greetings import in_ms
@@ -49,6 +52,7 @@ _RETRY_S: Final = 2.0
 """Between asks of an expert that keeps missing them."""
 _RENEW_FROM: Final = 0.7
 """An answer that is repeated this far into its second is asked for again, before anyone waits."""
+_CERTAIN: Final = 1000
 _TIE: Final = 0.98
 """An answer in hand is as good as one on offer that is no further above it than this."""
 
@@ -105,7 +109,7 @@ class Consulting:
         query.basis = Basis() if usual else None
         if table is None:
             query.finish(Reply(0, reason="catching_up"))
-        while table is not None and query.is_open:
+        while table is not None and query.is_open and not is_coarse(query.target):
             reply = self._reply(query, table)
             if reply is None:
                 return
@@ -113,9 +117,51 @@ class Consulting:
                 disputed = reply.reason == "disputed"
                 query.refused.nearby = query.target & SLOT_MASK, reply.answer, disputed
                 query.refused.consensus = reply.consensus
-            if reply.answer is not None or not self._turn_nearby(query, table):
-                self._finish(query, table, query.refused or reply)
+            if query.refused is None and reply.answer is not None:
+                self._finish(query, table, reply)
+            elif reply.answer is not None or not self._turn_nearby(query, table):
+                query.target = any_hour_of(query.context)
             query.refused = query.refused or reply
+        if table is not None and query.is_open and query.refused is not None:
+            self._add_paces(query, table, query.refused)
+
+    def _add_paces(self, query: Query, table: Table, reply: Reply) -> None:
+        """Finishes a refusal. Coarse answers are only ever opinions, so they take no hop."""
+        road, slot = self._host.city.segments.get(query.context >> SLOT_BITS), query.question.slot
+        pools, again_at = list[list[Answer]](), inf
+        if road is not None and query.shortfall != "busy":
+            for target in any_hour_of(query.context), class_of(road, query.zone, slot):
+                query.target = target
+                answers, unheard = self._opinions(query, table)
+                if unheard and self._agenda.now < query.deadline:
+                    again_at = min(again_at, self._ask_opinions(query, table, unheard))
+                pools.append(answers)
+        if self._waits(query, again_at):
+            return
+        if any(pools):
+            of_road, of_class = [[one.estimate for one in pool] for pool in pools]
+            nearby_slot = slot if reply.nearby is None else reply.nearby[0]
+            reply.paces = pooled_paces(of_road, of_class, slot, nearby_slot)
+            if (observer := self._host.observer) is not None:
+                observer.paced(query.app_id, query.zone, behind := pools[0] + pools[1])
+                if query.basis is not None:
+                    query.basis.paced = behind
+        self._finish(query, table, reply)
+
+    def _opinions(self, query: Query, table: Table) -> tuple[list[Answer], list[Offer]]:
+        """The answers that may be pooled, and the live offers that have no fresh one."""
+        if not table.has(query.target):
+            return [], []
+        own, unheard = self._expert.answer(query.target), list[Offer]()
+        answers = [] if own is None else [own]
+        for offer in table.ranking(query.target, self._agenda.now):
+            if offer.node != query.name:
+                if not (fresh := offer.deposited or self._is_fresh(query, offer)):
+                    unheard.append(offer)
+                if offer.answer is not None and (fresh or self._stands(table, offer)):
+                    answers.append(offer.answer)
+        self._note_basis(query, table, unheard, _CERTAIN)
+        return answers, unheard
 
     def _finish(self, query: Query, table: Table, reply: Reply) -> None:
         if query.asked or query.aside or not table.standing.is_whole(self._agenda.now):

@@ -277,7 +277,7 @@ class Live:
         if carried.onward or (phone and self._agenda.listened_s(phone.heard_at) < 3 * _QUIET_S):
             done = partial(_pass_back, visit)
             self._carry(carried.node, ask, carried.onward, visit.deadline, done)
-        elif self._answering.goes_by(carried.node, ask.segment):
+        elif self._answering.goes_by(carried.node, ask):
             visit.reply(self._answering.reply_to(ask))
         else:
             visit.reply(refusal("no_route"))

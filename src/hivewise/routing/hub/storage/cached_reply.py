@@ -23,6 +23,8 @@ class Basis:
         self.winner: Offer | None = None
         """The live expert whose answer was repeated."""
         self.pooled: list[Answer] | None = None
+        self.paced: list[Answer] = []
+        """The coarse answers that were pooled beside a refusal."""
         self.vouched = False
         self.day: int | None = None
         """The date that was asked about, if another might get another reply."""
