@@ -17,6 +17,7 @@ from hivewise.routing.hub.storage.packing import (
     contexts_of,
     item_at,
     items_in,
+    overlaid,
     pack,
     pack_items,
     place_of,
@@ -102,6 +103,24 @@ def test_any_items_come_back_as_they_were_and_each_context_is_found(items):
     assert items_in(answers) == items
     for place, context in enumerate(contexts_of(answers)):
         assert context is None or place_of(answers, context) == place
+
+
+sound = st.builds(Item, st.integers(0, 3), st.integers(0, 2), wholes, estimates, days)
+each_once = st.lists(sound, max_size=6, unique_by=lambda item: (item.segment, item.slot))
+
+
+@given(each_once, each_once)
+def test_a_midnights_answers_take_the_place_of_the_old_ones_and_keep_their_days(old, later):
+    def served(answers):
+        contexts = enumerate(contexts_of(answers))
+        return {context: item_at(answers, n) for n, context in contexts if context is not None}
+
+    before, new = served(pack_items(old)), served(pack_items(later))
+    answers, changed = overlaid(pack_items(old), pack_items(later))
+    kept = {context: item for context, item in before.items() if context not in changed}
+    dated = {c: replace(item, day=before.get(c, item).day) for c, item in new.items()}
+    assert changed == {context_of(item.segment, item.slot) for item in later}
+    assert served(answers) == kept | dated
 
 
 def test_an_unsound_answer_is_never_served_and_a_context_only_once():

@@ -1,7 +1,8 @@
 """What a node keeps on its disk: `Memory`, which it can do without, and the rows of its shelf."""
 # ruff: noqa: RUF012  # msgspec copies an empty list that is a default
 
-from collections import defaultdict
+from bisect import bisect_left
+from itertools import groupby
 from typing import Final, TypeVar
 
 from msgspec import MsgspecError, msgpack
@@ -158,16 +159,31 @@ class Sent(Part, frozen=True):
     """Whether a receipt has shown its number to be the highest, and each since was saved first."""
 
 
+class ZoneRows:
+    """One zone's records, by their keys. A dict's memory would not be used again once freed."""
+
+    def __init__(self) -> None:
+        self.keys: list[bytes] = []
+        self.rows: list[bytes] = []
+
+    def find(self, key: bytes) -> int | None:
+        place = bisect_left(self.keys, key)
+        return place if self.keys[place : place + 1] == [key] else None
+
+
 class Rows(dict[bytes, bytes]):
     """A shelf's rows, with a keeper's records set apart. A node does that off its loop."""
 
     def __init__(self, rows: dict[bytes, bytes]) -> None:
-        by_prefix = defaultdict[bytes, dict[bytes, bytes]](dict)
-        while rows:
-            key, row = rows.popitem()
-            (by_prefix[key[:6]] if key[:1] == RECORD else self)[key] = row
-        self.records = {zone_in(prefix): by_prefix[prefix] for prefix in sorted(by_prefix)}
-        """By zone, in order."""
+        """They are sorted by key."""
+        self.records: dict[int, ZoneRows] = {}
+        for prefix, group in groupby(rows, lambda key: key[:6]):
+            keys = list(group)
+            if prefix[:1] == RECORD:
+                its = self.records[zone_in(prefix)] = ZoneRows()
+                its.keys, its.rows = keys, [rows[key] for key in keys]
+            else:
+                self.update({key: rows[key] for key in keys})
 
 
 def key_of(kind: bytes, zone: int, node: str = "") -> bytes:

@@ -274,7 +274,7 @@ class Filing:
 
     def _sweep_unread(self, has_run_a_lease: bool) -> Iterator[int]:
         for rows in list(self._disk.unread.values()):
-            for key in list(rows):
+            for key in list(rows.keys):
                 yield self._sweep_row(key, has_run_a_lease)
 
     def _sweep_row(self, key: bytes, has_run_a_lease: bool) -> int:

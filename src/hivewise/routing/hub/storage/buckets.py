@@ -7,8 +7,10 @@ It also has the time at which its first record is due, which spares each record 
 from array import array
 from collections.abc import Iterator
 from heapq import heappop, heappush
+from itertools import chain
 from math import inf
 from typing import Final
+from zlib import crc32
 
 from hivewise.routing.hub.storage.held import Held, hide
 
@@ -21,7 +23,7 @@ _DIGEST_BYTES: Final = 8
 
 class Buckets:
     def __init__(self) -> None:
-        self._bits = self._count = 0
+        self._bits = self.count = 0
         self._helds: list[list[Held]] = []
         self._digests: list[int] = []
         self._due_at: list[float] = []
@@ -30,7 +32,7 @@ class Buckets:
         self._deal([])
 
     def _deal(self, helds: list[Held]) -> None:
-        count, self._count = 1 << self._bits, 0
+        count, self.count = 1 << self._bits, 0
         self._helds, self._digests = [[] for _ in range(count)], [0] * count
         self._due_at, self._due = [inf] * count, []
         for bucket in self._helds:
@@ -41,18 +43,28 @@ class Buckets:
     def _place(self, held: Held) -> int:
         return held.spot >> _SPOT_BITS - self._bits
 
+    def find(self, node: str) -> Held | None:
+        spot = crc32(node.encode())
+        for held in self._helds[spot >> _SPOT_BITS - self._bits]:
+            if held.spot == spot and held.node == node:
+                return held
+        return None
+
+    def all(self) -> list[Held]:
+        return list(chain.from_iterable(self._helds))
+
     def add(self, held: Held) -> None:
-        if self._count >= _FULL << self._bits and self._bits < _MOST_BITS:
+        if self.count >= _FULL << self._bits and self._bits < _MOST_BITS:
             self._bits += 1
-            self._deal([one for bucket in self._helds for one in bucket])
-        place, self._count = self._place(held), self._count + 1
+            self._deal(self.all())
+        place, self.count = self._place(held), self.count + 1
         self._helds[place].append(held)
         self._digests[place] ^= held.mark
         self._look_again(place, held.due_at)
 
     def remove(self, held: Held) -> None:
         """Before the record changes."""
-        place, self._count = self._place(held), self._count - 1
+        place, self.count = self._place(held), self.count - 1
         self._helds[place].remove(held)
         self._digests[place] ^= held.mark
 
@@ -83,7 +95,7 @@ class Buckets:
     # Digests
 
     def digests(self) -> bytes:
-        return array("Q", self._digests).tobytes() if self._count else b""
+        return array("Q", self._digests).tobytes() if self.count else b""
 
     def differing(self, digests: bytes, first_spot: int) -> Iterator[Held]:
         """Its records from that spot on, in order, but for buckets that have those digests."""

@@ -6,6 +6,7 @@ so far apart that it may matter which are the newer.
 
 from collections.abc import Callable, Iterator
 from itertools import islice
+from math import inf
 from typing import Final
 
 from mypy_extensions import mypyc_attr
@@ -17,8 +18,8 @@ from hivewise.routing.hub.storage.held import Held, hide
 
 _ALIKE: Final = 1.3
 """Times within this factor are too close for either to be news against the other."""
-_FEW: Final = 12
-"""Up to so many are read again when they are needed."""
+_FEW: Final = 24
+"""Of more offers, only the extremes are kept."""
 
 
 @mypyc_attr(acyclic=True)
@@ -30,8 +31,14 @@ class Glance:
         self.least_s, self.most_s = times
 
 
-def _rank(one: Glance) -> tuple[int, str]:
-    return -one.confidence, one.held.node
+def _leader(every: list[Glance]) -> Glance:
+    best = every[0]
+    for one in every:
+        if one.confidence >= best.confidence and (
+            one.confidence > best.confidence or one.held.node < best.held.node
+        ):
+            best = one
+    return best
 
 
 def _extremes(every: list[Glance]) -> list[Glance]:
@@ -40,7 +47,7 @@ def _extremes(every: list[Glance]) -> list[Glance]:
     quickest = sorted(every, key=lambda one: one.least_s)[: STEP + 1]
     exact = [one for one in every if one.day > blurred(one.day)]
     newest = sorted(exact, key=lambda one: -one.day)[:STEP]
-    return list(dict.fromkeys([min(every, key=_rank), *slowest, *quickest, *newest]))
+    return list(dict.fromkeys([_leader(every), *slowest, *quickest, *newest]))
 
 
 @mypyc_attr(acyclic=True)
@@ -48,34 +55,50 @@ class Dating:
     """A row has one only once it has had an exact day that the disk may lack."""
 
     def __init__(self, glances: Iterator[Glance]) -> None:
-        self.contested, self._shared_day = False, 0
-        self._extremes: list[Glance] | None = None
+        self.contested = False
+        self._least_s, self._most_s, self._shared_day = inf, 0.0, 0
+        self._kept: list[Glance] | None = None
+        """The offers that can change the result, or None once one of them has gone."""
         hide(self)
         self._judge(glances)
 
     def add(self, new: Glance, read_all: Callable[[], Iterator[Glance]]) -> bool:
         """Returns whether that changes `on_disk` for the others."""
         before = self._shared_day
-        self._judge(read_all() if self._extremes is None else iter([*self._extremes, new]))
+        if self._kept is None:
+            self._judge(read_all())
+        else:
+            self._take(self._kept, [new])
         return self.contested or self._shared_day != before
 
     def _judge(self, glances: Iterator[Glance]) -> None:
         """It reads no more of a crowd than it needs to."""
-        every, is_crowd = list[Glance](), self._extremes is not None
-        while not self.contested and (more := list(islice(glances, 2 * _FEW))):
-            every += more
-            if len(every) > _FEW:
-                every, is_crowd = _extremes(every), True
-            self._shared_day = max(self._shared_day, shared_day([one.day for one in every]))
-            least_s, most_s = min([o.least_s for o in every]), max([o.most_s for o in every])
-            if most_s > _ALIKE * least_s:
-                times = [(one.least_s, one.most_s) for one in sorted(every, key=_rank)]
-                self.contested = may_hold_news(times)
-        self._extremes = every if is_crowd and not self.contested else None
+        kept = self._kept = list[Glance]()
+        hide(kept)
+        while not self.contested and (more := list(islice(glances, _FEW))):
+            self._take(kept, more)
+
+    def _take(self, kept: list[Glance], more: list[Glance]) -> None:
+        is_newer = False
+        for one in more:
+            self._least_s = min(self._least_s, one.least_s)
+            self._most_s = max(self._most_s, one.most_s)
+            is_newer = is_newer or (one.day > self._shared_day and one.day > blurred(one.day))
+        kept += more
+        if len(kept) > _FEW:
+            kept[:] = _extremes(kept)
+        if is_newer:
+            self._shared_day = max(self._shared_day, shared_day([one.day for one in kept]))
+        if self._most_s > _ALIKE * self._least_s:
+            first = _leader(kept)
+            others = [(one.least_s, one.most_s) for one in kept if one is not first]
+            self.contested = may_hold_news([(first.least_s, first.most_s), *others])
+        if self.contested:
+            self._kept = None
 
     def remove(self, held: Held) -> None:
-        if self._extremes is not None and any(one.held is held for one in self._extremes):
-            self._extremes = None
+        if self._kept is not None and any(one.held is held for one in self._kept):
+            self._kept = None
 
     def on_disk(self, day: int) -> int:
         """Where all agree, the newest keep one day between them, and the rest their period.

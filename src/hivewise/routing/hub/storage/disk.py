@@ -29,7 +29,7 @@ _read_filed: Final = msgpack.Decoder(saved.Filed).decode
 def keepers_rows(shelved: dict[bytes, bytes]) -> list[bytes]:
     kinds = saved.HEADER, saved.RECORD, saved.STANDING, saved.ANNALS
     zones = shelved.records.values() if isinstance(shelved, saved.Rows) else ()
-    return [*[key for key in shelved if key[:1] in kinds], *chain.from_iterable(zones)]
+    return [*[key for key in shelved if key[:1] in kinds], *chain(*[one.keys for one in zones])]
 
 
 def _key(packed: saved.Packed) -> bytes:
@@ -93,11 +93,15 @@ class Disk:
             header = saved.Header(city.register, 0, 0, 0.0)
         self.had_other_map = not city.shares_ids_with(header.lineage or [header.register])
         """Whether its records' ids may have meant other roads."""
-        split = shelved if isinstance(shelved, saved.Rows) else saved.Rows(dict(shelved))
+        split = (
+            shelved
+            if isinstance(shelved, saved.Rows)
+            else saved.Rows(dict(sorted(shelved.items())))
+        )
         rows, records = [key for key in split if key[:1] == saved.STANDING], split.records
         self.had_other_map |= is_void and bool(rows or records)
         if self.had_other_map:
-            for key in chain(rows, *records.values()):
+            for key in chain(rows, *[one.keys for one in records.values()]):
                 self.writing.put(key, None)
             header = replace(header, register=city.register, lineage=city.lineage)
             rows, records = [], {}
@@ -144,25 +148,29 @@ class Disk:
                 self.rewrite(_key(packed), bare)
 
     def delete(self, zone: int, node: str) -> None:
-        if (key := saved.key_of(saved.RECORD, zone, node)) not in self.unread.get(zone, ()):
+        if self._unread_at(zone, key := saved.key_of(saved.RECORD, zone, node)) is None:
             self.writing.put(key, None)
 
+    def _unread_at(self, zone: int, key: bytes) -> int | None:
+        return self.unread[zone].find(key) if zone in self.unread else None
+
     def peek(self, key: bytes) -> saved.Filed | None:
-        data = self.unread.get(saved.zone_in(key), {}).get(key)
-        return None if data is None else read_row(data)[0]
+        place = self._unread_at(zone := saved.zone_in(key), key)
+        return None if place is None else read_row(self.unread[zone].rows[place])[0]
 
     def pop_unread(self, zone: int, key: bytes | None = None) -> tuple[bytes, bytes] | None:
         """That row of the zone's, or any."""
-        rows = self.unread.get(zone)
-        if rows is None or not (key is None or key in rows):
+        its, place = self.unread.get(zone), -1 if key is None else self._unread_at(zone, key)
+        if its is None or place is None:
             return None
-        if len(rows) == 1:
+        if len(its.keys) == 1:
             del self.unread[zone]
-        return rows.popitem() if key is None else (key, rows.pop(key))
+        return its.keys.pop(place), its.rows.pop(place)
 
     def rewrite(self, key: bytes, row: saved.Filed) -> None:
         """One that stays unread."""
-        data = self.unread[saved.zone_in(key)][key] = encode(row)
+        its = self.unread[saved.zone_in(key)]
+        data = its.rows[its.find(key) or 0] = encode(row)
         self.writing.put(key, data, True)
 
     def spoil(self, key: bytes) -> None:
@@ -174,7 +182,7 @@ class Disk:
         for zone in self.standings:
             self._spoil(zone)
         while self.unread:
-            for key in self.unread.popitem()[1]:
+            for key in self.unread.popitem()[1].keys:
                 self.writing.put(key, None)
 
     def _spoil(self, zone: int) -> None:
@@ -214,7 +222,12 @@ class Disk:
         standings = [saved.key_of(saved.STANDING, zone) for zone in self.standings]
         rows = {saved.HEADER: encode(self.header), saved.WRITES: encode(self.writing.count)}
         left = {} if annals is None else rows | {saved.ANNALS: annals}
-        for key in [*standings, saved.ANNALS, saved.WRITES, *chain(*self.unread.values())]:
+        for key in [
+            *standings,
+            saved.ANNALS,
+            saved.WRITES,
+            *chain(*[one.keys for one in self.unread.values()]),
+        ]:
             self.writing.put(key, left.get(key))
         self.unread, self.standings, self.writing.count = {}, {}, 0
         return left

@@ -12,7 +12,7 @@ from typing import Final
 from zlib import crc32
 
 from msgspec import msgpack
-from mypy_extensions import mypyc_attr
+from mypy_extensions import i32, mypyc_attr
 
 from hivewise.model.context import Context, context_of
 from hivewise.model.estimate import Estimate
@@ -45,7 +45,8 @@ class Held:
         self.zone, self.node = packed.head.zone, packed.head.node
         self.spot = crc32(self.node.encode())
         self._kept: Packed | bytes = b""
-        self.number = self.size = self.mark = 0
+        self.number = self.mark = 0
+        self.size: i32 = 0
         self.until = self.lapses_at = self.midnight_at = inf
         self.has_figures = self.is_cut = False
         self.hold(packed, until, row)
@@ -61,8 +62,9 @@ class Held:
         """Whether it came from the disk, which so has all that is known of its days."""
         self.logged = UNLOGGED
         """Its place in the keeper's log of changes if it has had one, and 0 once it is gone."""
-        self.failed_at, self.failures = -inf, 0
-        """When it missed an ask, unless it has answered since, and how many it has missed."""
+        self.failures: i32 = 0
+        self.failed_at = -inf
+        """When it missed an ask, unless it has answered since. It has missed `failures` of them."""
         self.renewed_at = -inf
         """When it was last asked ahead of need. One such ask renews all its answers here."""
         hide(self)

@@ -19,7 +19,7 @@ from typing import Any, Final
 from msgspec import MsgspecError, convert, msgpack, to_builtins
 from msgspec.structs import astuple, replace
 
-from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context
+from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context, context_of
 from hivewise.model.estimate import MOST_ODD_DAYS, MOST_TURNS, Estimate
 from hivewise.model.news import times_in
 from hivewise.model.observation import MIN_SECONDS
@@ -262,6 +262,38 @@ def times_at(answers: Answers, place: int) -> tuple[float, float]:
         return times_in(item_at(answers, place).estimate)
     seconds = _value(_word(answers.entries, place * _SIZE + 16) & 0xFFFF)
     return max(seconds, MIN_SECONDS), seconds
+
+
+def overlaid(answers: Answers | None, later: Answers) -> tuple[Answers, set[Context]]:
+    """With the contexts that it changes. A midnight adds no trips, so each keeps its day."""
+    old = Answers([], b"") if answers is None else answers
+    segments, entries, odd = list(old.segments), bytearray(old.entries), dict(old.odd)
+    changed = set[Context]()
+    for place, served in enumerate(contexts_of(later)):
+        item = item_at(later, place) if served is None else None
+        context = context_of(item.segment, item.slot) if item is not None else served or 0
+        if context in changed:
+            continue
+        changed.add(context)
+        if (segment := context >> SLOT_BITS) not in segments and served is not None:
+            segments.append(segment)
+        key = (
+            _UNSERVED
+            if served is None
+            else segments.index(segment) << SLOT_BITS | context & SLOT_MASK
+        )
+        to = place_of(old, context)
+        day, to = (
+            (day_at(later, place), len(entries) // _SIZE) if to is None else (day_at(old, to), to)
+        )
+        start = _WORD.pack(key) + _WORD.pack(confidence_at(later, place) << _DAY_BITS | day)
+        entries[to * _SIZE : (to + 1) * _SIZE] = (
+            start + later.entries[place * _SIZE + 8 : (place + 1) * _SIZE]
+        )
+        odd.pop(to, None)
+        if place in later.odd:
+            odd[to] = later.odd[place]
+    return Answers(segments, bytes(entries), odd), changed
 
 
 def with_days(answers: Answers, days: dict[int, int]) -> Answers:

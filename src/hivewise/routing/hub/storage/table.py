@@ -24,7 +24,7 @@ from hivewise.routing.hub.storage.dating import Dating, Glance
 from hivewise.routing.hub.storage.held import Held as Held
 from hivewise.routing.hub.storage.held import Offer as Offer
 from hivewise.routing.hub.storage.held import is_cut as is_cut
-from hivewise.routing.hub.storage.packing import contexts_of, day_at, pack, with_days
+from hivewise.routing.hub.storage.packing import contexts_of, day_at, overlaid, with_days
 from hivewise.routing.hub.storage.row import (
     Ranking,
     Row,
@@ -66,7 +66,6 @@ class Table:
         """Whether some list has made this hub a keeper, so that receipts may rest on the table."""
         self.revision = 0
         """Of the map that brought the zone, if this hub saw it come."""
-        self._held: dict[str, Held] = {}
         self.buckets = Buckets()
         self._rows: dict[Context, Row] = {}
         self.context_count = 0
@@ -92,14 +91,14 @@ class Table:
     # The records
 
     def held(self, node: str) -> Held | None:
-        return self._held.get(node)
+        return self.buckets.find(node)
 
     def all_held(self) -> list[Held]:
-        return list(self._held.values())
+        return self.buckets.all()
 
     @property
     def record_count(self) -> int:
-        return len(self._held)
+        return self.buckets.count
 
     def keep_waiting(self, node: str) -> None:
         self._waiting.add(node)
@@ -127,7 +126,7 @@ class Table:
         if node in self._doubted:
             self._doubted.remove(node)
             self.next_generation()
-        held = self._held.get(node)
+        held = self.buckets.find(node)
         if held is not None and held.until > until + AGREED_S:
             packed, until = _outlasting(packed, round(1000 * (held.until - until))), held.until
             row = row and b""
@@ -139,7 +138,6 @@ class Table:
         else:
             left = [] if held is None else self._take_out(held)
             held = Held(packed, until, row)
-            self._held[held.node] = held
             self._index(held, packed, None)
             self._prune(left)
         held.cut_at = cut_at
@@ -239,7 +237,6 @@ class Table:
         self._prune(self._take_out(held))
 
     def _take_out(self, held: Held) -> list[Context]:
-        del self._held[held.node]
         self.buckets.remove(held)
         self._redated.pop(held.node, None)
         self._doubted.discard(held.node)
@@ -281,15 +278,12 @@ class Table:
         return None
 
     def pass_midnight(self, held: Held) -> None:
-        record = held.record
-        later = {_context(item): item for item in record.coming[0][1]}
-        changed = set(later)
-        # A midnight adds no trips, and phones of 0.7.0 leave its items undated.
-        items = [replace(later.pop(_context(one), one), day=one.day) for one in record.items]
-        offers = [one for one in record.offers if _context(one) not in later]
-        self._unindex(held, held.packed, changed)
-        items += later.values()
-        packed = pack(replace(record, items=items, offers=offers, coming=record.coming[1:]))
+        old = held.packed
+        answers, changed = overlaid(old.items, old.coming[0][1])
+        offers = [one for one in old.head.offers if _context(one) not in changed]
+        items = answers if answers.entries else None
+        packed = Packed(items, replace(old.head, offers=offers), old.coming[1:])
+        self._unindex(held, old, changed)
         self.buckets.remove(held)
         held.hold(packed, held.until)
         self._index(held, packed, changed)
@@ -314,11 +308,11 @@ class Table:
     def freeing(self) -> Iterator[int]:
         """Empties it in steps. Each gives the number of things that it freed."""
         self.next_generation()
-        self.buckets = Buckets()
+        helds, self.buckets = self.buckets.all(), Buckets()
         while self._rows:
             yield self._rows.popitem()[1].count
-        while self._held:
-            self._held.popitem()
+        while helds:
+            helds.pop()
             yield 1
 
     # The disk
@@ -358,7 +352,7 @@ class Table:
         return 0 if row is None else row.count
 
     def offer_by(self, node: str, context: Context) -> Offer | None:
-        row, held = self._rows.get(context), self._held.get(node)
+        row, held = self._rows.get(context), self.buckets.find(node)
         if row is None or held is None:
             return None
         return row.live.get(held) or deposit_in(held, context)
