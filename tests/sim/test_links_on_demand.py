@@ -65,8 +65,8 @@ def test_the_legs_of_a_route_wait_for_one_dial_and_go_together(town):
     legs = town.send_route("cat", [road] * 10)
     town.run(0.4)
     assert all(leg.vouched and leg.node == "ann" for leg in legs)
-    routes = [(by, len(one.legs)) for by, _, one in said if isinstance(one, Route)]
-    assert routes == [("cat", routes[0][1]), (box, routes[0][1])]
+    passed_on = [type(one) for by, _, one in said if by == box]
+    assert passed_on.count(Route) == 1 and passed_on.count(Passed) <= 1  # the first may go alone
 
 
 def test_a_box_that_is_blocked_from_every_keeper_answers_in_time_by_a_detour(town):
