@@ -67,6 +67,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [sick-boxes](sick-boxes.md) | Boxes that are sick, and not dead | |
 | [pleas](pleas.md) | Labels for a phone that can end no handshake | |
 | [few-heartbeats](few-heartbeats.md) | Presence among 10,000 boxes, with eight heartbeats a second | |
+| [links-on-demand](links-on-demand.md) | Links between boxes, made when needed | |
 | [cells](cells.md) | A proposed rule for several cells, checked before it is built | |
 | [pacing](pacing.md) | Pacing a device's records | |
 | **Links and certificates** | | |
