@@ -18,7 +18,7 @@ _READERS: Final = 3
 _IN_TIME_S: Final = GRACE_S - 2 * EPOCH_S
 """Word of a later plea might not reach the keepers within the grace."""
 _SILENT_S: Final = 0.9
-"""Between pleas to hubs that do not answer, since most often the phone is simply cut off."""
+"""Between pleas while no hub answers at all, since most often the phone is simply cut off."""
 
 
 class Pleader:
@@ -35,7 +35,8 @@ class Pleader:
         if now < depositing.strained_at + REFRESH_S:
             return
         is_new = now < max(stranded_at, depositing.changed_at) + _IN_TIME_S
-        if is_urgent := is_new and depositing.has_news() and now >= self._urged_at + _SILENT_S:
+        is_due = bool(search.answering) or now >= self._urged_at + _SILENT_S
+        if is_urgent := is_new and is_due and depositing.has_news():
             self._urged_at = now
         turns = -(-len(zones) // PLEA_ZONES)
         plea = encode(Plea(zones[int(now - stranded_at) % turns :: turns]))
@@ -47,5 +48,5 @@ class Pleader:
         for to in direct[:_MOST_HUBS]:
             wire.tell(to, 0, wire.seal(to, plea))
         if answering and not any(map(wire.has_ticket, answering)):
-            for seat, to in met[:_READERS]:
-                wire.tell(answering[0], seat, wire.seal(to, plea))
+            for seat, to in met[:_READERS]:  # at random, or one hub would pass on every phone's
+                wire.tell(parts.host.random.choice(answering), seat, wire.seal(to, plea))
