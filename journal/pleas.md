@@ -25,7 +25,9 @@ The phone below reaches one box only. Each cell is the longest delay each way at
 | --- | ---: |
 | Before | 17 |
 | Pleas count after 2 s | 0 |
-| After 3 s | 1 |
+| After 2.75 or 3 s | 1 |
+| The same, with one a second to hubs that are silent | 5 |
+| **The same, but only while all are silent** | 0 |
 
 ## What it costs
 
@@ -35,7 +37,7 @@ The phone below reaches one box only. Each cell is the longest delay each way at
 - A phone that is cut off with a change sends up to 12 more packets a second, for 6 s. Twice as many broke its limit of packets. It sends none if its hubs were lately busy.
 - A box passes a sealed packet on to a listed box for anyone, at the same size. Whoever has seen a plea can repeat it, and so keep that phone's zones labelled while its ticket lasts.
 
-The 18 small triggers came back, with an early form of this.
+The 18 small triggers came back, with an early form of this. With the last, 60 schedules of up to 12 boxes from 20300 broke no promise.
 
 ## What failed
 
