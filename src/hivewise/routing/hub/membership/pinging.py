@@ -21,6 +21,8 @@ from hivewise.routing.rule import has_two_thirds
 
 PINGS_A_SECOND: Final = 24
 """To its missing neighbours and seeds, and to a few other hubs."""
+_FIRST_ROUND_S: Final = EPOCH_S + SWEEP_S
+"""The hubs of the epoch that a cut interrupted seem present for an epoch longer than the rest."""
 
 
 class Pinging:
@@ -60,7 +62,7 @@ class Pinging:
             self._most_at = now
         # Hubs that answer are being dialled, or are too busy to take calls. Pings help neither.
         # But they may have been cut off with this one, so the first round after a cut goes on.
-        answered = self._most_at + HEARTBEAT_S + SWEEP_S < now < self.answered_at + SWEEP_S
+        answered = self._most_at + _FIRST_ROUND_S < now < self.answered_at + SWEEP_S
         if with_most or self._agenda.behind or answered:
             self._lonely_at = now
         if self._agenda.listened_s(self._lonely_at) > HEARTBEAT_S:
