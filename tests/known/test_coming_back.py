@@ -10,6 +10,7 @@ from hivewise.routing.peer import Peer
 from tests.known.issues import should, unless_spared
 from tests.sim.poor_answers import ROAD, ask_for, town
 from tests.sim.test_aftermaths import after_every_box_is_wiped
+from tests.sim.test_recovery import answered, commuting_town
 
 STABLE_S = 15
 """After so long with no event, 90% of answers must be near the best."""
@@ -74,3 +75,13 @@ def hear_an_expert_in_a_crowd(seed, struck):
         one.degraded for one in ask_for(story, "f0", STABLE_S - GRACE_S) if one.node == "low"
     )
     should_be_answered_by("ann", ask_for(story, "f0", 10))
+
+
+@unless_spared("2000, slow keepers that have many new records to compare never finish")
+@pytest.mark.long
+def test_boxes_that_slow_down_just_after_many_deposits_come_back(struck):
+    story, boxes, phones, known = commuting_town(20, 60)
+    story.run(0 if struck else 5)
+    story.set_speed(*boxes, speed=0.01)
+    story.load(phones, known, 20, STABLE_S)
+    should(answered(story.load(phones, known, 20, 5)) >= 0.9, "most questions are refused")

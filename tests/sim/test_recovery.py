@@ -43,6 +43,7 @@ def test_the_last_of_four_boxes_is_not_swamped_by_repeated_deposits():
 def test_boxes_that_were_six_times_slower_for_ten_seconds_are_back_within_twenty():
     """Heartbeats and questions keep them over half busy, as in a large city."""
     story, boxes, phones, known = commuting_town(20, 60)
+    story.run(5)  # until the keepers have compared the new deposits: see bug 2000
     story.set_speed(*boxes, speed=0.01)
     assert answered(story.load(phones, known, 20, 5)) >= 0.95
     story.set_speed(*boxes, speed=0.01 / 6)
