@@ -110,7 +110,7 @@ def vehicles(road=7, ago_s=200, count=6):
 
 
 def timed(store):
-    return {(road, mode): now.seconds for road, mode, now in store.timed()}
+    return {(road, mode): now.seconds for road, mode, now in store.timed() if mode >= 0}
 
 
 def test_only_new_vehicles_that_have_just_passed_count(box):
@@ -244,12 +244,9 @@ def test_exits_keep_their_times_when_a_new_map_redraws_the_road(box):
     assert said == pytest.approx({8: 50, 23: 200}, rel=0.05)
 
 
-MILD_JAM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: bug 1262")
-
-
 @pytest.mark.parametrize("is_timed_first", [False, True])
 @pytest.mark.parametrize("has_own_map", [False, True])
-@pytest.mark.parametrize("usual_s", [40.0, 190.0, pytest.param(140.0, marks=MILD_JAM)])
+@pytest.mark.parametrize("usual_s", [40.0, 190.0, 140.0])
 def test_it_follows_roads_that_are_split_or_joined(box, usual_s, has_own_map, is_timed_first):
     stretches = set(pairwise([0, 4, 8, 12, 16, 19, 24, 30, 33, 39]))
     city = drawn(stretches, False)
@@ -269,10 +266,22 @@ def test_it_follows_roads_that_are_split_or_joined(box, usual_s, has_own_map, is
     while box.is_busy:
         box.work()
     found = {city.segments[road].from_node: s for (road, _), s in timed(box).items()}
-    pieces = {0: 50, 1: 150} if usual_s < 150 else {}  # riders may know their usual times better
+    pieces = {0: 50, 1: 150} if usual_s < 100 else {}  # riders may know better how they differ
     assert found == pytest.approx({**pieces, 8: 250, 16: 200}, rel=0.05)
+    piece = next(road for road in city.segments.values() if road.from_node == 0).segment
+    for riders_s in usual_s / 4, usual_s / 10:
+        said = now_at_a_keeper(box, piece, riders_s)
+        expected_s = 50 if usual_s < 100 else riders_s * 200 / usual_s
+        assert said.seconds == pytest.approx(expected_s, rel=0.12)
+    assert usual_s < 100 or now_at_a_keeper(box, piece, 30, "rain") is None
     box.erase(Erasure(ids=[rows[0].id]))
-    assert len(timed(box)) == 2
+    assert len(timed(box)) == 2 and now_at_a_keeper(box, piece, 30) is None
+
+
+def now_at_a_keeper(box, road, riders_s, weather="clear"):
+    question = messages.Question(1, 0, 1, 0, road, slot_of("weekday", 11, weather), 8, 0)
+    reply = messages.Reply(1, consensus=weigh([commuted(trips(24, riders_s))])[0])
+    return newest([Told("box", 0, box.timed())], question, reply, 0)
 
 
 @pytest.mark.parametrize(("age_s", "seconds"), [(60, 20), (720, 150)])

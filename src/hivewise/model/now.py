@@ -14,7 +14,7 @@ from typing import Annotated, Final
 
 import msgspec
 
-from hivewise.model.estimate import Consensus
+from hivewise.model.estimate import Consensus, Estimate
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 from hivewise.model.posterior import STEP
 from hivewise.model.stops import log_mean_s
@@ -106,6 +106,18 @@ def of_all(levels: Levels, at: float) -> Now | None:
     return reduce(_joined, current).as_of(at)
 
 
+def as_percent(now: Now, usual: Estimate | None) -> Now | None:
+    """Of a box's usual time. Riders may know better than it how a split road's pieces differ."""
+    if usual is None or any(days.own for days in usual.weekdays):
+        return None
+    return _at(now, 100 * now.seconds / log_mean_s(usual.seconds, usual.stops))
+
+
+def from_percent(now: Now, pooled: Consensus | None) -> Now | None:
+    usual_s = 0.0 if pooled is None else log_mean_s(pooled.seconds, pooled.stops)
+    return _at(now, now.seconds / 100 * usual_s)
+
+
 def for_its_turn(now: Now, pooled: Consensus | None) -> Now | None:
     """A time of all exits tells of one turn only by as much as no mix of turns could explain."""
     if now.exit is not None or pooled is None or pooled.turns_s is None:
@@ -113,7 +125,11 @@ def for_its_turn(now: Now, pooled: Consensus | None) -> Now | None:
     usual_s = min(max(now.seconds, pooled.turns_s[0]), pooled.turns_s[1])
     if usual_s == now.seconds or not usual_s > 0:
         return None
-    seconds = float(f"{log_mean_s(pooled.seconds, pooled.stops) * now.seconds / usual_s:.3g}")
+    return _at(now, log_mean_s(pooled.seconds, pooled.stops) * now.seconds / usual_s)
+
+
+def _at(now: Now, seconds: float) -> Now | None:
+    seconds = float(f"{seconds:.3g}")
     is_possible = MIN_SECONDS <= seconds <= MAX_SECONDS
     return msgspec.structs.replace(now, seconds=seconds) if is_possible else None
 

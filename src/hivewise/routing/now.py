@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from typing import Final
 
 from hivewise.model.context import SLOTS_A_MODE
-from hivewise.model.now import LASTS_S, STALE_S, Now, for_its_turn
+from hivewise.model.now import LASTS_S, STALE_S, Now, for_its_turn, from_percent
 from hivewise.routing.interface import Timed
 from hivewise.routing.messages import Question, Reply
 from hivewise.routing.params import OPINION_S
@@ -25,14 +25,21 @@ class Told:
 
 
 def newest(words: Iterable[Told], question: Question, reply: Reply, now: float) -> Now | None:
-    """Of the vehicles that took the question's turn, if a box has lately timed enough."""
+    """Of the vehicles that took the question's turn, if a box has lately timed enough.
+
+    A piece of a split road may have only a percentage of its usual time. That is filed under
+    `~slot`, which is no mode, so that a volunteer of 0.8.0 does not take it for seconds.
+    """
     segment, mode = question.segment, question.slot // SLOTS_A_MODE
     found = [
-        Now(said.seconds, said.vehicles, age_ms, told.node, exit)
+        (Now(said.seconds, said.vehicles, age_ms, told.node, exit), kind < 0)
         for told in words
-        for exit in {question.exit, None}
-        if (said := told.by_road.get((segment, mode, exit))) is not None and told.stands(now)
+        for kind, exit in {(mode, question.exit), (mode, None), (~question.slot, None)}
+        if (said := told.by_road.get((segment, kind, exit))) is not None and told.stands(now)
         if (age_ms := said.age_ms + int(1000 * (now - told.asked_at))) < 1000 * LASTS_S
     ]
-    found.sort(key=lambda one: one.age_ms + 1000 * STALE_S * (one.exit is None))
-    return next(filter(None, (for_its_turn(one, reply.consensus) for one in found)), None)
+    found.sort(key=lambda one: (one[1], one[0].age_ms + 1000 * STALE_S * (one[0].exit is None)))
+    for one, is_percent in found:
+        if fitted := (from_percent if is_percent else for_its_turn)(one, reply.consensus):
+            return fitted
+    return None

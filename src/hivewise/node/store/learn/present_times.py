@@ -16,8 +16,18 @@ from msgspec.structs import replace
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import Successor
 from hivewise.model.confidence import significant
-from hivewise.model.context import MODES, Mode, context_of, with_mode
-from hivewise.model.now import LASTS_S, STALE_S, Levels, Now, Passing, of_all, with_vehicles
+from hivewise.model.context import MODES, SLOTS_A_MODE, WEATHERS, Mode, context_of, with_mode
+from hivewise.model.history import one_a_day
+from hivewise.model.now import (
+    LASTS_S,
+    STALE_S,
+    Levels,
+    Now,
+    Passing,
+    as_percent,
+    of_all,
+    with_vehicles,
+)
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 from hivewise.model.publishing import Model
 from hivewise.node.store.learn.freshness import uptime_s
@@ -33,6 +43,7 @@ _SECRET: Final = SystemRandom()
 
 _NEARLY_ALL: Final = 0.9
 _FAR: Final = log(1.6)
+_A_DAY: Final = 24 * len(WEATHERS)
 _ENOUGH: Final = 0.5
 """With less of a joined road timed, its parts say too little about it."""
 
@@ -150,6 +161,7 @@ class Timing:
         """Any thread may call this. The `model` tells what is usual on a split road."""
         at, found = uptime_s(), list[Timed]()
         parts = dict[tuple[int, int], list[tuple[Successor, Now]]]()
+        mild = dict[tuple[int, int], list[tuple[Successor, Now]]]()
         for key, levels in self._levels.copy().items():
             if (whole := of_all(levels, at)) is None:
                 continue
@@ -159,6 +171,7 @@ class Timing:
                 for heir in self._heirs.get(key, ()):
                     if heir.share >= _NEARLY_ALL or _is_news(whole, heir, slot, model):
                         parts.setdefault((heir.segment, mode), []).append((heir, whole))
+                    mild.setdefault((heir.segment, slot), []).append((heir, whole))
                 continue
             if private(road):
                 continue
@@ -174,7 +187,20 @@ class Timing:
             if now.age_ms + 1000 * STALE_S < own_ms.get(place, inf)
         }
         found = [one for one in found if one[:2] not in carried]
+        for (road, slot), some in mild.items():
+            is_told = (road, slot // SLOTS_A_MODE) in carried
+            if model and not is_told and not private(road) and (now := _carried(some)):
+                found += _percents(road, slot, now, model)
         return found + [(*place, now) for place, now in carried.items()]
+
+
+def _percents(road: int, slot: int, now: Now, model: Model) -> Iterator[Timed]:
+    """For this hour and the next, in each weather. With only today's trips, nothing is usual."""
+    for other in range(slot, min(slot + 2 * len(WEATHERS), slot - slot % _A_DAY + _A_DAY)):
+        cell = model.cells.get(context := context_of(road, other))
+        days = one_a_day(cell.history, cell.evidence.count, 2) if cell and cell.carried else ()
+        if len(days) > 1 and (percent := as_percent(now, model.estimates.get(context))):
+            yield road, ~other, percent
 
 
 def _is_news(now: Now, heir: Successor, slot: int, model: Model | None) -> bool:
