@@ -4,10 +4,7 @@ from datetime import timedelta
 
 from msgspec.structs import replace
 
-from hivewise.maps.osm import read_extract
-from hivewise.matching.roads import Roads
 from tests.known.issues import known_issue, should, unless_spared
-from tests.maps.extracts import way, xml_of
 from tests.rides.grid import drive, segment
 from tests.rides.test_matching import (
     CITY,
@@ -19,28 +16,11 @@ from tests.rides.test_matching import (
     paused_at_lights,
     with_a_ferry,
 )
-from tests.rides.test_misleading import ROUND, along, in_bursts, round_the_loop, twins, with_a_loop
+from tests.rides.test_misleading import ROUND, along, in_bursts, pulling_in, twins
 from tests.store.conftest import data, start, stop
 from tests.store.test_logs_and_new_ids import city, observe
 
 __all__ = ["city", "data", "observe", "start", "stop"]
-
-
-@known_issue("a map has no place for turn restrictions (952)")
-def test_no_car_is_matched_to_a_turn_that_is_banned(tmp_path):
-    nodes = {1: (0, 0), 2: (500, 0), 3: (1000, 0), 4: (500, 500)}
-    members = ("way", 7, "from"), ("node", 2, "via"), ("way", 9, "to")
-    ban = "".join(f'<member type="{kind}" ref="{id}" role="{role}"/>' for kind, id, role in members)
-    ban += '<tag k="type" v="restriction"/><tag k="restriction" v="no_left_turn"/>'
-    xml = xml_of(nodes, {7: way(1, 2), 8: way(2, 3), 9: way(2, 4)})
-    path = tmp_path / "town.osm"
-    path.write_text(xml.replace("</osm>", f'<relation id="1" version="1">{ban}</relation></osm>'))
-    roads = Roads(read_extract(path), "car")
-    street = roads.near(roads.x_of(12.001), roads.y_of(51.0), 10)[0].road
-    road = street if street.segment.to_node == 2 else street.back
-    ahead = {onward.segment.to_node for onward in roads.after(road)}
-    assert 3 in ahead
-    should(4 not in ahead, "it may turn left")
 
 
 @known_issue("a few fixes that are far out may happen not to double back (1061)")
@@ -97,8 +77,7 @@ def test_a_wait_between_tall_buildings_is_timed_from_few_fixes(struck):
     should(seconds is not None, "the leg with the wait is not timed")
 
 
-@unless_spared("a map tells a service road from a street only by its speed (1766)")
-def test_a_stop_on_a_quick_service_road_is_not_its_time(tmp_path, struck):
-    city = with_a_loop(tmp_path, {"highway": "service", "maxspeed": 30 if struck else 20})
-    timed = list(filter(None, matched(round_the_loop((900, 35), 120), city)[1]))
-    should(max(timed, default=0) < 60, timed)
+@unless_spared("a minute at the kerb has the fixes of a minute in a queue (1766)")
+def test_a_short_stop_at_the_kerb_is_not_its_roads_time(struck):
+    seconds = matched(pulling_in(0, 60 if struck else 200))[1][3]
+    should(seconds is None, f"the road takes {seconds} s")

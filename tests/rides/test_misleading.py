@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise import Fix
+from hivewise.maps.mapfile import write_map
 from hivewise.maps.osm import read_extract
 from tests.maps.extracts import way, write_extract
 from tests.rides.grid import BLOCK_M, HOME, START, drive, grid, place, segment
@@ -114,6 +115,14 @@ def test_a_stop_on_a_service_road_is_not_its_time(tmp_path, mode, spot, wait_s, 
     city = with_a_loop(tmp_path, {"highway": "service"})
     fixes = round_the_loop(spot, wait_s, 5, every_s=every_s, error_m=1)
     assert on_the_loop(fixes, city, mode) is None
+
+
+@pytest.mark.parametrize("limit", [30, 50])
+def test_nor_is_it_on_one_with_a_higher_limit(tmp_path, limit):
+    city = with_a_loop(tmp_path, {"highway": "service", "maxspeed": limit})
+    city = write_map(city, tmp_path / "map")
+    assert on_the_loop(round_the_loop((900, 35), 120), city) is None
+    assert on_the_loop(round_the_loop((900, 35), 0), city) == pytest.approx(27, abs=3)
 
 
 @pytest.mark.parametrize(

@@ -150,7 +150,7 @@ def write_map(city: CityMap, path: Path, after: CityMap | None = None) -> MapFil
         records = {}
         for road in city.in_zone(zone):
             line = city.lines.get(road.segment)
-            details = msgspec.msgpack.encode(Details((), line)) if line else b""
+            details = msgspec.msgpack.encode({"line": line.fields()}) if line else b""
             records[road.segment] = row_of(road, False, last, len(details)), details
         for was in retired.get(zone, ()):
             details = msgspec.msgpack.encode(Details(was.successors))

@@ -72,8 +72,8 @@ class _Stretch(NamedTuple):
 
 def overlay(old: CityMap, new: CityMap) -> Comparison:
     """It leaves no road in doubt."""
-    with_line = {line: id for id, line in new.lines.items()}
-    lines = (pair for zone in old.zones for pair in old.lines_in(zone))
+    with_line = {line.fields()[:2]: id for id, line in new.lines.items()}
+    lines = ((road, line.fields()[:2]) for zone in old.zones for road, line in old.lines_in(zone))
     kept = {road.segment: with_line.pop(line) for road, line in lines if line in with_line}
     before = _roads(old, set(old.segments) - kept.keys())
     after = _roads(new, set(new.segments) - set(kept.values()))

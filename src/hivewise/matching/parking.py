@@ -1,7 +1,7 @@
 """Stops of under 5 minutes that no traffic explains: on a service road, or at the kerb.
 
-Service roads carry no through traffic that could hold a rider up. A map does not name them, but
-gives them 20 km/h. A street that is as slow is treated alike.
+Service roads carry no through traffic that could hold a rider up. A map of 0.8.0 does not name
+them, but gives most of them 20 km/h. So any street that is as slow is treated alike.
 journal/bugs/1766-short-stop-on-the-line.md has the measurements.
 """
 
@@ -91,7 +91,8 @@ def stopped_on(run: Run, times: list[float], passed_s: list[float], mode: Mode) 
 
 
 def _is_service(road: Road) -> bool:
-    return road.free_m_s <= _SERVICE_M_S and "car" in road.segment.modes and not road.segment.ferry
+    is_minor = road.line.service or road.free_m_s <= _SERVICE_M_S
+    return is_minor and "car" in road.segment.modes and not road.segment.ferry
 
 
 def _is_queue(run: Run, ends_m: list[float], place: int, along: float) -> bool:

@@ -36,6 +36,8 @@ receiver's. Its points are then meant: they weigh more, and none is passed over 
 _PLANNED_WEIGHT_M: Final = 60.0
 FASTEST_M_S: Final = 70.0
 _TURN_ROUND_M: Final = 100.0
+_BANNED_M: Final = 100.0
+"""A banned turn is only dear, since drivers do take them, and maps can be wrong."""
 _OFF_MAP_M: Final = 200.0
 """To leave the map, and again to come back."""
 _OFF_MAP_RATE: Final = 2.5
@@ -214,6 +216,8 @@ class Paths:
         assert road is not None
         for onward in self._roads.after(road):
             cost = end.cost + _TURN_ROUND_M if onward is road.back else end.cost
+            if self._roads.is_banned(road, onward):
+                cost += _BANNED_M
             # A path may join a street a little way from the junction that the map gives it.
             cost += distance(onward.start_x - end.x, onward.start_y - end.y)
             if self._shunned:

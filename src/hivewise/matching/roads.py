@@ -17,8 +17,10 @@ _OTHER_PASS_M: Final = 90.0
 
 
 class Road:
-    def __init__(self, segment: Segment, xs: list[float], ys: list[float], length: float) -> None:
-        self.segment, self.xs, self.ys, self.length = segment, xs, ys, length
+    def __init__(
+        self, segment: Segment, line: Line, xs: list[float], ys: list[float], length: float
+    ) -> None:
+        self.segment, self.line, self.xs, self.ys, self.length = segment, line, xs, ys, length
         self.start_x, self.start_y, self.end_x, self.end_y = xs[0], ys[0], xs[-1], ys[-1]
         self.free_m_s = max(segment.length_m, 0.1) / max(segment.free_flow_s, 0.01)
         self.back: Road | None = None
@@ -89,6 +91,10 @@ class Roads:
             onward = road.onward = self._leaving.setdefault(road.segment.to_node, [])
         return onward
 
+    def is_banned(self, road: Road, onward: Road) -> bool:
+        banned = road.line.banned
+        return bool(banned) and self._mode == "car" and abs(onward.line.ways()[0]) in banned
+
     def near(self, x: float, y: float, reach: float) -> list[Spot]:
         """Of a two-way street, only one direction is given. The other is its `back`."""
         spots: list[Spot] = []
@@ -137,10 +143,10 @@ class Roads:
             length = 0.0
             for n in range(1, len(xs)):
                 length += distance(xs[n] - xs[n - 1], ys[n] - ys[n - 1])
-            road = self._one_way[line.packed] = Road(segment, xs, ys, length)
+            road = self._one_way[line.packed] = Road(segment, line, xs, ys, length)
             self._unindexed.append(road)
         else:
-            road = back.back = Road(segment, back.xs[::-1], back.ys[::-1], back.length)
+            road = back.back = Road(segment, line, back.xs[::-1], back.ys[::-1], back.length)
             road.back = back
         self._leaving.setdefault(segment.from_node, []).append(road)
 

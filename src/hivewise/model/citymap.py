@@ -210,7 +210,8 @@ class CityMap:
         self.lines: Mapping[int, Line] = lines or {}
         """Of every open road, or of none if the map came from a CSV."""
         roads = (spelling(self.segments[id]) for id in sorted(self.segments))
-        self.digest = digest_of(chain(roads, (self.lines[id].packed for id in sorted(self.lines))))
+        drawn = (self.lines[id].spelling() for id in sorted(self.lines))
+        self.digest = digest_of(chain(roads, drawn))
         """Twelve hex digits: equal for the same roads, however a file orders or spells them."""
         self.frame = self.digest
         """Within a register it changes only if the coordinates do, as with a new origin."""

@@ -28,6 +28,18 @@ class Line(msgspec.Struct, frozen=True, array_like=True, gc=False):
     packed: bytes
     """Both directions of a street have the same bytes, so the second compresses to nothing."""
     backward: bool = False
+    service: bool = False
+    """Whether it is a service road. A map of release 0.8.0 says neither this nor the next."""
+    banned: tuple[int, ...] = ()
+    """The ways that a car may not turn into at its end."""
+
+    def fields(self) -> tuple[object, ...]:
+        """As a map has them. A line with no marks keeps its bytes, so an edition leaves it out."""
+        return msgspec.structs.astuple(self)[: 4 if self.service or self.banned else 2]
+
+    def spelling(self) -> bytes:
+        """For a map's digest."""
+        return self.packed + _ENCODE(marks) if (marks := self.fields()[2:]) else self.packed
 
     @classmethod
     def of(

@@ -21,6 +21,7 @@ from hivewise.maps.osm.tags import (
     keys_read,
     kinds_for,
     ramp_of,
+    rule_for_cars,
     stopped_by,
     use_of,
     without,
@@ -73,6 +74,8 @@ class Extract:
         self.crossings: set[int] = set()
         self.barriers: dict[int, set[Mode]] = {}
         """By node: who cannot pass."""
+        self.banned: dict[tuple[int, int], set[int]] = {}
+        """By a way and a node at its end: the ways that a car may not turn into."""
 
     def add(self, id: int, use: Use, nodes: list[_Node], is_whole: bool) -> None:
         if len(nodes := [node for node, _ in groupby(nodes)]) < 2:
@@ -225,7 +228,27 @@ def _read(
                 unread.remove(way.id)
                 if use := ramp_of(tuple((k, v) for k, v in way.tags), modes):
                     add(way, use)
+    _read_bans(file, extract, deleted)
     return extract
+
+
+def _read_bans(file: osmium.io.File, extract: Extract, deleted: set[tuple[str, int]]) -> None:
+    """Of the turns from one way to another at a node."""
+    rules = list[tuple[int, int, int, str]]()
+    for one in _objects(
+        file, osmium.osm.RELATION, osmium.filter.TagFilter(("type", "restriction"))
+    ):
+        refs = {member.role + member.type: member.ref for member in one.members}
+        if refs.keys() >= {"fromw", "vian", "tow"} and ("relation", one.id) not in deleted:
+            rules.append((refs["fromw"], refs["vian"], refs["tow"], rule_for_cars(dict(one.tags))))
+    meeting = {via: set[int]() for _, via, _, _ in rules}
+    for way in extract.ways if rules else ():
+        for node in meeting.keys() & extract.nodes[way.first : way.last + 1]:
+            meeting[node].add(way.id)
+    for start, via, end, rule in rules:
+        if rule in ("no", "only") and end in meeting[via]:
+            banned = {end} if rule == "no" else meeting[via] - {end}
+            extract.banned.setdefault((start, via), set()).update(banned - {start})
 
 
 def _quays(extract: Extract) -> set[int]:

@@ -37,6 +37,7 @@ def roads_of(extract: Extract) -> Iterator[tuple[Segment, Line]]:
         lights = extract.signals_on_paths if is_path else extract.signals
         has_lights = not lights.keys().isdisjoint(nodes)
         opens = any(edge.way.use.opens for edge in street)
+        is_service = all(edge.way.use.is_service for edge in street)
         for backward in (False, True):
             if modes := _modes(extract, street, nodes, backward):
                 hours = [e.length_m / e.way.use.kmh[e.is_against != backward] for e in street]
@@ -53,7 +54,9 @@ def roads_of(extract: Extract) -> Iterator[tuple[Segment, Line]]:
                     street[0].way.use.is_ferry,
                     modes,
                 )
-                yield road, Line(packed, backward)
+                last = street[0 if backward else -1].way.id
+                banned = sorted(map(abs, extract.banned.get((last, nodes[-1]), ())))
+                yield road, Line(packed, backward, is_service, tuple(banned))
             nodes.reverse()
 
 

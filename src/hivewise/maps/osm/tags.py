@@ -80,6 +80,7 @@ class Use(NamedTuple):
     kmh: tuple[float, float]
     rank: Rank
     is_ferry: bool
+    is_service: bool
     opens: bool
     """Whether it is a bridge that opens."""
     crossing_s: float
@@ -119,6 +120,15 @@ def stopped_by(tags: Mapping[str, str]) -> set[Mode]:
 def can_hold_traffic(tags: Mapping[str, str]) -> bool:
     """Whether trains run on this track. A tram passes a crossing in seconds."""
     return tags.get("railway") in _LIVE_TRACKS and not is_out_of_use(tags)
+
+
+def rule_for_cars(tags: Mapping[str, str]) -> str:
+    """Of a turn restriction: no, only, or something else. One for some hours counts for nothing."""
+    is_lifted = "motorcar" in tags.get("except", "") or any(
+        key.endswith(("conditional", "hour_on", "day_on")) for key in tags
+    )
+    rule = tags.get("restriction:motorcar") or tags.get("restriction", "")
+    return "" if is_lifted or rule.endswith("on_red") else rule.partition("_")[0]
 
 
 def is_out_of_use(tags: Mapping[str, str]) -> bool:
@@ -181,6 +191,7 @@ def use_of(pairs: tuple[tuple[str, str], ...], wanted: frozenset[Mode]) -> Use |
         (along, against),
         Rank.STREET if "car" in modes else Rank.PATH if modes else Rank.SERVICE,
         kind == "ferry",
+        kind == "service",
         tags.get("bridge") == "movable",
         _seconds(tags.get("duration", "")) if kind == "ferry" else 0,
     )
