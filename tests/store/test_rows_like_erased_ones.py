@@ -1,6 +1,6 @@
 """An import leaves out the rows that were erased, and stores those that only look like them."""
 
-from datetime import timedelta
+from datetime import date, timedelta
 from itertools import product
 from pathlib import Path
 from random import Random
@@ -319,8 +319,29 @@ def test_what_that_erase_leaves_of_a_trip_with_an_id_says_nothing_of_its_road(st
     for segment in 3, 4:
         start().add([[replace(row(segment, repeat=0), id="a", if_erased="store")]])
         erase(start())
-    left = (data / "erased-sends").read_bytes()
+    left = (data / "erased-on-2027-01-04").read_bytes()
     assert len(left) == 16 and left[:8] == left[8:]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("id", [None, "trip-1"])
+def test_a_week_later_no_hash_is_left_and_its_date_keeps_the_trip_out(start, data, id, restarts):
+    def on(day):
+        if restarts:
+            return start(today=date(2027, 1, day))
+        store.tend(date(2027, 1, day))
+        return store
+
+    (store := start()).add([[trip := Observation(3, MORNING, "rain", 40.0, id)]])
+    erase(store)
+    store = on(10)
+    unsent, later = replace(trip, id=None, seconds=50.0), replace(trip, time=MORNING + timedelta(1))
+    assert store.add([[trip, unsent]])[0] == [Receipt(1, 1, known=[0], erased=[0])]
+    store = on(11)
+    assert not any(path.read_bytes() for path in data.glob("erased*"))
+    assert store.add([[trip]])[0][0].erased == [0]
+    for one in replace(later, id=None), replace(trip, if_erased="store"), row(5):
+        assert store.add([[one]])[0] == STORED
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -148,6 +148,7 @@ class Store:
         stored.set_mode(self._mode)
         stored.adopt(on_disk)
         self._database.accept()
+        stored.erased_rows.note_day(today)
         with suppress(StoreError):  # the next start tries again
             stored.erased_rows.note_map(ids.city, stored.roads.last.frame)
         # A phone goes through all its journeys for each slice, to find their ends anew.
@@ -537,6 +538,7 @@ class Store:
 
     def _review(self, today: date) -> None:
         private, doomed = self._withhold(self.ids)
+        self._stored.erased_rows.note_day(today)
         self._stored.review(
             today,
             lambda s: doomed is None or s in doomed or private(s),

@@ -386,11 +386,11 @@ class Eraser:
             sends = []
         stored.forget_all()
         self._database.destroy()
-        if not wishes.erased:
-            self._controls.drop_fingerprints()
-            stored.erased_rows.forget_rows()
         with suppress(StoreError):  # a disk that was full has the store's room now
             stored.erased_rows.keep_sends(b"".join(sends))
+        if not wishes.erased:
+            self._controls.drop_fingerprints()
+            stored.erased_rows.forget_rows(stored.model.today)
         stored.note_emptied(wishes.emptied, wishes.erased)
 
     def _erasing_again(self) -> _Job:

@@ -13,12 +13,15 @@ Another map may also time more of it, so a ride that is erased whole leaves a ha
 
 An erase of everything removes those, but an app may still retry what it once sent. So a second
 file keeps one hash for each send and each ride. With an id, that hash has no road in it.
+A thief could try every time and road against those. So that erase names the file by its date, and
+it is emptied a week later. From then on the date alone keeps out what an app sends from before it.
 """
 
 import os
 from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from datetime import date
 from functools import lru_cache
 from hashlib import blake2b
 from itertools import product
@@ -39,7 +42,7 @@ from hivewise.node.store.rows.new_map import LastMap, Road, Sighting, unpacked
 from hivewise.node.store.rows.observation import Form, Trip, name_of
 from hivewise.node.store.rows.ride_legs import is_of_ride, stored_leg
 from hivewise.node.store.rows.roads import Roads
-from hivewise.node.store.sqlite.database import explained
+from hivewise.node.store.sqlite.database import StoreError, explained
 from hivewise.pki.disk import sync_file, sync_folder
 
 _MARK_BYTES: Final = 8
@@ -53,6 +56,7 @@ _SPOT: Final = 20
 """A road that has all new ids must lie within one or two of these, or it is another."""
 _APPS_ONLY: Final = 1
 """Flipped in the marks of a source that was erased whole. Its files may then be imported anew."""
+_RETRY_DAYS: Final = 7
 _MOMENT_US: Final = 4_000_000
 _HEAD_BYTES: Final = 4
 """These leave out the label, so that one look passes nearly every other row."""
@@ -69,6 +73,23 @@ class ErasedRows:
         self._keyed = blake2b(key=secret, digest_size=_MARK_BYTES, person=b"erased rows")
         self._marks: _Marks | None = None
         """Once an import has needed them."""
+        self._horizon = 0.0
+        """An app's trips from before this day are left out."""
+
+    def note_day(self, today: date) -> None:
+        """Deletes the hashes that an erase of everything left a week ago."""
+        self._horizon = 0.0
+        with suppress(OSError, ValueError):  # tomorrow or the next start tries again
+            for path in self._dated():
+                day, size = date.fromisoformat(path.name[-10:]), path.stat().st_size
+                if size and (today - day).days >= _RETRY_DAYS:
+                    os.truncate(path, size := 0)
+                    self._marks = None
+                if not size and day < today:
+                    self._horizon = day.toordinal() + 1
+
+    def _dated(self) -> list[Path]:
+        return sorted(self._sends.parent.glob("erased-on-????-??-??"))
 
     def note_map(self, city: CityMap, frame: Frame) -> None:
         """At each start, in case that is the first since 0.8.0. Raises StoreError."""
@@ -145,9 +166,12 @@ class ErasedRows:
         As a stored row does, an erased one takes only one arrival with a label that it lacked.
         `taken` counts those. Raises StoreError.
         """
+        o = arrival.observation
+        if self._horizon and day_of(o.time) < self._horizon and not is_of_file(o):
+            return True
         if not (marks := self._loaded()):
             return False
-        o, forms = arrival.observation, list(forms)
+        forms = list(forms)
         modes, (labels, room) = _modes(o.mode), _sought(o)
         if not is_of_file(o):
             sent = whole_id(name_of(o.source, o.id)) if o.id else (o.source, o.segment)
@@ -193,16 +217,19 @@ class ErasedRows:
         marks = (self._of_trace(name, weather, one) for name in names for one in _modes(mode))
         return any(_count(self._loaded(), mark) for mark in marks)
 
-    def forget_rows(self) -> None:
+    def forget_rows(self, today: date) -> None:
         self._marks = None
         with explained(self._rows):
             self._rows.unlink(missing_ok=True)
             self._former.path.unlink(missing_ok=True)
+            with suppress(OSError, StoreError):  # the erase goes ahead without them
+                self._append(self._sends.with_name(f"erased-on-{today}"), self._sends.read_bytes())
+            self._sends.unlink(missing_ok=True)
 
     def _loaded(self) -> _Marks:
         if self._marks is None:
             marks = _Marks()
-            for path in self._rows, self._sends:
+            for path in self._rows, self._sends, *self._dated():
                 with explained(path), suppress(FileNotFoundError):
                     _add(marks, path.read_bytes())
             self._marks = marks
