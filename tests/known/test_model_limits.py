@@ -16,7 +16,6 @@ from hivewise.api.trips import ask_trip
 from hivewise.lab.world.generate import generate, make_city
 from hivewise.model.confidence import TOLERANCE
 from hivewise.model.consensus import weigh
-from hivewise.model.context import context_of
 from hivewise.model.news import judge
 from hivewise.model.publishing import Model
 from tests.known.issues import known_issue, should
@@ -75,17 +74,6 @@ async def test_a_long_route_in_rain_has_an_interval_that_covers_at_most_84_perce
         inside += trip.low_s <= seconds <= trip.high_s
     assert inside / TRIPS >= 0.77
     should(inside / TRIPS <= 0.84, f"it covers {inside / TRIPS:.1%}")
-
-
-@known_issue("a step does not judge again the roads that came before it (653)")
-def test_the_first_road_of_a_jam_is_known_as_one_before_midnight():
-    model = Model(TODAY)
-    for road in range(3):
-        times = [(DAY - ago, (140 if ago % 5 == 2 else 40) + ago % 3) for ago in range(60)]
-        model.apply(model.learn([(context_of(road, 0), *trip) for trip in times], 1))
-    first, *others = model.estimates.values()
-    assert all(one.jam for one in others)
-    should(first.jam, "it is taken for a light")
 
 
 @known_issue("three trips are rounded by nearly half of such a change (929)")

@@ -107,3 +107,39 @@ def test_each_step_is_judged_as_it_would_be_at_midnight():
         assert not stepped & model.review(TODAY + timedelta(1), 2).cells.keys()
         seen |= {model.cells[context].jam for context in stepped}
     assert seen == {False, True}
+
+
+def a_weekly_jam(road, agos):
+    times = [(DAY - ago, (140 if ago % 5 == 2 else 40) + ago % 3) for ago in agos]
+    return [(context_of(road, SLOT), *trip) for trip in times]
+
+
+@pytest.mark.parametrize("rows", [60, 1])
+def test_the_first_roads_of_a_jam_are_known_as_such_once_the_others_are_imported(rows):
+    model = Model(TODAY)
+    driven = [trip for road in range(3) for trip in a_weekly_jam(road, range(59, -1, -1))]
+    for start in range(0, len(driven), rows):
+        model.apply(model.learn(driven[start : start + rows], 1))
+    assert jams_in(model) == 3
+
+
+def test_but_new_trips_move_no_other_road():
+    model, found = Model(TODAY - timedelta(60)), False
+    for road in range(3):
+        for ago in range(59, -1, -1):
+            model.today = TODAY - timedelta(ago)
+            model.apply(step := model.learn(a_weekly_jam(road, [ago]), 1))
+            assert step.estimates.keys() <= {context_of(road, SLOT)}
+            found = found or bool(jams_in(model))
+    assert found
+
+
+@unless_spared("an import has only the last 16 roads judged again (653)")
+def test_so_are_those_that_come_after_many_roads_with_lights(struck):
+    random, model = Random(1), Model(TODAY)
+    for road in range(100, 160 if struck else 110):
+        times = [(DAY - ago, 40 + 100 * (random.random() < 0.2) + ago % 3) for ago in range(60)]
+        model.apply(model.learn([(context_of(road, SLOT), *trip) for trip in times], 1))
+    for road in range(60):
+        model.apply(model.learn(a_weekly_jam(road, range(60)), 1))
+    should(model.estimates[context_of(0, SLOT)].jam, "its first road is taken for a light")

@@ -40,7 +40,7 @@ from hivewise.model.context import SLOT_BITS, Context, is_coarse, split
 from hivewise.model.dates import in_lull
 from hivewise.model.estimate import Estimate, Figures, Turn, Weekdays
 from hivewise.model.history import CARRIED, TOLD, last_day, trips_of
-from hivewise.model.jams import Days, group_of, is_judged, jammed
+from hivewise.model.jams import Days, found_late, group_of, is_judged, jammed
 from hivewise.model.moments import evidence_of
 from hivewise.model.observation import Observation
 from hivewise.model.posterior import STEP, Evidence
@@ -51,6 +51,7 @@ from hivewise.model.turns import queues_for_a_withheld_exit, turns_of
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
 _GAP_DAYS: Final = (7, 30)
 """Between two trips. A shorter gap never shows that the clock jumped, and a longer always does."""
+_IMPORTED_DAYS: Final = 7
 _MOST_JUDGED: Final = 20_000
 """A model with more cells tests only those with stops for jams. To read all would hold up new
 observations for seconds at each midnight."""
@@ -168,7 +169,7 @@ class Model(Snapshot):
         return model
 
     def learn(self, samples: Iterable[Timed], version: int) -> Publication:
-        cells = self._with(samples)
+        cells = self._with(samples := list(samples))
         judged, slots = self.with_jams({c: cell for c, cell in cells.items() if not cell.waiting})
         cells |= judged
         estimates: dict[Context, Estimate | None] = {}
@@ -182,6 +183,12 @@ class Model(Snapshot):
                 new = self._estimate(context, cell, self.private)
                 if new or before:
                     estimates[context] = new
+        # Only an import does this. A new trip that moved other roads would link a phone's aliases.
+        jams = {group_of(c, x) for c, x in judged.items() if x.jam > self.cells.get(c, EMPTY).jam}
+        if jams and min([one[1] for one in samples]) < self.today.toordinal() - _IMPORTED_DAYS:
+            early = {c: self.cells.get(c) for n in jams for c in slots[n].latest if c not in cells}
+            cells |= (late := found_late(_judged(early, self.private, len(self.cells)), slots))
+            estimates |= {c: self._estimate(c, cell, self.private) for c, cell in late.items()}
         version = version if estimates else self.version
         return Publication(
             version, estimates, {**cells}, self.today, self.prior, self.private, slots
@@ -199,7 +206,7 @@ class Model(Snapshot):
         old = _judged({context: self.cells.get(context) for context in cells}, self.private, size)
         slots = self._days_of({group_of(*one) for one in (*new.items(), *old.items())})
         for context, cell in old.items():
-            slots[group_of(context, cell)].add(cell, -1)
+            slots[group_of(context, cell)].add(context, cell, -1)
         jams = jammed(new, slots)
         return {c: msgspec.structs.replace(cell, jam=c in jams) for c, cell in new.items()}, slots
 
@@ -334,7 +341,7 @@ class Model(Snapshot):
             self._slots |= {slot: Days() for slot in missing}
             near = {c: cell for c, cell in self.cells.items() if group_of(c, cell) in missing}
             for context, cell in _judged(near, self.private, 0).items():
-                self._slots[group_of(context, cell)].add(cell)
+                self._slots[group_of(context, cell)].add(context, cell)
         return {slot: self._slots[slot].copy() for slot in slots}
 
     def _cell_with(self, context: Context, trips: list[Newcomer]) -> Cell:
