@@ -416,8 +416,13 @@ class Depositing:
         more = len(self._unsent) > _SHORT_BACKLOG
         named, self._unnamed = self._unnamed & self._unsent if more else self._unsent, set()
         owns = [(one.zone, self.zones.get(one.zone)) for one, _ in records]
-        news = [zone for zone, own in owns if not own or own.turn.safe or own.turn.rank < ADDS]
+        news = [zone for zone, own in owns if not own or self._is_news(own)]
         return Deposit(LEVEL, records, sorted(named), news, more)
+
+    def _is_news(self, own: Own) -> bool:
+        """What a box sweeps away are mere offers, which no keeper can serve without asking it."""
+        is_sweep = self._host.settings.kind == "fog" and not own.contexts
+        return own.turn.safe or own.turn.rank < (REPLACES if is_sweep else ADDS)
 
     def send_again(self) -> None:
         """Keepers that have given this device up ask it again once they have its records anew."""

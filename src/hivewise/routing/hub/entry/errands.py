@@ -98,7 +98,7 @@ class Errands:
         self._by_ticket = {BOX: self.own}
         self._backlogs, self._round_trip = Backlogs(keepers.of), RoundTrip(host.random)
         self.all: dict[Key, Errand] = {}
-        self._bytes, self._look_at = 0, -inf
+        self._bytes, self._look_at, self._started_at = 0, -inf, host.agenda.now
         self._outboxes: dict[int, Outbox] = {}
         self._shunned_until: dict[int, float] = {}
 
@@ -110,7 +110,7 @@ class Errands:
         client, taken, shed = self._client(link), list[Errand](), list[int]()
         room = receipts.MOST_BYTES - self._bytes - self._intake.bytes
         for record, left_ms in [one for one in deposit.records if one[0].zone in places]:
-            is_news = link is None or record.zone in news
+            is_news = record.zone in news or (link is None and bool(record.offers))
             if room + is_news * receipts.MOST_BYTES > 0:
                 record = self._resealed(record, client)
                 taken.append(Errand(client, record, left_ms / 1000, is_news, now))
@@ -176,16 +176,16 @@ class Errands:
         """Those that have no giver are given one."""
         members, now, own = self._members, self._agenda.now, list[Pending]()
         is_far = members.seating.count > OWN_GIVER_UP_TO and members.seat >= FIRST_LISTED
-        # On a small side stand-ins matter more than links. But a strained hub may only seem to be
-        # on one, and would make that worse by dialling every keeper.
-        has_quorum = self._hearing.spell.lasts(now)
-        is_far &= has_quorum or members.is_strained
+        # On a small side stand-ins matter more than links. But a hub that is strained, or has just
+        # started, may only seem to be on one, and would make that worse by dialling every keeper.
+        is_apart, is_new = not self._hearing.spell.lasts(now), now < self._started_at + PRESENT_S
+        is_far &= not is_apart or is_new or members.is_strained
         zones = [one.record.zone for one in errands if is_far]
         kept = Counter([seat for zone in zones for seat in self._keepers.listed(zone)])
         for one in errands:
             if one.giver < 0 and is_far:
                 one.giver = self._giver_for(one, kept)
-            may_wait = is_far and not has_quorum and now < one.stuck_since + HELD_S
+            may_wait = is_far and (is_apart or is_new) and now < one.stuck_since + HELD_S
             one.handed_at, one.held_at, one.is_wanted = now, -inf, True
             one.told_spread = one.is_taken_over = False
             if one.giver == members.seat or (one.giver < 0 and not may_wait):
