@@ -1,15 +1,16 @@
 """On a long list a keeper gives the receipt. Here every list counts as long."""
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.entry import errands, giving
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.messages import Give, Given, Store
-from hivewise.routing.messages import Carry
+from hivewise.routing.messages import Carry, Deposit, Receipts
 from hivewise.routing.params import GRACE_S
 from tests.deposits.town import ROAD, Town
-from tests.sim.town import any_seed, listen, lose, revoke, vouched_for
+from tests.sim.town import any_seed, listen, lose, revoke, tell, vouched_for
 
 pytestmark = pytest.mark.source
 
@@ -81,6 +82,7 @@ def test_a_receipt_that_is_lost_between_the_boxes_is_given_again():
 
 
 @any_seed
+@pytest.mark.long
 def test_a_zone_is_labelled_while_its_keepers_have_no_time_for_a_first_deposit(monkeypatch, seed):
     town = far_town(seed, confidence=0)
     with monkeypatch.context() as busy:
@@ -148,3 +150,33 @@ def test_a_strained_entry_that_misses_the_others_waits_for_a_giver(monkeypatch):
     mend()
     town.until_receipt("dan")
     assert town.entries[0] not in {by for by, _, _ in letters(said, Store)}
+
+
+@pytest.mark.parametrize("up_to", [0, 12])
+def test_a_deposit_may_have_one_zone_twice(monkeypatch, up_to):
+    monkeypatch.setattr(errands, "OWN_GIVER_UP_TO", up_to)
+    town = far_town()
+    said = listen(town)
+    town.publish("dan", {ROAD: 0.95})
+    town.until_receipt("dan")
+    [deposit] = [one for _, _, one in said if isinstance(one, Deposit)]
+    said.clear()
+    tell(town, "dan", town.entries[0], replace(deposit, records=deposit.records * 2))
+    town.run(1)
+    assert [r.safe for _, _, one in said if isinstance(one, Receipts) for r in one.receipts][-1]
+
+
+def test_a_box_that_has_just_started_waits_for_givers_and_sweeps_last():
+    town = far_town()
+    box, said = town.entries[0], listen(town)
+    town.wipe(box)
+    town.run_until(lambda: town.status(box).shared_s is None, GRACE_S)
+    kept = town.devices[box].router.role.tables.kept
+    stored = {
+        one.head.zone
+        for by, _, store in letters(said, Store)
+        if by == box
+        for one, _ in store.records
+    }
+    given = [about for by, _, give in letters(said, Give) if by == box for about in give.about]
+    assert all(map(kept, stored)) and given and not any(is_news for *_, is_news in given)

@@ -154,7 +154,7 @@ class Errands:
                 one.stuck_since, one.giver = old.stuck_since, old.giver
                 self._drop(old)
             self.all[one.key] = one
-        self._hand(taken)
+        self._hand([one for one in taken if self.all[one.key] is one])  # a zone may come twice
 
     def _drop(self, one: Errand) -> None:
         del self.all[one.key]
