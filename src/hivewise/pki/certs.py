@@ -3,7 +3,6 @@
 from collections.abc import Container, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
-from functools import lru_cache
 from pathlib import Path
 from typing import Final, Self
 
@@ -47,11 +46,6 @@ __all__ = [
 RENEW_WITHIN_S: Final = 30 * DAY_S
 
 
-@lru_cache(maxsize=8)
-def _dates_of(root: x509.Certificate) -> tuple[float, float]:
-    return root.not_valid_before_utc.timestamp(), root.not_valid_after_utc.timestamp()
-
-
 def stamp_files(folder: Path) -> frozenset[tuple[str, int, int]]:
     """Differs after any of the folder's keys, certificates or lists has changed."""
     stamps = set()
@@ -76,6 +70,15 @@ class Credentials:
     hubs: HubList = NO_HUBS
     stamp: frozenset[tuple[str, int, int]] = field(default=frozenset(), compare=False)
     """Of the folder, from before it was read: a file that came later must count as a change."""
+    _dates: dict[str, tuple[float, float]] = field(init=False, compare=False)
+    """Of each authority. They are judged for every question, and a certificate is slow to read."""
+
+    def __post_init__(self) -> None:
+        dates = {
+            name: (root.not_valid_before_utc.timestamp(), root.not_valid_after_utc.timestamp())
+            for name, root in self.authorities.items()
+        }
+        object.__setattr__(self, "_dates", dates)
 
     @classmethod
     def load(cls, folder: Path) -> Self:
@@ -143,7 +146,7 @@ class Credentials:
     @property
     def authorities_expire_at(self) -> float:
         """When the first of them does."""
-        return min([_dates_of(root)[1] for root in self.authorities.values()])
+        return min([last for _, last in self._dates.values()])
 
     def fault(self, identity: Identity, unix_s: float, revoked: Container[int]) -> Fault | None:
         """Judge a certificate whose signature has been checked already."""
@@ -174,7 +177,7 @@ class Credentials:
         return None
 
     def _within_authority(self, identity: Identity) -> Identity:
-        first, last = _dates_of(self.authorities[identity.issuer])
+        first, last = self._dates[identity.issuer]
         if first <= identity.valid_from and identity.expires_at <= last:
             return identity
         return identity._replace(
