@@ -30,8 +30,8 @@ def asking_in(town):
 
 
 def test_two_tries_share_the_hop_limit():
-    tries, _ = begin()
-    tries.plan_second(1, 0.1)
+    tries, _ = begin(budget := Budget(Agenda(0.0)))
+    assert budget.plan(tries.question, 0.4, 1)
     assert tries.question.hops_left + tries.add(1, "f0").hops_left == 8
 
 
@@ -55,7 +55,7 @@ def test_no_second_try_is_planned_just_after_a_hub_was_busy():
     budget = Budget(Agenda(0.0))
     begin(budget)[0].ended(Reply(0, reason="busy"))
     tries, _ = begin(budget)
-    tries.plan_second(1, 0.1)
+    budget.plan(tries.question, 0.4, 1)
     assert tries.question.attempt is None
 
 

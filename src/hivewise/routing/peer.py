@@ -48,13 +48,11 @@ from hivewise.routing.interface import (
     Leg,
     Outcome,
     Status,
-    ask_each,
 )
 from hivewise.routing.params import ENOUGH_HUBS
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.role import QUIET_S, Phone
 from hivewise.routing.ring import FIRST_LISTED, seating_of
-from hivewise.routing.rpc.calls import refusal
 from hivewise.routing.rpc.claims import no_objection
 from hivewise.routing.rpc.neighbour import Neighbour
 
@@ -225,26 +223,32 @@ class Peer:
         exit: int | None = None,
         day: int = 0,
     ) -> None:
-        question = self._asking.question(query_id, context, hop_limit, explain, exit)
-        question.day = day
-        end = self._asking.ending(context, done)
-        if self._last_memory is not None:
-            end(refusal("unavailable"))
-        elif not hop_limit:
-            end(refusal("hop_limit"))
-        else:
-            self.role.ask(question, self._host.agenda.now + deadline_s, end)
+        first = self._asking.question(query_id, context, hop_limit, explain, exit)
+        self._ask(first, [(context, exit, day)], deadline_s, lambda _, outcome: done(outcome))
 
     def ask_many(
         self, first_id: int, legs: Sequence[Leg], deadline_s: float, hop_limit: int,
         done: Callable[[int, Outcome], None],
     ) -> None:  # fmt: skip
+        if legs:
+            first = self._asking.question(first_id, legs[0][0], hop_limit, False, None)
+            self._ask(first, list(legs), deadline_s, done)
+
+    def _ask(
+        self, first: m.Question, wanted: list[Leg], deadline_s: float,
+        done: Callable[[int, Outcome], None],
+    ) -> None:  # fmt: skip
         host, role = self._host, self.role
-        if isinstance(role, Phone) and legs and hop_limit and self._last_memory is None:
-            deadline = host.agenda.now + deadline_s
-            role.ask_many(Legs(host, self._asking, first_id, legs, deadline, hop_limit, done))
+        legs = Legs(host, self._asking, first, wanted, host.agenda.now + deadline_s, done)
+        if self._last_memory is not None:
+            legs.refuse(range(len(wanted)), "unavailable")
+        elif not first.hops_left:
+            legs.refuse(range(len(wanted)), "hop_limit")
+        elif isinstance(role, Phone):
+            role.ask(legs)
         else:
-            ask_each(self, first_id, legs, deadline_s, hop_limit, done)
+            for place in range(len(wanted)):
+                role.ask(legs.question(place), legs.deadline, legs.ending(place))
 
     def set_city(self, city: CityMap) -> None:
         self._host.city = city

@@ -1,10 +1,10 @@
-"""A route's legs. Each is a question of its own, and a `Route` carries many of their first tries.
+"""What an app asks at one time: a route's legs, or a single question, which is a route of one leg.
 
-A leg gets no `Question`, timer or call while all goes well. Wherever it needs more than a keeper's
-plain reply, the node spells it out with `question_of`, and it goes on as a single question.
+A leg gets no `Question`, timer or call of its own while all goes well. Wherever it needs more than
+a keeper's plain reply, the node spells it out with `question_of`.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Final
 
@@ -14,6 +14,7 @@ from hivewise.model.context import SLOT_BITS, SLOT_MASK
 from hivewise.routing.asker.questions import Asking
 from hivewise.routing.interface import Host, Leg, Outcome
 from hivewise.routing.messages import PlacedLeg, Question, Reply
+from hivewise.routing.rpc.calls import refusal
 
 _IDS: Final = (1 << 63) - 1
 
@@ -38,16 +39,17 @@ class Legs:
     """At their asker."""
 
     def __init__(
-        self, host: Host, asking: Asking, first_id: int, legs: Sequence[Leg], deadline: float,
-        hop_limit: int, done: Callable[[int, Outcome], None],
+        self, host: Host, asking: Asking, first: Question, legs: list[Leg], deadline: float,
+        done: Callable[[int, Outcome], None],
     ) -> None:  # fmt: skip
-        self._asking, self._done = asking, done
-        self.all, self.deadline, zone_of = list(legs), deadline, host.city.zone_of
-        self.zones = [zone_of[leg[0] >> SLOT_BITS] for leg in self.all]
-        self._first = asking.question(first_id, self.all[0][0], hop_limit, False, None)
+        self._asking, self._first, self._done = asking, first, done
+        self.all, self.deadline, zone_of = legs, deadline, host.city.zone_of
+        self.zones = [zone_of[leg[0] >> SLOT_BITS] for leg in legs]
+        self.judge: Callable[[Reply], None] | None = None
+        """Adds the asker's own label to each reply."""
         if (observer := host.observer) is not None:
-            for place in range(1, len(self.all)):
-                observer.visited(id_of(first_id, place), None)
+            for place in range(1, len(legs)):
+                observer.visited(id_of(first.id ^ first.salt, place), None)
 
     def common(self, day: int) -> Question:
         return replace(self._first, day=day, witnesses=[], segment=0, slot=0)
@@ -57,10 +59,19 @@ class Legs:
         return place, context >> SLOT_BITS, context & SLOT_MASK, exit
 
     def question(self, place: int) -> Question:
-        return question_of(self.common(self.all[place][2]), self.placed(place))
+        """A new one each time, which the caller may change."""
+        question = question_of(self._first, self.placed(place))
+        question.day, question.witnesses = self.all[place][2], []
+        return question
 
     def ending(self, place: int) -> Callable[[Reply], None]:
         return partial(self.end, place)
 
     def end(self, place: int, reply: Reply) -> None:
+        if (judge := self.judge) is not None:
+            judge(reply)
         self._done(place, self._asking.outcome(self.all[place][0], self.zones[place], reply))
+
+    def refuse(self, places: Iterable[int], reason: str) -> None:
+        for place in places:
+            self.end(place, refusal(reason))

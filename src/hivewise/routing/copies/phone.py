@@ -2,11 +2,11 @@
 
 from collections.abc import Callable
 from functools import partial
-from math import exp, inf
+from math import inf
 from typing import Any, Final
 
 from hivewise.links.wire import Address
-from hivewise.model.context import context_of
+from hivewise.routing.asker.legs import Legs
 from hivewise.routing.copies.messages import Appoint, Copy, Refer, Referral
 from hivewise.routing.copies.volunteer import Volunteer
 from hivewise.routing.interface import Step
@@ -42,7 +42,6 @@ class PhoneCopies:
         self._by_zone: dict[int, list[_Choice]] = {}
         self._links: dict[Address, Neighbour] = {}
         self._shunned: dict[Address, float] = {}
-        self._rate, self._asked_at = 0.0, self._agenda.now
 
     def handlers(self) -> dict[type, Callable[[Neighbour, Any], None]]:
         return {
@@ -68,25 +67,23 @@ class PhoneCopies:
     # Its own questions
 
     def is_referred(self) -> bool:
-        return any(self._agenda.now < choice.until for choice in self._choices.values())
+        now = self._agenda.now
+        return bool(self._choices) and any(now < one.until for one in self._choices.values())
 
-    def ask(
-        self, question: Question, deadline: float, done: Callable[[Reply], None], live: bool
-    ) -> bool:
-        """Returns whether it went to a volunteer. That is its only try."""
-        now, parts = self._agenda.now, self._parts
-        self._rate, self._asked_at = self._rate * exp(self._asked_at - now) + 1, now
-        if not self._choices or self._where.witnesses(now):
+    def ask(self, legs: Legs, place: int, live: bool) -> bool:
+        """Returns whether that leg went to a volunteer. That is its only try."""
+        now, parts, zone = self._agenda.now, self._parts, legs.zones[place]
+        if self._where.witnesses(now):
             return False
-        zone = parts.host.city.zone_of.get(question.segment, -1)
         ways = [(one, self._link(one)) for one in self._by_zone.get(zone, ()) if now < one.until]
         ways = [way for way in ways if way[1] is not None]
         choice, link = parts.host.random.choice(ways) if ways else (None, None)
         if choice is None or link is None:
             return False
-        if live:
-            question.own = parts.expert.answer(context_of(question.segment, question.slot))
-        parts.calls.make(link, question, deadline, partial(self._replied, choice, link, zone, done))
+        question = legs.question(place)
+        question.own = parts.expert.answer(legs.all[place][0]) if live else None
+        done = partial(self._replied, choice, link, zone, legs.ending(place))
+        parts.calls.make(link, question, legs.deadline, done)
         return True
 
     def _replied(
@@ -144,7 +141,7 @@ class PhoneCopies:
             choice.referral, choice.until = referral, now + GRACE_S
             if link is volunteer.hub and referral.keeper == link.member.seat:
                 volunteer.others = Refer([referral])
-            if self._rate * exp(self._asked_at - now) > _EAGER:
+            if self._parts.calls.pace.rate > _EAGER:
                 self._link(choice)
         self._choices = {seat: one for seat, one in self._choices.items() if now < one.until}
         self._links = {address: one for address, one in self._links.items() if one.open}

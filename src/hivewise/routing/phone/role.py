@@ -7,7 +7,6 @@
 """
 
 from collections.abc import Callable
-from functools import partial
 from math import inf
 from typing import Any, Final
 
@@ -26,7 +25,7 @@ from hivewise.routing.greetings import Members, Sync, encode
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.homes import Home, Homes
-from hivewise.routing.phone.routes import Routes
+from hivewise.routing.phone.questions import Questions
 from hivewise.routing.phone.search import TURN_S
 from hivewise.routing.phone.spares import Spares
 from hivewise.routing.phone.urgent_change import Pressing
@@ -86,9 +85,7 @@ class Phone:
         self._lease_s = parts.depositing.longest_s
         self._spares = Spares(parts, self.homes)
         self._pressing = Pressing(parts, self.homes)
-        self._questions = Routes(
-            parts, self.homes, self._spares, self._where, self.ask, self._judge
-        )
+        self._questions = Questions(parts, self.homes, self._spares, self._where)
         self.copies = PhoneCopies(parts, self._where)
         self._timer: Timer | None = self._agenda.at(now, self._tick)
         parts.depositing.on_change = self._soon
@@ -110,28 +107,25 @@ class Phone:
 
     # Questions
 
-    def ask(self, question: m.Question, deadline: float, done: Callable[[m.Reply], None]) -> None:
+    def ask(self, legs: Legs) -> None:
         self._notice_pause()
         was_asking = self._agenda.now <= self._where.active_until
         self._where.asked(self._agenda.now)
-        if deadline <= self._agenda.now:  # it came during a pause, but the phone has still asked
-            done(m.Reply(0, reason="timeout"))
+        places, legs.judge = list(range(len(legs.all))), self._judge
+        if legs.deadline <= self._agenda.now:  # it came during a pause, but has still been asked
+            legs.refuse(places, "timeout")
             return self._soon()
         if not was_asking:
             self._drop_quiet_links()
-        asked = question, deadline, partial(self._replied, done), self._live
-        sent = self.copies.ask(*asked) or self._questions.ask(*asked)
+        self._parts.calls.pace.asked()
+        self._questions.is_live = live = self._live
+        if self.copies.is_referred():
+            places = [place for place in places if not self.copies.ask(legs, place, live)]
+        sent = not places or self._questions.ask(legs, places)
         if not was_asking:
             self._tick()
         elif not sent:
             self._soon()  # once for all the questions of a turn, since a tick tries each again
-
-    def ask_many(self, legs: Legs) -> None:
-        self._questions.ask_many(legs, self._live, not self.copies.is_referred())
-
-    def _replied(self, done: Callable[[m.Reply], None], reply: m.Reply) -> None:
-        self._judge(reply)
-        done(reply)
 
     def _judge(self, reply: m.Reply) -> None:
         self._notice_pause()

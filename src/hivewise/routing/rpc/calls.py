@@ -4,6 +4,7 @@ a silent peer may have passed it on.
 
 from collections.abc import Callable
 from functools import partial
+from math import inf
 from typing import Final
 
 from hivewise.links.agenda import Timer, cancel
@@ -50,6 +51,10 @@ class Call:
         self._is_laden = isinstance(request, Route) and len(request.legs) >= _MANY_LEGS
         self.timer: Timer | None = None
         self.heard: Callable[[Replies], None] | None = None
+        """Is given each leg's reply once. The route's `legs` keep those that have had none."""
+        self.late_at = self._resend_at = inf
+        self.on_late: Callable[[], None] | None = None
+        """Is called at `late_at`, which it may set again. One timer serves that and the resends."""
 
     def send(self) -> None:
         agenda, link, deadline = self._calls.agenda, self.link, self._deadline
@@ -76,7 +81,22 @@ class Call:
         if self._wired:
             wait_s = max(wait_s, _BOX_WAITS_S[self.tries - 1])
         again_at = agenda.now + wait_s + agenda.lag_s if self.tries < _MOST_TRIES else deadline
-        self.timer = agenda.at(min(again_at, deadline), self.send)
+        self._resend_at = min(again_at, deadline)
+        self._wait()
+
+    def _wait(self) -> None:
+        self.timer = self._calls.agenda.at(min(self._resend_at, self.late_at), self._wake)
+
+    def _wake(self) -> None:
+        if self._resend_at <= self.late_at:
+            return self.send()
+        self.late_at = inf
+        try:
+            if self.on_late is not None:
+                self.on_late()
+        finally:
+            if self._calls.pending.get((self.link, self.request.id)) is self:
+                self._wait()
 
 
 class Calls:
@@ -99,23 +119,21 @@ class Calls:
 
         With a `claim`, the request is sent only if the peer grants that.
         """
+        if claim is not None and not (link.session.role == "phone" and asks_unannounced(claim)):
+            done = partial(self._claimed, link, request, deadline, done)
+            request = self.ping_for(claim)
+        if (call := self.prepare(link, request, deadline, done)) is not None:
+            call.send()
+
+    def prepare(
+        self, link: Neighbour, request: Request, deadline: float,
+        done: Callable[[Reply | None], None],
+    ) -> Call | None:  # fmt: skip
+        """As `make`, but the caller must `send` it. With None, `done` will soon be told so."""
         if self.agenda.now >= deadline or not link.open or (link, request.id) in self.pending:
             self.agenda.at(self.agenda.now, partial(done, None))
-        elif claim is None or (link.session.role == "phone" and asks_unannounced(claim)):
-            self._begin(link, request, deadline, done).send()
-        else:
-            claimed = partial(self._claimed, link, request, deadline, done)
-            self._begin(link, self.ping_for(claim), deadline, claimed).send()
-
-    def make_many(
-        self, link: Neighbour, route: Route, deadline: float, heard: Callable[[Replies], None],
-        done: Callable[[Reply | None], None],
-    ) -> None:  # fmt: skip
-        """`heard` is given each leg's reply once. `route.legs` keeps those that have had none."""
-        self.make(link, route, deadline, done)
-        call = self.pending.get((link, route.id))
-        if call is not None and call.request is route:
-            call.heard = heard
+            return None
+        return self._begin(link, request, deadline, done)
 
     def adopt(
         self, link: Neighbour, request: Request, deadline: float,

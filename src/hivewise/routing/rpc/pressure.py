@@ -154,6 +154,15 @@ class Pace:
         self._agenda, self._random = agenda, random.random
         self._hubs: dict[str, _Turns] = {}
         self._crowded_at = -inf
+        self._rate, self._asked_at = 0.0, agenda.now
+
+    @property
+    def rate(self) -> float:
+        """How often its app has asked in about the last second."""
+        return self._rate * exp(self._asked_at - self._agenda.now)
+
+    def asked(self) -> None:
+        self._rate, self._asked_at = self.rate + 1, self._agenda.now
 
     @property
     def overloaded(self) -> bool:

@@ -8,7 +8,6 @@ from typing import Final
 from msgspec.structs import replace
 
 from hivewise.links.agenda import Agenda, Timer, cancel
-from hivewise.links.link import Link
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.messages import Attempt, Question, Reply
 from hivewise.routing.records import confidence_of
@@ -22,9 +21,6 @@ _MOST_SAVED: Final = 100.0
 """Second tries that an asker may make at once. A long route's legs all meet the same dead hub."""
 _EARNED: Final = 0.2
 """By each question. So second tries add at most this share to a lasting overload."""
-_SINCE_S: Final = 0.02
-_HEARD_PATIENCE_S: Final = 0.19
-"""With an entry that has been heard since, a queue is far more likely than a dead keeper."""
 _BUSY_S: Final = 5.0
 _FAR_S: Final = 30.0
 """How long an asker makes only one try, after a hub was busy or a first try ran out of hops."""
@@ -44,11 +40,22 @@ class Budget:
         self._saved = min(self._saved + _EARNED, _MOST_SAVED)
         return self._is_open()
 
+    def plan(self, question: Question, deadline: float, list_number: int) -> bool:
+        """Before the first try is sent, keeps hops back for a second. Returns whether it has."""
+        if not (self.earn() and question.hops_left >= FIRST_HOPS + SECOND_HOPS):
+            return False
+        question.attempt = Attempt(in_ms(deadline - self.agenda.now), list_number)
+        question.hops_left -= SECOND_HOPS
+        return True
+
     def spend(self) -> bool:
         if not self._is_open():
             return False
         self._saved, self.spent = self._saved - 1, self.spent + 1
         return True
+
+    def was_busy(self) -> None:
+        self.close(_BUSY_S)
 
     def close(self, seconds: float) -> None:
         self._closed_until = max(self._closed_until, self.agenda.now + seconds)
@@ -58,42 +65,32 @@ class Budget:
 
 
 class Tries:
-    """Its owner sends `question`, and calls `ended` once for that and for each that it `add`s."""
+    """Its owner sends `question`, and calls `ended` once for that and for each that it `add`s.
+
+    A question that goes on a link needs none unless its first try is late, or fails.
+    """
 
     def __init__(
         self, budget: Budget, question: Question, deadline: float, done: Callable[[Reply], None]
     ) -> None:
         self._budget, self._agenda = budget, budget.agenda
         self.question, self.deadline = question, deadline
-        self.began_at = budget.agenda.now
         self.is_doubtful: Callable[[], bool] | None = None
         """Whether hubs of different sides have had it. No keeper knows of all the tries' relays."""
         self.again: Callable[[], None] | None = None
-        """Begins the second try."""
-        self.entry: Link | None = None
-        """Of the first try, if that went on a link."""
+        """Begins the second try, if one was planned and has yet to be made."""
         self.needs_all = False
         """Whether the answer is labelled unless every side has given its own."""
         self.race: Race | None = None
         self._done: Callable[[Reply], None] | None = done
-        self._out, self._later_hops, self._wants_all, self._has_all = 1, 0, False, True
+        self._out, self._later_hops, self._wants_all, self._has_all = 1, SECOND_HOPS, False, True
         self._best: Reply | None = None
         self._timer: Timer | None = None
 
-    def plan_second(self, list_number: int, patience_s: float) -> None:
-        """Before the first try is sent. `again` is called if that is silent so long, or fails."""
-        now, question = self._agenda.now, self.question
-        if self._budget.earn() and question.hops_left >= FIRST_HOPS + SECOND_HOPS:
-            question.attempt = Attempt(in_ms(self.deadline - now), list_number)
-            question.hops_left -= SECOND_HOPS
-            self._later_hops = SECOND_HOPS
-            self._timer = self._agenda.at(now + patience_s, self._overdue)
-
-    def forget_plan(self) -> None:
-        """The first try could not be sent after all."""
-        cancel(self._timer)
-        self.question.hops_left += self._later_hops
-        self.question.attempt, self._later_hops, self._timer = None, 0, None
+    def await_first(self, patience_s: float, again: Callable[[], None]) -> None:
+        """`again` is called if the first try is silent for so long, or fails."""
+        self.again = again
+        self._timer = self._agenda.at(self._agenda.now + patience_s, self.try_again)
 
     def plan_sides(self, sides: int) -> None:
         """Before the first try is sent. There will be one for each side, and the best wins."""
@@ -109,34 +106,22 @@ class Tries:
         attempt = replace(first, number=number, first_entry=first_entry)
         return replace(self.question, attempt=attempt, hops_left=self._later_hops)
 
-    def _overdue(self) -> None:
-        at, entry = self.began_at + _HEARD_PATIENCE_S, self.entry
-        if (
-            self._agenda.now < at
-            and entry is not None
-            and entry.heard_at > self.began_at + _SINCE_S
-        ):
-            self._timer = self._agenda.at(at, self._try_again)
-        else:
-            self._try_again()
-
-    def _try_again(self) -> None:
-        timer, self._timer = self._timer, None
-        cancel(timer)
-        planned = timer is not None and self._agenda.now < self.deadline
-        if planned and self.again is not None and self._budget.spend():
-            self.again()
+    def try_again(self) -> None:
+        again, self.again = self.again, None
+        cancel(self._timer)
+        if again is not None and self._agenda.now < self.deadline and self._budget.spend():
+            again()
 
     def ended(self, reply: Reply) -> None:
         if reply.reason == "busy":
-            self._budget.close(_BUSY_S)
-        elif reply.reason == "hop_limit" and self._timer is not None:
+            self._budget.was_busy()
+        elif reply.reason == "hop_limit" and self.again is not None:
             self._budget.close(_FAR_S)
         if self._best is None or _worth(reply) > _worth(self._best):
             self._best = reply
         finished = reply.reason not in _UNFINISHED
         if not finished:
-            self._try_again()
+            self.try_again()
         self._out, self._has_all = self._out - 1, self._has_all and finished
         done = self._done
         if done is not None and (not self._out or (finished and not self._wants_all)):

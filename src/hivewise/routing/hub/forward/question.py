@@ -69,9 +69,12 @@ class Serving:
             done = partial(_labelled, done)
         settings, tries = self._host.settings, Tries(self._calls.budget, question, deadline, done)
         kept = self._tables.kept(self._host.city.zone_of.get(question.segment, -1)) is not None
-        if settings.deposit_s and settings.kind == "fog" and not kept:
-            tries.plan_second(self._members.seating.number, _PATIENCE_S + 4 * self._agenda.lag_s)
-            tries.again = partial(self._ask_again, tries)
+        may_try_twice = bool(settings.deposit_s) and settings.kind == "fog" and not kept
+        if may_try_twice and self._calls.budget.plan(
+            question, deadline, self._members.seating.number
+        ):
+            patience_s = _PATIENCE_S + 4 * self._agenda.lag_s
+            tries.await_first(patience_s, partial(self._ask_again, tries))
         self._try(tries, question)
 
     def _ask_again(self, tries: Tries) -> None:

@@ -244,8 +244,12 @@ class Splitting:
         common, legs, share.link = share.taken.common, share.legs, link
         self._serving.forwards += len(legs)
         request = Route(id_of(common.id, legs[0][0]), 0, common, legs, share.askers)
-        heard, ended = partial(self._heard, share), partial(self._ended, share, request)
-        self._calls.make_many(share.link, request, share.taken.visit.deadline, heard, ended)
+        ended = partial(self._ended, share, request)
+        if (
+            call := self._calls.prepare(link, request, share.taken.visit.deadline, ended)
+        ) is not None:
+            call.heard = partial(self._heard, share)
+            call.send()
 
     def _heard(self, share: _Share, replies: Replies) -> None:
         if replies.unusual:
