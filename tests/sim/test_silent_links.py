@@ -32,7 +32,7 @@ def test_an_entry_turns_from_a_keeper_that_owes_a_reply_before_it_is_suspect(see
 
 
 @pytest.mark.long
-def test_a_phone_whose_first_spares_are_dead_calls_only_one_that_has_answered(seed):
+def test_a_phone_whose_first_spares_are_dead_calls_only_two_more(seed):
     town = Town(20, seed=seed, links="none")
     town.run(10)
     town.ask("cat", ROAD)
@@ -40,11 +40,11 @@ def test_a_phone_whose_first_spares_are_dead_calls_only_one_that_has_answered(se
     names = {town.devices[box].address: box for box in town.all_boxes}
     spares = [names[to] for to in cat.router.role._spares.besides(entry.address)]
     road = next(
-        c for c in map(town.context, range(256)) if len({*spares[6:]} & {*town.keepers(c)}) > 1
+        c for c in map(town.context, range(256)) if len({*spares[2:4]} & {*town.keepers(c)}) > 0
     )
     town.publish("ann", {road: 0.8})
     town.run(2)
-    town.kill(entry.name, *spares[:6])
+    town.kill(entry.name, *spares[:2])
     asked = town.ask("cat", road)
     assert asked.node == "ann" and asked.wait_s < 0.2
-    assert len({*spares} & {*cat.router.parts.links.all}) == 1
+    assert len({*spares} & {*cat.router.parts.links.all}) == 2

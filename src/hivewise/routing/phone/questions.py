@@ -45,7 +45,8 @@ _HEARD_PATIENCE_S: Final = 0.19
 """With an entry that has been heard since, a queue is far more likely than a dead keeper."""
 _FIRST_PINGS: Final = 2
 _STEP_S: Final = 0.06
-"""If neither of those spares has answered by then, the likeliest other one is pinged."""
+"""If neither of those spares has answered by then, as many more are pinged. A call costs a box as
+much as ten questions, and when boxes die all their phones call at once."""
 _IN_VAIN_S: Final = 1.0
 """If none has answered they are probably all crowded, and are left alone for this long."""
 _PROMPT_S: Final = 0.002
@@ -305,21 +306,18 @@ class Questions:
         heard: dict[int, Neighbour] = {}
         ping = partial(self._ping, claim, one.tries.deadline, hubs, heard)
         won = partial(self._send_later_try, one, question, first, heard)
-        race = one.tries.race = Race(self.agenda, len(hubs), _STEP_S, ping, won, most_a_step=1)
-        if len(hubs) == 1 or not one.had_link:  # after a radio's waking there is time for one step
+        race = one.tries.race = Race(self.agenda, len(hubs), _STEP_S, ping, won, _FIRST_PINGS)
+        if not one.had_link:  # its radio had to wake, so there is no time for a second step
             race.widen(len(hubs))
-        elif any(map(self._spares.is_alive, hubs)):
-            race.widen(1)
         else:
-            race.widen(_FIRST_PINGS)
-            self._spares.knock(list(hubs))
+            race.widen(1 if any(map(self._spares.is_heard, hubs)) else _FIRST_PINGS)
 
     def _ping(
         self, claim: Claim, deadline: float, hubs: list[Address], heard: dict[int, Neighbour],
         place: int, done: Callable[[Reply | None], None],
     ) -> None:  # fmt: skip
         """`hubs` are those that have not been pinged."""
-        hubs.remove(address := min(hubs, key=self._spares.rank))
+        hubs.remove(address := max(hubs, key=self._spares.is_heard))
         ping = self.calls.ping_for(claim)
         answered = partial(_note_link, heard, place, done)
         if self._stopped:

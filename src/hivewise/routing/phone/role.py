@@ -379,8 +379,6 @@ class Phone:
             self._soon()
 
     def answered(self, address: Address) -> None:
-        if self._spares.takes_answer(address):
-            return
         self.homes.search.answered(address)
         self._pressing.heard(address)
         self.homes.carrying.answered(address)

@@ -1,8 +1,6 @@
 """The boxes that a depositing phone turns to when its entry is silent.
 
 It keeps a ticket for each and no link, so they cost a handshake a week and nothing at rest.
-A call costs a box as much as ten questions, and when boxes die, all their phones call at once.
-So a phone knocks, which costs next to nothing, and calls few but those that have answered.
 """
 
 from math import inf
@@ -20,8 +18,7 @@ SPARES: Final = 10
 _REVIEW_S: Final = 600.0
 """Phones that found the hubs slow also fetch their spares over this long. A crowd that joined
 together would otherwise make all its handshakes as soon as the hubs had room again."""
-_KNOCKED_S: Final = 1.0
-"""For so long the answers to a round of knocks show who is alive."""
+_LATELY_S: Final = 1.0
 _SPREAD: Final = 2654435761
 
 
@@ -35,9 +32,6 @@ class Spares:
         self._drawn_from: tuple[bytes, list[tuple[int, Address]]] = b"", []
         self._review_at = self._resume_at = self._dialled_at = -inf
         self._fetching: Address | None = None
-        self._knocked_at = -inf
-        self._knocked: dict[Address, float] = {}
-        """When each answered."""
 
     def besides(self, entry: Address) -> list[Address]:
         """Those that are thought to be absent come last."""
@@ -46,31 +40,10 @@ class Spares:
         held = max(len(self._held) - (entry in self._held), SPARES)
         return sorted(spares[:held], key=lambda address: hubs[address] in absent)[:SPARES]
 
-    def knock(self, spares: list[Address]) -> None:
-        if self._agenda.now >= self._knocked_at + _KNOCKED_S:
-            self._knocked_at, self._knocked = self._agenda.now, dict.fromkeys(spares, inf)
-            for address in spares:
-                self._links.ping(address)
-
-    def takes_answer(self, address: Address) -> bool:
-        """False if the knock was another part's."""
-        awaited = self._agenda.now < self._knocked_at + _KNOCKED_S
-        if awaited := awaited and self._knocked.get(address) == inf:
-            self._knocked[address] = self._agenda.now
-        return awaited
-
-    def rank(self, address: Address) -> tuple[int, float]:
-        """Lowest for the spare that is likeliest to answer soon."""
-        link, since = self._homes.link_at(address), self._agenda.now - _KNOCKED_S
-        if link is not None and not link.usable:
-            return 3, 0.0
-        if link is not None and link.heard_at > since:
-            return 0, -link.heard_at
-        at = self._knocked.get(address, inf)
-        return (1, at) if since < at < inf else (2, 0.0)
-
-    def is_alive(self, address: Address) -> bool:
-        return self.rank(address)[0] < 2
+    def is_heard(self, address: Address) -> bool:
+        """Whether a spare has lately answered, as for an earlier question. It needs no new call."""
+        link = self._homes.link_at(address)
+        return link is not None and link.usable and self._agenda.now < link.heard_at + _LATELY_S
 
     @property
     def exist(self) -> bool:
