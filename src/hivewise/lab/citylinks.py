@@ -7,6 +7,7 @@ city links with a carrier's habits: a radio that sleeps, and a NAT with another 
 
 from array import array
 from collections.abc import Callable, Hashable
+from hashlib import blake2s
 from math import exp, inf
 from statistics import NormalDist
 from typing import Final, Literal, TypeAlias
@@ -31,6 +32,9 @@ MOBILE_NAT_EXPIRY_S: Final[tuple[float, ...]] = 20.0, 60.0, 60.0, 60.0, 60.0
 PAGING_S: Final = 1.28
 RADIO_WAKE_S: Final = 0.1
 
+_QUEUE_S: Final = 1.0
+"""The most that a modem holds."""
+_HEADER_BYTES: Final = 28
 _DRAWS: Final = 20_000
 _ROUNDING_S: Final = 1e-6
 
@@ -52,6 +56,26 @@ def delay_s(one: Kind, other: Kind, uniform: Callable[[], float]) -> float:
     first = _PHONE_S[int(uniform() * _DRAWS)] if one == "phone" else FOG_S
     second = _PHONE_S[int(uniform() * _DRAWS)] if other == "phone" else FOG_S
     return first + second
+
+
+class Bottleneck:
+    """One direction of a link that has a rate, and whose losses come in bursts."""
+
+    def __init__(self, name: str, kbit_s: float, burst_s: float, burst_share: float) -> None:
+        """It loses all packets for `burst_s` at a time, and for that share of the time."""
+        self._name, self._kbit_s, self._free_at = name, kbit_s, -inf
+        self._burst_s, self._burst_share = burst_s, burst_share
+
+    def delay_s(self, now: float, size: int) -> float:
+        """What it adds to a packet with so many bytes of payload, or `LOST`."""
+        if self._burst_share:
+            luck = blake2s(f"{self._name} {now // self._burst_s}".encode(), digest_size=4).digest()
+            if int.from_bytes(luck) < self._burst_share * 2**32:
+                return LOST
+        if self._free_at > now + _QUEUE_S:
+            return LOST
+        self._free_at = max(self._free_at, now) + (size + _HEADER_BYTES) * 8e-3 / self._kbit_s
+        return self._free_at - now
 
 
 class Radio:

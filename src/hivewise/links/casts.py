@@ -30,7 +30,7 @@ _split: Final = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 class Casts(Stream):
     __slots__ = (
         "_bodies", "_copies_seen", "_copies_sent", "_newest_copy", "_parts", "_parts_of", "_vital",
-        "twice",
+        "came_twice", "twice",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -40,6 +40,8 @@ class Casts(Stream):
         """Whether any of those is more than a new question."""
         self.twice = False
         """Whether each cast is sent in two packets, so that losing one costs no time."""
+        self.came_twice = False
+        """Whether the casts that are being handled were sent so."""
         self._copies_sent = self._copies_seen = self._newest_copy = self._parts_of = 0
         self._parts: dict[int, bytes] | None = None
 
@@ -129,7 +131,11 @@ class Casts(Stream):
 
     def _on_copy(self, payload: bytes, start: int, end: int) -> None:
         if self._is_first_copy(_COPY_FRAME.unpack_from(payload, start)[2]):
-            self._on_casts(payload[start + COPY_BYTES : end])
+            self.came_twice = True
+            try:
+                self._on_casts(payload[start + COPY_BYTES : end])
+            finally:
+                self.came_twice = False
 
     def _on_part(self, payload: bytes, start: int, end: int) -> None:
         _, _, count, place, total = _PART_FRAME.unpack_from(payload, start)

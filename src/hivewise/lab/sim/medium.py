@@ -11,7 +11,7 @@ from ipaddress import IPv4Address
 from random import Random
 from typing import Any, Final, TypeAlias
 
-from hivewise.lab.citylinks import FOG_S, LOST, Links, Nat, Radio, carrier, delay_s
+from hivewise.lab.citylinks import FOG_S, LOST, Bottleneck, Links, Nat, Radio, carrier, delay_s
 from hivewise.lab.citylinks import NAT_EXPIRY_S as NAT_EXPIRY_S
 from hivewise.lab.sim.processor import Processor
 from hivewise.lab.sim.waits import Waits
@@ -45,6 +45,7 @@ class Station:
     __slots__ = (
         "address",
         "alias_key",
+        "bottlenecks",
         "conditions",
         "cut_from",
         "cut_to",
@@ -72,6 +73,8 @@ class Station:
         self.is_old = False
         """Whether it calls hubs as a phone of 0.8.0 does, with bare knocks and no nudges."""
         self.conditions: Conditions | None = None
+        self.bottlenecks: tuple[Bottleneck, Bottleneck] | None = None
+        """Out and in. They keep a queue, so they are for runs in one process."""
         self.radio: Radio | None = None
         self.nat: Nat | None = None
         self.waits: Waits | None = None
@@ -169,6 +172,10 @@ class Medium:
         if receiver is None or (self.drops is not None and self.drops(sender, receiver, payload)):
             return
         arrival = now + (self._flat_s or delay_s(sender.kind, receiver.kind, sender.uniform))
+        if sender.bottlenecks is not None:
+            arrival += sender.bottlenecks[0].delay_s(now, size)
+        if receiver.bottlenecks is not None:
+            arrival += receiver.bottlenecks[1].delay_s(now, size)
         if arrival == LOST:
             return
         packet = (arrival, receiver.index, sender.index, session, number, payload, source, to, size)

@@ -24,7 +24,7 @@ from typing import Any
 import msgspec
 
 from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT
-from hivewise.lab.citylinks import Links, Nat
+from hivewise.lab.citylinks import Bottleneck, Links, Nat
 from hivewise.lab.sim.app import Question, ask
 from hivewise.lab.sim.device import Backup
 from hivewise.lab.sim.medium import Conditions
@@ -445,6 +445,13 @@ class Story:
         """Set these nodes' `Conditions`. With none, they are healthy again."""
         for device in self._named(names):
             device.conditions = Conditions(**conditions) if conditions else None
+
+    def narrow(
+        self, name: str, kbit_s: float, burst_s: float = 0.02, burst_share: float = 0.0
+    ) -> None:
+        """Gives its link a rate, and bursts of loss that hit both ways at once."""
+        out, back = [Bottleneck(name, kbit_s, burst_s, burst_share) for _ in range(2)]
+        self.devices[name].bottlenecks = out, back
 
     def move(self, name: str, address: Address | None = None) -> None:
         self.network.move(self.devices[name], address)

@@ -34,6 +34,7 @@ from hivewise.routing.phone.homes import Home, Homes
 from hivewise.routing.phone.spares import Spares
 from hivewise.routing.rpc.calls import Call, refusal
 from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.pressure import STRAINED
 from hivewise.routing.rpc.tries import Race, Tries
 
 _AT_HUBS_S: Final = 0.02
@@ -54,6 +55,8 @@ _SIDE_HOPS: Final = 2
 """The fewest that are worth giving to another side."""
 _LIST_KNOWN_S: Final = 60.0
 """After so long the hubs may have a new list, and could not tell which keeper is reserved."""
+_SELDOM: Final = 5
+"""Questions a second. A phone that asks less sends each twice: see journal/one-path.md."""
 _LEG_BYTES: Final = 7
 """The most that a leg takes besides its two roads."""
 
@@ -95,6 +98,7 @@ class _Packet:
         if call is not None:
             call.late_at, call.on_late = late_at, self._is_late
             call.heard = None if placed is None else self._heard
+            call.twice = placed is None and self._owner.sends_twice(self._link)
             call.send()
 
     def _open(self) -> list[int]:
@@ -260,6 +264,12 @@ class Questions:
             least_s = max(least_s, _NEW_LINK_PATIENCE_S)
         # The silence is the link's, so what earlier questions have waited counts too.
         return now + max(max(least_s, link.resend_s + _AT_HUBS_S) - link.unheard_s, 0.0)
+
+    def sends_twice(self, link: Neighbour) -> bool:
+        """A lost packet is most of the slowest waits. Only boxes with room are given copies."""
+        pace = self.calls.pace
+        is_seldom = pace.rate < _SELDOM and link.calls < _SELDOM and not pace.overloaded
+        return is_seldom and link.session.role == "fog" and link.load < STRAINED
 
     def _may_try_twice(self) -> bool:
         return self._homes.take_deposits and self._spares.exist and not self._homes.are_slow()

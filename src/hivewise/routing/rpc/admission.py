@@ -29,7 +29,7 @@ class Visit:
         agenda = visits.agenda
         self._visits, self._id, self._began_at, self.link = visits, request.id, agenda.now, link
         self.deadline = agenda.now - agenda.waited_s + min(request.left_ms / 1000, MAX_DEADLINE_S)
-        self.sent = b""
+        self.sent, self._came_twice = b"", link.came_twice
 
     def is_given_up(self) -> bool:
         """By its sender."""
@@ -40,7 +40,8 @@ class Visit:
         reply.held_ms = in_ms(self._visits.agenda.now - self._began_at)
         reply.gap_ms = self._visits.spacing.gap_ms if self.link.member is None else 0
         if self.link.open:
-            self.sent = self.link.cast(reply)
+            twice = self._came_twice and isinstance(reply, Reply) and reply.load < STRAINED
+            self.sent = self.link.cast(reply, twice)
 
 
 class Visits:

@@ -49,6 +49,8 @@ class Call:
         self._wired = calls.is_box and link.session.role == "fog"
         self._queued = link.calls >= _RESENT
         self._is_laden = isinstance(request, Route) and len(request.legs) >= _MANY_LEGS
+        self.twice = False
+        """Whether it first goes in two packets. Its reply then comes in two."""
         self.timer: Timer | None = None
         self.heard: Callable[[Replies], None] | None = None
         """Is given each leg's reply once. The route's `legs` keep those that have had none."""
@@ -69,7 +71,7 @@ class Call:
             spare_s = link.rtt_s + min(link.rtt_s, _JITTER_S)
             self.request.left_ms = in_ms(deadline - agenda.now - spare_s)
             # A peer that is heard is not stalled, so the link is losing packets.
-            link.cast(self.request, self._is_laden and self.tries > 0 and not silent)
+            link.cast(self.request, self._is_laden and not silent if self.tries else self.twice)
         self.sent()
 
     def sent(self) -> None:
