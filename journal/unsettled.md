@@ -32,7 +32,7 @@ These are the shares of answers that were over a fifth out with no label, on eac
 | After | 100% | 100% | 67% | 33% | 6% | 6% | 6% |
 | After a long lull, before and after | 100% | 100% | 67% | 33% | 0 | 0 | 0 |
 
-The third market day went from 100% to none. What is left is [limit 2121](bugs/2121-first-dates-of-a-change.md). With a spread of 0.2, a change by a third hardly stands out, and gains little.
+The third market day went from 100% to none. What is left is [limit 2121](bugs/2121-first-dates-of-a-change.md) and [bug 2160](bugs/2160-later-dates-of-a-change.md). With a spread of 0.2, a change by a third hardly stands out, and gains little.
 
 No time changes, and no answer is lost. An estimate is one byte longer. These are the shares labelled by `python -m bench.model.dates`:
 

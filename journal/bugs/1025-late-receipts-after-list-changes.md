@@ -27,6 +27,6 @@ and the passing story has it ask first. The second cause had neither a proof nor
 And once lists have kept coming for 1.5 s, a hub takes no further one from the operator until 3 s have passed with none. All hubs leave the same gap, since each takes a fellow's list at once. Such a list is late by up to 3 s.
 Holding back every list that follows another within 3 s was built first. It delayed a retirement in two steps, and a box that was stopped meanwhile never took the second.
 
-What a phone that was asleep cannot know is [bug 1210](1210-retired-boxes-count-again.md) and [limit 2080](2080-nobody-remembers-a-settled-list.md).
+What a phone that was asleep cannot know is [bug 1210](1210-retired-boxes-count-again.md) and [bug 2080](2080-nobody-remembers-a-settled-list.md).
 
 **Test.** `tests/deposits/test_remembered_lists.py`, which has both stories that were expected to fail.

@@ -21,6 +21,6 @@ The list, the certificate and the signature are under 3 kB, fetched once.
 
 **What is left.** That word is given only for a list of up to 100 boxes. On a longer one, one phone that knows still gets no other its receipt.
 The same word would mend that, at up to 800 bytes for every phone at every change of the list, which in a large city is daily. That was not built.
-If no device in reach knows, nothing can be done: see [limit 2080](2080-nobody-remembers-a-settled-list.md).
+If no device in reach knows, no word can be had: see [bug 2080](2080-nobody-remembers-a-settled-list.md).
 
 **Test.** `tests/deposits/test_remembered_lists.py`, `tests/secure/test_list.py::test_only_a_listed_box_is_believed_that_a_list_is_settled`, and `tests/deposits/test_lost_disks.py::test_a_list_that_records_a_retirement_as_settled_outlasts_every_disk`. What is left is expected to fail in `tests/known/test_keepers_limits.py`.

@@ -14,8 +14,11 @@
 
 **What failed.** At first the pieces always had it. An independent test found that an ordinary day's share then overrode riders who knew that one half was far quicker.
 
-**What is left.** A milder jam gives the pieces no `now`, and nor does any in an hour of which the box knows nothing. The next independent test got 42 s for 62, with no label.
-The box cannot mend that, since only a keeper knows whether riders have timed the pieces. It could send its usual time with the level, and the keeper scale its consensus by their ratio.
-But a volunteer of 0.7.0 would drop that field, and serve the share that overrode the riders. That was not built.
+**A milder jam** gave the pieces no `now`, and the next independent test got 42 s for 62, with no label. Only a keeper knows whether riders have timed the pieces.
+So the box now sends such a level as a percentage of its published time, for this hour and the next, and the keeper scales its consensus by that. It is filed under a number that is no mode, so older volunteers pass over it.
+No message has a new field. A piece costs up to eight entries where it had none.
 
-**Test.** `tests/now/test_levels.py::test_it_follows_roads_that_are_split_or_joined`, in which the mild jam is expected to fail.
+**What is left.** The pieces have no `now` in an hour and weather that the box has not timed on two days, or in which a day of the week has its own figures. Nor does a mild jam show through a volunteer of 0.8.0.
+With no usual time, the keeper of one piece has the same figures from a jam as from an ordinary day on which the other piece takes most of the time.
+
+**Test.** `tests/now/test_levels.py::test_it_follows_roads_that_are_split_or_joined`. What is left is expected to fail in the test after it.

@@ -38,3 +38,18 @@ Two riders of 15 days, with a correlation of 1, are on time for 87%, since the e
 
 **Also left.** The independent test of the fix found that a road is compared with all the others of its hour. With 40 unrelated roads beside a route of 20, the interval covered 54% again, so the fix will seldom work on a box.
 `tests/model/test_same_days.py::test_roads_say_so_whatever_else_their_expert_times` is expected to fail.
+
+**Attempts at both,** in the commit "Try a second exit, a second bit and comparing roads in pairs". They ran on the real model and route, and changed no message.
+Each cell is on time and covered, in percent, for one expert of 30 days and 20 draws.
+
+| True correlation | 0.2 | 0.5 | 0.7 | 1 |
+| --- | --- | --- | --- | --- |
+| Lights on every road | 90, 81 | 88, 74 | 86, 70 | 83, 64 |
+| With a second bit, for the trips that did not stop | 90, 81 | 91, 82 | 92, 84 | 90, 80 |
+| Among 120 unrelated roads | 95, 79 | 88, 62 | 85, 56 | 82, 50 |
+| Compared with each road that meets it | 95, 79 | 91, 76 | 92, 84 | 89, 78 |
+| The same roads, if each is correlated only with the next | 100, 97 | 98, 89 | 93, 77 | 82, 46 |
+| Compared with each road that meets it | 100, 97 | 99, 96 | 99, 98 | 90, 75 |
+
+The second bit works, for a quarter more work in learning. It needs a field in each cell, answer, deposit, consensus and reply, and is one more mark by which to link a rider's aliases. For an interval on such routes alone, it is not shipped.
+Comparing in pairs trades one wrong interval for another: neighbours can share their days while a route does not, as where queues spill back. It also marks 1.5% of the unrelated roads. Aarhus's routes scored the same with it.

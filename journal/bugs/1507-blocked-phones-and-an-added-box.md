@@ -27,7 +27,10 @@ It remains that any design has such a run. The block can follow the boxes' meeti
 Here it is up to the phone's next check-in if its NAT has forgotten the box, which is 30 s of each minute, or 40 s on some carriers. Only a packet every 20 s would mend this
 seed. That wakes an idle radio three times as often, and an app that the system has frozen cannot send it, so it was not built.
 
-This is [limit 86](86-box-never-heard-of.md). The schedules' excuse for it ends at the first instant in reach of a box that knows, so this seed still fails. The proof has yet to have a second reader.
+This is [limit 86](86-box-never-heard-of.md). The schedules' excuse for it ends at the first instant in reach of a box that knows, so this seed still fails.
+
+**A second reader's verdict.** The runs are alike to every other node, so it holds for a phone that gets no packet in that window. Like limit 86, it takes a label on every answer to be no design, though the promises allow one.
+It does not cover the window's length, which more check-ins would shorten. So this seed has a cost and no proof, and rightly stays open.
 
 **Test.** `test_a_phone_hears_of_a_new_box_as_soon_as_its_entry_does` in `tests/sim/test_stranded_phones.py`.
 `tests/known/test_fresh_schedules.py::test_a_blocked_phone_s_change_reaches_the_box_that_was_added` is expected to fail.

@@ -42,4 +42,6 @@ A recorder that writes every 10 m has 8 to 15% wrong, and loses up to a quarter 
 
 **Cost.** The last column: waits are now and then taken for delays.
 
+**A second reader's verdict.** The proof holds, if the second wait is just before the batch's last place, and the batch spans a junction. It shows that no design has the right time. A design could still leave such legs untimed, at the price of their waits. So this stays open.
+
 **Test.** `tests/rides/test_misleading.py`. What is left is expected to fail in `tests/known/test_wrong_matches.py`.

@@ -26,4 +26,7 @@ No packet that depends on the answer reaches any other box within the grace, so 
 
 Between those figures there is no proof. The rule spends 5 s of the grace on telling such a phone from one that is merely leaving a tunnel, and each second less labels more of those.
 
+**A second reader's verdict.** The case of 10 s at the phone holds. That of a slow box holds too, but costs less than it says: the other boxes can see that one is slow, so they would label only while some box is slow or dead.
+Among thousands of boxes that is always. Neither case reaches down to the delays that the README names, so the bug rightly stays open.
+
 **Test.** `tests/sim/test_pleas.py`. `test_a_phone_that_delay_keeps_out_has_its_label` in `tests/known/test_sick_boxes.py` has the longer delays, and is expected to fail.

@@ -1,8 +1,8 @@
 # 2080. No device in reach remembers that a list was settled
 
-**Status:** limit
+**Status:** open
 
-**Found by:** the repair of [bug 1210](1210-retired-boxes-count-again.md), of which this is the part with a proof
+**Found by:** the repair of [bug 1210](1210-retired-boxes-count-again.md)
 
 **How it showed.** One of two boxes was retired and switched off while every phone slept. The other lost its disk. A phone woke, and its erase got no receipt.
 
@@ -12,8 +12,13 @@
 In both the other boxes then lose their disks, and the phone wakes beside them and erases. The signed lists, the empty disks, the phone's files and all packets on that side are the same.
 The receipt is due in the first run. In the second, the erased answer would follow it.
 
-This takes for granted that the old boxes go on serving sleepers when the rest are dead, as [bug 1600](1600-switched-off-but-only-cut-off.md) does. A second reader accepted the proof for this case. This wording of it has not been checked.
+This takes for granted that the old boxes go on serving sleepers when the rest are dead, as [bug 1600](1600-switched-off-but-only-cut-off.md) does. A second reader accepted the proof for this case.
 
 **What mends it.** `ca publish --fleet` after each change puts the fact in the signed list. Afterwards, `status` on the boxes names the command.
+
+**A third reader's verdict.** The proof fails, just where that of bug 1600 does, so this is open. The two runs do look alike to the phone's side, and the receipt is due in the first.
+But no promise makes the old boxes serve a sleeper in the second. They could label once they have under two thirds, and stop after 3 minutes, and the receipt would then be safe.
+That is the attempt which bug 1600 records, and it loses every sleeper's answers in any such outage. So this is the same trade-off, and both stand or fall together.
+It becomes a limit if the promises say that boxes with over a third go on serving deposits, or that a receipt is not due while no device in reach knows that the earlier list has ended.
 
 **Test.** `tests/known/test_keepers_limits.py::test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_retired` is expected to fail.

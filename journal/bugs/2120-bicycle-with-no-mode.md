@@ -28,4 +28,7 @@ To label it needs a mark in each stored row. To label every untold trip at a cyc
 The node is given nothing but the fixes, so it treats both alike. It could only refuse or label those cars too. A single observation has just a road and a time, so the same holds for it at any pace that a car can have.
 This does not prove that no statistics, such as of speeding up, could do better on average.
 
+**A second reader's verdict.** It holds: the node has only the fixes, and the promises let a ride have no mode. The manual left out a third kind of ride that passes, though the proof has it.
+A cyclist at 24 km/h on streets of 30 is never refused, however far the ride goes. The manual now says so.
+
 **Test.** `tests/rides/test_riding.py`.

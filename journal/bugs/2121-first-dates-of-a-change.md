@@ -21,4 +21,7 @@
 
 A change of under a quarter, or within two deviations of the road's days, or after fewer than seven dates, is not covered by this proof. There it is a matter of odds, and the journal has the labels that looser rules cost. So it is where under a third of the experts have seen the change.
 
+**A second reader's verdict.** Steps 1 and 2 hold, so the first two dates are a limit. Step 3 does not follow from promise 3. That forbids giving away a trip's time, and a bit that says only that two dates stood out gives less than a step does.
+It follows from the checker's rule of three trips, which is our own way of keeping the promise. The manual also listed small changes and few experts under this limit, though the proof leaves them out. All three are now [bug 2160](2160-later-dates-of-a-change.md).
+
 **Test.** `tests/model/test_unsettled.py` asserts the very days of the proof.

@@ -13,7 +13,17 @@ A route also takes up to four legs next to a jam for part of it, if they stop as
 
 **Cost.** The first step with stops in an hour reads that hour's other roads once.
 
-**What failed.** The first few roads have nothing to be compared with, and have no `jam` until their next step or midnight. Judging them again at once would let a trip move other contexts, which [links a phone's aliases](../history.md#the-devices-prior). That was not built.
-A route of those roads alone takes them for lights.
+**The first few roads** have nothing to be compared with. So when an import shows a road to be a jam, the last 16 of its hour are judged again. An import is a step with a trip over a week old.
+New trips still move no other context, which would [link a phone's aliases](../history.md#the-devices-prior). A jam of 20 roads was imported a road at a time, in 30 draws, and a route took the first three:
 
-**Test.** `tests/model/test_known_truth.py`, `tests/store/test_jams.py` and `tests/known/test_stops_of_a_route.py`. The rest is expected to fail in `tests/known/test_model_limits.py`.
+| | Roads with no `jam` | The route's time against one import | At worst |
+| --- | ---: | ---: | ---: |
+| Before | 2.1 | 4.6% | 45% |
+| Judge all the hour's roads again | 0 | 0.4% | 1.9% |
+| **Judge the last 16 again** | 0 | 0.4% | 1.9% |
+
+To judge all makes an import's work grow with the square of its roads.
+
+**What is left.** After dozens of roads with lights, a jam shows only once over 16 of its roads have come. The ones before those wait for their next step, or midnight.
+
+**Test.** `tests/model/test_known_truth.py`, `tests/store/test_jams.py` and `tests/known/test_stops_of_a_route.py`. `tests/model/test_same_days.py` has the first few roads, and what is left is expected to fail there.

@@ -1,6 +1,6 @@
 # 952. Deleted ways, barriers, conditional tags and turn restrictions
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the list of the map reader's limits
 
@@ -12,8 +12,17 @@
 
 **Cost.** A file with deletions is parsed twice. A road with a barrier is split at the next build. The mismatch on Kubička's held-out tracks is the same.
 
-**What failed.** Turn restrictions need a new part of the map's format, which 0.7.0's phones would drop as they rebuild a map. That was not built. In Porto's centre, 77 of 9,717 timed legs end in a turn that a map seven years newer bans. How many were truly driven is not known.
+**Turn restrictions** were thought to need a new part of the map's format. But older nodes pass a road's details on unread, so its line now lists the ways that a car may not turn into.
+Such a turn costs a match 100 m, as turning round does. Porto's taxis were matched to a map of the centre that is seven years newer:
 
-Their lack hardly shows in times. Made-up drives that obey that map's 28 banned turns were matched with fixes 1, 15, 30 and 60 s apart. Of 23,534 timed legs, 62 were over 50% wrong, and one of those was beside a banned turn.
+| Price | None | 100 m | 300 m | Forbidden |
+| --- | ---: | ---: | ---: | ---: |
+| Banned turns taken | 82 | 65 | 16 | 0 |
+| Timed legs | 9,724 | 9,702 | 9,742 | 9,774 |
 
-**Test.** `tests/maps/test_osm.py`. A banned turn is expected to fail in `tests/known/test_wrong_matches.py`.
+Those trips have no true route, so this shows no gain. A turn that the fixes hold on to against 100 m was probably driven, and a higher price would invent a detour for it. Kubička's held-out tracks are matched as before.
+Restrictions through a way, for some hours, against turning round, or for other modes are not read. Such a turn is matched by its fixes alone.
+
+Their lack hardly showed in times. Made-up drives that obey that map's 28 banned turns were matched with fixes 1, 15, 30 and 60 s apart. Of 23,534 timed legs, 62 were over 50% wrong, and one of those was beside a banned turn.
+
+**Test.** `tests/maps/test_osm.py` and `tests/rides/test_banned_turns.py`.

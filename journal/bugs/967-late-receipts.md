@@ -101,3 +101,5 @@ The case against labelling under heavy loss rests on today's rate of packets, an
 **No design brings that to none.** Take a run in which the phone is idle, and one in which it learns a better answer and each packet that it sends in the next 10 s is lost. With 60% of loss and n packets, the second has a chance of 0.6 to the power n.
 Every box has the same inputs in both, and so gives the same reply, which is vouched for in the first. That covers only runs in which nothing arrives. The rule also misses those in which no two pleas arrive 2.75 s apart, and in time.
 It could act on one, but would then label each phone's zones whenever it left a tunnel with a change. So the rate is a choice, and is not proved to be the least.
+
+**A second reader's verdict.** That holds, and claims no more than limit 85. The rest stays open.

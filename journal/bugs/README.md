@@ -634,7 +634,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [949](949-slid-road-passes-to-the-next.md) | A short road that slid along itself gave its trips to the next | fixed |
 | [950](950-old-log-read-in-present-ids.md) | An old log that was never imported is read in the present map's ids | fixed |
 | [951](951-arrive-by-in-porto.md) | `arrive_by` was on time for only 79% of Porto's trips | fixed |
-| [952](952-deleted-ways-were-read.md) | Deleted ways, barriers, conditional tags and turn restrictions | partly fixed |
+| [952](952-deleted-ways-were-read.md) | Deleted ways, barriers, conditional tags and turn restrictions | fixed |
 | [954](954-disks-link-riders.md) | The boxes' disks link riders from home to work | partly fixed |
 | [958](958-withdrawals-show-a-first-stop.md) | Withdrawn roads show where a trip first ended | fixed |
 | [959](959-now-times-a-vehicle.md) | A box's `now` times one vehicle for a reader who knows the others | partly fixed |
@@ -834,10 +834,11 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1940](1940-wiped-boxes-swamp-slow-keepers.md) | Many wiped boxes that return together swamp slow keepers | open |
 | [1941](1941-strained-boxes-put-off-repair.md) | Boxes that stay strained put off the deposits that they need | fixed |
 | [2000](2000-slow-keepers-never-finish-comparing.md) | Slow keepers that have many new records to compare never finish | open |
-| [2080](2080-nobody-remembers-a-settled-list.md) | No device in reach remembers that a list was settled | limit |
+| [2080](2080-nobody-remembers-a-settled-list.md) | No device in reach remembers that a list was settled | open |
 | [2081](2081-a-rollback-with-no-witness.md) | A disk image is rolled back, and no box in reach has a trace of the erase | limit |
 | [2100](2100-brief-overload-labels.md) | A few seconds of overload cost two minutes of labels | open |
 | [2120](2120-bicycle-with-no-mode.md) | A ride by bicycle with no `mode` was stored as a car's | limit |
 | [2121](2121-first-dates-of-a-change.md) | The first days of a change get the earlier time with no label | limit |
 | [2122](2122-old-phone-on-a-market-day.md) | A phone of 0.8.0 gave the usual days' time on a market day | fixed |
 | [2123](2123-batches-that-are-on-time.md) | Batches of fixes gave wrong times even when they came on time | fixed |
+| [2160](2160-later-dates-of-a-change.md) | A change can have no label after its second date | open |

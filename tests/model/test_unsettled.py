@@ -8,6 +8,7 @@ import pytest
 
 from bench.model.dates import MONDAY, WORKING_DAYS, lived
 from hivewise.model.unsettled import unsettled_days
+from tests.known.issues import should, unless_spared
 
 
 def share_wrong(truth_s, days, riders):
@@ -23,6 +24,13 @@ def test_a_change_is_labelled_from_the_first_step_with_two_of_its_dates(since_s,
     """A third of the roads make a step on each day."""
     wrong = share_wrong(lambda n: 120 if n < 30 else since_s, range(30, 40), riders)
     assert wrong == pytest.approx([1, 1, 2 / 3, 1 / 3, *[0] * 6])
+
+
+@unless_spared("a device tells of a change only with a step of three trips (2160)")
+def test_a_change_is_labelled_on_its_third_date(struck):
+    day = 32 if struck else 34
+    wrong = share_wrong(lambda n: 120 if n < 30 else 70, range(day, day + 1), 1)
+    should(not any(wrong), wrong)
 
 
 @pytest.mark.parametrize("riders", [1, 3])

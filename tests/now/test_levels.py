@@ -32,6 +32,7 @@ from hivewise.node.store.store import Store
 from hivewise.routing import messages
 from hivewise.routing.interface import Answer, Outcome
 from hivewise.routing.now import Told, newest
+from tests.known.issues import should, unless_spared
 from tests.model.test_confidence import commuted, trips
 from tests.store.winding import drawn
 
@@ -276,6 +277,22 @@ def test_it_follows_roads_that_are_split_or_joined(box, usual_s, has_own_map, is
     assert usual_s < 100 or now_at_a_keeper(box, piece, 30, "rain") is None
     box.erase(Erasure(ids=[rows[0].id]))
     assert len(timed(box)) == 2 and now_at_a_keeper(box, piece, 30) is None
+
+
+@unless_spared("a box that has no usual time cannot tell a jam from an uneven split (1262)")
+def test_a_split_road_has_it_in_an_hour_that_is_new_to_the_box(box, struck):
+    city = drawn({(0, 4), (4, 8)}, False)
+    box.set_map(city, AppIds(city, city))
+    old = next(road for road in city.segments.values() if road.from_node == 0).segment
+    past = vehicles(old, ago_s=7 * 86400 + 200 + 7200 * struck, count=12)
+    box.add([[replace(one, id=None, seconds=150.0) for one in past], vehicles(old)])
+    source = drawn({(0, 1), (1, 4), (4, 8)}, False)
+    city = build_after(city, source, match_roads(city, source, None, {}))
+    box.set_map(city, AppIds(city, city))
+    while box.is_busy:
+        box.work()
+    piece = next(road for road in city.segments.values() if road.from_node == 0).segment
+    should(now_at_a_keeper(box, piece, 30), "it has no `now`")
 
 
 def now_at_a_keeper(box, road, riders_s, weather="clear"):

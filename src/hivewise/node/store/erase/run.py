@@ -388,9 +388,10 @@ class Eraser:
         self._database.destroy()
         with suppress(StoreError):  # a disk that was full has the store's room now
             stored.erased_rows.keep_sends(b"".join(sends))
+        stored.erased_rows.date_sends(stored.model.today)
         if not wishes.erased:
             self._controls.drop_fingerprints()
-            stored.erased_rows.forget_rows(stored.model.today)
+            stored.erased_rows.forget_rows()
         stored.note_emptied(wishes.emptied, wishes.erased)
 
     def _erasing_again(self) -> _Job:

@@ -217,11 +217,16 @@ class ErasedRows:
         marks = (self._of_trace(name, weather, one) for name in names for one in _modes(mode))
         return any(_count(self._loaded(), mark) for mark in marks)
 
-    def forget_rows(self, today: date) -> None:
+    def forget_rows(self) -> None:
         self._marks = None
         with explained(self._rows):
             self._rows.unlink(missing_ok=True)
             self._former.path.unlink(missing_ok=True)
+
+    def date_sends(self, today: date) -> None:
+        """At an erase of everything, so that `note_day` deletes them."""
+        self._marks = None
+        with explained(self._sends):
             with suppress(OSError, StoreError):  # the erase goes ahead without them
                 self._append(self._sends.with_name(f"erased-on-{today}"), self._sends.read_bytes())
             self._sends.unlink(missing_ok=True)
