@@ -21,12 +21,15 @@ from hivewise.api.outcomes import with_paces
 from hivewise.api.trips import ask_trip
 from hivewise.files.maps import read_map
 from hivewise.files.observations import read_observations
+from hivewise.lab.disk import Disk
 from hivewise.lab.world.generate import generate, make_city
 from hivewise.model.citymap import CityMap
 from hivewise.model.coarse import Coarse, any_hour_of, class_of
 from hivewise.model.context import Context, is_coarse, slot_of, split
 from hivewise.model.publishing import Model
 from hivewise.model.shrinking import pooled_paces
+from hivewise.routing.greetings import encode
+from hivewise.routing.messages import Item
 
 
 class CoarseOracle(Oracle):
@@ -79,6 +82,21 @@ async def commutes(seed: int, shares: Iterable[float] = (0.01, 0.05, 0.25, 1)) -
         await compare(name, CoarseOracle(world.city, models), driven)
 
 
+def deposits(seed: int) -> None:
+    """How far they swell the answers that each generated phone deposits, with its ends hidden."""
+    world, sizes = generate("rush-hour", rate=1, seed=seed), []
+    past = world.observations[world.observations.is_history]
+    for rows, is_box in zip(past.by_device(len(world.devices)), world.is_fog, strict=True):
+        if not is_box:
+            model = Disk.trained(world, world.today, past[rows], rows[:0], b"key", True).model
+            items = {c: Item(*split(c), model.version_of(c), e) for c, e in model.estimates.items()}
+            fine = [item for context, item in items.items() if not is_coarse(context)]
+            sizes.append((len(encode(fine)), len(encode([*items.values()]))))
+    before, after = map(sum, zip(*sizes, strict=True))
+    over = fmean(new > 1.5 * old for old, new in sizes)
+    print(f"seed {seed}: deposits grow by {after / before - 1:.0%}, {over:.1%} by over a half")
+
+
 async def thinned(observations: Path, map_path: Path) -> None:
     city = read_map(map_path)
     rows = list(read_observations(observations, city, dt.UTC))
@@ -111,6 +129,7 @@ async def main() -> None:
     )
     for seed in options.seeds:
         await commutes(seed)
+        deposits(seed)
     if options.observations:
         await thinned(options.observations, options.map)
 

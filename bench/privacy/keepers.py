@@ -19,9 +19,9 @@ from tempfile import TemporaryDirectory
 import numpy as np
 from msgspec import msgpack
 
-from bench.privacy.linking import Piece
+from bench.privacy.linking import Piece, coarse_pace
 from bench.privacy.reader import HOUR_S, Clues, Town, report
-from hivewise.model.context import context_of
+from hivewise.model.context import context_of, is_coarse
 from hivewise.node.runtime.rowfile import RowFile
 from hivewise.routing import saved
 from hivewise.routing.depositor.records import Own
@@ -41,7 +41,7 @@ def stolen(town: Town) -> list[tuple[Piece, saved.Shelved, str]]:
         assert filed is not None
         one = saved.Shelved(unpack(saved.packed_in(filed, key)), filed.until)
         said = {context_of(item.segment, item.slot): item.estimate for item in one.record.items}
-        if said:
+        if said := {context: one for context, one in said.items() if not is_coarse(context)}:
             name = town.story.resolve(one.record.node, min(said))
             legs = {town.legs[context]: estimate for context, estimate in said.items()}
             found.append((Piece(town.riders[name], one.record.zone, legs), one, name))
@@ -91,6 +91,7 @@ def clues_in(town: Town) -> tuple[list[Piece], Clues]:
     clues = {
         "the map and the figures": [],
         "numbers and expiries": [*near(numbers, 1, 60), *near(ends, 1, 60, HOUR_S)],
+        "coarse answers": near([coarse_pace(piece) for piece in pieces], 0, 0.05, 0.1),
         "days": near([mode(item.day for item in row.record.items) for row in rows], 0),
     }
     for habit, a_day in HABITS.items():

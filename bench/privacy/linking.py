@@ -25,13 +25,14 @@ from scipy.spatial.distance import cdist
 from scipy.special import expit
 
 from bench.model.studies import TODAY
-from hivewise.model.citymap import zone_at
+from hivewise.model.citymap import CityMap, Segment, zone_at
+from hivewise.model.coarse import PER, Coarse
 from hivewise.model.confidence import entropy_of
 from hivewise.model.context import Context, context_of, slot_of, split
 from hivewise.model.estimate import Estimate
 from hivewise.model.publishing import Model
 
-SIDE, BLOCK_M, LEG_S = 16, 200, 20
+SIDE, BLOCK_M, LEG_S, FREE_FLOW_S = 16, 200, 20, 15
 HOURS = (8, 17)
 BARS = (-2.0, -1.0, 0.0, 1.0)
 """The least log odds at which two pieces are joined. The observer is credited with its best."""
@@ -83,9 +84,22 @@ def every_field(piece: Piece) -> tuple[list[object], list[float]]:
     return [mode(e.count for e in said), idle, piece.rider.model.prior[0]], similar
 
 
+def coarse_pace(piece: Piece) -> float:
+    """Of its class of road, as a keeper has it. A rider sees only the pool of all of them."""
+    model = piece.rider.model
+    own = [model.estimates[c].seconds for c in model.coarse if split(c)[0] == piece.zone]
+    return fmean(map(log, own or [PER * LEG_S / FREE_FLOW_S / 1.5]))
+
+
+def with_coarse(piece: Piece) -> tuple[list[object], list[float]]:
+    equal, similar = every_field(piece)
+    return [*equal, coarse_pace(piece)], [*similar, coarse_pace(piece)]
+
+
 OBSERVERS: dict[str, Clues] = {
     "the map alone": lambda piece: ([], []),
     "every field": every_field,
+    "those and its coarse answers": with_coarse,
     "those and an exact count": lambda p: ([*every_field(p)[0], p.rider.trips], every_field(p)[1]),
     "a lasting name": lambda piece: ([id(piece.rider)], []),
 }
@@ -122,6 +136,7 @@ def commuters(count: int, random: Random, alike: bool) -> list[Rider]:
         ]
         model = Model.from_history(samples, TODAY, secret=len(riders).to_bytes(4))
         said = {leg: model.estimates[context_for(leg)] for leg in legs}
+        Coarse(model, city_of(legs), tells_hours=False)
         riders.append(Rider(home, work, trips, pace, spread, model, said))
     return riders
 
@@ -130,6 +145,11 @@ def context_for(leg: Leg) -> Context:
     (x, y), (next_x, next_y), evening = leg
     segment = ((x * SIDE + y) * SIDE + next_x) * SIDE + next_y
     return context_of(segment, slot_of("weekday", HOURS[evening], "clear"))
+
+
+def city_of(legs: Iterable[Leg]) -> CityMap:
+    roads = {split(context_for(leg))[0]: leg for leg in legs}
+    return CityMap(Segment(n, 0, 1, *middle_of(leg), 200, FREE_FLOW_S) for n, leg in roads.items())
 
 
 def middle_of(leg: Leg) -> tuple[float, float]:

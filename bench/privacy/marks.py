@@ -30,7 +30,7 @@ from msgspec.structs import replace
 
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment
-from hivewise.model.context import describe_slot, split
+from hivewise.model.context import ANY_HOUR, BY_CLASS, describe_slot, split
 from hivewise.model.observation import Observation
 from hivewise.node.store.learn.freshness import Freshness
 from hivewise.node.store.store import Store
@@ -87,7 +87,12 @@ def offers(
             store.set_private_areas(areas)
             store.add([legs])
             found = map(split, store.snapshot().estimates)
-            return {(segment, describe_slot(slot)[2]) for segment, slot in found}
+            # A road at any hour is on offer too, but names no weather.
+            return {
+                (segment, describe_slot(slot)[2] if slot < ANY_HOUR else "clear")
+                for segment, slot in found
+                if slot < BY_CLASS
+            }
 
 
 def home_in_an_area(radius_m: float, routes: int, random: Random) -> Read:

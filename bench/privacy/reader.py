@@ -24,13 +24,12 @@ import numpy as np
 
 from bench.model.studies import TODAY
 from bench.privacy import linking
-from bench.privacy.linking import HOURS, LEG_S, Leg, Piece, Rider, context_for, middle_of
+from bench.privacy.linking import HOURS, LEG_S, Leg, Piece, Rider, context_for
 from hivewise.lab.sim.app import Question, ask
 from hivewise.lab.sim.network import Device
 from hivewise.lab.sim.story import Story
 from hivewise.model import holdback
 from hivewise.model.aliases import ALIAS_MARK
-from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import SLOT_BITS, Context
 from hivewise.routing.interface import Outcome
 from hivewise.routing.peer import Peer
@@ -54,8 +53,7 @@ class Town:
         riders = linking.commuters(RIDERS, self.random, alike=False)
         self.riders = {f"rider-{n}": rider for n, rider in enumerate(riders)}
         self.legs = {context_for(leg): leg for rider in riders for leg in rider.said}
-        roads = {context >> SLOT_BITS: leg for context, leg in self.legs.items()}
-        self.city = CityMap(Segment(n, 0, 1, *middle_of(leg), 200, 15) for n, leg in roads.items())
+        self.city = linking.city_of(self.legs.values())
         self.story = story = Story(Peer, seed=seed, city=self.city)
         for n in range(boxes):
             self._start(story.fog(f"box-{n}", start=False))
@@ -115,6 +113,17 @@ def overlap(marks: np.ndarray) -> list[np.ndarray]:
     both = marks.astype(float) @ marks.T
     share = both / np.maximum(np.add.outer(both.diagonal(), both.diagonal()) - both, 1)
     return [share, share**4, np.log1p(both)]
+
+
+def coarse_clues(town: Town, pieces: list[Piece]) -> list[np.ndarray]:
+    """It asks about each piece's road at an hour that nobody drives."""
+    roads = [context_for(next(iter(piece.said))) >> SLOT_BITS for piece in pieces]
+    distinct = [town.story.context(road, 3) for road in dict.fromkeys(roads)]
+    told = dict(zip(distinct, town.poll(distinct), strict=True))
+    paces = [told[town.story.context(road, 3)].outcome.paces for road in roads]
+    columns = np.array([(one.kind, one.kind_trips) if one else (0, 0) for one in paces]).T
+    apart = [abs(np.subtract.outer(column, column)) for column in columns]
+    return [*map(np.log1p, apart), *(each == 0 for each in apart)]
 
 
 def network_clues(town: Town, pieces: dict[str, Piece]) -> Clues:
@@ -270,6 +279,7 @@ def main() -> None:
         named = town.sweep()
         pieces = list(named.values())
         clues = {"the map and the figures": [], **network_clues(town, named)}
+        clues["the pooled coarse answers"] = coarse_clues(town, pieces)
         later, moved = working_days(town, pieces, args.days)
         cities.append((pieces, clues | later))
         trips += moved

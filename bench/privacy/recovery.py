@@ -25,7 +25,9 @@ from bench.model import confidence
 from bench.model.confidence import TODAY, Study
 from hivewise.files.observations import read_observations
 from hivewise.model import cells, publishing
-from hivewise.model.context import context_of
+from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.coarse import PER, Coarse
+from hivewise.model.context import ANY_HOUR, DAY_PACE, context_of, slot_of
 from hivewise.model.observation import Sample
 from hivewise.model.posterior import PRIOR_WEIGHT, STEP, Evidence
 from hivewise.model.rounding import TIME_GRID, rounded
@@ -125,6 +127,42 @@ def report_leaks(study: Study, n: int) -> None:
         _row(name, [f"{read(before, after, secrets, n):.0%}" for after in (before, *later)])
 
 
+def at_any_hour(contexts: list[Trips]) -> np.ndarray:
+    """As `Rule.publish`, of roads whose trips are each in another of the day's ordinary hours."""
+    roads = CityMap(Segment(n, 0, 1, 0, 0, 1e6, PER / DAY_PACE) for n in range(len(contexts)))
+    samples = [
+        (context_of(n, slot_of("weekday", 9 + hour, "clear")), TODAY.toordinal(), seconds)
+        for n, trips in enumerate(contexts)
+        for hour, seconds in enumerate(trips)
+    ]
+    model = publishing.Model.from_history(samples, TODAY, roads=roads.segments)
+    Coarse(model, roads, tells_hours=False)
+    answers = (model.estimates[context_of(n, ANY_HOUR)] for n in range(len(contexts)))
+    return np.log([(said.seconds, said.variance) for said in answers])
+
+
+def report_coarse(study: Study) -> None:
+    """The reader is told which of three trips at any hour later shares an hour with two more."""
+    random, roads = Random(1), [trips for trips in study.held_out.values() if len(trips) >= 6]
+    drawn = [random.sample(random.choice(roads), 6) for _ in range(KNOWN + GUESSED)]
+    coarse, six = (at_any_hour([trips[:n] for trips in drawn]) for n in (3, 6))
+    fine, first, stepped = (
+        SHIPPED.publish([trips[part] for trips in drawn])
+        for part in (slice(2, 5), slice(3), slice(6))
+    )
+    print(f"\n### {study.name}: guessed to within {CLOSE:.0%}, with coarse answers\n")
+    for name, before, after, place in (
+        ("a new trip, from two answers by the hour, as in 0.8.0", first, stepped, 3),
+        ("a new trip, from two answers at any hour", coarse, six, 3),
+        ("a trip of an hour, from its answer alone, as in 0.8.0", fine, fine, 4),
+        ("the same, with the coarse answer before it", fine, coarse, 4),
+        ("a trip that is in two answers by the hour, from both, as in 0.8.0", first, stepped, 0),
+        ("the trip that is in a coarse and a fine answer, from both", fine, coarse, 2),
+        ("a trip of the coarse answer alone, from both", coarse, fine, 0),
+    ):
+        print(f"{read(before, after, [trips[place] for trips in drawn], STEP):6.1%}  {name}")
+
+
 def report_costs(study: Study) -> None:
     rows = {name: rule.judge(study) for name, rule in RULES.items()}
     print(f"\n### {study.name}\n")
@@ -149,6 +187,7 @@ def main() -> None:
         samples = [o.sample() for o in read_observations(arguments.observations, None, UTC)]
         studies.append(confidence.dealt(samples, 1.0))
     for study in studies:
+        report_coarse(study)
         for n in (3, 12):
             report_leaks(study, n)
     worlds = map(confidence.from_world, arguments.world)

@@ -106,14 +106,20 @@ async def as_a_line(box: Client, roads: Roads, fixes: list[Fix]) -> Case | None:
     )
 
 
-async def as_legs(box: Client, roads: Roads, fixes: list[Fix]) -> Case | None:
+def timed_row(roads: Roads, fixes: list[Fix]) -> list:
+    """A ride's longest row of timed legs, unless that is very short."""
     found = finished(match_ride(roads, [(f.time.timestamp(), f.lat, f.lon) for f in fixes], "car"))
     rows = (
         list(row) for is_timed, row in groupby(found, lambda leg: bool(leg.seconds)) if is_timed
     )
     legs = max(rows, key=len, default=[])
-    if (free_s := sum(leg.road.free_flow_s for leg in legs)) <= SHORTEST_S:
+    return legs if sum(leg.road.free_flow_s for leg in legs) > SHORTEST_S else []
+
+
+async def as_legs(box: Client, roads: Roads, fixes: list[Fix]) -> Case | None:
+    if not (legs := timed_row(roads, fixes)):
         return None
+    free_s = sum(leg.road.free_flow_s for leg in legs)
     true_s, segments = sum(leg.seconds for leg in legs), [leg.road.segment for leg in legs]
     return await asked(box, moment(legs[0].enters_s), true_s, free_s, segments=segments)
 

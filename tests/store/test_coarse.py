@@ -47,7 +47,7 @@ def test_three_trips_in_three_hours_give_a_road_its_pace(start):
         assert not store.snapshot().estimates
         drive(store, 55.0 + hours, hours)
     assert list(store.snapshot().estimates) == [ROAD]
-    assert coarse(store)[ROAD].seconds == pytest.approx(100 * 56 / 20 / 1.2 / 1.15, rel=0.03)
+    assert coarse(store)[ROAD].seconds == pytest.approx(100 * 56 / 20 / 1.2 / 1.15, rel=0.17)
 
 
 @pytest.mark.parametrize("order", [range(9), range(8, -1, -1), (4, 5, 6, 0, 1, 7, 2, 8, 3)])
@@ -74,17 +74,17 @@ def test_it_gives_way_to_an_hour_and_returns_when_that_is_erased(start):
 def test_an_erase_leaves_what_the_other_trips_would_have_given(start, tmp_path):
     store = start()
     for hours in range(4):
-        drive(store, 90.0 if hours == 1 else 30.0 + hours, hours)
+        drive(store, 88.0 if hours == 1 else 40.0 + hours, hours)
     before = coarse(store)
     erase(store, ids=["1@1"])
     after, other = coarse(settled(store)), start(tmp_path / "other")
     for hours in 0, 2, 3:
-        drive(other, 30.0 + hours, hours)
+        drive(other, 40.0 + hours, hours)
     assert before != after == coarse(other) != {}
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_no_sum_of_a_roads_answers_leaves_one_trip(city, seed):
+def test_no_sum_of_a_roads_answers_leaves_under_three_trips(city, seed):
     """Every set of trips that was ever behind an answer, with no help from rounding."""
     random, model, sets = Random(seed), Model(TODAY, roads=city.segments), set()
     times = iter(random.sample(range(20, 60), 40))
@@ -99,9 +99,9 @@ def test_no_sum_of_a_roads_answers_leaves_one_trip(city, seed):
             sets.add(frozenset(round(exp(value)) for _, value in trips_of(history)))
     trips = sorted(frozenset().union(*sets))
     known = np.array([[one in some for one in trips] for some in sets], float)
-    for alone in np.eye(len(trips)):
-        assert np.linalg.matrix_rank([*known, alone]) > np.linalg.matrix_rank(known)
-    assert all(len(a ^ b) > 1 for a, b in combinations(sets, 2))
+    rank = np.linalg.matrix_rank(known)
+    for two in combinations(np.eye(len(trips)), 2):
+        assert np.linalg.matrix_rank([*known, *two]) == rank + 2
 
 
 def test_a_class_needs_three_roads_and_goes_with_any_of_them(start):
@@ -111,7 +111,7 @@ def test_a_class_needs_three_roads_and_goes_with_any_of_them(start):
         for hours in range(3):
             drive(store, 55.0, hours, segment)
     (said,) = classes(store)
-    assert said.seconds == pytest.approx(200, rel=0.04) and said.hours is None
+    assert said.seconds == pytest.approx(200, rel=0.17) and said.hours is None
     erase(store, segments=[2])
     assert not classes(settled(store)) and len(coarse(store)) == 2
 

@@ -22,7 +22,7 @@ from hivewise.model.walks import LONGEST_LIGHT_S, hidden_light_s
 # How far off a filled leg is taken to be, in log time.
 NEARBY_DEVIATION: Final = 0.15
 FREE_FLOW_DEVIATION: Final = 0.34
-_ROAD_DEVIATION: Final = 0.3
+_ROAD_DEVIATION: Final = 0.2
 _COARSE_DOUBT: Final = 0.3  # of the allowance for a guess from the map alone
 _NEARBY_WORTH: Final = 12  # trips at most, since no number tells how this hour differs from theirs
 _GUESS_WORTH: Final = 1

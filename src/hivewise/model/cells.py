@@ -69,7 +69,7 @@ class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
     lull: Lull | None = None
     unsettled: int = 0
     taken: bytes = b""
-    """Those of its waiting trips that count for its road at any hour. See `threes.py`."""
+    """The one of its waiting trips that counts for its road at any hour. See `threes.py`."""
 
 
 EMPTY: Final = Cell()

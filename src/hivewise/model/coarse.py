@@ -39,7 +39,7 @@ from hivewise.model.paces import pace_of, unhindered_s
 from hivewise.model.posterior import STEP, USUAL_SPREAD, Evidence
 from hivewise.model.publishing import Model, Publication
 from hivewise.model.rhythm import Rhythm, Sample, sample_of
-from hivewise.model.rounding import COUNTS, rounded
+from hivewise.model.rounding import COUNTS
 from hivewise.model.stops import expected_on, mean_s
 from hivewise.model.threes import Waiting, by_the_hour, in_threes, is_few, waiting_on
 
@@ -49,6 +49,9 @@ _EDGES_KMH: Final = (15, 25, 35, 45, 55, 70, 90)
 _FEWEST_ROADS: Final = 3
 """For a class's answer. So those add at most a third to a deposit."""
 _MOST_SAY: Final = 12  # trips' worth that one answer has in a mean
+_ONE_TRIP: Final = (
+    0.96  # over a road's count, its grid. One of its trips is in an hour's answer later
+)
 _GRID: Final = 0.04  # in log time. A finer one would have records sent more often
 
 
@@ -155,15 +158,14 @@ class Coarse:
         taken = [
             (day, c, value) for c, cell in cells.items() for day, value in trips_of(cell.taken)
         ]
-        few = {context: cell for context, cell in cells.items() if is_few(cell)}
+        few = {context: cell.waiting_history for context, cell in cells.items() if is_few(cell)}
         if len(taken) >= STEP and not parts and len(few) == len(cells):
-            trips = sorted([(day, log(PER) + pace) for day, _, pace in _paces(road, taken)])
-            said = _said(rounded(evidence_of(trips, len(trips) + 1)))
+            trips = sorted([(day, pace) for day, _, pace in _paces(road, taken)])
+            said = _rounded(evidence_of(trips, len(trips) + 1).mean, len(trips), _ONE_TRIP)
             whole = _part(said, PER, road)
         if self._rhythms:
             answers = [(one, part.pace) for one, part in parts.items()]
-            trips_in = in_threes(waiting_on(road, few)) if parts else taken
-            hours = sample_of(road, answers, _paces(road, trips_in))
+            hours = sample_of(road, answers, _paces(road, in_threes(waiting_on(road, few))))
         kind = class_of(road, self._city.zone_of[segment], slot)
         return said, _Road(kind, whole, hours) if whole or hours else None
 
@@ -173,7 +175,7 @@ class Coarse:
                 del self._classes[kind]
             return None
         # Most trips take several of its roads, so their counts do not simply add up.
-        said = _rounded((whole := _mean(parts.values())).pace, whole.trips // _FEWEST_ROADS)
+        said = _rounded((whole := _mean(parts.values())).pace / 1000, whole.trips // _FEWEST_ROADS)
         return replace(said, hours=self._hours[((kind & SLOT_MASK) - BY_CLASS) // CLASSES])
 
 
@@ -182,14 +184,12 @@ def _paces(road: Segment, trips: Iterable[Waiting]) -> list[tuple[int, int, floa
     return [(day, c & SLOT_MASK, value - log(_usual_s(road, c))) for day, c, value in trips]
 
 
-def _rounded(pace: int, trips: int) -> Estimate:
-    count, time = COUNTS[bisect_right(COUNTS, trips) - 1], _GRID * round(pace / 1000 / _GRID)
-    return _said(Evidence(count, count, log(PER) + time, (count - 1) * USUAL_SPREAD**2))
-
-
-def _said(evidence: Evidence) -> Estimate:
-    """With no prior and no age, which are the same in all of a phone's zones."""
-    return estimate(evidence, USUAL_SPREAD**2, evidence.day)
+def _rounded(pace: float, trips: int, width: float = 0.0) -> Estimate:
+    """With no spread, prior or age of its own, which would be alike in all of a phone's zones."""
+    count = COUNTS[bisect_right(COUNTS, trips) - 1]
+    grid = max(width / count, _GRID)
+    time, variance = log(PER) + grid * round(pace / grid), USUAL_SPREAD**2
+    return estimate(Evidence(count, count, time, (count - 1) * variance), variance, 0)
 
 
 def _usual_s(road: Segment, context: Context) -> float:

@@ -1,11 +1,10 @@
 """Which trips count for a road at any hour: whole threes, while none of its hours has three.
 
-A three spans at least two of the road's hours, and an hour's answer always holds a trip that is in
-no three. So no sum or difference of a road's answers, past or present, leaves one trip alone.
+Each hour gives one trip at most, so its own answer will hold two that are in no three. Then no sum
+or difference of a road's answers, past or present, leaves fewer than three trips.
 journal/coarse.md has the proof. The cells record what was taken, so a restart changes nothing.
 """
 
-from collections import Counter
 from collections.abc import Mapping
 from typing import TypeAlias
 
@@ -14,7 +13,7 @@ from msgspec.structs import replace
 from hivewise.model.cells import EMPTY, Cell
 from hivewise.model.citymap import Segment
 from hivewise.model.context import SLOT_BITS, SLOT_MASK, SLOTS_A_MODE, Context
-from hivewise.model.history import TOLD, Trip, packed, trips_of
+from hivewise.model.history import TOLD, Trip, trips_of
 from hivewise.model.moments import is_a_step
 from hivewise.model.posterior import STEP
 from hivewise.model.walks import may_be_walked
@@ -45,23 +44,22 @@ def with_threes(
             found |= {c: replace(cell, taken=b"") for c, cell in cells.items() if cell.taken}
         elif (road := roads.get(contexts.start >> SLOT_BITS)) is not None:
             old = [(day, c, one) for c, cell in cells.items() for day, one in trips_of(cell.taken)]
-            new = in_threes([*(Counter(waiting_on(road, cells)) - Counter(old)).elements()])
+            firsts = {c: cell.waiting_history[:8] for c, cell in cells.items() if not cell.taken}
+            new = in_threes(waiting_on(road, firsts))
             if new and (not old or is_a_step(_plain(old), _plain(old + new))):
-                for context in {context for _, context, _ in new}:
-                    own = _plain([trip for trip in old + new if trip[1] == context])
-                    found[context] = replace(cells[context], taken=packed(own))
+                found |= {c: replace(cells[c], taken=firsts[c]) for _, c, _ in new}
     return found
 
 
-def waiting_on(road: Segment, cells: Mapping[Context, Cell]) -> list[Waiting]:
+def waiting_on(road: Segment, histories: Mapping[Context, bytes]) -> list[Waiting]:
     """A slow trip with no mode may be a walk, and so few trips cannot tell."""
     return [
         (day, context, value)
-        for context, cell in cells.items()
-        for day, value in trips_of(cell.waiting_history)
+        for context, history in histories.items()
+        for day, value in trips_of(history)
         if context & SLOT_MASK >= SLOTS_A_MODE
         or not may_be_walked(road, value)
-        or (day, value) in trips_of(cell.waiting_history, TOLD, TOLD)
+        or (day, value) in trips_of(history, TOLD, TOLD)
     ]
 
 
