@@ -30,6 +30,12 @@ _LONGEST_WAIT_S: Final = 0.35
 """On a link that is slower, a resend that waited for the round trip would come too late."""
 _MANY_LEGS: Final = 5
 """A packet that holds so many questions is resent sooner, and twice, which costs more traffic."""
+_BURST: Final = 16
+"""The replies to so many requests, or to one with many legs, may queue on a phone's link."""
+_FLOW_S: Final = 0.05
+"""While they keep coming this often, none is overdue. It is a full packet's time at 200 kbit/s."""
+_TOGETHER_S: Final = 0.02
+"""A reply to a request that began later than this has overtaken, and so shows a loss."""
 _SLOW_S: Final = 0.2
 _LEARNING: Final = 0.1
 
@@ -49,6 +55,8 @@ class Call:
         self._wired = calls.is_box and link.session.role == "fog"
         self._queued = link.calls >= _RESENT
         self._is_laden = isinstance(request, Route) and len(request.legs) >= _MANY_LEGS
+        if not calls.is_box and (self._is_laden or link.calls >= _BURST):
+            link.burst_at = self.began_at
         self.twice = False
         """Whether it first goes in two packets. Its reply then comes in two."""
         self.timer: Timer | None = None
@@ -90,6 +98,11 @@ class Call:
         self.timer = self._calls.agenda.at(min(self._resend_at, self.late_at), self._wake)
 
     def _wake(self) -> None:
+        agenda, link = self._calls.agenda, self.link
+        until = min(link.flowed_at + _FLOW_S, self._deadline)
+        if agenda.now < until and link.flowed_for <= self.began_at + _TOGETHER_S:
+            self.timed, self.timer = False, agenda.at(until, self._wake)
+            return
         if self._resend_at <= self.late_at:
             return self.send()
         self.late_at = inf
@@ -196,6 +209,8 @@ class Calls:
     def _learn(self, call: Call, reply: Response) -> None:
         if not isinstance(call.request, Ping):
             call.link.told_load(reply.load)
+        if call.began_at <= call.link.burst_at:
+            call.link.flowed_at, call.link.flowed_for = self.agenda.now, call.began_at
         if call.timed:  # after a resend too, or a link that has slowed would never be measured
             call.link.measured(max(self.agenda.now - call.began_at - reply.held_ms / 1000, 0.0))
 
@@ -210,6 +225,8 @@ class Calls:
         """A phone also minds a box whose link is slow or lossy, since it can choose another."""
         if reply is None or self.is_box or call.link.session.role != "fog":
             return float(reply is None)
+        if call.link.flowed_at >= call.began_at:  # the wait was the phone's own queue
+            return 0.0
         on_link_s = self.agenda.now - call.began_at - reply.held_ms / 1000
         resent_s = call.link.resend_s + call.link.rtt_s / 2
         return 0.5 * (on_link_s > min(max(resent_s, call.link.usual_rtt_s), _SLOW_S))
