@@ -10,6 +10,7 @@ tests/deposits/test_wire.py keeps sample bytes. Confidences are whole thousandth
 durations, since no two clocks agree. No message can carry an observation.
 """
 
+import zlib
 from collections.abc import Iterator
 from typing import Annotated, Final, TypeAlias
 
@@ -406,6 +407,8 @@ class Route(Request, tag=74):
     legs: list[PlacedLeg]
     askers: dict[Zone, str] | None = None
     """Only from an entry to a keeper: the asker's alias in each of the legs' zones."""
+    packs: bool = False
+    """Whether its `Replies` may be `packed`."""
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
         return self.common.disclosures()
@@ -422,9 +425,30 @@ class Replies(Response, tag=75):
     unusual: list[Count] = []
     """The places of those that an entry must read. It passes the others on as they are."""
     gap_ms: Milliseconds = 0
+    packed: bytes = b""
+    """In place of `bodies`: that list, encoded and then deflated (RFC 1951)."""
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
-        return (told for body in self.bodies for told in read(body).disclosures())
+        bodies = self.bodies or unpack(self.packed)
+        return (told for body in bodies for told in read(body).disclosures())
+
+
+MOST_UNPACKED: Final = 8192
+_decode_bodies: Final = msgspec.msgpack.Decoder(list[bytes]).decode
+
+
+def pack(bodies: list[bytes]) -> bytes:
+    """With a small window and table, since zlib spends most of its time on clearing them."""
+    packer = zlib.compressobj(1, zlib.DEFLATED, -12, 5)
+    return packer.compress(msgspec.msgpack.encode(bodies)) + packer.flush()
+
+
+def unpack(packed: bytes) -> list[bytes]:
+    """Empty if it is damaged or too long."""
+    try:
+        return _decode_bodies(zlib.decompressobj(-15).decompress(packed, MOST_UNPACKED))
+    except (zlib.error, *UNREADABLE):
+        return []
 
 
 _decode_reply: Final = msgspec.msgpack.Decoder(Reply).decode

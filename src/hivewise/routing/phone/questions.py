@@ -57,6 +57,8 @@ _LIST_KNOWN_S: Final = 60.0
 """After so long the hubs may have a new list, and could not tell which keeper is reserved."""
 _SELDOM: Final = 5
 """Questions a second. A phone that asks less sends each twice: see journal/one-path.md."""
+_PACKED_LEGS: Final = 32
+"""The replies to a shorter route cross a slow link in time, and packing costs the hubs work."""
 _LEG_BYTES: Final = 7
 """The most that a leg takes besides its two roads."""
 
@@ -92,6 +94,7 @@ class _Packet:
     def send(self, placed: list[PlacedLeg] | None, late_at: float) -> None:
         if placed is not None:
             self._route = Route(id_of(self._question.id, self._place), 0, self._question, placed)
+            self._route.packs = len(self._legs.all) >= _PACKED_LEGS
         request = self._question if self._route is None else self._route
         calls = self._owner.calls
         call = self._call = calls.prepare(self._link, request, self._legs.deadline, self._ended)

@@ -10,7 +10,7 @@ from typing import Final
 from hivewise.links.agenda import Timer, cancel
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Claim, Ping, Replies, Reply, Request, Response, Route
+from hivewise.routing.messages import Claim, Ping, Replies, Reply, Request, Response, Route, unpack
 from hivewise.routing.rpc.claims import Claims, asks_unannounced, is_granted
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.pressure import Pace
@@ -34,6 +34,8 @@ _BURST: Final = 16
 """The replies to so many requests, or to one with many legs, may queue on a phone's link."""
 _FLOW_S: Final = 0.05
 """While they keep coming this often, none is overdue. It is a full packet's time at 200 kbit/s."""
+_LEG_S: Final = 0.001
+"""What each leg adds on such a link, until the first packet of replies has come."""
 _TOGETHER_S: Final = 0.02
 """A reply to a request that began later than this has overtaken, and so shows a loss."""
 _SLOW_S: Final = 0.2
@@ -54,9 +56,11 @@ class Call:
         self.began_at, self.tries, self.timed = calls.agenda.now, 0, True
         self._wired = calls.is_box and link.session.role == "fog"
         self._queued = link.calls >= _RESENT
-        self._is_laden = isinstance(request, Route) and len(request.legs) >= _MANY_LEGS
+        legs = len(request.legs) if isinstance(request, Route) else 1
+        self._is_laden, self._first_reply_at = legs >= _MANY_LEGS, -inf
         if not calls.is_box and (self._is_laden or link.calls >= _BURST):
             link.burst_at = self.began_at
+            self._first_reply_at = self.began_at + link.rtt_s + _LEG_S * legs
         self.twice = False
         """Whether it first goes in two packets. Its reply then comes in two."""
         self.timer: Timer | None = None
@@ -99,8 +103,9 @@ class Call:
 
     def _wake(self) -> None:
         agenda, link = self._calls.agenda, self.link
-        until = min(link.flowed_at + _FLOW_S, self._deadline)
-        if agenda.now < until and link.flowed_for <= self.began_at + _TOGETHER_S:
+        flows = link.flowed_for - _TOGETHER_S <= self.began_at < link.flowed_at
+        until = min(link.flowed_at + _FLOW_S if flows else self._first_reply_at, self._deadline)
+        if agenda.now < until:
             self.timed, self.timer = False, agenda.at(until, self._wake)
             return
         if self._resend_at <= self.late_at:
@@ -190,18 +195,23 @@ class Calls:
 
     def on_replies(self, link: Neighbour, replies: Replies) -> None:
         call = self.pending.get((link, replies.id))
-        if call is None or call.heard is None or len(replies.places) != len(replies.bodies):
+        if call is None or call.heard is None:
             return
         route, places = call.request, set(replies.places)
         assert isinstance(route, Route)
+        left = [leg for leg in route.legs if leg[0] not in places]
+        repeats = len(route.legs) - len(left) < len(replies.places)
+        # An entry passes the usual ones on as they are.
+        if replies.packed and (route.askers is None or replies.unusual or repeats):
+            replies.bodies, replies.packed = unpack(replies.packed), b""
+        if not replies.packed and len(replies.places) != len(replies.bodies):
+            return
         self._learn(call, replies)
-        call.timed = False
-        legs = route.legs
-        route.legs = [leg for leg in legs if leg[0] not in places]
-        if len(legs) - len(route.legs) < len(replies.places):  # some have come before
+        if repeats:
             bodies = dict(zip(replies.places, replies.bodies, strict=True))
-            replies.places = list({leg[0]: None for leg in legs if leg[0] in places})
+            replies.places = list({leg[0]: None for leg in route.legs if leg[0] in places})
             replies.bodies = [bodies[place] for place in replies.places]
+        route.legs, call.timed = left, False
         call.heard(replies)
         if not route.legs and (link, route.id) in self.pending:
             self.end(call, Reply(0, held_ms=replies.held_ms))

@@ -18,7 +18,16 @@ from hivewise.routing.hub.forward.question import LEAST_TO_ASK, Serving
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Passed
 from hivewise.routing.hub.placement.next_hop import Ways
-from hivewise.routing.messages import ROUTE_BYTES, Claim, PlacedLeg, Replies, Reply, Route, read
+from hivewise.routing.messages import (
+    ROUTE_BYTES,
+    Claim,
+    PlacedLeg,
+    Replies,
+    Reply,
+    Route,
+    pack,
+    read,
+)
 from hivewise.routing.parts import Parts
 from hivewise.routing.records import register_of
 from hivewise.routing.rpc.admission import Visit
@@ -29,6 +38,8 @@ from hivewise.routing.rpc.pressure import NEW, PASSED_ON
 
 _BESIDE_BODY: Final = 9
 """The most bytes that a leg's place and framing add to its reply."""
+_PACKING: Final = 3
+"""Replies are first packed in the hope that they shrink so many times."""
 
 
 class _Taken:
@@ -36,7 +47,7 @@ class _Taken:
 
     def __init__(self, visit: Visit, route: Route) -> None:
         self.visit, self.id, self.common = visit, route.id, route.common
-        self.askers = route.askers
+        self.askers, self.packs = route.askers, route.packs
         self.gathering = True
         """Whether more replies may be ready in this turn."""
         self._places: list[int] = []
@@ -65,14 +76,27 @@ class _Taken:
     def flush(self) -> None:
         places, bodies, unusual = self._places, self._bodies, self._unusual
         self._places, self._bodies, self._unusual, self.gathering = [], [], [], False
-        start = size = 0
-        for end, body in enumerate(bodies, 1):
-            size += len(body) + _BESIDE_BODY
-            if end == len(bodies) or size + len(bodies[end]) > ROUTE_BYTES:
-                some = places[start:end]
-                odd = [place for place in unusual if place in some]
-                self.send(Replies(0, 0, 0, some, bodies[start:end], [], odd))
-                start, size = end, 0
+        self.send_all(places, bodies, unusual, [])
+
+    def send_all(
+        self, places: list[int], bodies: list[bytes], unusual: list[int], reached: list[str]
+    ) -> None:
+        """In as few messages as each fit a packet."""
+        start, room = 0, _PACKING * ROUTE_BYTES if self.packs else ROUTE_BYTES
+        while start < len(bodies):
+            end, size = start + 1, len(bodies[start]) + _BESIDE_BODY
+            while end < len(bodies) and (size := size + len(bodies[end]) + _BESIDE_BODY) <= room:
+                end += 1
+            some = places[start:end]
+            odd = [place for place in unusual if place in some]
+            replies = Replies(0, 0, 0, some, bodies[start:end], reached, odd)
+            if self.packs and len(some) > 1:
+                replies.bodies, replies.packed = [], pack(replies.bodies)
+                if len(replies.packed) + 3 * (len(some) + len(odd)) > ROUTE_BYTES:
+                    room = room * 3 // 4
+                    continue
+            self.send(replies)
+            start = end
 
     def send(self, replies: Replies) -> None:
         self.visit.reply(replies)
@@ -243,24 +267,24 @@ class Splitting:
     def _forward(self, share: _Share, link: Neighbour) -> None:
         common, legs, share.link = share.taken.common, share.legs, link
         self._serving.forwards += len(legs)
-        request = Route(id_of(common.id, legs[0][0]), 0, common, legs, share.askers)
+        request = Route(
+            id_of(common.id, legs[0][0]), 0, common, legs, share.askers, share.taken.packs
+        )
         ended = partial(self._ended, share, request)
-        if (
-            call := self._calls.prepare(link, request, share.taken.visit.deadline, ended)
-        ) is not None:
+        call = self._calls.prepare(link, request, share.taken.visit.deadline, ended)
+        if call is not None:
             call.heard = partial(self._heard, share)
             call.send()
 
     def _heard(self, share: _Share, replies: Replies) -> None:
-        if replies.unusual:
-            bodies = dict(zip(replies.places, replies.bodies, strict=True))
-            for leg in share.legs:
-                if leg[0] in replies.unusual and leg[0] in bodies:
-                    self._go_on(share, leg, read(bodies.pop(leg[0])))
-            replies = Replies(0, 0, 0, list(bodies), list(bodies.values()))
-        if replies.places:
+        if replies.packed:
             replies.reached = [share.link.name]
-            share.taken.send(replies)
+            return share.taken.send(replies)
+        bodies = dict(zip(replies.places, replies.bodies, strict=True))
+        for leg in share.legs:
+            if leg[0] in replies.unusual and leg[0] in bodies:
+                self._go_on(share, leg, read(bodies.pop(leg[0])))
+        share.taken.send_all(list(bodies), list(bodies.values()), [], [share.link.name])
 
     def _ended(self, share: _Share, request: Route, last: Reply | None) -> None:
         share.taken.gathering = True
