@@ -1,6 +1,6 @@
 # 2000. Slow keepers that have many new records to compare never finish
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** `test_boxes_that_were_six_times_slower_for_ten_seconds_are_back_within_twenty`, when new heartbeats moved the moment of its keepers' pulls
 
@@ -8,6 +8,11 @@
 With ten seconds at a sixth of that speed as well, they answered 10% after 45 s. The code before the new heartbeats does the same, for two of four starting times a second apart.
 
 **Cause.** Each keeper pulls from all 19 fellows at once, and each reply names 16 kB of records. That is about 5 s of work. A box drops packets that have waited a second, so pages are lost and asked for again: 35 kB a second goes on being sent.
+
+**Fix.** Each fellow is pulled at its own moment in the 4 s, so no pull is later than before. For all four starting times, 91 to 98% are then answered 20 to 30 s after the slowdown.
+At rest, the same boxes answered 92% in their first 5 s when all pulls came together, and now answer all.
+
+**What is left.** The work is the same. While it lasts a third or less are answered, now at every starting time, and only 50 to 78% from 10 to 20 s after the slowdown.
 
 **What failed.** These were answered 20 to 30 s after the slowdown, for the two starting times that fail.
 

@@ -833,7 +833,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1920](1920-other-delays-that-keep-a-phone-out.md) | A phone that delay keeps from every box can be missed with no label | partly fixed |
 | [1940](1940-wiped-boxes-swamp-slow-keepers.md) | Many wiped boxes that return together swamp slow keepers | open |
 | [1941](1941-strained-boxes-put-off-repair.md) | Boxes that stay strained put off the deposits that they need | fixed |
-| [2000](2000-slow-keepers-never-finish-comparing.md) | Slow keepers that have many new records to compare never finish | open |
+| [2000](2000-slow-keepers-never-finish-comparing.md) | Slow keepers that have many new records to compare never finish | partly fixed |
 | [2080](2080-nobody-remembers-a-settled-list.md) | No device in reach remembers that a list was settled | open |
 | [2081](2081-a-rollback-with-no-witness.md) | A disk image is rolled back, and no box in reach has a trace of the erase | limit |
 | [2100](2100-brief-overload-labels.md) | A few seconds of overload cost two minutes of labels | open |

@@ -6,6 +6,7 @@ from math import inf
 from typing import Final
 
 from hivewise.links.stream import WINDOW
+from hivewise.model.citymap import LINE
 from hivewise.routing.clock import OWN
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.membership.view import Membership
@@ -19,7 +20,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.origin import Origin
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.revisions import revision_of
-from hivewise.routing.ring import FIRST_LISTED, NOTHING
+from hivewise.routing.ring import FIRST_LISTED, NOTHING, place_of
 from hivewise.routing.rpc.neighbours import FOG_WINDOW
 from hivewise.routing.rule import SETTLE_S, Hearing
 
@@ -119,6 +120,9 @@ class Merging:
         for seat in sorted(seats, key=lambda seat: self._fellow(seat).pulled_at):
             fellow = self._fellow(seat)
             wait_s = gap_s if fellow.fetching is None else _PULL_S
+            if wait_s == _PULL_S and fellow.fetching is None and fellow.pulled_at > -inf:
+                # Each fellow has its own moment, or all their pages would come together.
+                wait_s -= (fellow.pulled_at + _PULL_S * place_of(seat) / LINE) % _PULL_S
             if seat not in tables.fellows:
                 wait_s = max(wait_s, _UNSURE_PULL_S if fellow.tries else _PULL_S)
             if gap_s:  # a page that it could not use would only come again
