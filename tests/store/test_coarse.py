@@ -74,7 +74,7 @@ def test_it_gives_way_to_an_hour_and_returns_when_that_is_erased(start):
 def test_an_erase_leaves_what_the_other_trips_would_have_given(start, tmp_path):
     store = start()
     for hours in range(4):
-        drive(store, 88.0 if hours == 1 else 40.0 + hours, hours)
+        drive(store, 75.0 if hours == 1 else 40.0 + hours, hours)
     before = coarse(store)
     erase(store, ids=["1@1"])
     after, other = coarse(settled(store)), start(tmp_path / "other")
