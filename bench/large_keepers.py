@@ -32,14 +32,15 @@ from threading import Event, Thread
 from msgspec.structs import replace
 
 from bench.audit.upgrade import Node, command, within
+from bench.keeper_costs import item
 from hivewise.files.maps import read_map
-from hivewise.model.estimate import Estimate, Figures, Stops, Turn
+from hivewise.node.runtime import rowfile
 from hivewise.node.runtime.rowfile import RowFile
 from hivewise.routing import saved
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.storage.disk import read_row
 from hivewise.routing.hub.storage.packing import pack
-from hivewise.routing.messages import Item, Record
+from hivewise.routing.messages import Record
 
 ZONES, ROADS_A_ZONE, KINDS = 20, 20, 20_000
 HOURS = range(6, 20)
@@ -47,35 +48,14 @@ SLOTS = [4 * hour + weather for hour in HOURS for weather in (0, 0, 0, 1, 2, 3)]
 LONG_S = 1500
 
 
-def _three(value: float) -> float:
-    return float(f"{value:.3g}")
-
-
-def figures(random: Random, road: int) -> Figures:
-    seconds, spread = (20 + road % 50) * random.lognormvariate(0, 0.15), random.uniform(1.1, 1.5)
-    times = map(_three, (seconds, seconds / spread, seconds * spread))
-    confidence, count = random.randint(100, 900) / 1000, random.choice([3, 3, 6, 12, 24])
-    stops = Stops(*[_three(random.uniform(0.1, 0.9) * n) for n in (1, 60, 20, 30, 0.4)])
-    rest = _three(random.uniform(0.01, 0.2)), random.randint(-1500, 300) / 1000
-    return Figures(*times, confidence, count, *rest, stops if random.random() < 0.05 else None)
-
-
-def item(random: Random, road: int, slot: int, day: int) -> Item:
-    own = figures(random, road)
-    turns = Turn(road + 1), Turn(road + 2, figures(random, road) if random.random() < 0.3 else None)
-    fields = [getattr(own, name) for name in own.__struct_fields__]
-    estimate = Estimate(*fields, turns if random.random() < 0.1 else ())
-    return Item(road, slot, random.getrandbits(53), estimate, day)
-
-
 def records(model: Record, zone_of: dict[int, int], midnight_ms: int) -> Iterator[Record]:
-    """They are signed and dated as the `model` is. A tenth of the riders have an exact day."""
+    """They are signed and dated as the `model` is. A twentieth of the riders have an exact day."""
     random, period = Random(1), model.day - model.day % 14
     while True:
         first = ROADS_A_ZONE * random.randrange(ZONES)
         roads = random.sample(range(first, first + ROADS_A_ZONE), random.randint(1, 6))
         places = {(r, random.choice(SLOTS)) for r in roads for _ in range(random.randint(1, 5))}
-        day = period - 14 * random.randrange(3) - (random.random() < 0.1) * random.randint(2, 12)
+        day = period - 14 * random.randrange(3) - (random.random() < 0.05) * random.randint(2, 12)
         items = [item(random, road, slot, day) for road, slot in sorted(places)]
         later = [item(random, i.segment, i.slot, day) for i in items if random.random() < 0.2]
         coming = [(midnight_ms, later)] if later else []
@@ -184,8 +164,10 @@ def fill(boxes: list[Box], model: saved.Filed, options: argparse.Namespace, ms: 
             row = saved.filed(one, model.until, model.lease_s)
         rows[saved.key_of(saved.RECORD, kinds[kind].zone, node)] = encode(row)
         answers += len(kinds[kind].items)
+    if options.release or options.convert:
+        rowfile.FRAME_ROWS = 2 * len(rows)  # 0.8.0 sorts into one frame
     for box in boxes:
-        (file := RowFile(box.file)).load(lambda key: True)
+        (file := RowFile(box.file)).load(lambda key: key.startswith(saved.OWN))
         file.write(rows)
         file.tidy(is_last=True)
     return len(rows)

@@ -114,8 +114,14 @@ def entropy_of(variance: float, count: int, idle: int = 0) -> float:
 
 def idle_of(estimate: Figures) -> int:
     """The idle periods that its entropy includes, so that no further field need be published."""
-    variance, count = min(max(estimate.variance, 0.0), 1e3), min(max(estimate.count, 1), COUNTS[-1])
-    drift = exp(2 * min(estimate.entropy, 1e2)) - exp(2 * entropy_of(variance, count))
+    return _idle(estimate.variance, estimate.count, estimate.entropy)
+
+
+@lru_cache(maxsize=1 << 14)
+def _idle(variance: float, count: int, entropy: float) -> int:
+    """A keeper asks this of every rider of a busy road, once for each exit."""
+    variance, count = min(max(variance, 0.0), 1e3), min(max(count, 1), COUNTS[-1])
+    drift = exp(2 * min(entropy, 1e2)) - exp(2 * entropy_of(variance, count))
     return round(min(max(drift / (2 * pi * e * DRIFT**2), 0), _MOST_IDLE))
 
 

@@ -14,6 +14,10 @@ _PAGE: Final = 32
 _read: Final = msgpack.Decoder(dict[bytes, Place]).decode
 
 
+def _packed(page: dict[bytes, Place]) -> bytes:
+    return bytes(memoryview(msgpack.encode(page)))  # the copy has no spare room
+
+
 class Places:
     """One thread changes it, and any may call `items`."""
 
@@ -55,15 +59,15 @@ class Places:
         """Sorted, and as they are at the time of the call."""
         with self._lock:
             pages = list(self._pages)
-            pages[self._open_at] = msgpack.encode(self._open)
+            pages[self._open_at] = _packed(self._open)
         return (row for page in pages for row in sorted(_read(page).items()))
 
     def _insert(self, at: int, rows: list[tuple[bytes, Place]]) -> None:
         self._firsts.insert(at, rows[0][0])
-        self._pages.insert(at, msgpack.encode(dict(rows)))
+        self._pages.insert(at, _packed(dict(rows)))
 
     def _turn_to(self, key: bytes) -> dict[bytes, Place]:
         if (at := bisect_right(self._firsts, key) - 1) != self._open_at:
-            self._pages[self._open_at] = msgpack.encode(self._open)
+            self._pages[self._open_at] = _packed(self._open)
             self._open_at, self._open = at, _read(self._pages[at])
         return self._open

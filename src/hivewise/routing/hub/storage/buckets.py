@@ -25,6 +25,8 @@ class Buckets:
     def __init__(self) -> None:
         self._bits = self.count = 0
         self._helds: list[list[Held]] = []
+        self._tags: list[bytearray] = []
+        """A byte of each of those records' spots, so that a search visits few of them."""
         self._digests: list[int] = []
         self._due_at: list[float] = []
         self._due: list[tuple[float, int]] = []
@@ -34,6 +36,7 @@ class Buckets:
     def _deal(self, helds: list[Held]) -> None:
         count, self.count = 1 << self._bits, 0
         self._helds, self._digests = [[] for _ in range(count)], [0] * count
+        self._tags = [bytearray() for _ in range(count)]
         self._due_at, self._due = [inf] * count, []
         for bucket in self._helds:
             hide(bucket)
@@ -45,9 +48,11 @@ class Buckets:
 
     def find(self, node: str) -> Held | None:
         spot = crc32(node.encode())
-        for held in self._helds[spot >> _SPOT_BITS - self._bits]:
-            if held.spot == spot and held.node == node:
-                return held
+        place = spot >> _SPOT_BITS - self._bits
+        tags, at = self._tags[place], -1
+        while (at := tags.find(spot & 0xFF, at + 1)) >= 0:
+            if self._helds[place][at].node == node:
+                return self._helds[place][at]
         return None
 
     def all(self) -> list[Held]:
@@ -59,13 +64,15 @@ class Buckets:
             self._deal(self.all())
         place, self.count = self._place(held), self.count + 1
         self._helds[place].append(held)
+        self._tags[place].append(held.spot & 0xFF)
         self._digests[place] ^= held.mark
         self._look_again(place, held.due_at)
 
     def remove(self, held: Held) -> None:
         """Before the record changes."""
         place, self.count = self._place(held), self.count - 1
-        self._helds[place].remove(held)
+        at = self._helds[place].index(held)
+        del self._helds[place][at], self._tags[place][at]
         self._digests[place] ^= held.mark
 
     # Time

@@ -32,6 +32,11 @@ def hide(one: object) -> None:
         ctypes.pythonapi.PyObject_GC_UnTrack(ctypes.py_object(one))
 
 
+def _bytes_of(packed: Packed) -> bytes:
+    """It is copied, since the encoder leaves up to half as much room again behind its result."""
+    return bytes(memoryview(encode(Packed(packed.items, nameless(packed.head), packed.coming))))
+
+
 def is_cut(record: Record) -> bool:
     return bool(record.offers) and not record.homes
 
@@ -46,9 +51,13 @@ class Held:
         self.spot = crc32(self.node.encode())
         self._kept: Packed | bytes = b""
         self.number = self.mark = 0
-        self.size: i32 = 0
         self.until = self.lapses_at = self.midnight_at = inf
+        # These are together, so that compiled they share two words.
+        self.size: i32 = 0
+        self.failures: i32 = 0
         self.has_figures = self.is_cut = False
+        self.is_as_read = row is not None
+        """Whether it came from the disk, which so has all that is known of its days."""
         self.hold(packed, until, row)
         self.lease_s = LONGEST_LEASE_S
         """It was sent no longer than this before it lapses."""
@@ -58,11 +67,8 @@ class Held:
         """When this keeper's own lease ends for it, if that comes before it lapses."""
         self.told_at = -inf
         """When the device last sent it here, if that was in this run."""
-        self.is_as_read = row is not None
-        """Whether it came from the disk, which so has all that is known of its days."""
         self.logged = UNLOGGED
         """Its place in the keeper's log of changes if it has had one, and 0 once it is gone."""
-        self.failures: i32 = 0
         self.failed_at = -inf
         """When it missed an ask, unless it has answered since. It has missed `failures` of them."""
         self.renewed_at = -inf
@@ -71,11 +77,7 @@ class Held:
 
     def hold(self, packed: Packed, until: float, row: bytes | None = None) -> None:
         head = packed.head
-        self._kept = (
-            packed
-            if head.homes
-            else row or encode(Packed(packed.items, nameless(head), packed.coming))
-        )
+        self._kept = packed if head.homes else row or _bytes_of(packed)
         self.number, self.size = head.number, size_of(packed)
         self.until, self.lapses_at = until, until - head.after_ms / 1000
         self.midnight_at = until - packed.coming[0][0] / 1000 if packed.coming else inf

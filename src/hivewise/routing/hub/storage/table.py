@@ -24,7 +24,7 @@ from hivewise.routing.hub.storage.dating import Dating, Glance
 from hivewise.routing.hub.storage.held import Held as Held
 from hivewise.routing.hub.storage.held import Offer as Offer
 from hivewise.routing.hub.storage.held import is_cut as is_cut
-from hivewise.routing.hub.storage.packing import contexts_of, day_at, overlaid, with_days
+from hivewise.routing.hub.storage.packing import contexts_of, count_of, day_at, overlaid, with_days
 from hivewise.routing.hub.storage.row import (
     Ranking,
     Row,
@@ -332,11 +332,14 @@ class Table:
 
     def _blurred(self, answers: Answers) -> Answers:
         days: dict[int, int] = {}
-        for place, context in enumerate(contexts_of(answers)):
-            day = day_at(answers, place)
-            if day != blurred(day):
-                row = None if context is None else self._rows.get(context)
-                days[place] = max(blurred(day) if row is None else row.on_disk(day), 0)
+        exact = [
+            n for n in range(count_of(answers)) if day_at(answers, n) != blurred(day_at(answers, n))
+        ]
+        contexts = contexts_of(answers) if exact else []
+        for place in exact:
+            day, context = day_at(answers, place), contexts[place]
+            row = None if context is None else self._rows.get(context)
+            days[place] = blurred(day) if row is None else row.on_disk(day)
         return with_days(answers, days)
 
     # The contexts
