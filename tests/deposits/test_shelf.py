@@ -5,6 +5,7 @@ import errno
 import os
 import shutil
 from contextlib import nullcontext, suppress
+from math import inf
 from random import Random
 from threading import Event
 
@@ -306,6 +307,7 @@ def test_writes_go_on_between_the_steps_of_a_sort_and_a_kill_in_any_loses_none(
     path, monkeypatch, seed
 ):
     monkeypatch.setattr(rowfile, "STEP_BYTES", 500)
+    monkeypatch.setattr(rowfile, "FRAME_ROWS", [4096, 7, 20, 1][seed])
     random, now, gone, steps = Random(seed), [0.0], [], 0
     file = RowFile(path, lambda: now[0])
     file.load(lambda key: False)
@@ -341,3 +343,18 @@ def test_a_sort_that_is_cut_short_leaves_no_second_copy(path, monkeypatch, steps
     file.tidy()
     assert not file.is_sorting and not list(path.parent.glob("*.new"))
     assert loaded(path)[1] == rows
+
+
+def test_a_large_file_is_sorted_into_frames_and_is_found_to_be_so(path, monkeypatch):
+    monkeypatch.setattr(rowfile, "FRAME_ROWS", 100)
+    random, (file, _), rows = Random(1), loaded(path), {}
+    for step in range(40):
+        keys = [b"r%d" % random.randrange(2000) for _ in range(100)]
+        changes = {key: random.choice([None, random.randbytes(9), b"%d" % step]) for key in keys}
+        file.write(changes)
+        rows = {key: value for key, value in (rows | changes).items() if value}
+        if step % 10 == 9:
+            assert loaded(path)[1] == rows and file.keys == sorted(rows)
+            file.tidy(is_last=True)
+            file, found = loaded(path)
+            assert (found, file.restored, file.sort_in_s) == (rows, False, inf)

@@ -23,13 +23,17 @@ from hivewise.routing.messages import Record
 from hivewise.routing.saved import Answers, Packed, PackedItems, named, nameless
 
 UNLOGGED: Final = -1
+_is_tracked: Final = gc.is_tracked
+_untrack: Final = ctypes.PYFUNCTYPE(None, ctypes.py_object)(
+    ("PyObject_GC_UnTrack", ctypes.pythonapi)
+)
 _read: Final = msgpack.Decoder(Packed).decode
 _read_items: Final = msgpack.Decoder(PackedItems).decode
 
 
 def hide(one: object) -> None:
-    if gc.is_tracked(one):
-        ctypes.pythonapi.PyObject_GC_UnTrack(ctypes.py_object(one))
+    if _is_tracked(one):
+        _untrack(one)
 
 
 def _bytes_of(packed: Packed) -> bytes:
