@@ -21,4 +21,6 @@ Whether it was the cause in that one run cannot be shown.
 
 **What failed.** Six earlier simulated runs had settled before `init`, and so showed nothing.
 
+**A second reader's verdict.** To close it is fair, since the entry says that the first run's cause cannot be shown. The runs were not played again.
+
 **Test.** `tests/sim/test_weak_start.py`. With the waiver put back it has 100 missing labels.
