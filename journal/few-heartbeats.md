@@ -9,7 +9,7 @@ With 60% dead, each box pinged 2,000 others a second.
 ## The design
 
 - **16 neighbours that stay the same.** The list is shuffled round eight circles, and a hub's neighbours are next to it on each. Up to 40 hubs all are neighbours, as before.
-- **About 8 heartbeats a second,** in turn to the neighbours that are present. Up to 20 hubs send as many as before, and 10,000 send 10.
+- **About 8 heartbeats a second,** in turn to the neighbours that are present. Up to 16 hubs send as many as before, and 10,000 send 10.
 - **A hub hurries** when it misses over a sixteenth of those that it has just heard, is blocked from five neighbours, or hears of another list. It then sends 24 a second, and each is answered.
 - **Four epochs in each heartbeat,** each as its difference from the one before. A heartbeat too large for a packet goes in several, and is lost if one is.
 - **Exact marks,** as bits or as a list of seats. Only the zones of a backlog are still a Bloom filter. It narrows the labels of keepers that are named exactly.

@@ -43,7 +43,7 @@ EPOCH_S: Final = 1.0
 PRESENT_S: Final = 3 * EPOCH_S
 """A hub that is in no epoch this recent is absent. Shorter moves zones at every hiccup."""
 HEARTBEAT_S: Final = 0.5
-"""Between a hub's heartbeats to one neighbour, in a network of up to 20."""
+"""Between a hub's heartbeats to one neighbour, in a network of up to 16."""
 HEARTBEATS_A_SECOND: Final = 8
 """From each of 100 to 600 hubs. With fewer, word of a hub would often come too late to count."""
 OVERDUE_S: Final = 3.0

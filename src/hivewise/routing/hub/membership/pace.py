@@ -17,7 +17,8 @@ from hivewise.routing.rpc.neighbour import Neighbour
 
 TICK_S: Final = HEARTBEAT_S / 4
 _IN_ALL: Final = 768
-"""A small network sends so many a second. That lets 20 hubs all tell each other twice."""
+_MOST: Final = 30
+"""A small network sends so many a second in all, and from one hub. More would cost 1 GB a day."""
 _HURRIED: Final = 24
 _SPARE_ROUNDS: Final = 4
 """Beyond the logarithm of their number, for an epoch to reach the last of the hubs."""
@@ -37,7 +38,7 @@ class Pace:
     def count(self, neighbours: int, listed: int) -> None:
         hubs = max(listed, neighbours + 1)
         rounds = log(hubs) + _SPARE_ROUNDS
-        enough = max(HEARTBEATS_A_SECOND, _IN_ALL / hubs, rounds / _LATEST_S)
+        enough = max(HEARTBEATS_A_SECOND, min(_IN_ALL / hubs, _MOST), rounds / _LATEST_S)
         self.turn_s = max(neighbours / enough, HEARTBEAT_S)
         """The longest between two heartbeats to one neighbour."""
         self.rate = max(neighbours, 1) / self.turn_s
