@@ -117,7 +117,9 @@ def shared(
             f"{what} {one.mode:4} at any hour: {one.pace:.2f} times the map's time, "
             f"from {one.count} or more observations, as {one.alias}"
         )
-    typer.echo("\n".join([*lines, *_reasons(roads), f"{len(contexts):,} contexts are shared."]))
+    more = f", and {len(coarse):,} coarse answers" if coarse else ""
+    total = f"{len(contexts):,} contexts are shared{more}."
+    typer.echo("\n".join([*lines, *_reasons(roads), total]))
 
 
 def private(

@@ -370,8 +370,9 @@ class Consulting:
         now, again_at = self._agenda.now, inf
         for offer in () if self._agenda.behind else table.panel(query.target, query.question.exit):
             if offer in unheard and not (self._stands(table, offer) or self._is_lost(query, offer)):
-                self._fetch_aside(query, offer)
-                if (fetching := self._live.fetching.get(offer)) is not None:
+                if (fetching := self._live.fetching_all.get(offer.held)) is None:
+                    self._fetch_aside(query, offer)
+                if (fetching := fetching or self._live.fetching.get(offer)) is not None:
                     patience_s = _PROMPT_S if self._live.missed_lately(offer.node) else within_s
                     until = min(fetching.began_at + patience_s, query.deadline - _SPARE_S)
                     if now < until:

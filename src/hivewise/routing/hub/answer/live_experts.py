@@ -61,6 +61,8 @@ class Live:
         self.phones: dict[str, Neighbour] = {}
         """The live phones that are linked here, by each of their aliases."""
         self.fetching: dict[Offer, Fetching] = {}
+        self.fetching_all: dict[Held, Fetching] = {}
+        """Those that will bring all of an expert's answers in a zone, as a route's legs need."""
         self._lost: dict[Neighbour, set[Held]] = {}
         """Those that missed an ask because its link was silent."""
         self._missed_at: dict[str, float] = {}
@@ -104,7 +106,7 @@ class Live:
             ask.query, ask.claim = query.app_id, query.claim
             patience_s = min(max(patience_s, query.deadline - fetching.began_at), _GIVE_UP_S)
         elif offer.answer is None and 1 < len(held.contexts) <= _FEW:
-            ask.digest = 0
+            ask.digest, self.fetching_all[held] = 0, fetching
         fetching.seats += via
         fetching.link = self._link(offer.node, via)
         done = partial(self._answered, offer, fetching)
@@ -171,6 +173,8 @@ class Live:
         if reply is not None and reply.reason == "no_route" and self._send(offer, fetching):
             return  # that home had lost the phone, and another may not have
         del self.fetching[offer]
+        if self.fetching_all.get(offer.held) is fetching:
+            del self.fetching_all[offer.held]
         held, answer = offer.held, None if reply is None else reply.answer
         if answer is None and fetching.starter is not None:  # a box with no answer is no expert
             fetching.starter.relays = [*fetching.starter.relays, *fetching.seats]
