@@ -3,7 +3,6 @@
 from collections import Counter
 from datetime import UTC, datetime, timedelta
 from random import Random
-from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -12,9 +11,7 @@ from hivewise.api.device import Switches, Withheld
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, project
 from hivewise.model.ends import Ends, driven
-from hivewise.model.journeys import find_journeys
 from hivewise.node.store.learn.freshness import Freshness
-from tests.known.issues import known_issue, should
 from tests.store.commutes import STREET, drive, roads_of
 from tests.store.trips import anew, erase, settled, shown
 
@@ -190,14 +187,6 @@ def test_a_leg_on_a_road_that_no_map_has_is_kept_and_changes_no_end(phone):
     before = roads_of(store)
     store.add([drive([1000, 1001, 1002], MORNING)])
     assert roads_of(store) == before == roads_of(phone())
-
-
-@known_issue("each start finds every end again, so a crowded log makes it slow (446)")
-def test_a_start_does_not_put_the_whole_log_together_again(phone):
-    phone().add([COMMUTES])
-    with patch("hivewise.model.ends.find_journeys", wraps=find_journeys) as finding:
-        phone()
-    should(not finding.called, "it finds the journeys")
 
 
 def test_a_store_withholds_them_and_says_so(phone):

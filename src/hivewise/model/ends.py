@@ -29,6 +29,7 @@ from itertools import chain, pairwise
 from typing import Final, NamedTuple, Self, TypeAlias
 from zlib import crc32
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from hivewise.model.citymap import junctions
@@ -44,7 +45,7 @@ from hivewise.model.journeys import (
 )
 from hivewise.model.loose_legs import Given, LooseLegs, Streets, away_m
 from hivewise.model.observation import Observation
-from hivewise.model.passes import Homes, LegName, Passes, listed
+from hivewise.model.passes import Homes, LegName, Passes, deflated, inflated, listed
 from hivewise.model.pieces import Driven, Piece, find_pieces
 
 HOME_REACH_M: Final = 1000.0
@@ -84,6 +85,22 @@ class _End(NamedTuple):
             for legs in (self.hidden, self.hidden_at_home)
         )
         return _End(self.junction, self.may_be_home, anywhere, at_home, self.is_further_on)
+
+
+class Findings(Struct, frozen=True, array_like=True):
+    """All that an `Ends` has worked out, in a form to store. The names are its own."""
+
+    legs: dict[int, bytes]
+    distinct_ends: list[_End]
+    ends: dict[int, list[int]]
+    """By their places in that list."""
+    passes: Passes
+    weathers: dict[int, _Weathers]
+    left_out: dict[int, frozenset[LegName]]
+    hours: frozenset[int]
+    roads: frozenset[int]
+    every_road: frozenset[int]
+    digest: int
 
 
 def driven(o: Observation, zone: tzinfo = UTC) -> Driven:
@@ -143,6 +160,23 @@ class Ends:
         blank = Ends(self._secret, self._city, self.zone, is_private, self._hides)
         return blank.plus(self._legs_in(self._legs))
 
+    def findings(self) -> Findings:
+        place_of = {end: place for place, end in enumerate(self._hours_with)}
+        ends = {hour: [place_of[end] for end in some] for hour, some in self._ends.items()}
+        return Findings(
+            self._legs, [*place_of], ends, self._passes, self._weathers, self._left_out,
+            self.hours, self.roads, self._every_road, self.digest,
+        )  # fmt: skip
+
+    def resume(self, was: Findings) -> None:
+        """For a new one that was made just as the one which found those."""
+        self._legs, self._passes, self._weathers = was.legs, was.passes, was.weathers
+        self._left_out, self.hours, self.digest = was.left_out, was.hours, was.digest
+        self.roads, self._every_road = was.roads, was.every_road
+        ends = was.distinct_ends
+        self._replace_ends({hour: {ends[n] for n in some} for hour, some in was.ends.items()})
+        self._choose_roads()
+
     def plus(self, legs: Iterable[Driven]) -> Self:
         """A leg that it has already changes nothing. A set that stays equal stays the same one."""
         arrived: defaultdict[int, bytearray] = defaultdict(bytearray)
@@ -153,7 +187,7 @@ class Ends:
         if not arrived:
             return self
         after = copy(self)
-        after._legs = self._legs | {h: self._legs.get(h, b"") + new for h, new in arrived.items()}
+        after._legs = self._legs | {h: deflated(self._packed(h) + b) for h, b in arrived.items()}
         if not roads <= self._every_road:
             after._every_road = self._every_road | roads
         changed = after._near(arrived)
@@ -319,7 +353,10 @@ class Ends:
         return find_journeys(self._legs_in(hours), self._city)
 
     def _legs_in(self, hours: Iterable[int]) -> Iterator[Driven]:
-        return chain.from_iterable(_LEG.iter_unpack(self._legs.get(hour, b"")) for hour in hours)
+        return chain.from_iterable(_LEG.iter_unpack(self._packed(hour)) for hour in hours)
+
+    def _packed(self, hour: int) -> bytes:
+        return inflated(self._legs.get(hour, b""))
 
     def _ends_of(self, pieces: Sequence[Piece]) -> Iterator[tuple[int, _End]]:
         """With the hour of each. Two legs that join are a trip too, if they have lost a third."""

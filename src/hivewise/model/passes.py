@@ -4,6 +4,9 @@ import struct
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping, Set
 from typing import Final, TypeAlias
+from zlib import compress, decompress
+
+import msgspec
 
 from hivewise.model.pieces import Driven
 from hivewise.model.posterior import STEP
@@ -28,36 +31,42 @@ def listed(on_trips: Set[Driven], at_ends: Mapping[Driven, Set[int | None]]) -> 
             homes = [_ANY]
         return _LEG.pack(leg[0], leg[1], leg in on_trips, bool(ends), homes[0], homes[-1])
 
-    return b"".join(map(packed, sorted({*on_trips, *at_ends})))
+    return deflated(b"".join(map(packed, sorted({*on_trips, *at_ends}))))
 
 
-class Passes:
-    """It never changes. A later leg may join an hour's legs anew, so they are kept by the hour."""
+def deflated(legs: bytes) -> bytes:
+    """A phone holds years of legs, and seldom looks at any but the latest."""
+    return legs and compress(legs, 1)
 
-    def __init__(self) -> None:
-        self._by_hour: dict[int, bytes] = {}
-        self._counts = Counter[tuple[int, bool, int, int]]()
-        """Of the legs that may pass: by road, whether they are near an end, and its junctions."""
-        self.edition = 0
-        """It stays the same while `along` would."""
+
+def inflated(legs: bytes) -> bytes:
+    return legs and decompress(legs)
+
+
+class Passes(msgspec.Struct, frozen=True, array_like=True):
+    """A later leg may join an hour's legs anew, so they are kept by the hour."""
+
+    by_hour: dict[int, bytes] = {}
+    counts: dict[tuple[int, bool, int, int], int] = {}
+    """Of the legs that may pass: by road, whether they are near an end, and its junctions."""
+    edition: int = 0
+    """It stays the same while `along` would."""
 
     def with_hours(self, hours: Mapping[int, bytes]) -> "Passes":
         """Each is as `listed`."""
-        after, change = Passes(), Counter[tuple[int, bool, int, int]]()
-        after._by_hour, after._counts = {**self._by_hour, **hours}, self._counts.copy()
+        counts, change = Counter(self.counts), Counter[tuple[int, bool, int, int]]()
         for hour, legs in hours.items():
-            if legs != (old := self._by_hour.get(hour, b"")):
+            if legs != (old := self.by_hour.get(hour, b"")):
                 change.update(_may_pass(legs))
                 change.subtract(_may_pass(old))
-        after._counts.update(change)
-        matters = any(min(self._counts[k], after._counts[k]) < STEP for k in +change + -change)
-        after.edition = self.edition + matters
-        return after
+        counts.update(change)
+        matters = any(min(self.counts.get(k, 0), counts[k]) < STEP for k in +change + -change)
+        return Passes({**self.by_hour, **hours}, counts, self.edition + matters)
 
     def along(self, homes: Homes, name_of: Mapping[int, int]) -> set[int]:
         """The names of the roads that enough trips pass along for an answer of their own."""
         counts: defaultdict[int, int] = defaultdict(int)
-        for (road, is_near, one, other), count in self._counts.items():
+        for (road, is_near, one, other), count in self.counts.items():
             if road in name_of and not (is_near and (one in homes or other in homes)):
                 counts[name_of[road]] += count
         return {name for name, count in counts.items() if count >= STEP}
@@ -67,14 +76,14 @@ class Passes:
         return frozenset(
             (starts_s, road)
             for starts_s, road, _, is_near, one, other in _LEG.iter_unpack(
-                self._by_hour.get(hour, b"")
+                inflated(self.by_hour.get(hour, b""))
             )
             if is_near and road in roads and (one == _ANY or one in homes or other in homes)
         )
 
 
 def _may_pass(legs: bytes) -> Iterator[tuple[int, bool, int, int]]:
-    rows: Iterable[tuple[float, int, bool, bool, int, int]] = _LEG.iter_unpack(legs)
+    rows: Iterable[tuple[float, int, bool, bool, int, int]] = _LEG.iter_unpack(inflated(legs))
     return (
         (road, is_near, one, other)
         for _, road, is_on_trip, is_near, one, other in rows

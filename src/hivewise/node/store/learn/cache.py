@@ -344,7 +344,9 @@ class Cache:
     def start_log_anew(self) -> None:
         self._saved_calendar = None
 
-    def save(self, database: Database, end: LogEnd, lesson: Lesson) -> LogEnd:
+    def save(
+        self, database: Database, end: LogEnd, lesson: Lesson, checkpoint: Callable[[], bytes]
+    ) -> LogEnd:
         """Inside a transaction. Call `saved` once that is committed, and the lesson is taken."""
         withdrawn = self._withdrawn | (longer := self._waiting_longer(lesson))
         if anew := self._saved_calendar is None or end.outgrows(
@@ -360,6 +362,7 @@ class Cache:
             roads = self._unsaved_roads | longer.keys()
             contexts = self._unsaved.union(*self._contexts(roads).values())
         first = Changes[Cell | None]({segment: self._debts.get(segment) for segment in roads})
+        first.ends = checkpoint() if anew else b""
         if anew or self._saved_calendar != self.calendar:
             named = {debt.calendar for debt in self._debts.values()} - {self.calendar.digest}
             first.calendars = [*map(self._calendars.__getitem__, named), self.calendar]

@@ -57,6 +57,8 @@ class Changes(msgspec.Struct, Generic[_Cell], omit_defaults=True):
     entries: list[Entry[_Cell]] = []
     calendars: list[Calendar] = []
     """Those that debts name, and last the present one. Empty if they are as before."""
+    ends: bytes = b""
+    """In the first row of a phone's log: see `trip_ends`."""
 
 
 class LogEnd(msgspec.Struct, frozen=True, array_like=True):
@@ -88,6 +90,7 @@ def read_log(database: Database, end: LogEnd, *, with_cells: bool) -> Changes[Ce
         changes = decode(blob)
         whole.replaced |= changes.replaced
         whole.calendars = changes.calendars or whole.calendars
+        whole.ends = changes.ends or whole.ends
         roads |= {segment: {} for segment in changes.replaced}
         for entry in changes.entries:
             roads.setdefault(entry.segment, {})[entry.slot] = (

@@ -11,10 +11,12 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date, datetime, timedelta, tzinfo
+from functools import partial
 from itertools import chain, compress
 from math import inf
 from typing import Final
 
+from msgspec import DecodeError, msgpack
 from msgspec.structs import replace
 
 from hivewise.model.app_clock import without_times
@@ -37,7 +39,7 @@ from hivewise.node.store.learn.present_times import Timing
 from hivewise.node.store.learn.relearning import Samples
 from hivewise.node.store.learn.returned_roads import lost_roads, to_leave_out
 from hivewise.node.store.learn.sampling import gained, samples_of
-from hivewise.node.store.learn.trip_ends import TripEnds
+from hivewise.node.store.learn.trip_ends import Checkpoint, TripEnds
 from hivewise.node.store.rows.duplicates import Arrival
 from hivewise.node.store.rows.erased import ErasedRows
 from hivewise.node.store.rows.false_dates import after_day_change, after_erase
@@ -117,7 +119,9 @@ class StoredModel:
             none = TripEnds(self._secret, self.roads, self.table.zone, state.cut_loose)
             kept = none.cut_loose(none.plus(self.table.scan()), self.table.scan())
             self.state = state = replace(state, cut_loose=kept, has_old_holes=False)
-        self.ends = self._find_ends(state)
+        offsets = logged.calendars[-1].offsets
+        resumed = is_whole and self._resume_ends(logged.ends, state, offsets)
+        self.ends = resumed or self._find_ends(state)
         if not (is_whole := is_whole and state.shifts == self._shifts):
             logged = without_cells(logged, state.log, self.roads.filed_under())
         self._cache = Cache(logged, self._model_of)
@@ -198,6 +202,7 @@ class StoredModel:
                     more = ends.plus([legs + self.table.numbered(ended)])
                     if retold:  # stored legs may now be of other journeys
                         more = self._find_ends(replace(self.state, held=held.trips))
+                        self._cache.start_log_anew()  # its checkpoint has them as they were
                     self._follow_ends(more, new[0].number if new else inf)
                     new = legs + self.table.numbered(free)
                 if not (arrivals or retold) and held.trips == self.state.held:
@@ -368,6 +373,25 @@ class StoredModel:
         unended = HoldBack(self._secret, state.held).unended()
         found = self.table.by_clock(zone).scan()
         return ends.plus([t for t in some if t.number not in unended] for some in found)
+
+    def _resume_ends(self, checkpoint: bytes, state: State, offsets: object) -> TripEnds | None:
+        """What `_find_ends` would give, if the checkpoint still applies."""
+        try:
+            was = msgpack.decode(checkpoint, type=Checkpoint)
+        except DecodeError:  # there is none, or it is another release's
+            return None
+        ends = self._no_ends(self.table.zone, state.cut_loose)
+        if self._freshness is None or not ends.resume(was, (offsets, state.erased)):
+            return None
+        unended = HoldBack(self._secret, state.held).unended()
+        later = chain([self.table.numbered(was.skipped)], self.table.scan(after=was.last))
+        ends = ends.plus([t for t in some if t.number not in unended] for some in later)
+        # A late leg may have put a journey that it has back among the unended.
+        return ends if ends.rows == state.count - len(unended) else None
+
+    def _checkpoint(self, state: State) -> bytes:
+        unended, basis = HoldBack(self._secret, state.held).unended(), self.calendar.offsets
+        return self.ends.checkpoint(self.table.last_number(), unended, (basis, state.erased))
 
     def _no_ends(self, zone: tzinfo, kept: Collection[int] = ()) -> TripEnds:
         hides = self._freshness is not None and self._freshness.hide_ends
@@ -553,7 +577,7 @@ class StoredModel:
     def save(self) -> None:
         """Stores whatever has changed only in memory, if the disk lets it."""
         with suppress(StoreError):
-            if not self._is_saved():
+            if not self._is_saved() or self.ends.needs_checkpoint:
                 self._store(self.state)
 
     def close(self) -> None:
@@ -627,6 +651,8 @@ class StoredModel:
 
     def _write(self, state: State, lesson: Lesson) -> State:
         """Inside a transaction. A few observations are only listed, and a start learns them."""
+        if self.ends.needs_checkpoint:
+            self._cache.start_log_anew()
         saved, end = self._saved, state.log
         batches = (*end.batches, tuple({number: 0 for number, _ in lesson.samples}))
         is_alike = saved and (saved.today, saved.map_digest) == (state.today, self.city.digest)
@@ -636,7 +662,7 @@ class StoredModel:
             waiting = (*end.waiting, *((*split(c), cell.waiting) for c, cell in cells if cell))
             end = replace(end, batches=batches, waiting=waiting)
         else:
-            end = self._cache.save(self._database, end, lesson)
+            end = self._cache.save(self._database, end, lesson, partial(self._checkpoint, state))
         self.roads.save()
         state = replace(state, version=lesson.publication.version, log=end, shifts=self._shifts)
         (state := replace(state, map_digest=self.city.digest)).save(self._database, saved)

@@ -2,6 +2,9 @@
 
 Trips are found on the roads as they were when driven, so no later map cuts one in two. An erase
 does, and the legs that it leaves at an end are noted by number, and withheld until they go too.
+
+Finding the ends of years of trips takes seconds. So the model's log begins with a `Checkpoint` of
+them, and a start adds only the rows that have come since.
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -9,18 +12,37 @@ from copy import copy
 from datetime import tzinfo
 from functools import cache, cached_property
 from hashlib import blake2b
-from typing import Self
+from typing import Final, Self
 
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+import hivewise
 from hivewise.model.citymap import Segment, distance_m
-from hivewise.model.ends import Ends, winter_s
+from hivewise.model.ends import Ends, Findings, winter_s
 from hivewise.model.journeys import journey_of
 from hivewise.model.pieces import Driven
 from hivewise.node.store.rows.observation import time_of
 from hivewise.node.store.rows.ride_legs import is_of_ride
 from hivewise.node.store.rows.roads import RoadKey, Roads
 from hivewise.node.store.rows.table import Trip
+
+CHECKPOINT_ROWS: Final = 2000
+"""A start adds so many in 50 ms. With fewer, megabytes would be written for every few rides."""
+_ROWS_A_CHECKPOINT: Final = 64
+"""A larger store waits until one row in so many is new, which bounds an import's writes."""
+
+
+class Checkpoint(Struct, frozen=True, array_like=True):
+    last: int
+    skipped: list[int]
+    """It has every row up to the number `last`, but for these."""
+    rows: int
+    roads: list[RoadKey]
+    kept_roads: frozenset[int]
+    basis: bytes
+    """A digest of all else that the findings depend on."""
+    findings: Findings
 
 
 class _AsDriven:
@@ -32,7 +54,7 @@ class _AsDriven:
     def __init__(self, roads: Roads, zone: tzinfo) -> None:
         self.segments: dict[int, Segment] = {}
         self._roads, self._zone = roads, zone
-        self._keys: dict[int, RoadKey] = {}
+        self.keys: dict[int, RoadKey] = {}
         self._in_degrees: set[Segment] = set()
         self._names: dict[Segment, int] = {}
         """By the road as it was last seen."""
@@ -40,16 +62,22 @@ class _AsDriven:
     def distance_m(self, segment: Segment, x: float, y: float) -> float:
         return distance_m(segment, x, y, segment in self._in_degrees)
 
-    def legs(self, trips: Iterable[Trip]) -> Iterator[tuple[int, Driven]]:
-        sound = [(_id(trip.road), trip) for trip in trips if trip.content()]
-        if new := {id: trip.road for id, trip in sound if id not in self._keys}:
+    def meet(self, roads: Iterable[tuple[int, RoadKey]]) -> None:
+        if new := {id: key for id, key in roads if id not in self.keys}:
             rows = self._roads.described({sent_as for sent_as, _ in new.values()})
-            self._keys |= new
+            self.keys |= new
             for id, key in new.items():
                 if row := rows.get(key):
                     name = self._names.setdefault(row.seen.road, id)
                     self.segments[id] = road = replace(row.road, segment=name)
                     self._in_degrees |= {road} if row.geographic else set()
+
+    def described(self, id: int) -> object:
+        return (road := self.segments.get(id)), road in self._in_degrees
+
+    def legs(self, trips: Iterable[Trip]) -> Iterator[tuple[int, Driven]]:
+        sound = [(_id(trip.road), trip) for trip in trips if trip.content()]
+        self.meet((id, trip.road) for id, trip in sound)
         for id, trip in sound:
             starts_s = _starts_s(trip, self._zone)
             journey = journey_of(trip.source or None, trip.journey or None, is_of_ride(trip))
@@ -59,7 +87,7 @@ class _AsDriven:
             )
 
     def on_map(self, ids: Iterable[int]) -> frozenset[int]:
-        return frozenset(s for id in ids for s in self._roads.counts_for(self._keys[id]))
+        return frozenset(s for id in ids for s in self._roads.counts_for(self.keys[id]))
 
     def among(self, segments: frozenset[int]) -> Callable[[int], bool] | None:
         """Tells whether a road counts for any of these, which are the present map's."""
@@ -87,20 +115,58 @@ class TripEnds:
         self.found = Ends(secret, self._streets, zone, self._streets.among(private), hides)
         self.hidden = frozenset[int]()
         """The segments to withhold."""
+        self.rows = self._rows_at_checkpoint = 0
+        """How many it has been given."""
+        self._rules = hivewise.__version__, secret, hides, sorted(kept)
 
-    def plus(self, batches: Iterable[Iterable[Trip]]) -> Self:
-        kept = set[int]()
+    @property
+    def needs_checkpoint(self) -> bool:
+        new = self.rows - self._rows_at_checkpoint
+        return new >= max(CHECKPOINT_ROWS, self.rows // _ROWS_A_CHECKPOINT)
+
+    def checkpoint(self, last: int, skipped: Iterable[int], basis: object) -> bytes:
+        """Empty if there are too few rows to need one. `basis` is the caller's part of it."""
+        self._rows_at_checkpoint = self.rows
+        if self.rows < CHECKPOINT_ROWS:
+            return b""
+        found = self.found.findings()
+        roads = [key for id, key in self._streets.keys.items() if id in found.every_road]
+        rest = self.rows, roads, self._kept_roads, self._basis(roads, basis), found
+        return msgpack.encode(Checkpoint(last, sorted(skipped), *rest))
+
+    def resume(self, was: Checkpoint, basis: object) -> bool:
+        """For a new one. It is of no further use if the checkpoint does not apply."""
+        self._streets.meet((_id(key), key) for key in was.roads)
+        if was.basis != self._basis(was.roads, basis):
+            return False
+        self.found.resume(was.findings)
+        self.rows = self._rows_at_checkpoint = was.rows
+        self._kept_roads = was.kept_roads
+        self.hidden = self._streets.on_map(self.found.hidden | self._kept_roads)
+        return True
+
+    def _basis(self, roads: list[RoadKey], more: object) -> bytes:
+        ids, is_private = [*map(_id, roads)], self._streets.among(self._private)
+        streets = [(self._streets.described(id), bool(is_private and is_private(id))) for id in ids]
+        return blake2b(msgpack.encode((self._rules, streets, more)), digest_size=16).digest()
+
+    def plus(self, batches: Iterable[Collection[Trip]]) -> Self:
+        kept, rows = set[int](), 0
 
         def legs() -> Iterator[Driven]:
+            nonlocal rows
             for trips in batches:
+                rows += len(trips)
                 for number, leg in self._streets.legs(trips):
                     if number in self._kept:
                         kept.add(leg[1])
                     yield leg
 
-        if (found := self.found.plus(legs())) is self.found:
+        found = self.found.plus(legs())
+        if not rows:
             return self
         after = copy(self)
+        after.rows += rows
         if found.roads is not self.found.roads or found.passed is not self.found.passed:
             vars(after).pop("_used", None)
         after.found, after._kept_roads = found, self._kept_roads | kept
@@ -114,6 +180,7 @@ class TripEnds:
             return self
         after = copy(self)
         after._private, after.found = private, self.found.with_areas(self._streets.among(private))
+        after._rows_at_checkpoint = 0
         after.hidden = self._streets.on_map(after.found.hidden | self._kept_roads)
         return after
 

@@ -365,8 +365,9 @@ class TripTable:
         return {(sent_as, generation) for sent_as, generation in self._database.select(sql)}
 
     def scan(
-        self, segments: Collection[int] | None = None, since: int = -(2**63), until: int = 2**63 - 1
-    ) -> Iterator[list[Trip]]:
+        self, segments: Collection[int] | None = None, since: int = -(2**63),
+        until: int = 2**63 - 1, *, after: int = 0,
+    ) -> Iterator[list[Trip]]:  # fmt: skip
         """In order of arrival, a few at a time. The caller may delete them as it goes.
 
         It trusts no key, so an erase misses nothing. `segments` are as `Roads.called` takes them.
@@ -375,7 +376,7 @@ class TripTable:
         roads = None if segments is None else self.roads.called(segments)
         if roads is not None and len(roads) <= _SEGMENTS_A_SCAN:
             sql += f" AND sent_as IN ({','.join(str(sent_as) for sent_as, _ in roads)})"
-        sql, after = f"{sql} ORDER BY number LIMIT {_ROWS_A_SCAN}", 0
+        sql += f" ORDER BY number LIMIT {_ROWS_A_SCAN}"
         while rows := self._database.select(sql, after, since, until):
             trips = self._read(rows)
             yield trips if roads is None else [trip for trip in trips if trip.road in roads]
