@@ -10,7 +10,7 @@ rule.py      when a receipt may be given, and when an answer needs a label
 
 from collections.abc import Callable, Iterable, Sequence
 from math import inf
-from typing import Any, Final
+from typing import TYPE_CHECKING, Any, Final
 
 from msgspec.structs import replace
 
@@ -35,11 +35,7 @@ from hivewise.routing.greetings import (
     Sync,
     encode,
 )
-from hivewise.routing.hub.membership.directory import is_sane
 from hivewise.routing.hub.messages import ON_LINKS, PROTOCOL
-from hivewise.routing.hub.replica.shutdown import releasing
-from hivewise.routing.hub.role import Hub, retired_seat
-from hivewise.routing.hub.storage.disk import keepers_rows
 from hivewise.routing.interface import (
     FOR_EVER_S,
     AlreadyInitialised,
@@ -55,6 +51,9 @@ from hivewise.routing.phone.role import QUIET_S, Phone
 from hivewise.routing.ring import FIRST_LISTED, seating_of
 from hivewise.routing.rpc.claims import no_objection
 from hivewise.routing.rpc.neighbour import Neighbour
+
+if TYPE_CHECKING:  # most phones never serve as a hub, and so never load its code
+    from hivewise.routing.hub.role import Hub
 
 _READY_S: Final = 2.6
 """A node that knows the network is ready after this long, whatever it could not finish."""
@@ -77,7 +76,7 @@ def _recall(host: Host) -> saved.Memory:
 
 
 class Peer:
-    role: Phone | Hub
+    role: "Phone | Hub"
 
     def __init__(self, host: Host, protocol: int = PROTOCOL) -> None:
         self._host, self._started_at = host, host.agenda.now - host.running_s
@@ -101,18 +100,20 @@ class Peer:
 
     def _part_with_tables(self) -> None:
         """Of a hub that was taken off the list while it was down."""
-        host, rows = self._host, keepers_rows(self._shelved)
-        hubs, seat = host.hubs.current, retired_seat(host)
+        host, rows = self._host, saved.keepers_rows(self._shelved)
+        hubs = host.hubs.current
         if not hubs.number or host.settings.name in hubs.seat_of or rows in ([], [saved.HEADER]):
             return
-        if seat is not None:
+        from hivewise.routing.hub.role import retired_seat
+
+        if (seat := retired_seat(host)) is not None:
             self._be_hub(seat, [])
         if isinstance(self.role, Phone):
             gone = [key for key in rows if key != saved.HEADER]
             host.shelf.write(dict.fromkeys(gone), lambda: None)
             self._shelved = {saved.HEADER: b""}
 
-    def _become(self, role: Phone | Hub) -> None:
+    def _become(self, role: "Phone | Hub") -> None:
         parts, links = self.parts, self.parts.links
         links.role = self.role = role
         links.endpoint.sheddable = _NEW_WORK if isinstance(role, Phone) else ()
@@ -141,6 +142,9 @@ class Peer:
         settings, links = self._host.settings, self.parts.links
         if settings.address is None or not links.willing or self._last_memory is not None:
             return
+        from hivewise.routing.hub.membership.directory import is_sane
+        from hivewise.routing.hub.role import Hub
+
         memory = self.role.memory()
         memory = replace(memory, members=told or memory.members)
         self.role.stop()
@@ -166,7 +170,7 @@ class Peer:
             self._be_hub(seat, [])
 
     def _list_changed(self) -> None:
-        if isinstance(self.role, Hub):
+        if not isinstance(self.role, Phone):
             self.role.adopt_list()
             self._space_lists()
         self._take_listed_seat()
@@ -198,7 +202,7 @@ class Peer:
 
     def _step_down(self) -> None:
         hub = self.role
-        if isinstance(hub, Hub):
+        if not isinstance(hub, Phone):
             memory = hub.memory()
             hub.stop()
             self._shelved = hub.tables.clear()
@@ -252,7 +256,7 @@ class Peer:
 
     def set_city(self, city: CityMap) -> None:
         self._host.city = city
-        if isinstance(self.role, Hub):
+        if not isinstance(self.role, Phone):
             self.role.follow_map()
         self.parts.depositing.follow_map()
         self.parts.links.greet_all()
@@ -276,7 +280,7 @@ class Peer:
         settings, links = self._host.settings, self.parts.links
         links.willing = settings.address is not None and (allowed or settings.kind == "fog")
         links.greet_all()
-        if isinstance(self.role, Hub) and not links.willing:
+        if not isinstance(self.role, Phone) and not links.willing:
             self.role.retire()
         self._take_listed_seat()
 
@@ -286,7 +290,7 @@ class Peer:
             self.role.network_changed()
 
     def init(self) -> None:
-        if isinstance(self.role, Hub):
+        if not isinstance(self.role, Phone):
             self.role.init()
         elif self.role.memory().initialised:
             raise AlreadyInitialised
@@ -296,7 +300,9 @@ class Peer:
         self.role.stop()
         self.parts.calls.end_all()
         self.parts.links.shut()
-        if isinstance(self.role, Hub):
+        if not isinstance(self.role, Phone):
+            from hivewise.routing.hub.replica.shutdown import releasing
+
             self.role.tables.filing.slices.start(releasing(self.role.tables))
 
     def memory(self) -> bytes:
@@ -304,7 +310,7 @@ class Peer:
 
     def entries(self) -> dict[Context, str]:
         """A keeper knows phones only by their aliases."""
-        if not isinstance(self.role, Hub):
+        if isinstance(self.role, Phone):
             return {}
         self.role.tables.report_holdings()
         return self.role.tables.leaders()
@@ -312,7 +318,7 @@ class Peer:
     def status(self) -> Status:
         host, parts, role = self._host, self.parts, self.role
         depositing, links = parts.depositing, parts.links.all.values()
-        knows = role.knows_the_hubs or (isinstance(role, Hub) and role.joined)
+        knows = role.knows_the_hubs or (not isinstance(role, Phone) and role.joined)
         alone = isinstance(role, Phone) and host.settings.founder and not role.homes.search.roster
         overdue = host.agenda.now > self._started_at + _READY_S
         self._ready |= alone or (knows and (overdue or (role.joined and depositing.spread)))
@@ -329,20 +335,20 @@ class Peer:
         counters = {"served": parts.visits.served, "busy": parts.visits.busy}
         counters["second_tries"], counters["pings"] = parts.calls.budget.spent, parts.calls.pings
         counters["malformed"] = parts.links.endpoint.malformed
-        if isinstance(role, Hub):
+        if not isinstance(role, Phone):
             role.report(gauges, counters)
             name = "fog" if host.settings.kind == "fog" else "volunteer"
         else:
             role.copies.volunteer.report(gauges)
             gauges["labelling"], name = int(role.labelling), "leaf"
         settled = ready and (alone or (role.settled and not depositing.unsettled))
-        since = -inf if isinstance(role, Hub) else host.agenda.now - QUIET_S
+        since = host.agenda.now - QUIET_S if isinstance(role, Phone) else -inf
         neighbours = sorted(
             [link.name for link in links if link.heard_at > since or not link.session.dialled]
         )
         status = Status(ready, settled, name, neighbours, gauges, counters)
         status.shared_s = depositing.shared_s()
-        if isinstance(role, Hub):
+        if not isinstance(role, Phone):
             status.warnings += role.tables.warnings()
             status.epoch = role.tables.past.annals.disk
         elif not alone:

@@ -2,7 +2,7 @@
 # ruff: noqa: RUF012  # msgspec copies an empty list that is a default
 
 from bisect import bisect_left
-from itertools import groupby
+from itertools import chain, groupby
 from typing import Final, TypeVar
 
 from msgspec import MsgspecError, msgpack
@@ -184,6 +184,12 @@ class Rows(dict[bytes, bytes]):
                 its.keys, its.rows = keys, [rows[key] for key in keys]
             else:
                 self.update({key: rows[key] for key in keys})
+
+
+def keepers_rows(shelved: dict[bytes, bytes]) -> list[bytes]:
+    kinds = HEADER, RECORD, STANDING, ANNALS
+    zones = shelved.records.values() if isinstance(shelved, Rows) else ()
+    return [*[key for key in shelved if key[:1] in kinds], *chain(*[one.keys for one in zones])]
 
 
 def key_of(kind: bytes, zone: int, node: str = "") -> bytes:

@@ -1,6 +1,6 @@
 """The maps in a node's data folder. Every call blocks, so the node makes them off its event loop.
 
-    MAP.map            a built map, named by its checksum
+    MAP.map            a built map, named by its checksum, or a link to a phone's read-only one
     SOURCE.name        which of those was built from the config's `map`, so that it is read once
     OWN-MAP.ids        the table from the apps' ids to a map's
     MAP-BASE.parcel    a map, or its changes since another, packed for neighbours
@@ -72,9 +72,11 @@ class Shelf:
 
     def find(self, name: MapName) -> MapFile | None:
         try:
-            return MapFile(self.path_of(name))
+            found = MapFile(self.path_of(name))
         except FileError:
             return None
+        # The file that a link leads to may have been replaced.
+        return found if found.name.checksum == name.checksum else None
 
     def unpack(self, parcel: Path, name: MapName, base: CityMap | None = None) -> MapFile:
         """Raises `FileError` unless the parcel gives exactly that map, and OSError."""
@@ -97,12 +99,14 @@ class Shelf:
         return self.find(city.name) or city if isinstance(city, MapFile) else None
 
     def own_map(self, config: Config) -> CityMap:
-        """The config's `map`, as a copy that nobody will write over. Raises `FileError`."""
+        """The config's `map`, in a file that nobody will write over. Raises `FileError`."""
         own = self._own_map(config)
         own.is_csv = not is_built(config.map)
         return own
 
     def _own_map(self, config: Config) -> CityMap:
+        if config.kind == "phone" and is_built(config.map) and _is_read_only(config.map):
+            return self._linked(config.map)
         source = _source_of(config)
         note = KeptFile(self._path(f"{source}.name"))
         if (saved := note.load()) and (found := self.find(_decode(saved, type=MapName))):
@@ -121,6 +125,16 @@ class Shelf:
         if _source_of(config) == source:  # or it was replaced while it was read
             note.write(msgspec.msgpack.encode(built.name))
         return built
+
+    def _linked(self, source: Path) -> MapFile:
+        """A phone has little room, so it copies only a map that might change as it is read."""
+        city = MapFile(source)
+        with suppress(OSError):  # a node must start on a full disk too
+            if (link := self.path_of(city.name)).resolve() != source.resolve():
+                for earlier in (*self._all("*.name"), link):
+                    earlier.unlink(missing_ok=True)
+                link.symlink_to(source.resolve())
+        return city
 
     def table(self, own: CityMap, city: CityMap) -> Table:
         file = KeptFile(self._path(f"{key_of(name_of(city))}-{own.digest}-{city.digest}-2.ids"))
@@ -183,6 +197,10 @@ class Shelf:
 
 
 _decode: Final = msgspec.msgpack.decode
+
+
+def _is_read_only(path: Path) -> bool:
+    return not path.stat().st_mode & 0o222
 
 
 def _source_of(config: Config) -> str:

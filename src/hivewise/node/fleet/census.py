@@ -5,16 +5,20 @@ have or its time is up. Each seat goes down one branch, the way that word of it 
 is flooded. Each level has less time than the one above, which also ends any circle.
 """
 
+from __future__ import annotations
+
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 from hivewise.links.agenda import Agenda
 from hivewise.links.link import Link
 from hivewise.node.fleet.messages import Report, Reports, RollCall
-from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.params import PRESENT_S
+
+if TYPE_CHECKING:  # a phone loads no hub code
+    from hivewise.routing.hub.membership.view import Membership
 
 MAX_ROUNDS: Final = 256
 _LEVEL_MS: Final = 125

@@ -1,8 +1,10 @@
 """What a node says of itself in a census, and how that shares the router's links."""
 
+from __future__ import annotations
+
 from collections import Counter
 from collections.abc import Callable, Mapping
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from msgspec.structs import replace
 
@@ -13,10 +15,13 @@ from hivewise.links.link import Link
 from hivewise.node.editions.following import Following
 from hivewise.node.fleet.census import Census
 from hivewise.node.fleet.messages import MAX_VERSIONS, Release, Report, Reports, RollCall
-from hivewise.routing.hub.membership.view import Membership
-from hivewise.routing.hub.role import Hub
 from hivewise.routing.interface import Router
 from hivewise.routing.peer import Peer
+from hivewise.routing.phone.role import Phone
+
+if TYPE_CHECKING:  # a phone loads no hub code
+    from hivewise.routing.hub.membership.view import Membership
+    from hivewise.routing.hub.role import Hub
 
 
 class Reporting:
@@ -55,7 +60,7 @@ class Reporting:
 
     def _hub(self) -> Hub | None:
         role = self._router.role if isinstance(self._router, Peer) else None
-        return role if isinstance(role, Hub) else None
+        return None if isinstance(role, Phone) else role
 
     def _members(self) -> Membership | None:
         return hub.members_now() if (hub := self._hub()) else None

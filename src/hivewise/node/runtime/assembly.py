@@ -9,6 +9,7 @@ import sys
 from collections.abc import AsyncIterator, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from functools import partial
+from importlib import import_module
 from typing import TYPE_CHECKING, NamedTuple
 from urllib.parse import urlsplit
 
@@ -59,6 +60,8 @@ async def serve(
             from hivewise.node.http.server import Server, tls_context
     elif config.public_api is not None:
         raise ConfigError("public_api: a node that is embedded with http=False has no listener")
+    if config.kind == "fog":  # now, and not in the turn in which it is given a seat
+        import_module("hivewise.routing.hub.role")
     folder, hooks = Folder(config.data), hooks or Hooks()
     async with AsyncExitStack() as closing:
         if enrolling := Enrolling(config) if config.enrolment else None:

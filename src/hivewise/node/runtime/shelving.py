@@ -13,7 +13,6 @@ from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.kept import RETRY_S
 from hivewise.node.runtime.rowfile import Changes, RowFile
 from hivewise.node.threads import in_thread
-from hivewise.routing.hub.storage.disk import row_without_figures
 from hivewise.routing.interface import OWN_ROWS, Shelf
 from hivewise.routing.saved import RECORD, Rows
 
@@ -31,6 +30,12 @@ _log = logging.getLogger(__name__)
 def _is_own(key: bytes) -> bool:
     """Such a row names a zone from which the device may have to withdraw, however old it is."""
     return key.startswith(OWN_ROWS)
+
+
+def _without_figures(data: bytes, unsaved: bytes | None) -> bytes | None:
+    from hivewise.routing.hub.storage.disk import row_without_figures  # only a hub has such rows
+
+    return row_without_figures(data, unsaved)
 
 
 class DiskShelf(Shelf):
@@ -202,7 +207,7 @@ class DiskShelf(Shelf):
                 await in_thread(self._file.mark_behind)
             self._release_own()
         records = {key: row for key, row in self._unsaved.items() if key[:1] == RECORD}
-        await in_thread(self._file.blot, records, row_without_figures)
+        await in_thread(self._file.blot, records, _without_figures)
 
     def _renew_patience(self) -> None:
         if self._patience is not None:

@@ -21,7 +21,7 @@ from hivewise.routing.hub.membership.remarks import Remarks
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Annals, Met
 from hivewise.routing.hub.placement.keepers import Keepers
-from hivewise.routing.hub.storage.disk import Disk, keepers_rows
+from hivewise.routing.hub.storage.disk import Disk
 from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.interface import LONGEST_LEASE_S, Host
 from hivewise.routing.params import PRESENT_S
@@ -61,13 +61,13 @@ def _recall(host: Host, shelved: dict[bytes, bytes], disk: Disk) -> Annals:
             _upgrade(annals, disk.header.list_number)
         return annals
     if annals is None:
-        is_new = settings.newcomer and not (settings.restored or keepers_rows(shelved))
+        is_new = settings.newcomer and not (settings.restored or saved.keepers_rows(shelved))
         fresh = Annals([], is_new and settings.kind == "fog", _NEW if is_new else _LOST)
     else:  # the other map's deposits are lost, but it still knows the list and the lease
         fresh = Annals([], False, annals.past)
     fresh.outlived = 0 if annals is None else annals.outlived
     fresh.lapsed_by = 0 if annals is None else annals.lapsed_by or 0
-    if not (settings.restored or keepers_rows(shelved)):
+    if not (settings.restored or saved.keepers_rows(shelved)):
         fresh.fresh_from = settings.fresh_from * (settings.kind == "fog")
     # A release whose memory cannot be read kept no deposits, so phones must send theirs again.
     if host.memory and saved.read(host.memory, saved.Memory) is None:

@@ -26,12 +26,6 @@ _UNSOUND: Final = saved.Kept(0, sound=False, owed=False, origin=(1, False))
 _read_filed: Final = msgpack.Decoder(saved.Filed).decode
 
 
-def keepers_rows(shelved: dict[bytes, bytes]) -> list[bytes]:
-    kinds = saved.HEADER, saved.RECORD, saved.STANDING, saved.ANNALS
-    zones = shelved.records.values() if isinstance(shelved, saved.Rows) else ()
-    return [*[key for key in shelved if key[:1] in kinds], *chain(*[one.keys for one in zones])]
-
-
 def _key(packed: saved.Packed) -> bytes:
     return saved.key_of(saved.RECORD, packed.head.zone, packed.head.node)
 
