@@ -1,6 +1,6 @@
 # 446. A phone took minutes to import many roads at one time, and to start again
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the work on the maps' bugs
 
@@ -15,7 +15,7 @@ the other ends of that hour. On 300 random logs, in metres and in degrees, the h
 
 **Cost.** 100,000 loose legs over 300 days take 1.9 s, in place of 1.1 s.
 
-**What is left.** Each start finds the ends of the whole log again, so it can still take more than the promised 5 s.
+**What was left.** Each start found the ends of the whole log again, so it could still take more than the promised 5 s.
 These are single starts on a busy machine, with 100,000 roads on the map:
 
 | Each day's 10,000 rows lie | 0.5.0 | By place and time | And each leg once an hour |
@@ -26,9 +26,8 @@ These are single starts on a busy machine, with 100,000 roads on the map:
 
 The search round an end has since been given boxes of its own shape, wide in time and narrow in place. On a log like the last,
 that took the distances measured from 117 a row to 66, and a start from 8.7 s of processor time to 6.0 s (single runs).
-Storing the ends would mend it, and has not been tried.
+A start now resumes from a checkpoint of the ends: see [old-phones](../old-phones.md).
 
 **What failed.** Boxes of 16 or 32 legs, in place of 8, gained nothing on the last of those logs.
 
-**Test.** `tests/model/test_loose_legs.py`, which counts the distances measured. That a start finds the ends again is an
-expected failure in `tests/store/test_trip_ends.py`.
+**Test.** `tests/model/test_loose_legs.py`, which counts the distances measured. `tests/store/test_checkpoints.py` counts the rows that a start reads.

@@ -361,7 +361,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [439](439-an-interrupt-froze-a-blocking-client.md) | An interrupt could freeze a `BlockingClient` for good | fixed |
 | [440](440-a-bypass-hid-a-closure.md) | A closed road's trips went to its service road if a bypass opened too | fixed |
 | [445](445-far-trips-never-connect.md) | Over a 170 ms round trip, every trip of the Python client failed | partly fixed |
-| [446](446-many-roads-at-one-time.md) | A phone took minutes to import many roads at one time, and to start again | partly fixed |
+| [446](446-many-roads-at-one-time.md) | A phone took minutes to import many roads at one time, and to start again | fixed |
 | [447](447-observe-with-an-unusable-map.md) | `observe` stored nothing while an unusable map lay on the disk | fixed |
 | [448](448-a-second-client-under-gevent.md) | Under gevent, a second `BlockingClient` said that it was closed | fixed |
 | [449](449-a-leap-over-a-road-of-no-time.md) | A trip's time leapt on the hour over a road whose free-flow time is 0 | fixed |
