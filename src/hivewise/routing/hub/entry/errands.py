@@ -8,13 +8,14 @@ Keepers must label a zone whose record is overdue. The giver sees to that while 
 and the entry at all other times.
 """
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
 from math import inf
 from typing import Final
 
 from hivewise.pki.identity import key_mark
+from hivewise.routing import saved
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.entry import receipts
 from hivewise.routing.hub.entry.backlogs import OVERDUE_S, Backlogs, Overdue
@@ -22,7 +23,7 @@ from hivewise.routing.hub.entry.outbox import Key, Outbox, Pending, Sender
 from hivewise.routing.hub.entry.receipts import Intake
 from hivewise.routing.hub.entry.split_receipts import Gathering
 from hivewise.routing.hub.membership.view import Membership
-from hivewise.routing.hub.messages import BOX, LACKS, SPREAD, Give, Given
+from hivewise.routing.hub.messages import BOX, LACKS, SPREAD, Give, Given, Note, Poll, Word
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.storage.revoked import Seals, resealed
@@ -51,6 +52,7 @@ _HANDED_S: Final = 2.0
 had the time to reply, so the entry stays answerable for a record that has waited longer."""
 _PROMPT_S: Final = 0.5
 _SILENT_GIVERS: Final = 2
+_POLLS: Final = 64
 _LOOKS_A_SECOND: Final = 20_000
 
 
@@ -63,8 +65,10 @@ class Client(Sender):
         """All that givers are told of it. Only a phone that has had one has a ticket of its own."""
         self.givers: dict[int, float] = {}
         """When each was last asked about its records."""
+        self.polls: deque[tuple[int, int]] = deque(maxlen=_POLLS)
+        """The number of each poll that it was lately given, and whose that was."""
         self.polled_at = self.carried_at = -inf
-        """When it was last given a note, and when it last brought one."""
+        """When it was last given a poll, and when it last brought a note."""
 
 
 class Errand(Pending):
@@ -167,7 +171,10 @@ class Errands:
         self.gathering.on_note(client, carry.note)
         client.carried_at = now
         client.givers = {seat: at for seat, at in client.givers.items() if now < at + PRESENT_S}
-        for seat in client.givers:
+        note, seats = saved.read(carry.note, Note) if client.givers else None, list(client.givers)
+        if note is not None and isinstance(note.body, Word):
+            seats = [seat for number, seat in client.polls if number == note.body.number]
+        for seat in seats:
             self._ways.post(seat, Give(0, 0, notes=[(client.ticket, carry.note)]))
 
     # To givers
@@ -259,7 +266,7 @@ class Errands:
         now, outbox = self._agenda.now, self._outboxes.get(seat) or Outbox()
         owed, told = len(outbox.since), dict[Client, list[Receipt]]()
         for ticket, carry in given.notes:
-            self._pass_on(self._by_ticket.get(ticket), carry)
+            self._pass_on(self._by_ticket.get(ticket), seat, carry)
         for ticket, node, receipt in given.receipts:
             one = self.all.get((receipt.zone, node))
             if one is not None and one.record.number == receipt.number:
@@ -300,15 +307,16 @@ class Errands:
         if one.is_wanted and not was_sent:
             self._ask_about(one)
 
-    def _pass_on(self, client: Client | None, carry: Carry) -> None:
+    def _pass_on(self, client: Client | None, giver: int, carry: Carry) -> None:
         """Until a phone has found another side, one giver's polls are enough to look for it."""
-        now = self._agenda.now
+        now, note = self._agenda.now, saved.read(carry.note, Note)
         if client is None:
             return
-        if carry.note and not carry.keep and now > client.carried_at + HELD_S:
-            if now < client.polled_at + EPOCH_S / 2:
+        if note is not None and isinstance(note.body, Poll):
+            if client.carried_at + HELD_S < now < client.polled_at + EPOCH_S / 2:
                 return
             client.polled_at = now
+            client.polls.append((note.body.number, giver))
         client.carry(carry)
 
     # The tick

@@ -215,7 +215,8 @@ class Gathering:
                 word.held.append(
                     (place, sorted(one.have), sorted(one.saved), one.whole, self._waits(one))
                 )
-        sender.carry(Carry(self._note(word)))
+        if word.held or sender.link is not None:  # the entry says who is on this side
+            sender.carry(Carry(self._note(word)))
 
     def _on_word(self, sender: Sender, word: Word) -> None:
         round, seating = self._rounds.get(word.number), self._members.seating
