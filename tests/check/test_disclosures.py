@@ -36,7 +36,7 @@ FIELDS = {
     "Recruit": "seat signed_list members",
     "Sync": "list_number known digests",
     "Members": "members signed_list served",
-    "CheckIn": "level stamp zones live advise roster former stranded is_apart settled",
+    "CheckIn": "level stamp zones live advise roster former stranded is_apart settled is_calm",
     "View": "level stamp seat lease_ms clock_ms list_number kept most_ms steady born_ms absent "
     "needy homes roster gap_ms missing load wait_ms loss voided_ms held account settled "
     "signed_list",

@@ -66,6 +66,8 @@ class CheckIn(Message, tag=64):
     """Whether the phone takes this hub for a side of its own, and so wants its `Account`."""
     settled: Count = 0
     """The highest that a box has told it. It counts toward no other phone's receipts."""
+    is_calm: bool = False
+    """Whether a view with no news may be cast. The phone asks again if that is lost."""
 
 
 class Account(Part, frozen=True):

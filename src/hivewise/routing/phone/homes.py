@@ -26,6 +26,11 @@ from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.pressure import STRAINED
 from hivewise.routing.saved import Memory
 
+CALM_TOUCH_S: Final = 3.5
+"""Between check-ins after a phone's only question, while its entry hears every hub. A cut is then
+seen later, so the phone makes up the time by believing sooner that a hub is on another side."""
+_CALM_MOST_MS: Final = 1500
+"""An entry that has not heard two thirds for longer leaves too little of the allowed gap."""
 _ADVICE_S: Final = 5.0
 """Between requests for better homes, while those that it has are lacking. It doubles while the
 advice does not help, as when every hub is young."""
@@ -74,6 +79,8 @@ class Home:
         self.ahead_s = 0.0
         """How far the hubs' common clock is ahead of this phone's."""
         self.is_slow = False
+        self.may_cast = False
+        """Whether the last check-in said that the phone was calm."""
         self.unreceipted, self.stranded = set[int](), set[int]()
         """The phone's zones that lacked a receipt at the last check-in, and those that it named."""
 
@@ -92,10 +99,14 @@ class Home:
         return is_alone or self.is_slow or self.link.fault > _FAULTY
 
     @property
+    def awaits_view(self) -> bool:
+        return self.checked_at > self.viewed_at + 0.002
+
+    @property
     def lost_a_view(self) -> bool:
-        """A strained hub sends a view with no news only once."""
-        strained = self.view is not None and self.view.load >= STRAINED
-        return strained and self.link.delivered and self.checked_at > self.viewed_at + 0.002
+        """A view with no news is sent only once by a strained hub, or to a calm phone."""
+        once = self.may_cast or (self.view is not None and self.view.load >= STRAINED)
+        return once and self.link.delivered and self.awaits_view
 
     @property
     def is_filling(self) -> bool:
@@ -153,6 +164,7 @@ class Homes:
         self._advised_at = self._agenda.now if memory.homes else -inf
         self._stranded_at, self._call_at = inf, -inf
         self._tried_at, self._try_s = -inf, _FRESH_S
+        self.is_calm, self._calm_until = False, -inf
 
     # Which to use
 
@@ -262,6 +274,20 @@ class Homes:
 
     # Upkeep
 
+    def note_calm(self, may_be: bool) -> None:
+        """It is calm while it has just one home, a box that misses no hub."""
+        homes = self._proper() if may_be else []
+        view = homes[0].view if len(homes) == 1 and homes[0].link.usable else None
+        self.is_calm = False
+        if view is not None and view.steady and view.seat >= FIRST_LISTED and not view.absent:
+            self.is_calm = view.most_ms is not None and view.most_ms <= _CALM_MOST_MS
+        if self.is_calm:
+            self._calm_until = self._agenda.now + CALM_TOUCH_S
+
+    @property
+    def was_just_calm(self) -> bool:
+        return self._agenda.now < self._calm_until + _FRESH_S
+
     def linked(self, link: Neighbour) -> None:
         self.all[link] = Home(link)
         self.search.linked(link.session.address)
@@ -303,7 +329,8 @@ class Homes:
         sides, next_at = self.sides(), inf
         for home in [home for home in self._proper() if home.link.usable]:
             soon = home.lost_a_view or home.is_filling
-            every_s = _FRESH_S if soon else period_s if home in sides else others_s
+            again_s = _FRESH_S / 2 if home.may_cast else _FRESH_S
+            every_s = again_s if soon else period_s if home in sides else others_s
             if now >= home.checked_at + every_s:
                 self.check_in(home, live)
             next_at = min(next_at, home.checked_at + every_s)
@@ -342,6 +369,7 @@ class Homes:
         return False
 
     def check_in(self, home: Home, live: bool) -> None:
+        home.may_cast = self.is_calm and not home.awaits_view
         now = home.checked_at = self._agenda.now
         check_in = CheckIn(LEVEL, int(now * 1000), None, live, False, self._roster_sum)
         check_in.settled, depositing = self.settled, self._parts.depositing
@@ -355,6 +383,7 @@ class Homes:
         known = {seat for seat, _ in roster_of(self.search.roster).hubs}
         check_in.former = [seat for seat in self._former if seat not in known]
         check_in.stranded = self._stranded(home)
+        check_in.is_calm = home.may_cast
         apart = {*self._where.witnesses(now), *self.absent()}
         check_in.is_apart = bool(apart) if home.view is None else home.view.seat in apart
         home.link.send(check_in)
@@ -514,7 +543,7 @@ class Homes:
             where.was_warned(view.seat, now)
         self._apart_at = {seat: at for seat, at in self._apart_at.items() if now < at + GRACE_S}
         for seat, at in self._apart_at.items():  # a moment of contact between them excuses nothing
-            if seat in view.absent and home.viewed_at > at + ROUND_S + 1.0:
+            if seat in view.absent and home.viewed_at > self._sure_at(at):
                 where.heard_only(seat, now)
                 for _, address in self._known([seat]):
                     self._enquire(seat, address)
@@ -530,8 +559,13 @@ class Homes:
                 if home.viewed_at > first_at + ROUND_S / 2 and seat in self._missed_by_all():
                     called = called or self.search.dial(address)
                     self._apart_at[seat] = first_at
-                if home.viewed_at > first_at + ROUND_S + 1.0:
+                if home.viewed_at > self._sure_at(first_at):
                     where.heard_only(seat, now)
+
+    def _sure_at(self, answered_at: float) -> float:
+        """When a hub that has answered since then, and is still missed, is on another side."""
+        is_late = answered_at < self._calm_until + PRESENT_S
+        return answered_at + (ROUND_S / 2 if is_late else ROUND_S + 1.0)
 
     def _enquire(self, seat: int, address: Address) -> None:
         if self._where.enquires(seat, self._agenda.now):

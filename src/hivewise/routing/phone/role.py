@@ -24,7 +24,7 @@ from hivewise.routing.depositor.send_queue import BATCH_BYTES, REFRESH_S
 from hivewise.routing.greetings import Members, Sync, encode
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.parts import Parts
-from hivewise.routing.phone.homes import Home, Homes
+from hivewise.routing.phone.homes import CALM_TOUCH_S, Home, Homes
 from hivewise.routing.phone.questions import Questions
 from hivewise.routing.phone.search import TURN_S
 from hivewise.routing.phone.spares import Spares
@@ -78,6 +78,8 @@ class Phone:
         """The homes that deposits last went to."""
         self.joined, self._viewed_at, self._called_at = False, -inf, -inf
         self._was_away, self._missed_at = False, -inf
+        self._woke_at = self._asked_again_at = -inf
+        """When it began to ask, and when it last asked later in such a spell."""
         self._memory, self._started_at, self._saved_at = memory, now, -inf
         self._loss, self._loss_at = memory.loss, now
         self._ahead_s: float | None = None
@@ -116,7 +118,10 @@ class Phone:
             legs.refuse(places, "timeout")
             return self._soon()
         if not was_asking:
+            self._woke_at = self._agenda.now
             self._drop_quiet_links()
+        elif self._agenda.now > self._woke_at + _TOUCH_S:
+            self._asked_again_at = self._agenda.now
         self._parts.calls.pace.asked()
         self._questions.is_live = live = self._live
         if self.copies.is_referred():
@@ -124,7 +129,7 @@ class Phone:
         sent = not places or self._questions.ask(legs, places)
         if not was_asking:
             self._tick()
-        elif not sent:
+        elif not sent or self.homes.is_calm:
             self._soon()  # once for all the questions of a turn, since a tick tries each again
 
     def _judge(self, reply: m.Reply) -> None:
@@ -254,12 +259,15 @@ class Phone:
         quiet_at = min(quiet_at, self._heed_callers())
         if now > max(self._check_in_at + _TRYING_S, self._called_at + GRACE_S):
             self._check_in_at = now + _CHECK_IN_S
-        watchful = now <= self._where.active_until or bool(depositing.unsettled) or not self.joined
+        watchful = bool(depositing.unsettled) or not self.joined
         watchful |= not self.knows_the_hubs or homes.is_half_moved(self._live)
         if now < depositing.changed_at + GRACE_S:  # a hub that its home misses may be a second side
             if homes.absent():
                 self._missed_at = now
             watchful |= self._missed_at >= depositing.changed_at  # it may be back only for a moment
+        asked_once = self._asked_again_at < self._woke_at and now <= self._where.active_until
+        homes.note_calm(asked_once and not (watchful or self._live))
+        watchful |= now <= self._where.active_until
         next_at = min(self._check_in_at, depositing.due_at)
         if watchful or homes.is_moving() or self._live or now >= next_at:
             period_s = _LIVE_TOUCH_S if self._live and not watchful else _TOUCH_S
@@ -268,7 +276,10 @@ class Phone:
                 period_s /= 2  # to tell a second side within the grace, or to be ready in time
             elif homes.are_slow():
                 period_s = max(period_s, _STRAINED_TOUCH_S)
-            self._where.touch_s = _STRAINED_TOUCH_S if homes.are_slow() else _TOUCH_S
+            elif homes.is_calm:
+                period_s = CALM_TOUCH_S
+            usual_s = CALM_TOUCH_S if homes.was_just_calm else _TOUCH_S
+            self._where.touch_s = _STRAINED_TOUCH_S if homes.are_slow() else usual_s
             next_at = homes.tend(self._live, period_s, _LIVE_TOUCH_S, watchful or self._live)
             homes.call_for_help()
             self._deposit()
@@ -277,6 +288,7 @@ class Phone:
             if self.joined and not self.knows_the_hubs:  # its hub was wiped, and is on an island
                 homes.search.for_a_seed()
             idle = not watchful and self._live and bool(homes.sides())
+            idle |= homes.is_calm and not any(home.awaits_view for home in homes.sides())
             next_at = min(next_at, max(depositing.due_at, now + _TICK_S) if idle else now + _TICK_S)
             if depositing.due_at <= now and homes.sides():
                 next_at = min(next_at, now + _DRAIN_S)

@@ -133,7 +133,7 @@ class Riders:
         if check_in.advise or self._advice.is_due():
             view.homes = self._advice.homes(link.name, zones)
         plain = not (view.roster or view.homes or view.held) and self._told.get(link) == view.needy
-        if plain and view.load >= STRAINED:
+        if plain and (check_in.is_calm or view.load >= STRAINED):
             link.cast(view)  # the next will do if it is lost, and acknowledgements are dear
         else:
             link.send(view)
