@@ -9,6 +9,7 @@ from dataclasses import replace
 import pytest
 
 from hivewise.lab.sim.medium import Conditions
+from hivewise.model.estimate import Estimate, Stops
 from hivewise.routing import messages as m
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.messages import Passed
@@ -48,6 +49,22 @@ def test_legs_share_messages_that_each_fit_a_packet():
     assert kinds[m.Question] + kinds[Passed] <= 2
     assert kinds[m.Route] + kinds[m.Replies] < len(ROUTE) / 2
     assert max(size for kind, size in sent if kind in (m.Route, m.Replies)) <= 1138
+
+
+@pytest.mark.parametrize("legs", [30, 160])
+def test_replies_each_fit_a_packet_though_they_are_not_packed_or_pack_badly(legs):
+    town, sizes = town_with_route(1, links="none"), []
+    town.devices["ann"].model.version += 1
+    for road in ROUTE:
+        figures = [town.random.uniform(least, 2 * least) for least in (40, 10, 80, 0.1, 0.1)]
+        stops = Stops(*[town.random.uniform(0.1, 0.9) for _ in range(5)])
+        estimate = Estimate(*figures[:3], 0.8, 12, *figures[3:], stops)
+        town.devices["ann"].model.estimates[road] = estimate
+    town.network.call(town.devices["ann"], lambda router: router.published(ROUTE))
+    town.run(6)
+    town.on_sent = lambda by, to, one: isinstance(one, m.Replies) and sizes.append(len(encode(one)))
+    assert said(ask(town, route=ROUTE[:legs])) == {("ann", None): legs}
+    assert 500 < max(sizes) <= 1138
 
 
 @pytest.mark.parametrize("asker", ["cat", "ann", "f1"])

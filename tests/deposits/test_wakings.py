@@ -27,11 +27,23 @@ def test_a_waking_takes_under_28_packets():
 
 @pytest.mark.parametrize("offset_s", OFFSETS_S)
 def test_an_offer_on_a_side_that_only_the_phone_reaches_is_never_passed_over(offset_s):
-    """Clause (b), at the first moment at which it holds."""
+    """Clause (b), at the first moment at which it holds. Those boxes take no call, and the first
+    pings are lost.
+    """
     town, entry, _ = woken_town()
     town.run(3.5 + offset_s)
     apart = [box for box in town.all_boxes if box != entry][:2]
     town.sever([*apart, "bob"], [box for box in town.all_boxes if box not in apart])
+    unpinged = {*apart}
+
+    def loses(by, to, payload):
+        if by.name != "cat" or to.name not in apart:
+            return False
+        is_first = to.name in unpinged
+        unpinged.discard(to.name)
+        return is_first or not isinstance(payload, int)
+
+    town.network.drops = loses
     town.publish(apart[0], {ROAD: 0.99})
     town.run(GRACE_S)
     asked = town.ask("cat", ROAD)
