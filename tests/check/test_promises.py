@@ -373,7 +373,9 @@ def test_messages_may_tell_only_what_was_published(run):
 def test_a_box_s_own_record_is_held_to_its_model_once_it_has_made_one_in_this_life(run, deposited):
     run.offer("fog", 0.8)
     node, post = run.node("fog", 1), passed_on(0, 400)
-    post.body.records[:] = [(replace(record, node="fog"), ms) for record, ms in post.body.records]
+    post.body.records[:] = [
+        (replace(one, head=replace(one.head, node="fog")), ms) for one, ms in post.body.records
+    ]
     if deposited:
         node.deposited(0, 1)
     node.sent("b", post)

@@ -113,7 +113,7 @@ def test_changes_that_come_while_a_wiped_keeper_fills_reach_it_before_it_is_whol
 riders = st.dictionaries(st.integers(0, 300), st.integers(1, 2), max_size=200)
 
 
-@given(riders, riders, st.integers(0, 1 << 32))
+@given(riders, riders, st.integers(0, 1 << 22))
 def test_every_record_that_a_fellow_lacks_is_in_a_bucket_that_differs(mine, theirs, first_spot):
     def buckets_of(numbers):
         buckets = Buckets()

@@ -127,7 +127,7 @@ def test_a_stand_in_that_shares_no_zone_with_the_keepers_gives_them_an_erase(res
 @pytest.mark.long
 def test_a_box_that_is_only_refilling_does_not_say_that_disks_are_missing():
     town = Town(2)
-    park_vans(town, ROAD, 8)
+    park_vans(town, ROAD, 24)
     town.impair("f1", delay_s=0.2)
     town.wipe("f1")
     town.run(36)

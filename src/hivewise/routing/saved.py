@@ -2,7 +2,8 @@
 # ruff: noqa: RUF012  # msgspec copies an empty list that is a default
 
 from bisect import bisect_left
-from itertools import chain, groupby
+from collections.abc import Iterable
+from itertools import chain
 from typing import Final, TypeVar
 
 from msgspec import MsgspecError, msgpack
@@ -174,21 +175,28 @@ class ZoneRows:
 class Rows(dict[bytes, bytes]):
     """A shelf's rows, with a keeper's records set apart. A node does that off its loop."""
 
-    def __init__(self, rows: dict[bytes, bytes]) -> None:
+    def __init__(self, rows: Iterable[tuple[bytes, bytes]]) -> None:
         """They are sorted by key."""
         self.records: dict[int, ZoneRows] = {}
-        for prefix, group in groupby(rows, lambda key: key[:6]):
-            keys = list(group)
-            if prefix[:1] == RECORD:
-                its = self.records[zone_in(prefix)] = ZoneRows()
-                its.keys, its.rows = keys, [rows[key] for key in keys]
-            else:
-                self.update({key: rows[key] for key in keys})
+        prefix, its = None, ZoneRows()
+        for key, row in rows:
+            if key[:6] != prefix:
+                if key[:1] != RECORD:
+                    self[key] = row
+                    continue
+                prefix, its = key[:6], self.records.setdefault(zone_in(key), ZoneRows())
+            its.keys.append(key)
+            its.rows.append(row)
+
+
+def by_zone(rows: dict[bytes, bytes]) -> dict[int, ZoneRows]:
+    """The records among a shelf's rows."""
+    return (rows if isinstance(rows, Rows) else Rows(sorted(rows.items()))).records
 
 
 def keepers_rows(shelved: dict[bytes, bytes]) -> list[bytes]:
-    kinds = HEADER, RECORD, STANDING, ANNALS
-    zones = shelved.records.values() if isinstance(shelved, Rows) else ()
+    kinds = HEADER, STANDING, ANNALS
+    zones = by_zone(shelved).values()
     return [*[key for key in shelved if key[:1] in kinds], *chain(*[one.keys for one in zones])]
 
 

@@ -83,8 +83,15 @@ class RowFile:
         self._hung = path.with_name(f"{path.name}.hung")
         self._label, self._end, self._compact_at = "", 0, _SLACK_BYTES
 
-    def load(self, outlasts_restore: Callable[[bytes], bool]) -> dict[bytes, bytes]:
-        """Call it before any write. Of a restored file, only rows with such keys are kept."""
+    def load(
+        self,
+        outlasts_restore: Callable[[bytes], bool],
+        collect: Callable[[Iterator[tuple[bytes, bytes]]], dict[bytes, bytes]] = dict,
+    ) -> dict[bytes, bytes]:
+        """Call it before any write. Of a restored file, only rows with such keys are kept.
+
+        `collect` is given the rows in order.
+        """
         self._end_sort()
         marked = noted_label(self.path)
         noted = marked and marked.removesuffix(_BEHIND)
@@ -94,24 +101,29 @@ class RowFile:
             length = file.seek(0, os.SEEK_END)
             self._read_indexes(file, length, noted)
             self._replaced = [one for one in self._replaced if _bytes_at(file, one).strip(b"\0")]
-            rows = {
-                key: value
-                for key, place in self._places.items()
-                if (value := _value(_bytes_at(file, place), place[2])) is not None
-            }
+            is_new = not length and not has_note(self.path)
+            self.restored = not is_new and self._label != noted
+            rows = collect(self._rows_in(file))
+            if self.restored:  # which a damaged row may have shown only part of the way through
+                rows = collect(self._rows_in(file))
         self._rest()
         self._sort_at = self._rest_until if self._unsorted else inf
         self._is_pressing = bool(self._replaced)
-        is_new = not length and not has_note(self.path)
-        self.restored = not is_new and (self._label != noted or len(rows) < len(self._places))
         self.is_behind = noted != marked or (is_new and self.path.exists()) or self._hung.exists()
         self._is_original = not (is_new or self.restored)
-        if self.restored:
-            rows = {key: value for key, value in rows.items() if outlasts_restore(key)}
         # The write that makes this file the original must also be the one that deletes them.
         self._dropped = {key: None for key in self.keys if key not in rows} if self.restored else {}
-        self._compact_at = _SLACK_BYTES + 2 * sum(len(key) + len(row) for key, row in rows.items())
         return rows
+
+    def _rows_in(self, file: BinaryIO) -> Iterator[tuple[bytes, bytes]]:
+        self._compact_at = _SLACK_BYTES
+        for key, (at, size, checksum) in self._places.items():
+            file.seek(at)
+            if (value := _value(file.read(size), checksum)) is None:
+                self.restored = True
+            elif not self.restored or self._is_own(key):
+                self._compact_at += 2 * (len(key) + size)
+                yield key, value
 
     def _read_indexes(self, file: BinaryIO, length: int, noted: str | None) -> None:
         last_key: bytes | None = b""  # while the frames are those of a sort

@@ -14,7 +14,7 @@ from hivewise.node.runtime.kept import RETRY_S
 from hivewise.node.runtime.rowfile import Changes, RowFile
 from hivewise.node.threads import in_thread
 from hivewise.routing.interface import OWN_ROWS, Shelf
-from hivewise.routing.saved import RECORD, Rows
+from hivewise.routing.saved import RECORD, Rows, by_zone
 
 HUNG_S = 3.0
 """The ledger waits no longer for a write, or its records would miss the grace."""
@@ -81,13 +81,13 @@ class DiskShelf(Shelf):
     async def open(self) -> None:
         await self.close()
         try:
-            self._rows = rows = await in_thread(lambda: Rows(self._file.load(_is_own)))
+            self._rows = await in_thread(self._file.load, _is_own, Rows)
         except OSError as error:
             raise ConfigError(f"data: cannot read {self._file.path}: {error.strerror}") from None
         if self.restored:
             _log.warning("%s is a copy or is damaged, so it is not relied on", self._file.path)
         self.own = {key: row for key, row in self._rows.items() if _is_own(key)}
-        self.has_others = len(rows) > len(self.own) or bool(rows.records)
+        self.has_others = len(self._rows) > len(self.own) or bool(by_zone(self._rows))
         self._is_hung = self._file.is_behind
         self._closed.clear()
         self._start_writer()  # a crash may have left something to tidy

@@ -10,11 +10,9 @@ from heapq import heappop, heappush
 from itertools import chain
 from math import inf
 from typing import Final
-from zlib import crc32
 
-from hivewise.routing.hub.storage.held import Held, hide
+from hivewise.routing.hub.storage.held import SPOT_BITS, Held, hide, spot_of
 
-_SPOT_BITS: Final = 32
 _FULL: Final = 32
 """With so many records in each, on average, every bucket is split in two."""
 _MOST_BITS: Final = 12
@@ -44,11 +42,11 @@ class Buckets:
             self.add(held)
 
     def _place(self, held: Held) -> int:
-        return held.spot >> _SPOT_BITS - self._bits
+        return held.spot >> SPOT_BITS - self._bits
 
     def find(self, node: str) -> Held | None:
-        spot = crc32(node.encode())
-        place = spot >> _SPOT_BITS - self._bits
+        spot = spot_of(node)
+        place = spot >> SPOT_BITS - self._bits
         tags, at = self._tags[place], -1
         while (at := tags.find(spot & 0xFF, at + 1)) >= 0:
             if self._helds[place][at].node == node:
@@ -111,7 +109,7 @@ class Buckets:
         theirs = array("Q", digests).tolist() if is_sound else [-1]
         bits = min(self._bits, len(theirs).bit_length() - 1)
         mine, theirs = _folded(self._digests, bits), _folded(theirs, bits)
-        for place in range(first_spot >> _SPOT_BITS - self._bits, len(self._helds)):
+        for place in range(first_spot >> SPOT_BITS - self._bits, len(self._helds)):
             if mine[place >> self._bits - bits] != theirs[place >> self._bits - bits]:
                 for held in sorted(self._helds[place], key=lambda held: held.spot):
                     if held.spot >= first_spot:

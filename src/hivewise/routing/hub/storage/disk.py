@@ -87,12 +87,7 @@ class Disk:
             header = saved.Header(city.register, 0, 0, 0.0)
         self.had_other_map = not city.shares_ids_with(header.lineage or [header.register])
         """Whether its records' ids may have meant other roads."""
-        split = (
-            shelved
-            if isinstance(shelved, saved.Rows)
-            else saved.Rows(dict(sorted(shelved.items())))
-        )
-        rows, records = [key for key in split if key[:1] == saved.STANDING], split.records
+        rows, records = [k for k in shelved if k[:1] == saved.STANDING], saved.by_zone(shelved)
         self.had_other_map |= is_void and bool(rows or records)
         if self.had_other_map:
             for key in chain(rows, *[one.keys for one in records.values()]):

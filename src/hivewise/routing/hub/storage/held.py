@@ -23,6 +23,8 @@ from hivewise.routing.messages import Record
 from hivewise.routing.saved import Answers, Packed, PackedItems, named, nameless
 
 UNLOGGED: Final = -1
+SPOT_BITS: Final = 22
+_HASH_BITS: Final = 40
 _is_tracked: Final = gc.is_tracked
 _untrack: Final = ctypes.PYFUNCTYPE(None, ctypes.py_object)(
     ("PyObject_GC_UnTrack", ctypes.pythonapi)
@@ -34,6 +36,10 @@ _read_items: Final = msgpack.Decoder(PackedItems).decode
 def hide(one: object) -> None:
     if _is_tracked(one):
         _untrack(one)
+
+
+def spot_of(node: str) -> int:
+    return crc32(node.encode()) >> 32 - SPOT_BITS
 
 
 def _bytes_of(packed: Packed) -> bytes:
@@ -52,9 +58,9 @@ class Held:
     def __init__(self, packed: Packed, until: float, row: bytes | None = None) -> None:
         """One from the disk comes with its `row`, which is empty if it has been changed since."""
         self.zone, self.node = packed.head.zone, packed.head.node
-        self.spot = crc32(self.node.encode())
         self._kept: Packed | bytes = b""
         self.number = self.mark = 0
+        """The mark is its `spot`, and then a hash of what a fellow would be told of it."""
         self.until = self.lapses_at = self.midnight_at = inf
         # These are together, so that compiled they share two words.
         self.size: i32 = 0
@@ -87,7 +93,11 @@ class Held:
         self.midnight_at = until - packed.coming[0][0] / 1000 if packed.coming else inf
         self.has_figures, self.is_cut = packed.items is not None, is_cut(head)
         said = b"%d %d %b" % (self.number, self.lacks_figures, self.node.encode())
-        self.mark = int.from_bytes(blake2s(said).digest()[:7])
+        self.mark = spot_of(self.node) << _HASH_BITS | int.from_bytes(blake2s(said).digest()[:5])
+
+    @property
+    def spot(self) -> int:
+        return self.mark >> _HASH_BITS
 
     @property
     def lacks_figures(self) -> bool:
