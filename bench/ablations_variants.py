@@ -43,6 +43,7 @@ LESSONS: Final[dict[str, tuple[Patch, ...]]] = {
     # A link is used until it has been silent for so long that its hub counts as absent.
     "silence": (
         (Neighbour, "usable", property(lambda link: link.open and link.silent_s < PRESENT_S)),
+        (Neighbour, "unheard_s", 0.0),
         (Membership, "is_late", lambda members, seat: False),
     ),
     "loss": ((calls, "_LEARNING", 0.0),),

@@ -22,7 +22,7 @@ The 27 are a box's neighbours and its fellow keepers (`python -m bench.network.o
 - A link to any of a zone's keepers is better than a dial, since a ping costs a tenth as much. So a busy box soon has links that cover every zone.
 - A link that has been quiet for a second is pinged before a question goes on it. It has no heartbeats, so its far end may have restarted unseen.
 - A question is sent on one link. If that ends, the try has failed, and only the asker's second try can mend that.
-- If a dial takes about twice the usual time, other keepers are dialled too, and last a detour is tried.
+- If a dial takes longer than its slowest recent ones, about 50 ms, two more keepers are dialled at each step, and last a detour is tried.
 - A hub that has failed a dial is reached by a detour for up to 100 s. It is dialled again meanwhile, with no question waiting.
 
 Detours stay because the contract counts boxes as reachable by any chain under `block`. The first step is a neighbour that says that it has a link there, or else the one that brought word of that hub.
@@ -50,7 +50,9 @@ No run held any of these links ten seconds after that time had passed.
 - **Dialling again when the next question came.** Under a lasting block, one ask in every five seconds would wait for a dial that must fail.
 - **Any neighbour as a relay for an ask.** Where all boxes are neighbours, one that lacks a link cannot dial it, and the ask used up the question's hops. Where they are not, the opposite rule left an expert with no way at all.
 - **A new list gave links on demand a seat among the neighbours.** The links that were made ahead of time had the same fault.
-- **A plain mean of how long dials take.** After one deposit had dialled a hundred keepers, a dead keeper was waited for 96 ms. The estimate now falls at once.
+- **A plain mean of how long dials take.** After one deposit had dialled a hundred keepers, a dead keeper was waited for 96 ms. Dials in a burst are now left out.
+- **A mean that fell at once.** On slow boxes a full handshake then outlasted it, so a question dialled keeper after keeper, which slowed the handshakes further.
+  With `bench.network.slowdown --boxes 160 --seconds 20`, going by the slowest recent dial answered 99.8% from 10 s after the slowdown, against 99.3%. That is one run each, and the first also dialled at most five keepers.
 - That 30 s would do. It was the study's figure, for links that cost no handshake.
 
 ## Not measured

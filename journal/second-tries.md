@@ -55,6 +55,33 @@ A phone now waits 190 ms for an entry that it has heard since the question, and 
 A dead keeper now costs a busy phone 100 ms more. One run with 150 devices, 30 boxes and 1,200 questions a second then missed 0.58% in the worst 5 s of losing 30%, with a p99 of 330 ms.
 That world was not played before the change, and the five seeds above were not played after it.
 
+## When boxes die at a peak
+
+Losing 60% of 20 busy boxes cost 16% of the next second's questions, and almost none after that. Each miss was traced in the simulator, with processors.
+In nine of ten the entry was dead, and the second try had begun in time. But each of the dead boxes' phones called two spares, then four, then four more. A call costs a box as much as ten questions,
+so the boxes that were left fell 25 to 50 ms behind at each hop, and the second tries ran out of time there.
+
+The figures are the good share of the worst 5 s, as the mean of two draws of the dead boxes, with 300 phones. *Slow* boxes have 12% of a core and 1,500 questions a second in all. *Quick* ones have 30% and 3,000.
+The first five rows are from before links were made on demand and heartbeats were cut, and the others from after.
+
+| | Slow | Quick |
+| --- | ---: | ---: |
+| Before | 96.6 | 99.5 |
+| Alone: an entry counts against a keeper the time for which it has owed any reply | 97.1 | |
+| Alone: a phone's patience runs from when its entry first owed any reply | 97.5 | |
+| Alone: a phone knocks on its spares, and calls one that has answered | 97.8 | |
+| All three | 98.6 | |
+| The first two, and a phone calls twice as many spares at each step, as before | 98.1 | 99.7 |
+| The first two, and three more at each step | 98.4 | 99.7 |
+| **The first two, and two more at each step** | **99.0** | **99.6** |
+| The first two, with knocks on four spares | 98.8 | 99.6 |
+
+A spare that has just answered is pinged alone. `bench.compare --simulate`, which has no processors, gave `boxes-lost` at 10,000 a second a worst 5 s of 99.5% (seed 9101, 16 s). **It has not been run on real processes.**
+
+- **Knocks were built first, and lost.** They wait in the same slow queue as calls, so their answers came too late to choose by. With quick boxes they gained nothing.
+- Calling a spare as soon as it answered a knock, preferring the keeper that was heard last, and pinging two or three keepers at once each changed the share by under 0.2 points.
+- Sleeping phones gain little. Among 40 boxes, losing 60% still left 95 to 97%. Many of those misses are zones with no keeper left, or phones that had just opened their link and so waited 240 ms.
+
 ## What is missed
 
 - The p99 while 30% are lost is over the aim of 250 ms. In the run that was traced, nearly all waits over 270 ms came in the first second. A second try that meets a dead

@@ -54,6 +54,20 @@ def test_a_first_question_goes_straight_to_a_keeper_and_the_dial_is_its_only_pin
     assert not any(isinstance(one, Ping) for *_, one in said)
 
 
+def test_a_question_follows_its_links_greeting_though_both_leave_in_one_turn(town):
+    box, road, _ = stranger(town, town.all_boxes[30:])
+    town.devices[box].wire_disk.tickets.clear()
+    town.set_speed(box, speed=1.0)
+    said = listen(town)
+    asked = town.send(box, road)
+    town.run(0.022)
+    town.pause(box)  # so that it reads the handshake's end and the keeper's greeting together
+    town.run(0.01)
+    town.resume(box)
+    town.run(0.4)
+    assert asked.vouched and sum(isinstance(one, Passed) for *_, one in said) == 1
+
+
 def test_the_legs_of_a_route_wait_for_one_dial_and_go_together(town):
     town.ask("cat", town.roads[0])
     entry = town.devices[entry_of(town, "cat")]
@@ -97,6 +111,23 @@ def test_a_keeper_that_has_just_died_costs_a_question_only_another_dial(town):
     asked = town.ask(box, road)
     town.start(dead)
     assert asked.vouched and asked.node == "ann" and asked.wait_s < 0.1
+
+
+def test_a_box_whose_dials_are_all_slow_soon_makes_only_one_for_a_question(town):
+    box, *_ = stranger(town, town.all_boxes[60:])
+    town.impair(box, delay_s=0.01)
+    dials = []
+    for _ in range(3):
+        _, road, keepers = stranger(town, [box])
+        assert town.ask(box, road).node == "ann"
+        town.run(0.5)
+        dials.append(len(links_of(town, box).keys() & keepers))
+        for link in [links_of(town, box)[one] for one in keepers if one in links_of(town, box)]:
+            town.network.call(town.devices[box], lambda it, link=link: it.parts.links.close(link))
+        town.run(0.1)
+        town.devices[box].wire_disk.tickets.clear()
+    town.impair(box, delay_s=0.0)
+    assert dials[0] > 1 and dials[1:] == [1, 1]
 
 
 def test_idle_links_are_forgotten_at_both_ends(town, monkeypatch):

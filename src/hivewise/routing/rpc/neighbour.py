@@ -81,7 +81,7 @@ class Neighbour(Link):
         is suspect, and every later request can go by it.
         """
         agenda = self._endpoint.agenda
-        if self.awaited_at < self.heard_at:
+        if self.awaited_at < self.heard_at or not self.calls:
             return 0.0
         return max(agenda.listened_s(self.awaited_at) - agenda.waited_s, 0.0)
 

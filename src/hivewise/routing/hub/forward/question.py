@@ -20,7 +20,7 @@ from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Attempt, Claim, Question, Reply
-from hivewise.routing.params import FULL_MESH, GRACE_S, TRUST_S
+from hivewise.routing.params import ALL_LINKED, FULL_MESH, GRACE_S, TRUST_S
 from hivewise.routing.records import is_sound, register_of
 from hivewise.routing.rpc.admission import Visits
 from hivewise.routing.rpc.calls import Calls, refusal
@@ -35,6 +35,7 @@ LEAST_TO_ASK: Final = 1
 _PATIENCE_S: Final = 0.05
 """Before the second try of a box's own question. A keeper that asks another box takes less."""
 _PING_STEP_S: Final = 0.015
+_DIALS: Final = 2
 _NO_CLAIM: Final = Claim(0, 0, Attempt(0))
 """Any hub grants it, so a ping with it only asks for a sign of life."""
 
@@ -73,7 +74,8 @@ class Serving:
         if may_try_twice and self._calls.budget.plan(
             question, deadline, self._members.seating.number
         ):
-            patience_s = _PATIENCE_S + 4 * self._agenda.lag_s
+            may_dial = self._members.seating.count > ALL_LINKED
+            patience_s = _PATIENCE_S + 4 * self._agenda.lag_s + may_dial * self.patience_s(None)
             tries.await_first(patience_s, partial(self._ask_again, tries))
         self._try(tries, question)
 
@@ -226,7 +228,10 @@ class Serving:
             partial(self._ping, query, choice, heard),
             partial(self._won, query, choice, heard),
         )
-        Race(self._agenda, len(choice), self.patience_s(link), ping, won).widen(1)
+        if link is not None and all(ways.link_to(via) for via, _ in choice[:3]):
+            Race(self._agenda, len(choice), self.patience_s(link), ping, won).widen(1)
+        else:  # dials are dear, so they are added later, and fewer
+            Race(self._agenda, len(choice), self.patience_s(None), ping, won, _DIALS).widen(1)
 
     def patience_s(self, link: Neighbour | None) -> float:
         """A keeper that has not answered a ping or a dial by then has its fellows tried too."""

@@ -28,10 +28,14 @@ _MOST_WAITING: Final = 1024
 """For one dial."""
 _USUAL_S: Final = 0.025
 """A dial between boxes takes two round trips with a ticket, and three without."""
+_MOST_PATIENCE_S: Final = 0.15
+_BURST: Final = 8
+"""A dial that begins among so many others may wait for its turn, and says little of the next."""
 
 
 class _Dial:
-    def __init__(self, began_at: float) -> None:
+    def __init__(self, began_at: float, is_timed: bool) -> None:
+        self.is_timed = is_timed
         self.began_at, self.again_at = began_at, began_at + _REDIAL_S
         self.waiting: list[Callable[[Neighbour | None], None]] = []
 
@@ -53,7 +57,8 @@ class OnDemand:
         self._dials: dict[int, _Dial] = {}
         self._missed: dict[Address, Neighbour] = {}
         """The links that it has kept, though their hubs are absent."""
-        self._usual_s = _USUAL_S
+        self._slowest_s = _USUAL_S
+        """Of its recent dials. On slow boxes a needless dial would slow the others further."""
         self._review_at, self._reviewed_by = -inf, members.seating
         self.dialled = 0
 
@@ -62,7 +67,7 @@ class OnDemand:
         """A dial that has taken longer has probably met a dead hub, or a block. This leaves
         time for a ping too.
         """
-        return 1.5 * self._usual_s + 0.02
+        return min(1.25 * self._slowest_s + 0.02, _MOST_PATIENCE_S)
 
     def is_promising(self, seat: int) -> bool:
         """Whether a hub that it has no link to will probably take a call."""
@@ -78,7 +83,8 @@ class OnDemand:
         """Calls `then` once, and never at once. All who want that hub share one dial."""
         agenda, dial = self._agenda, self._dials.get(seat)
         if dial is None and self.is_promising(seat):
-            dial = self._dials[seat] = _Dial(agenda.now)
+            is_alone = len(self._links.endpoint.dialling) < _BURST
+            dial = self._dials[seat] = _Dial(agenda.now, is_alone)
             agenda.at(agenda.now + BRIEF_DIAL_S, partial(dial.end, None))
             self._call(seat)
         ends_at = -inf if dial is None else dial.began_at + BRIEF_DIAL_S
@@ -112,9 +118,8 @@ class OnDemand:
             self.by_seat[seat], link.far_seat = link, seat
             link.flush()  # or what is cast next would overtake this hub's own greeting
         if (dial := self._dials.pop(seat, None)) is not None and dial.waiting:
-            took_s = min(self._agenda.now - dial.began_at, 2 * self.patience_s, BRIEF_DIAL_S / 2)
-            usual_s = min(self._usual_s, 1.5 * took_s)  # a burst of slow ones is soon forgotten
-            self._usual_s = usual_s + (took_s - usual_s) / 16
+            took_s = min(self._agenda.now - dial.began_at, _MOST_PATIENCE_S) * dial.is_timed
+            self._slowest_s = max(0.9 * self._slowest_s, took_s, _USUAL_S)
             dial.end(None if link.foreign else link)
 
     def parted(self, link: Neighbour) -> None:
