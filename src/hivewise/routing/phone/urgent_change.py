@@ -82,11 +82,15 @@ class Pressing:
         return 1
 
     def _press(self, address: Address) -> bool:
-        links, link = self._parts.links, self._homes.link_at(address)
+        links = self._parts.links
+        link = next((one for one in links.all.values() if one.session.address == address), None)
         if self._parts.host.wire.is_crowded(address):
             return False
         if link is not None:
+            # The hub may have acknowledged its call, and lost its own greeting or view.
+            home = self._homes.all.get(link)
             is_sound = link.usable and link.drained and address not in self._silent
+            is_sound &= home is not None and home.view is not None
             if is_sound or (link.resend_s > _SLOW_S and link.session.missed(_AMONG) < _MISSED):
                 return False
             link.press()

@@ -301,7 +301,7 @@ class Riders:
         addresses = {(seat, one.address) for seat, one in directory.items() if seat >= FIRST_LISTED}
         new, self._addresses = addresses - self._addresses, addresses
         self._unswept |= new
-        if len(new) <= FEW_HUBS:  # or this hub is the new one
+        if len(new) <= FEW_HUBS and self._members.has_boxes:  # with more, this hub is the new one
             for link in self._concerned(new):
                 link.cast(Elsewhere(encode(Roster(sorted(new)))))
 
