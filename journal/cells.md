@@ -121,7 +121,7 @@ The first three are [done](few-heartbeats.md). `LateRaces` and `Carries` are now
 2. Count a keeper as heard when word of it arrives in any of the four epochs, even one that is over 3 s old. `Presence.since` drops those, and the models do not.
 3. Measure how late word is, at the worst. The periods are right only up to `WORD_S`.
 4. Keep each record at its entry until the receipt, as an `Errand`. Send its wait with it, and renew the giver's word each second.
-   If no giver has spoken, the entry marks the zone's keepers after 5 s, as it does today. Hole 11 needs only one cell.
+   If no giver has spoken, the entry marks the zone's keepers after 5 s, as it does today. Hole 11 needs only one cell. This and the next are [built](givers.md).
 5. A `Poll` and a `Word` come from the givers of each side. `POLL_S` is timed at the giver that polls, over the whole way.
 6. Send no question in a first packet, and never send one again on a new link to the same box. Give an entry's cache `may_repeat`.
 

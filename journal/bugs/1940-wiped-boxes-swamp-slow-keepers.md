@@ -1,6 +1,6 @@
 # 1940. Many wiped boxes that return together swamp slow keepers
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the random schedules
 
@@ -22,8 +22,12 @@ Why the starving tips it over was not traced, nor were the late links, nor the t
 The judge found no loss, wrong answer or missing label. Two poorer answers at 39.6 s had no label, but the better offer was 2.3 s old, which is within the grace.
 When the run ended at 71 s, eight boxes still had no receipt for 74 pairs of box and zone. They had no offer in any of those.
 
-**Fix.** None.
+**Fix.** A box hands its sweep to [givers](../givers.md), as it does any record. For its first 3 s it waits for one, and does not take the keepers for absent.
+A box's sweep is no news, so its real offers go first, and a giver that is short of time leaves the sweep with the box. The schedule then has no late receipt, and recovers. The median load is under 40% from second 54 on, where that took until 62.
+The last two changes were measured only together, and with cheaper heartbeats and merging.
 
-**What failed.** Nothing was built. A box could sweep more slowly while keepers are busy, but what its lost disk left would then be served for longer.
+**What failed.** Givers alone left seven late receipts. A box that had yet to hear a quorum gave its own receipts, so it sent its sweep to stand-ins, and then to every keeper by detours. No `Give` was among the commonest messages until second 51.
 
-**Test.** 21468 is expected to fail, in `tests/known/schedules.toml`.
+**What is left.** The boxes are still 77 to 87% busy for 9 s. In the worst 3 s, givers repeat over half of their batches by detours, since their slow fellows seem blocked.
+
+**Test.** 21468, and `test_a_box_that_has_just_started_waits_for_givers_and_sweeps_last` in `tests/deposits/test_givers.py`.

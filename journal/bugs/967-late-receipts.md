@@ -68,6 +68,8 @@ It costs a phone up to 600 packets at once, and one a second in the long run.
 It now spares a link whose last reply took over 0.4 s. But heavy loss delays packets too, so that gave back part of the gain: an expert with 12 changes queued again misses its label on some of 800 seeds, where it had on none.
 Going by the link's usual round trip, and not its last, broke both limits again. Dialling further boxes while one link works, and pressing for 10 s after the last sign, made no clear difference.
 
+It also presses a hub that has acknowledged its call, but whose greeting or first view it lacks. Such a link seemed sound, and a phone waited 8 s on it. Asked live and just back from a cut, 2 of 140 seeds were late before that, and none after.
+
 **What is left.** Boxes that all lose most packets do not hear two thirds of each other, as in 21518. 20064 and 20385, in which most boxes do, still have late receipts on some draws.
 In 20064 all three boxes lose 60% for 9.4 s of a change's 10. The keepers' replies to each other and the polls that the phone carries are lost, and the receipts that were traced come 0.1 s and 0.3 s late, just after the burst.
 In 21350 the one box that kept its disk loses 60% for 14 s, just as its two fellows return wiped. Its first handshake with either ends after 9.5 s, and its own receipts come 3 to 4 s late. A box does not press its dials as a phone does. No number of tries makes any row impossible.

@@ -831,7 +831,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1900](1900-a-list-between-had-a-quorum.md) | A list between the settled one and the latest had a quorum of its own | fixed |
 | [1901](1901-a-list-that-was-passed-over-ages.md) | A list that was passed over gets a quorum when phones leave the one before | fixed |
 | [1920](1920-other-delays-that-keep-a-phone-out.md) | A phone that delay keeps from every box can be missed with no label | partly fixed |
-| [1940](1940-wiped-boxes-swamp-slow-keepers.md) | Many wiped boxes that return together swamp slow keepers | open |
+| [1940](1940-wiped-boxes-swamp-slow-keepers.md) | Many wiped boxes that return together swamp slow keepers | fixed |
 | [1941](1941-strained-boxes-put-off-repair.md) | Boxes that stay strained put off the deposits that they need | fixed |
 | [2000](2000-slow-keepers-never-finish-comparing.md) | Slow keepers that have many new records to compare never finish | partly fixed |
 | [2080](2080-nobody-remembers-a-settled-list.md) | No device in reach remembers that a list was settled | open |
