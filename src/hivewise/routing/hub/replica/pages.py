@@ -17,7 +17,7 @@ from hivewise.routing.hub.storage.sliced_work import SLICE
 from hivewise.routing.hub.storage.table import Held
 
 START: Final = 0, 0
-_PAGE: Final = 4 * SLICE
+_PAGE: Final = 2 * SLICE
 """In answers. A page's records may all be fetched in one message, and filed in one turn."""
 _LEAST: Final = 8
 """A record counts as so many at least."""
