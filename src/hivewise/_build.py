@@ -56,6 +56,8 @@ def _load(name: str) -> Any:
 
 
 def _use_compiled() -> bool:
+    if sys.argv[1:2] == ["ask"] and Path(sys.argv[0]).name == "hivewise":
+        return False  # checking and loading it would take ten times as long as the one question
     if os.environ.get("HIVEWISE_BUILD") == "source" or not is_fresh():
         return False
     sys.meta_path.insert(0, finder := _Finder())

@@ -79,4 +79,4 @@ async def test_the_ask_command_loads_no_web_or_certificate_library(town, box):
     command += ["--json", "--deadline-ms", "5000", "--config", town.folder / "box/node.toml"]
     done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
     assert '"outcome": "answer"' in done.stdout and "hivewise.asking" in done.stderr
-    assert "aiohttp" not in done.stderr and "cryptography" not in done.stderr
+    assert not [name for name in ("aiohttp", "cryptography", "typer") if name in done.stderr]

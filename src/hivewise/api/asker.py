@@ -5,7 +5,6 @@ import datetime as dt
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from email.parser import BytesHeaderParser
 from functools import partial
 from math import inf
 from random import Random
@@ -86,7 +85,8 @@ class _Connection(Frames):
             raise NotAllowed(_refusal(rest) or f"the node at {host} allows this token no stream")
         if b" 101 " not in status or self.transport.is_closing():
             raise Unavailable(_refusal(rest) or f"no Hivewise node replied at {host}")
-        said = BytesHeaderParser().parsebytes(rest)
+        fields = [line.partition(":") for line in rest.decode("latin-1").split("\r\n")]
+        said = {name.title(): value for name, _, value in fields}
         self.shares_clock = asked <= float(said.get(stream.CLOCK_HEADER, inf)) <= now
         return None if stalled else now - asked - float(said.get(stream.HELD_HEADER, 0.0))
 

@@ -3,8 +3,6 @@
 import ssl
 from pathlib import Path
 
-import certifi
-
 
 def client_context(certificates: str | Path | None) -> ssl.SSLContext:
     """With no file it trusts the system's authorities and the public ones.
@@ -13,5 +11,7 @@ def client_context(certificates: str | Path | None) -> ssl.SSLContext:
     """
     context = ssl.create_default_context(cafile=certificates)
     if certificates is None:
+        import certifi  # here, since a command that asks a local node would wait for it
+
         context.load_verify_locations(certifi.where())
     return context

@@ -43,10 +43,15 @@ def _run_any() -> None:
 def _ask() -> None:
     """Loading the other commands would take longer than the question does."""
     gc.disable()
-    from hivewise.cli.ask import alone
+    from hivewise.cli.plain import ask, plain_question
 
     gc.freeze()  # or the collection at exit would visit all that was imported
-    alone()(sys.argv[2:], prog_name="hivewise ask")
+    if question := plain_question(sys.argv[2:]):
+        ask(**question)
+        if sys.stdout:
+            sys.stdout.flush()
+        os._exit(0)  # taking the interpreter apart would add a tenth
+    _run_any()
 
 
 def _start_node(path: str) -> None:

@@ -1,6 +1,5 @@
 """`hivewise ask` and `hivewise trip`."""
 
-import asyncio
 import datetime as dt
 import os
 import re
@@ -11,27 +10,22 @@ from typing import Annotated, Any, Final
 import msgspec
 import typer
 
-from hivewise.api.encoding import encode
 from hivewise.api.errors import BadRequest
 from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT
-from hivewise.api.replies import Reply
-from hivewise.api.stream_line import StreamLine
-from hivewise.asking import AskingClient
+from hivewise.cli import plain
 from hivewise.cli.connect import (
     ApiOption,
     ConfigOption,
     JsonOption,
     TokenOption,
     TrustOption,
-    client_for,
     connect,
-    errors_reported,
     print_json,
 )
-from hivewise.cli.show import describe_reply, describe_trip
+from hivewise.cli.show import describe_trip
 from hivewise.files.numbers import integer
-from hivewise.files.observations import parse_mode, parse_weather
 from hivewise.files.table import open_text
+from hivewise.files.words import parse_mode, parse_weather
 
 _MAX_ROUTE_CHARS: Final = 4 << 20
 
@@ -61,40 +55,8 @@ def ask(
     trust: TrustOption = None,
 ) -> None:
     """Ask how long a road segment typically takes."""
-
-    async def question() -> Reply:
-        client: AskingClient[StreamLine] = client_for(AskingClient, config, api, token, trust)
-        async with client:
-            return await client.ask(
-                integer(segment, "segment"),
-                time,
-                parse_weather(weather),
-                mode=parse_mode(mode),
-                date=date.date() if date else None,
-                deadline_ms=deadline_ms,
-                hop_limit=hop_limit,
-                explain=explain,
-            )
-
-    with errors_reported():
-        reply = asyncio.run(question())
-    if as_json:
-        # Its id stays a number, though it is a long one.
-        print_json(msgspec.json.decode(encode(reply)) | {"id": reply.id}, msgspec.json.encode)
-    else:
-        typer.echo(describe_reply(reply))
-    if reply.reason == "unavailable":
-        typer.echo(f"error: {reply.detail or 'the node is not taking questions'}", err=True)
-        raise typer.Exit(1)
-
-
-def alone() -> typer.Typer:
-    """`hivewise ask`, without the other commands."""
-    app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
-    # A segment such as -5 must not be taken for an option.
-    settings = {"help_option_names": ["-h", "--help"], "ignore_unknown_options": True}
-    app.command(context_settings=settings)(ask)
-    return app
+    question = segment, time, weather, mode, date, deadline_ms, hop_limit, explain
+    plain.ask(*question, as_json, config, api, token, trust)
 
 
 def trip(

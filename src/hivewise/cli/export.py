@@ -20,7 +20,7 @@ from hivewise.api.speeds import Speed
 from hivewise.cli.ca import errors_reported
 from hivewise.cli.connect import ApiOption, ConfigOption, TokenOption, connect
 from hivewise.cli.progress import progress_shown
-from hivewise.files.observations import parse_mode, parse_weather
+from hivewise.files.words import parse_mode, parse_weather
 from hivewise.pki.disk import replacing
 
 _LEAST_KMH: Final = 0.01

@@ -34,12 +34,12 @@ from hivewise.files.observations import (
     Row,
     in_time_order,
     not_on_map,
-    parse_mode,
     read_rows,
     toward_time_order,
     with_ends_marked,
 )
 from hivewise.files.table import FileError, column_name
+from hivewise.files.words import parse_mode
 from hivewise.maps.mapfile import MapFile
 from hivewise.maps.sources import open_map
 from hivewise.model.citymap import CityMap

@@ -20,8 +20,8 @@ from hivewise.cli.connect import (
 )
 from hivewise.cli.observe import WithErasedOption
 from hivewise.cli.progress import progress_shown
-from hivewise.files.observations import parse_mode, parse_weather
 from hivewise.files.table import FileError
+from hivewise.files.words import parse_mode, parse_weather
 from hivewise.maps.sources import open_map
 from hivewise.matching.course import finished
 from hivewise.matching.rides import match_ride, off_the_map

@@ -18,8 +18,9 @@ from msgspec.structs import replace
 from hivewise.files.numbers import MAX_EXACT, DecimalMark, integer, number, with_decimal_point
 from hivewise.files.table import FileError, column_name, open_lines, read_table, stop
 from hivewise.files.times import city_time
+from hivewise.files.words import parse_mode, parse_weather
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import MODES, WEATHERS, Mode, Weather
+from hivewise.model.context import Mode, Weather
 from hivewise.model.holdback import STOP_S
 from hivewise.model.observation import Observation
 from hivewise.model.plausibility import check_possible
@@ -38,8 +39,6 @@ _ABOUT_A_TOLD: Final = re.compile(rf"(?:two \w+ are named )?({'|'.join(OPTIONAL[
 _REMEDY: Final = "; if that column means something else, give --ignore-column"
 _TRUE: Final = ("true", "t", "yes", "y", "1", "1.0")
 _FALSE: Final = ("false", "f", "no", "n", "0", "0.0")
-_WEATHERS: Final[dict[str, Weather]] = {weather: weather for weather in WEATHERS}
-_MODES: Final[dict[str, Mode]] = {mode: mode for mode in MODES}
 _RARELY_FASTER: Final = 0.7
 """Times a road's free-flow time, or its last time in the log if that is less."""
 _JSON_SUFFIXES: Final = (".jsonl", ".ndjson", ".json")
@@ -249,19 +248,6 @@ def parse_observation(fields: Mapping[str, object], zone: tzinfo) -> Observation
     was = o.logged_road  # long ids come as strings
     of_a_file = o.map_told, o.if_erased, was and (int(was[0]), int(was[1]), int(was[2]), *was[3:])
     return Observation(segment, time, o.weather, o.seconds, id, o.repeat, *told, *of_a_file)
-
-
-def parse_weather(text: str) -> Weather:
-    if weather := _WEATHERS.get(text.lower()):
-        return weather
-    like = "".join(f" (did you mean {w}?)" for w in WEATHERS if text.lower().startswith(w[:3]))
-    raise ValueError(f"weather {text[:40]!r} is not one of {', '.join(WEATHERS)}{like}")
-
-
-def parse_mode(text: str) -> Mode:
-    if mode := _MODES.get(text.lower()):
-        return mode
-    raise ValueError(f"mode {text[:40]!r} is not one of {', '.join(MODES)}")
 
 
 def _trip(cells: Sequence[str], zone: tzinfo) -> tuple[int, datetime, Weather, float]:

@@ -25,9 +25,13 @@ class Offsets(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 def offsets_of(zone: str) -> Offsets:
+    return Offsets() if zone == "UTC" else _offsets_in(rules_of(zone))
+
+
+def rules_of(zone: str) -> ZoneInfo:
     """By this machine's files. Raises ValueError if they lack the zone."""
     try:
-        return _offsets_in(ZoneInfo(zone))
+        return ZoneInfo(zone)
     except (KeyError, ValueError, OSError):
         raise ValueError(f"time_zone: {zone!r} is not a zone name like Europe/Copenhagen") from None
 

@@ -17,6 +17,7 @@ from hivewise.files.numbers import DecimalMark
 from hivewise.links.wire import PAIR
 from hivewise.model.calendar import Calendar
 from hivewise.model.context import Mode
+from hivewise.model.offsets import rules_of
 from hivewise.routing.interface import LONGEST_LEASE_S, Kind
 
 MAX_DEPOSIT_S: Final = int(LONGEST_LEASE_S)
@@ -102,7 +103,8 @@ class Config(
     def __post_init__(self) -> None:
         unset = "UTC" if self.enrolment_urls else ""
         try:
-            Calendar.of(self.weekend, zone=self.time_zone or unset)
+            Calendar.of(self.weekend)
+            rules_of(self.time_zone or unset)
         except ValueError as error:
             raise ConfigError(str(error)) from None
         if self.made_up_trips and self.today is None:

@@ -12,7 +12,7 @@ import msgspec
 
 from hivewise.api.encoding import Failure, check_not_rounded, encode, sent_segment
 from hivewise.api.errors import BadRequest, Conflict, NotAllowed, TooLarge, Unavailable
-from hivewise.files.observations import parse_mode, parse_weather
+from hivewise.files.words import parse_mode, parse_weather
 from hivewise.model.citymap import CityMap
 from hivewise.node.config import ConfigError
 from hivewise.node.device import Device

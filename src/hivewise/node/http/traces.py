@@ -11,9 +11,9 @@ from typing import Any, Final
 import msgspec
 
 from hivewise.api.errors import BadRequest
-from hivewise.files.observations import parse_mode, parse_weather
 from hivewise.files.times import written_time
 from hivewise.files.traces import MAX_FIXES, TOO_MANY, check_fix, too_few
+from hivewise.files.words import parse_mode, parse_weather
 from hivewise.matching.rides import Timed
 from hivewise.model.observation import MAX_ID_BYTES
 from hivewise.node.http import bodies
