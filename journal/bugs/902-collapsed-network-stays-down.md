@@ -22,7 +22,7 @@ And each of those closed 156 direct links, which it must dial again.
 
 One simulated box that had lost all the others sent 355 packets a second with a list of 1,024, and 3,300 with one of 10,000.
 At a twentieth of a core, with lists of 4,000 and 10,000, those pings took 52% and 42% of its processor, before it had answered anyone's.
-Pinging fewer would miss labels, since any one pair may be all that joins two groups.
+A box now [searches only its own 512 seats](../few-heartbeats.md), and sends under 170 packets a second with 60% of 10,000 dead.
 
-**Test.** `tests/known/test_large_networks.py` is expected to fail for that suspect. No size that was played on one machine has shown the collapse.
+**Test.** `tests/scale/test_bounded_pings.py` covers that suspect. No size that was played on one machine has shown the collapse.
 `tests/routing/test_spreading.py::test_half_busy_boxes_recover_under_load_from_having_lost_each_other` guards the recovery of 40.

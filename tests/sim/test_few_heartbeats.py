@@ -50,7 +50,8 @@ def test_one_open_pair_joins_two_groups_for_good(seed):
     story.sever(one[:1], [name for name in other if name != far])
     story.run(7)
     assert not any(mesh_of(story, name).linking.spares_bridges for name in (one[0], far))
-    assert watch(story, [names], 12).worst_s < IN_TIME_S
+    seen = watch(story, [names], 12)
+    assert seen.worst_s < IN_TIME_S and seen.late < 0.01
 
 
 def is_near(story, name, other):

@@ -1,9 +1,8 @@
-"""What the runs of thousands of boxes showed, as far as one process can show it."""
+"""A box that has lost the others pings no more of them on a longer list."""
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.greetings import Member
 from hivewise.routing.peer import Peer
-from tests.known.issues import known_issue, should
 
 
 def pings_a_second(boxes):
@@ -21,7 +20,6 @@ def pings_a_second(boxes):
     return len(sent) / 10
 
 
-@known_issue("a box that has lost most of the others pings every one of them (902)")
 def test_twice_the_boxes_cost_a_box_that_has_lost_them_at_most_a_quarter_more():
     few, many = pings_a_second(512), pings_a_second(1024)
-    should(many <= 1.25 * few, f"it sends {many:.0f} packets a second, against {few:.0f}")
+    assert many <= 1.25 * few
