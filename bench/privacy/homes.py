@@ -42,7 +42,7 @@ from hivewise.model.context import ANY_HOUR
 
 DEVICES, RATE, SECONDS = 1000, 2000, 10
 REACH_M, BLOCK_M = 1300, 250
-MINOR_KMH = 40
+MINOR_KMH = 35
 ROUTES = ("morning", "evening", "errand", "out at any hour", "back at any hour")
 HOMEWARD = ("evening", "back at any hour")
 CONTEXT = ["segment", "hour", "weather", "days"]
@@ -137,7 +137,8 @@ def if_three_know(city: City, offers: pl.DataFrame) -> tuple[pl.DataFrame, pl.Da
     """What that design would serve, and the part of it that keeps a zone's alias."""
     roads = city.roads
     numbers = roads.numbered(offers["segment"].to_numpy())
-    is_minor = 3.6 * roads.length_m[numbers] / roads.free_flow_s[numbers] < MINOR_KMH
+    length_m = np.hypot(*(roads.junction_xy[roads.head] - roads.junction_xy[roads.tail]).T)
+    is_minor = (3.6 * length_m / roads.free_flow_s)[numbers] < MINOR_KMH
     offers = offers.with_columns(minor=is_minor & offers["device"].is_in([*homes_of(city)]))
     served = offers.filter(~pl.col("minor") | (pl.col("device").n_unique().over("segment") >= 3))
     return served, served.filter(~pl.col("minor"))

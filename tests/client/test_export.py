@@ -1,8 +1,8 @@
 """The operator exports the network's speeds for a routing engine."""
 
 import asyncio
+from itertools import pairwise
 from pathlib import Path
-from statistics import mode
 
 import pytest
 from msgspec.structs import replace
@@ -33,15 +33,19 @@ async def export(options):
     return await asyncio.to_thread(CliRunner().invoke, app, command, catch_exceptions=False)
 
 
-async def exported(pairs):
-    """Speeds by pair of nodes, once so many differ from those that the map alone gives."""
+async def exported(client, pairs):
+    """Speeds by pair of nodes, once so many rest on answers. A busy machine may miss a deadline."""
 
     async def check():
         rows = [row.split(",") for row in (await export("08:10 rain")).stdout.splitlines()]
-        speeds = {(int(a), int(b)): int(kmh) for a, b, kmh, _ in rows}
-        usual = mode(speeds.values() or [0])
-        known = {pair: kmh for pair, kmh in speeds.items() if kmh != usual}
-        return len(speeds) > 2 * 2 * 12 * 13 and len(known) == pairs and known
+        speeds, known, page = {(int(a), int(b)): int(kmh) for a, b, kmh, _ in rows}, {}, 0
+        while page is not None:
+            got = await client.speeds("08:10", "rain", page=page)
+            own = (speed.osm_nodes for speed in got.speeds if speed.rests_on != "map")
+            known |= {pair: speeds.get(pair) for nodes in own for pair in pairwise(nodes)}
+            page = got.next_page
+        is_whole = len(speeds) > 2 * 2 * 12 * 13  # the roads that nobody knows are filled in
+        return is_whole and len(known) == pairs and all(known.values()) and known
 
     return await eventually(check, 120)
 
@@ -53,7 +57,7 @@ async def test_each_pair_of_nodes_on_a_known_road_gets_its_mean_speed(streets):
     waits = [replace(o, id=f"{o.id}-red") for o in trips(lights, 80.0, count=40)[28:]]
     await client.observe(trips(steady, 60.0, count=30) + trips(lights, 20.0, count=28) + waits)
     at_60_s, at_38_s = pytest.approx(36, rel=0.05), pytest.approx(3.6 * 200 / 38, rel=0.15)
-    assert await exported(3) == {(101, 1): at_60_s, (1, 2): at_60_s, (1312, 1313): at_38_s}
+    assert await exported(client, 3) == {(101, 1): at_60_s, (1, 2): at_60_s, (1312, 1313): at_38_s}
 
 
 @pytest.mark.long
@@ -64,7 +68,7 @@ async def test_a_road_that_the_device_withholds_is_not_exported(streets):
     await client.set_private_areas([Area(lon=lon, lat=lat, radius_m=300)])
     await client.observe(trips(secret.segment) + trips(shared.segment))
     await answered(client, secret.segment)
-    assert (await exported(1)).keys() == {(101, 102)}
+    assert (await exported(client, 1)).keys() == {(101, 102)}
 
 
 @pytest.mark.long

@@ -25,7 +25,7 @@ FREE_FLOW_DEVIATION: Final = 0.34
 _ROAD_DEVIATION: Final = 0.2
 _COARSE_DOUBT: Final = 0.3  # of the allowance for a guess from the map alone
 _NEARBY_WORTH: Final = 12  # trips at most, since no number tells how this hour differs from theirs
-_GUESS_WORTH: Final = 1
+_GUESS_WORTH: Final = 3
 _NOTHING: Final = Coarse(1.0, 0, 1.0, 0)
 _FERRY: Final = 5  # times the moving time, which with a long wait is more than a rush adds
 

@@ -77,25 +77,19 @@ def describe_trip(trip: Trip) -> str:
 def _whole(name: str, trip: Trip) -> list[str]:
     lines = [f"{name}: {_times(trip.seconds, trip.low_s, trip.high_s)}"]
     for kind, words in _RESTS_ON.items():
-        if count := sum(_rests_on(leg) == kind for leg in trip.legs):
+        if count := sum(leg.rests_on == kind for leg in trip.legs):
             lines.append(f"  {count} of {len(trip.legs)} legs filled from {words}")
     if trip.degraded:
         lines.append(f"  degraded: {trip.vouched_share:.0%} of the time is vouched for")
     return lines
 
 
-def _rests_on(leg: Leg) -> str:
-    """A node of 0.8.0 tells only the source."""
-    by_source = {"nearby": "other_hour", "free_flow": "map"}.get(leg.source, "answer")
-    return by_source if leg.rests_on == "answer" else leg.rests_on
-
-
 def _leg(leg: Leg) -> str:
     reply = leg.reply
-    if leg.source == "answer":
+    if leg.rests_on == "answer":
         origin = f"{reply.node}{f', degraded ({reply.reason})' if reply.degraded else ''}"
     else:
-        origin = f"refused ({reply.reason}), so {_RESTS_ON[_rests_on(leg)]}"
+        origin = f"refused ({reply.reason}), so {_RESTS_ON[leg.rests_on]}"
     if leg.now_factor != 1:
         origin += f"; now {leg.now_factor:.1f} times the typical time"
     return f"{leg.enters:%H:%M:%S}  segment {leg.segment:<8} {leg.seconds:7.1f} s  {origin}"

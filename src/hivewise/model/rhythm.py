@@ -18,13 +18,13 @@ UNKNOWN: Final = 0
 LEVEL: Final = 128
 """The rule of thumb is right. Each 1 more is 0.01 in log time."""
 _GRID: Final = 4
-_FURTHEST: Final = 700  # thousandths of log time, between one hour of a road and its mean
+_FURTHEST: Final = 700  # thousandths of log time, between one hour of a road and its others
 _LEAST_WEIGHT: Final = 4 * _FURTHEST // (10 * _GRID)
 _MOST_WEIGHT: Final = 4  # of one hour of one road
 _SHORT_S: Final = 5.0  # of free flow, for each unit of weight
 
 Sample: TypeAlias = tuple[tuple[int, int, int, tuple[tuple[int, int], ...]], ...]
-"""A road's hours, each with a weight, a pace over the road's mean, and names for its trips."""
+"""A road's hours, each with a weight, a pace over the road's others, and names for its trips."""
 
 
 def hour_of(slot: int) -> int:
@@ -45,11 +45,11 @@ def sample_of(
         its += [(day, sum(other == day for other, _ in its))] if len(its) < STEP else []
     if len(paces) < 2:
         return ()
-    usual = sum(map(sum, paces.values())) // sum(map(len, paces.values()))
-    found = []
+    total, count, found = sum(map(sum, paces.values())), sum(map(len, paces.values())), []
     for hour, some in paces.items():
         weight = min(1 + int(len(some) * road.free_flow_s / _SHORT_S), _MOST_WEIGHT)
-        pace = min(max(sum(some) // len(some) - usual, -_FURTHEST), _FURTHEST)
+        others = (total - sum(some)) // (count - len(some))
+        pace = min(max(sum(some) // len(some) - others, -_FURTHEST), _FURTHEST)
         found.append((hour, weight, pace, tuple(names[hour])))
     return tuple(found)
 
@@ -71,8 +71,10 @@ class Rhythm:
                     del self._names[hour][name]
 
     def hours(self) -> bytes | None:
+        """An hour lies less far from the mean of all hours than from that of the others."""
+        total = sum(self._weights)
         told = bytes(
-            LEVEL + _GRID * round(paced / weight / 10 / _GRID)
+            LEVEL + _GRID * round(paced / weight * (1 - weight / total) / 10 / _GRID)
             if weight >= _LEAST_WEIGHT and len(names) >= STEP
             else UNKNOWN
             for weight, paced, names in zip(self._weights, self._sums, self._names, strict=True)
