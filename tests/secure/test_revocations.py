@@ -160,3 +160,16 @@ def test_one_authoritys_list_pardons_nobody_of_the_other(
     network.run(DIAL_TIMEOUT_S)
     assert [session.name for session in fog.sessions] == ["b"] * had_both
     assert had_both or f"no list from {other.identity.name}" in fog.wire.revocations.warnings()[0]
+
+
+def test_a_nodes_own_verdict_is_kept_only_until_its_dates_end_or_it_is_revoked(authority, box):
+    clock = [time.time()]
+    own, identity = knowing(box, clock=lambda: clock[0]), box.credentials().identity
+    for now in identity.expires_at + 1, identity.valid_from - 1:
+        assert own.admits_own()
+        earlier, clock[0] = clock[0], now
+        assert not own.admits_own()
+        clock[0] = earlier
+    assert own.admits_own()
+    tell(knowing(box, authority.revoke("box")), own)
+    assert not own.admits_own()

@@ -44,6 +44,7 @@ TELLINGS: Final = 3
 _OUT_OF_ORDER: Final = 64
 """The service's copies retire keys in no common order. Two hubs that differ swap only so many of
 the newest, since each also reads them all from the service."""
+_NO_DATES: Final = 1.0, 0.0
 _SERIES: Final = Struct("!III")
 """In a digest: a series' id, how many serial numbers it has, and their checksum."""
 
@@ -100,7 +101,7 @@ class KnownRevocations:
         self._marks: dict[int, float] = {}
         """With the date of the list that brought each."""
         self._orphans: list[RevocationList] = []
-        self._credentials = credentials
+        self._credentials, self._own_dates = credentials, _NO_DATES
         with suppress(msgspec.DecodeError):
             for item in msgspec.msgpack.decode(saved, type=list[bytes]):
                 self._load(item)
@@ -126,6 +127,18 @@ class KnownRevocations:
         series = self._binding(identity)
         marks = identity.marks if series else ()
         return {mark for mark in marks if any(mark in each.listed for each in series)}
+
+    def admits_own(self) -> bool:
+        """Whether this node's own certificate is in order. Every question asks, so a yes is kept
+        until the certificate's dates end or a list is added.
+        """
+        now, (first, last) = self._clock(), self._own_dates
+        if first <= now <= last:
+            return True
+        own = self._credentials
+        is_admitted = own.fault(own.identity, now, self.against(own.identity)) is None
+        self._own_dates = (now, own.expires_at) if is_admitted else _NO_DATES
+        return is_admitted
 
     def _binding(self, identity: Identity) -> list[_Series]:
         is_phone = identity.role == "phone"
@@ -259,7 +272,7 @@ class KnownRevocations:
 
     def reload(self, credentials: Credentials) -> None:
         """Revocation is for good, so an older file readmits nobody."""
-        self._credentials = credentials
+        self._credentials, self._own_dates = credentials, _NO_DATES
         self._take(credentials.lists)
         self.prune()
         self.on_unsaved()
@@ -317,6 +330,7 @@ class KnownRevocations:
         if (key := _key(signed)) not in self._series:
             self._series[key] = _Series(signed)
         (series := self._series[key]).add(signed)
+        self._own_dates = _NO_DATES
         for mark in signed.serials:
             self._marks.setdefault(mark, signed.dated)
         if series.service and signed.dated > self._service_clocks.get(series.service, 0.0):

@@ -83,7 +83,7 @@ async def serve(
             sock = open_socket(split_address(bind), is_called)
         router = router or Peer
         device = Device(config, editions, credentials, archive, sock, router, hooks)
-        device.desk.admitted = lambda: device.peering.admitted
+        device.desk.admitted = device.peering.is_admitted
         device.before_sleep = unlock
         closing.callback(device.driver.close)
         if config.tcp_port and config.kind == "fog":

@@ -117,6 +117,7 @@ class Peering:
         )
         self._lists_file = KeptFile(config.data / REVOCATIONS_FILE, stale_is_useful=True)
         self._revocations = KnownRevocations(credentials, time.time, self._lists_file.load())
+        self.is_admitted = self._revocations.admits_own
         self._revocations.on_unsaved = partial(self._lists_file.save, self._revocations.save)
         self._hubs_file = KeptFile(config.data / HUBS_FILE, stale_is_useful=True)
         self._use_file = KeptFile(config.data / "hubs-in-use", stale_is_useful=True)
@@ -246,8 +247,7 @@ class Peering:
 
     @property
     def admitted(self) -> bool:
-        own = self.credentials
-        return own.fault(own.identity, time.time(), self._revocations.against(own.identity)) is None
+        return self.is_admitted()
 
     @property
     def counters(self) -> dict[str, int]:

@@ -1,18 +1,16 @@
 """A node's own questions, from the app's call to its outcome, and its own model's answers."""
 
-from collections.abc import Callable
-from functools import partial
 from math import isfinite
 from typing import Final, cast
 
-from hivewise.model.context import SLOT_BITS, SLOTS, Context, split, zone_for
+from hivewise.model.aliases import alias
+from hivewise.model.context import SLOTS, Context, split, zone_for
 from hivewise.routing.interface import Answer, Host, Outcome, Reason, Step
 from hivewise.routing.messages import LEVEL, Question, Reply
 from hivewise.routing.params import TRUST_S
 from hivewise.routing.records import confidence_of, is_near, is_sound, register_of
 from hivewise.routing.rpc.calls import refusal
 from hivewise.routing.rpc.claims import TAKEN
-from hivewise.routing.rpc.neighbour import public_name
 from hivewise.routing.rpc.pressure import Pace
 
 _REASON_CHARS: Final = 32
@@ -31,9 +29,15 @@ class Expert:
     def __init__(self, host: Host) -> None:
         self._host = host
         self._key = b"" if host.settings.kind == "fog" else host.settings.alias_key
+        self._names: dict[int, str] = {}
+        """A phone's aliases, since each is a hash and every question needs one."""
 
     def name_in(self, zone: int) -> str:
-        return public_name(self._host.settings.name, self._key, zone)
+        if not self._key:
+            return self._host.settings.name
+        if (name := self._names.get(zone)) is None:
+            name = self._names[zone] = alias(self._key, zone)
+        return name
 
     def answer(self, context: Context) -> Answer | None:
         model = self._host.model
@@ -52,6 +56,7 @@ class Asking:
         self._given: dict[Context, dict[str, tuple[int, float]]] = {}
         """The answers of the last two minutes: for each keeper, a confidence and when."""
         self._sweep_at = host.agenda.now
+        self._city, self._register = host.city, register_of(host.city)
 
     def question(
         self, query_id: int, context: Context, hop_limit: int, explain: bool, exit: int | None
@@ -59,18 +64,12 @@ class Asking:
         host, (segment, slot) = self._host, split(context)
         if host.observer is not None:
             host.observer.visited(query_id, None)
-        salt, register = host.random.getrandbits(63), register_of(host.city)
+        if (city := host.city) is not self._city:
+            self._city, self._register = city, register_of(city)
+        salt, register = host.random.getrandbits(63), self._register
         question = Question(query_id ^ salt, 0, LEVEL, register, segment, slot, hop_limit, salt)
-        question.edition, question.exit, question.explain = host.city.edition, exit, explain
+        question.edition, question.exit, question.explain = city.edition, exit, explain
         return question
-
-    def ending(self, context: Context, done: Callable[[Outcome], None]) -> Callable[[Reply], None]:
-        return partial(self._end, context, self._host.city.zone_of[context >> SLOT_BITS], done)
-
-    def _end(
-        self, context: Context, zone: int, done: Callable[[Outcome], None], reply: Reply
-    ) -> None:
-        done(self.outcome(context, zone, reply))
 
     def outcome(self, context: Context, zone: int, reply: Reply) -> Outcome:
         if reply.answer is not None and not is_sound(reply.answer):
@@ -118,7 +117,8 @@ class Asking:
     def _outcome(self, reply: Reply, alias: str) -> Outcome:
         """To its own app a node goes by its name."""
         name, answer, pooled = self._host.settings.name, reply.answer, reply.consensus
-        outcome = Outcome([name, *reply.reached], reason=cast(Reason | None, reply.reason or None))
+        reason = cast("Reason | None", reply.reason or None)
+        outcome = Outcome([name, *reply.reached], reason=reason)
         outcome.now = reply.now
         if reply.steps is not None:
             outcome.steps = [
