@@ -76,7 +76,7 @@ The first five rows are from before links were made on demand and heartbeats wer
 | **The first two, and two more at each step** | **99.0** | **99.6** |
 | The first two, with knocks on four spares | 98.8 | 99.6 |
 
-A spare that has just answered is pinged alone. `bench.compare --simulate`, which has no processors, gave `boxes-lost` at 10,000 a second a worst 5 s of 99.5% (seed 9101, 16 s). **It has not been run on real processes.**
+A spare that has just answered is pinged alone. `bench.compare --simulate`, which has no processors, gave `boxes-lost` at 10,000 a second a worst 5 s of 99.5%, against 99.4% before, and a p99 of 239 ms against 282 (seed 9101, 16 s). So the misses on real processes are probably those of busy processors. **It has not been run on real processes.**
 
 - **Knocks were built first, and lost.** They wait in the same slow queue as calls, so their answers came too late to choose by. With quick boxes they gained nothing.
 - Calling a spare as soon as it answered a knock, preferring the keeper that was heard last, and pinging two or three keepers at once each changed the share by under 0.2 points.
