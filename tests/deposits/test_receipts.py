@@ -151,6 +151,10 @@ def test_the_first_deposits_of_a_crowd_cross_the_link_between_two_boxes_once_and
     )
     knows = {Town.context(road, hour): 0.4 for road in range(100) for hour in range(6, 12)}
     crowd = [town.rider(f"p{n}", knows).name for n in range(200)]
-    town.run(10)
+    town.run(4)  # records cross packed, so even a narrow window would take them within the grace
     assert [name for name in crowd if town.status(name).shared_s is not None] == []
-    assert sum(len(record.items) for record, _ in fetched) < len(crowd) * len(knows) / 20
+    town.run(6)
+    assert (
+        sum(len(one.items.segments) for one, _ in fetched if one.items)
+        < len(crowd) * len(knows) / 20
+    )

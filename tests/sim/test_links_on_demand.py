@@ -165,3 +165,15 @@ def test_a_strained_box_keeps_its_link_to_a_hub_that_it_misses(town, is_strained
     town.network.call(town.devices[box], miss)
     town.run(1)
     assert (keeper in links_of(town, box)) == is_strained
+
+
+@pytest.mark.parametrize(("dial_s", "stays"), [(0.025, False), (0.12, True)])
+def test_a_keeper_that_has_labelled_is_left_for_a_dial_only_if_dials_are_quick(town, dial_s, stays):
+    box, road, _ = stranger(town)
+    seat, ways = (
+        mesh_of(town, town.ask(box, road).visits[1]).seat,
+        town.devices[box].router.role._ways,
+    )
+    ways.far._slowest_s = dial_s
+    ways.was_unsure(seat)
+    assert (ways.keepers_for(town.network.city.zone_of[road >> SLOT_BITS], [])[0] == seat) == stays

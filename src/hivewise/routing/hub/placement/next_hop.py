@@ -45,6 +45,10 @@ _STAND_IN: Final = 1.0
 _FULL: Final = 0.5
 _LABELS: Final = 0.3
 _DIAL: Final = 0.05
+_QUICK_DIAL_S: Final = 0.06
+_SLOW_DIAL: Final = 10.0
+"""For each second that dials take beyond that. Boxes that are so slow would otherwise answer an
+overload's labels by dialling one keeper after another, which prolongs it (journal/givers.md)."""
 _AFFINITY: Final = 0.02
 
 
@@ -199,7 +203,9 @@ class Ways:
             cost += _SILENT
         if link is None:  # a link that has failed more often means a death than a block
             failed = self.any_link_to(seat) is not None or self._members.is_far(seat)
-            return cost + (_SILENT if failed and not self.far.is_promising(seat) else _DIAL)
+            if failed and not self.far.is_promising(seat):
+                return cost + _SILENT
+            return cost + _DIAL + _SLOW_DIAL * max(self.far.patience_s - _QUICK_DIAL_S, 0.0)
         if self._random.random() * (FULL - FILLING) < load_of(link, now) - FILLING:
             cost += _FULL
         cost += max(link.unheard_s - 2 * link.rtt_s, 0.0)
