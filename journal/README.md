@@ -107,6 +107,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [lulls](lulls.md) | A drop that may be school holidays | |
 | [unsettled](unsettled.md) | A label for the first days of a change | |
 | [keys](keys.md) | Slots for trams and coarse answers | |
+| [coarse](coarse.md) | A road at any hour, a class of road, and a box's pace by the hour | |
 | [news](news.md) | Three newer riders against a road's veterans | |
 | [now](now.md) | A road's present time, from fog boxes | |
 | [recency](recency.md) | Who is newer, and one judge of it | |

@@ -1,0 +1,90 @@
+# Coarse answers
+
+## The problem
+
+On nine hours of Porto's taxis, about 290 phones stored 41,000 legs and published nothing. None had driven a road three times in one hour.
+Routes erred by 25.9% with phones and 24.2% with five boxes. A central mean of the same trips errs by 19.3%, and by 17.7% with the city's pace by hour.
+[The keys](keys.md) were settled before this.
+
+## The design
+
+| Part | Rule | Where |
+| --- | --- | --- |
+| A road at any hour | Whole threes of trips, one from each hour, while no hour has three | `threes.py` |
+| A class of road in a zone | The mean of three or more roads that the device already publishes there | `coarse.py` |
+| The pace by hour | Only a box tells it, inside each of its classes' answers | `rhythm.py` |
+| Pooling | Beside a refusal, the keeper pools them as opinions into six small numbers, which name nobody | `shrinking.py` |
+| A leg | The road's pace shrinks toward its class's, and that toward the route's | `legs.py` |
+
+Coarse answers are worked out from the model's cells, and only the choice of trips is stored. So ends, private areas, the hold-back and erasing act on them with no code of their own.
+Answered legs are left alone, so a road that riders know is as it was.
+
+### Why no difference shows a trip
+
+Call a three, or one step of an hour's answer, a *block*. A reader can get at best sums of multiples of blocks.
+Threes share no trip with each other, and nor do steps. A three has at most one trip of any hour, and none is taken once an hour has its answer. So each step has two trips that are in no three.
+
+- A sum of threes alone has three trips or more.
+- A sum with two steps keeps four.
+- A sum with one step keeps its two. Its other trip either stays, or is cancelled by a three, whose other two are of other hours and stay.
+
+`tests/store/test_coarse.py` checks this by rank on random histories. A class's answer is a function of published answers, so it adds nothing.
+The pace by hour uses trips that wait, so it is not covered. It needs three vehicles, and so many roads that one time moves it by under a step of its grid.
+
+As with any answer, an erase or a wipe can make a smaller step. So can learning a road again, as for a new map, if its trips came out of order: it then takes the earliest threes.
+
+## What was tried
+
+First a crude model on Porto's five folds, with log means, no rounding and one constant factor. It chose the design.
+
+| A road's answer from | A class's from | Hours from | Phones | Five boxes |
+| --- | --- | --- | ---: | ---: |
+| None | None | The rule of thumb | 25.5% | 22.6% |
+| All trips | None | The rule | 24.9% | |
+| All trips | All trips | The rule | 24.2% | 19.9% |
+| All trips | All trips | All trips | | 16.7% |
+| One trip an hour | Published answers | Published answers | 24.4% | 18.4% |
+| **One trip an hour** | **Published answers** | **All trips** | **24.4%** | **17.9%** |
+| The same, with no rule of thumb | | | 25.6% | |
+
+Classes from all trips gain a point with boxes, and would have beaten the best central method. They lost because a class less its roads' answers would leave the trips that wait.
+
+**The rule of thumb stays,** as what the learned hours correct. Phones cannot tell hours without joining their aliases, so a city with no box that drives would have no rush hour, and would err by over 25%.
+It is also the fixed measure by which trips of different hours are compared. A learned one would move every answer with no step.
+
+Then the shipped code, with no network. Each row adds one change.
+
+| Change | Phones | Five boxes |
+| --- | ---: | ---: |
+| No coarse answers | 25.9% | 24.2% |
+| Roads, classes, and hours from published answers | 24.9% | 20.0% |
+| Hours from waiting trips too | | 19.2% |
+| Eight known legs count as much as the map, for the rest of a route | 24.1% | 19.2% |
+| Paces compare means where there are stops | 23.9% | 18.7% |
+| Only one trip from each hour | 23.8% | 18.9% |
+| A grid of 32% for three trips, and a narrower interval | 24.0% | 18.9% |
+| An hour is compared with its road's other hours, and another hour's answer counts for less | | 18.7% |
+
+No gain, and not kept: shrinking answered legs, classes of one road, a box's pooled answer for a road that has hours, and adding each road's own variance to its pace.
+
+**How far this is fitted to Porto.** No number was fitted to it, but the changes above were kept or dropped by its five folds, so its figures flatter a little. The last row gained on each fold alone.
+The weights of 2 and 5 trips came from an earlier study of Porto, and moving them to 1, 5 or 12 changes thinned Aarhus by about a point at most. A road's deviation of 0.2 was chosen on Aarhus. The classes' edges lie between the usual speed limits.
+
+### Wrong guesses
+
+- *The choice of threes can be worked out from the dates.* A trip that came late pushed another out, and a restart forgot the guard against that. The cells now record it.
+- *Two trips of one hour may both count.* The hour's answer then differed from the road's by two trips.
+- *The usual rounding is enough.* A reader timed the trip that two answers share in 14.8% of cases, against 10.9% for two answers by the hour. The wider grid gives 11.5%.
+- *The city's hours need a key.* Its keepers would hold an offer from every box, and every route would ask them.
+- *Opinions are cheap.* A route's first asking cost a phone 50% more packets, since each leg asked each box. One ask now serves a zone.
+
+## Results
+
+On real nodes, over 951 routes in five folds (`bench.rides.first_day`), one run each:
+
+| | Mean error | 80% interval covers | Legs from the map alone |
+| --- | ---: | ---: | ---: |
+| A phone for each taxi | 24.1% | 77.7% | 91% |
+| Five boxes | 18.7% | 82.4% | 22% |
+
+That misses the aims of 21% and of beating 17.7%. With phones, routes are said 5% too long, and one factor fitted to them would give 21.8%. It would be Porto's alone.
