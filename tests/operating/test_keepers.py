@@ -122,9 +122,14 @@ def test_retire_refuses_a_step_that_leaves_a_zone_none_of_its_keepers(tmp_path, 
     later = refusal.split("Leave out ")[1].split(",")[0].split()
     ca(f"retire ca {' '.join(set(names[1:]) - set(later))}")
     old, new = Seating(before), Seating(authority.hubs())
-    for place in range(0, LINE, LINE // 9973):
+    places = range(0, LINE, LINE // 9973)
+    unmoved = [place for place in places if old.on_ring(place) == new.on_ring(place)]
+    for place in unmoved:
         assert {*old.keepers(place, old.listed)} & {*new.keepers(place, new.listed)}
-    assert len(later) <= boxes // 3
+    if old.wound:  # below 19 boxes, more zones would be unwound than a single box can unwind
+        assert new.count == 19 and len(unmoved) >= 5 / 6 * len(places)
+    else:
+        assert len(later) <= boxes // 3 and len(unmoved) == len(places)
 
 
 def test_a_phone_that_is_enrolled_again_tells_a_box_of_its_old_key(tmp_path):

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 from pathlib import Path
+from typing import Final
 
 import msgspec
 
@@ -9,7 +10,10 @@ from hivewise.api.errors import BadRequest
 from hivewise.api.fleet import MOST_STUCK, Fleet
 from hivewise.model.citymap import LINE
 from hivewise.pki.hublist import HubList
-from hivewise.routing.ring import Seating
+from hivewise.routing.ring import Seating, wound_share
+
+_MOST_REWOUND: Final = 0.17
+"""A single box winds or unwinds up to a sixth of the zones, so no step can do with less."""
 
 
 def read_fleet(file: Path) -> Fleet:
@@ -44,7 +48,8 @@ def stuck_zones(fleet: Fleet) -> list[int]:
 
 def must_stay(hubs: HubList, retiring: Collection[str]) -> list[str]:
     """Those to retire in a later step, so that every zone has a keeper that stays. A zone with
-    none would not answer for its sleepers until the handover ended.
+    none would not answer for its sleepers until the handover ended. A zone that is wound anew
+    also loses its keepers, so a step may move no more of those than a single box does.
     """
     seating = Seating(hubs)
     leaving = {seating.seat_of[name] for name in retiring if name in seating.seat_of}
@@ -57,4 +62,7 @@ def must_stay(hubs: HubList, retiring: Collection[str]) -> list[str]:
         if leaving.issuperset(keepers):
             leaving.remove(keepers[0])
             staying.add(keepers[0])
+    wound = wound_share(seating.count)
+    while abs(wound_share(seating.count - len(leaving)) - wound) > _MOST_REWOUND:
+        staying.add(leaving.pop())
     return sorted(seating.names[seat] for seat in staying)
