@@ -47,4 +47,5 @@ The 18 small triggers came back, with an early form of this. With the last, 60 s
 | Have a slow box plead with the others in the same way | Only the end that dialled has a ticket, and the first box has dialled nobody. It uses its open links, or else nudges. |
 | Name the zones by a Bloom filter, and mark every keeper | Rejected on paper. A few dozen pleading phones would fill the filter, and label a whole city. |
 | Make no dial brief while a change waits | A phone with no ticket then got in at 0.7 s each way, but not if one dial had already failed. Passing the plea on covers both, so it was taken out. |
+| Have any box that hears no other pass a plea on at once | A box that woke from a pause of 3 s read a plea that had waited, before any heartbeat, and had that phone's zones labelled for 130 s. For an epoch after a stall it now passes on only pleas that keep coming. |
 | Let any box act on nudges that last | Rejected on paper. One phone on a poor link, or any stranger, would label the whole network. |

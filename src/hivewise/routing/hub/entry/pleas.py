@@ -53,12 +53,17 @@ class Pleading:
             self._note(word[0], plea.zones)
 
     def _note(self, phone: str, zones: list[int]) -> None:
-        """A hub that hears no other may be the slow one, so it has no time to lose."""
+        """A hub that hears no other may be the slow one, so it has no time to lose. But one that
+        has just stalled has yet to listen for them, and may be reading a plea that is long over.
+        """
         now = self._agenda.now
         if self._pleas.lasts(phone, now):
             self._pleas.heed(zones, now)
         if self._is_alone():
             self._harbour.was_called(now)
+            has_stalled = now < self._agenda.stalled_at + EPOCH_S
+            if has_stalled and not self._pleas.lasts(phone, now, EPOCH_S):
+                return
             for link in [link for link in self._links.all.values() if link.is_fellow]:
                 link.cast(Unheard(zones))
 
