@@ -31,7 +31,7 @@ An entry had 138 further links in the first case, and 79 in the second. What the
 Those boxes all have links to each other, so a giver saves no dial, and adds a hop that can fail. It is the same code, without the letters.
 With givers forced on every list, 1,230 of 1,233 quick stories went as they did without. The other three count the entry's own batches.
 Of 100 fault schedules, three had late receipts, and none broke another promise. One of them has 132 boxes. Another passes with the entry as giver: under a burst of loss, the entry spent 2.5 s on two silent givers.
-The third was not compared. The extra letters on a short list were not counted.
+The third was not compared, nor was 22059, which had two late receipts after every box had crashed, in a run that was cut short. The extra letters on a short list were not counted.
 
 ## After a slowdown
 
@@ -46,6 +46,18 @@ All boxes have 4% of a core, and are six times slower for 10 s. With 160 boxes:
 | Not taken: a strained entry holds back all first deposits | 78% | 99.3% |
 
 The third and fourth rows gained no answers, but took the replies to batches from 14 a second to 5. The last left 20 phones waiting where one had been, and a hub that stayed strained would never deliver.
+
+With 320 boxes that was not enough, since questions too must dial. After an overload every keeper labels, and an entry then dialled one after another in search of one that vouches.
+
+| Answered 10 to 20 s after the slowdown, % | Seed 1 | Seed 2 | Seed 3 |
+| --- | ---: | ---: | ---: |
+| As above | 92.4 | 86.4 | 91.0 |
+| Patience follows the slowest recent dial, among other changes | | 76.1 | |
+| And a hub that is not steady avoids dials. Not taken. | | 94.5 | |
+| **Instead, a slow dial costs more than a label** | 99.1 | 96.1 | 99.5 |
+
+Both together gave seed 2 96.9%. With the last row, the joining phones of the first table leave 95.0, 98.2 and 98.9% answered, and about 70 phones wait for receipts at any time.
+A fifth of those answers are labelled, as some boxes stop being steady. That was not traced. Nothing is vouched for in the 20 s after a slowdown, as before.
 
 ## One queue, and what was not merged
 

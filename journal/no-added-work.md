@@ -67,7 +67,7 @@ A hub that has lost its quorum names every zone as needy, and each phone then de
 | A strained hub names no needy zones | 96.5% | 79.5% | 96.2% |
 | And begins to pass no keeper over | | 85.8% | |
 
-Seed 2 misses the goal of 95%, and is at 97% in the next 10 s. It answers only 64% before its slowdown, so phones have a backlog of first deposits.
+[Givers](givers.md) have since taken all three seeds over 95%. Here seed 2 misses that goal, and is at 97% in the next 10 s. It answers only 64% before its slowdown, so phones have a backlog of first deposits.
 Six spares in place of ten changed nothing there, and nor did naming no zones in place of the last ones. The two guards alone, on 0.8.0, gave it 95%. What costs the difference was not traced.
 A strained entry's receipts now wait for a keeper that is present and silent.
 
