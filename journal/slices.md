@@ -16,7 +16,8 @@ Keepers froze for seconds at a restart, at midnight, and every 50 s while deposi
 | A new calendar | Each row is judged when it is next ranked. |
 | The garbage collector | Compiled rows and offers are in no cycle, and are hidden from it. It still took 0.3 s to walk deposits' lists, so those are too. Freezing the heap was rejected, since every link then alive could leak. |
 
-[The manual](../docs/scale.md#a-boxs-deposits) has the figures for 300 MB. The changes were not measured one by one.
+With 3.6 million answers, the longest turn was 20 ms while they came in, 14 ms after a restart, 8 ms at midnight, 87 ms in a handover and 23 ms when all were revoked. The changes were not measured one by one.
+Tables have since been [packed](packed-tables.md).
 
 On real processes that shared a busy machine, no reply was late in one run of each of the independent tests. The worst took 0.04 s at midnight
 (45 MB), where 0.7.0 took 2.2 to 3.1 s, and 0.18 s while 124 MB came in, where it took up to 2.7 s for 65 MB.
