@@ -48,4 +48,5 @@ The 18 small triggers came back, with an early form of this. With the last, 60 s
 | Name the zones by a Bloom filter, and mark every keeper | Rejected on paper. A few dozen pleading phones would fill the filter, and label a whole city. |
 | Make no dial brief while a change waits | A phone with no ticket then got in at 0.7 s each way, but not if one dial had already failed. Passing the plea on covers both, so it was taken out. |
 | Have any box that hears no other pass a plea on at once | A box that woke from a pause of 3 s read a plea that had waited, before any heartbeat, and had that phone's zones labelled for 130 s. For an epoch after a stall it now passes on only pleas that keep coming. |
+| Count every missing box's nudges, and pass pleas on to any box | A revoked box that was left running kept every answer labelled, in both ways. A box that is refused now counts for nothing, and no plea is sealed for a side that gets the phone's deposits. |
 | Let any box act on nudges that last | Rejected on paper. One phone on a poor link, or any stranger, would label the whole network. |

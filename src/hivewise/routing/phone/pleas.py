@@ -41,10 +41,10 @@ class Pleader:
         turns = -(-len(zones) // PLEA_ZONES)
         plea = encode(Plea(zones[int(now - stranded_at) % turns :: turns]))
         hubs = [hub for hub in roster_of(search.roster).hubs if not wire.is_crowded(hub[1])]
-        met = [(seat, to) for seat, to in hubs if wire.has_ticket(to)]
         untold = [to for seat, to in hubs if all(seat in view.absent for view in views)]
+        met = [(seat, to) for seat, to in hubs if to in untold and wire.has_ticket(to)]
         answering = [to for to in untold if to in search.answering]
-        direct = [to for _, to in met if to in answering or (is_urgent and to in untold)]
+        direct = [to for _, to in met if to in answering or is_urgent]
         for to in direct[:_MOST_HUBS]:
             wire.tell(to, 0, wire.seal(to, plea))
         if answering and not any(map(wire.has_ticket, answering)):

@@ -77,8 +77,11 @@ class Pleading:
 
     def on_nudge(self, address: Address) -> None:
         """It names no zone and can be forged, so it counts only in a missing box's name, and not
-        on a list so long that some box is always missing.
+        on a list so long that some box is always missing. A box that is refused, as when it
+        is revoked, speaks for nobody.
         """
+        if self._wire.is_barred(address):
+            return
         members, now = self._members, self._agenda.now
         for seat, one in members.directory.items() if members.seating.count <= ROSTER_HUBS else ():
             if one.address == address and seat >= FIRST_LISTED and not members.is_present(seat):
