@@ -137,7 +137,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [format-5](format-5.md) | The model as a cache | |
 | [identity](identity.md) | Telling a repeat from a new observation | |
 | [commits](commits.md) | What one commit writes, and what SQLite promises | |
-| [old-phones](old-phones.md) | Starting a phone that has years of rides | |
+| [old-phones](old-phones.md) | Starting a phone that has years of rides, a quicker `hivewise ask`, and why `observe` is no quicker | |
 | [store-machine](store-machine.md) | A state machine over the real store | |
 | [csv-rows](csv-rows.md) | A CSV row is judged by itself | |
 | [half-closed](half-closed.md) | Callers that stop sending, and headers that only trace | |

@@ -18,9 +18,10 @@ from hivewise.node.store.learn import trip_ends
 from hivewise.node.store.learn.cell_log import Changes
 from hivewise.node.store.learn.freshness import Freshness
 from hivewise.node.store.learn.trip_ends import Checkpoint, TripEnds
+from hivewise.node.store.sqlite import database
 from hivewise.node.store.sqlite.database import FILE_NAME
-from hivewise.node.store.store import Store, StoreError
-from tests.store.commits import JOURNAL, killed_in, torn
+from hivewise.node.store.store import Store, StoreDamaged, StoreError
+from tests.store.commits import JOURNAL, PAGE, killed_in, torn
 from tests.store.commutes import STREET, drive
 from tests.store.trips import (
     TODAY,
@@ -196,3 +197,25 @@ def test_a_power_cut_while_one_is_written_leaves_the_store_as_before(phone, data
         (folder / JOURNAL).write_bytes(beside[JOURNAL])
         with closing(Store(folder, STREET, TODAY, freshness=Freshness(UTC))) as restarted:
             assert shown(settled(sharing(restarted))) == expected
+
+
+def test_a_large_file_is_checked_before_its_first_commit_and_not_at_the_start(
+    phone, data, stop, monkeypatch
+):
+    (store := phone()).add([commutes(40)])
+    before = shown(store)
+    ((page,),) = store._database.select("SELECT rootpage FROM sqlite_master WHERE name='keys_old'")
+    stop()
+    with (data / FILE_NAME).open("r+b") as file:
+        file.seek((page - 1) * PAGE), file.write(b"\xff" * 8)
+    damaged = (data / FILE_NAME).read_bytes()
+    with pytest.raises(StoreDamaged):
+        phone()
+    monkeypatch.setattr(database, "_CHECKED_AT_ONCE_BYTES", 1000)
+    store = phone()
+    assert shown(store) == before and not store.warnings
+    with pytest.raises(StoreDamaged):
+        store.add([commutes(1, 41)])
+    assert "is damaged" in store.warnings[0] and (data / FILE_NAME).read_bytes() == damaged
+    erase(store)
+    assert store.add([anew(commutes(1, 41))])[0][0].stored == 30 and not store.warnings

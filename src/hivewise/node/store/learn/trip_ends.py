@@ -27,9 +27,9 @@ from hivewise.node.store.rows.ride_legs import is_of_ride
 from hivewise.node.store.rows.roads import RoadKey, Roads
 from hivewise.node.store.rows.table import Trip
 
-CHECKPOINT_ROWS: Final = 2000
-"""A start adds so many in 50 ms. With fewer, megabytes would be written for every few rides."""
-_ROWS_A_CHECKPOINT: Final = 64
+CHECKPOINT_ROWS: Final = 500
+"""A start adds so many in 20 ms. With fewer, megabytes would be written for every ride."""
+_ROWS_A_CHECKPOINT: Final = 256
 """A larger store waits until one row in so many is new, which bounds an import's writes."""
 
 

@@ -44,6 +44,9 @@ _FORMAT_FIELD: Final = slice(60, 64)
 _APPLICATION_FIELD: Final = slice(68, 72)
 _NO_FILE: Final = 0, b""
 _ROWS_A_STATEMENT: Final = 1000  # SQLite gives up the interpreter's lock once for all of them
+_CHECKED_AT_ONCE_BYTES: Final = 8 << 20
+"""A larger file's structure is checked before the first commit. What a start reads has checksums
+of its own, and a rider is waiting."""
 _CHECKED_BYTES: Final = 64 << 20
 """A larger file's structure is not checked at each start, which would then take seconds."""
 _HELD_BYTES: Final = 64 << 20
@@ -101,6 +104,7 @@ class Database:
         self._untouched: tuple[BinaryIO, int] | None = None
         """The file and its page size, while a commit has all of its changes in memory."""
         self._scrubbing: Progress | None = None
+        self._is_unchecked, self._damage = False, list[str]()
 
     def accept(self) -> None:
         """Takes the file as it is, once it has been read. A change by others then stops commits."""
@@ -186,10 +190,11 @@ class Database:
     @property
     def warnings(self) -> list[str]:
         if not self._uses_log:
-            return []
+            return self._damage
         return [
+            *self._damage,
             f"another program keeps {self.path} in WAL mode, so the latest observations may be in"
-            f" {self.log.name} alone. Copy or remove the two files only together"
+            f" {self.log.name} alone. Copy or remove the two files only together",
         ]
 
     def has_format_1(self) -> bool:
@@ -210,10 +215,20 @@ class Database:
             sql for (sql,) in self.select("SELECT sql FROM sqlite_master")
         }:
             raise StoreDamaged(self.path, "its tables are not those of a store")
-        small = found < FORMAT or self.size() <= _CHECKED_BYTES
-        if small and (verdict := self.select("PRAGMA quick_check(1)")[0][0]) != "ok":
-            raise StoreDamaged(self.path, " ".join(verdict.split()))
+        self._is_unchecked = self.size() <= _CHECKED_BYTES
+        if found < FORMAT or (self._is_unchecked and self.size() <= _CHECKED_AT_ONCE_BYTES):
+            self._check_structure()
         return found
+
+    def _check_structure(self) -> None:
+        try:
+            if (verdict := self.select("PRAGMA quick_check(1)")[0][0]) != "ok":
+                raise StoreDamaged(self.path, " ".join(verdict.split()))
+        except StoreDamaged as error:
+            self._damage = [str(error)]
+            self.close()  # if it was only a failed read, the next commit finds the file sound
+            raise
+        self._is_unchecked, self._damage = False, []
 
     def read_through(self) -> None:
         """Closes the store, and raises if the disk itself cannot give its files' bytes."""
@@ -310,6 +325,8 @@ class Database:
 
         It is `on_any_file` if it writes nothing from memory, so that the file may have changed.
         """
+        if self._is_unchecked:
+            self._check_structure()
         if self._uses_log:
             self.close()  # to leave that mode, if the other program has gone
         scrubbing = self._take_scrubbing()
@@ -418,7 +435,7 @@ class Database:
         with explained(self.path):
             with suppress(FileNotFoundError):
                 self.path.rename(self._draft)
-            self._as_left = _NO_FILE
+            self._as_left, self._damage = _NO_FILE, []
             sync(self.path.parent)
             with suppress(FileNotFoundError):
                 os.truncate(self._draft, 0)
