@@ -150,6 +150,21 @@ def test_a_start_and_the_next_trip_read_only_the_latest_rows(phone, rows_read, a
     assert sum(rows_read) == 60 and not finding_all.called
 
 
+def test_an_area_that_the_store_could_not_save_has_its_edges_hidden_at_a_start(phone, monkeypatch):
+    (store := phone()).add([commutes(9)])
+    before = store._stored.ends.hidden
+    with refusing_commits(monkeypatch):
+        store.set_private_areas([Area(x, 0, 100) for x in (3500, 4500, 5500, 6500)])
+        assert phone()._stored.ends.hidden == store._stored.ends.hidden > before
+
+
+def test_another_release_finds_the_ends_by_its_own_rules(phone, rows_read, monkeypatch):
+    phone().add([commutes(9)])
+    rows_read.clear()
+    monkeypatch.setattr("hivewise.__version__", "99.0")
+    assert phone().count == sum(rows_read)
+
+
 def test_a_store_that_has_none_gets_one_at_its_first_start(phone, data, rows_read):
     with patch.object(trip_ends, "CHECKPOINT_ROWS", 10**9):
         (store := phone()).add([commutes(9)])
@@ -179,7 +194,7 @@ def test_a_damaged_one_is_made_again(phone, data, stop):
     before, sound = seen(store), checkpoint_in(data)
     stop()
     content = (data / FILE_NAME).read_bytes()
-    at = content.index(sound[100:120])
+    at = max(content.find(sound[n : n + 20]) for n in (100, 120))  # a page may end within one
     with (data / FILE_NAME).open("r+b") as file:
         file.seek(at), file.write(b"\xff" * 8)
     assert checkpoint_in(data) != sound
