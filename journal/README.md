@@ -63,6 +63,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [blank-tables](blank-tables.md) | Blank tables, and handing a zone over | |
 | [ends-of-records](ends-of-records.md) | The sender fixes when a record ends | |
 | [slices](slices.md) | A keeper's work in slices | |
+| [packed-tables](packed-tables.md) | Deposits as packed bytes, merging by digests, and why a zone keeps eight keepers | |
 | [ledger](ledger.md) | One ledger of what a device has out | |
 | [sick-boxes](sick-boxes.md) | Boxes that are sick, and not dead | |
 | [pleas](pleas.md) | Labels for a phone that can end no handshake | |
