@@ -211,8 +211,8 @@ def test_a_copy_takes_in_the_turns_that_riders_ask_about(seed):
     assert again.vouched and again.outcome.consensus == first.outcome.consensus
     asked = [first, again]
     for _ in range(8):
-        asked.append(story.ask("p0", HOT, exit=8))
         story.run(0.5)
+        asked.append(story.ask("p0", HOT, exit=8))
     ways = [one.path[1] for one in asked]  # each of the zone's keepers must be asked once
     repeats = [one for place, one in enumerate(asked) if ways[place] in ways[:place]]
     assert first.path[-1][0] == "f" and len(repeats) > 5
