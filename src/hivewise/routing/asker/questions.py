@@ -56,7 +56,6 @@ class Asking:
         self._given: dict[Context, dict[str, tuple[int, float]]] = {}
         """The answers of the last two minutes: for each keeper, a confidence and when."""
         self._sweep_at = host.agenda.now
-        self._city, self._register = host.city, register_of(host.city)
 
     def question(
         self, query_id: int, context: Context, hop_limit: int, explain: bool, exit: int | None
@@ -64,11 +63,9 @@ class Asking:
         host, (segment, slot) = self._host, split(context)
         if host.observer is not None:
             host.observer.visited(query_id, None)
-        if (city := host.city) is not self._city:
-            self._city, self._register = city, register_of(city)
-        salt, register = host.random.getrandbits(63), self._register
+        salt, register = host.random.getrandbits(63), register_of(host.city)
         question = Question(query_id ^ salt, 0, LEVEL, register, segment, slot, hop_limit, salt)
-        question.edition, question.exit, question.explain = city.edition, exit, explain
+        question.edition, question.exit, question.explain = host.city.edition, exit, explain
         return question
 
     def outcome(self, context: Context, zone: int, reply: Reply) -> Outcome:
