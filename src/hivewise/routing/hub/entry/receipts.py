@@ -36,6 +36,8 @@ from hivewise.routing.rule import SETTLE_S, Hearing, are_half
 
 _PACKET_BYTES: Final = 900
 _PACKETS: Final = 4
+_PRESSES: Final = 33
+"""A second, to all keepers together. A slow path looks lossy too, and every path may be slow."""
 MOST_BYTES = 16 << 20
 """Of records at one hub. Beyond that only news is taken, up to as much again. Devices repeat the
 rest."""
@@ -285,7 +287,9 @@ class Intake:
         """Repeats a few packets. Each is of use, whichever others are lost."""
         store, room, parts = self._batch(outbox, _PACKETS * _PACKET_BYTES), 0, list[Store]()
         outbox.sent(self._agenda.now, self._round_trip)
-        outbox.press_at = self._agenda.now + self._round_trip.counts_s / 2
+        pressed = len([one for one in self._outboxes.values() if one.press_at < inf])
+        gap_s = max(self._round_trip.counts_s / 2, pressed / _PRESSES)
+        outbox.press_at = self._agenda.now + gap_s
         for leased in store.records:
             if (size := len(encode(leased[0]))) <= _PACKET_BYTES:
                 if size > room:
