@@ -88,3 +88,56 @@ On real nodes, over 951 routes in five folds (`bench.rides.first_day`), one run 
 | Five boxes | 18.7% | 82.4% | 22% |
 
 That misses the aims of 21% and of beating 17.7%. With phones, routes are said 5% too long, and one factor fitted to them would give 21.8%. It would be Porto's alone.
+
+With no network (`bench.model.coarse`):
+
+| Data | Without | With | Covers |
+| --- | ---: | ---: | ---: |
+| Aarhus, 5% of its rows on 30 phones | 23.7% | 14.6% | 79% |
+| 20% on 30 phones | 19.4% | 13.1% | 84% |
+| 1% on five boxes | 24.1% | 19.3% | 77% |
+| 5% on five boxes | 21.3% | 12.9% | 83% |
+| 20% on five boxes | 14.6% | 13.3% | 82% |
+| All on five boxes | 12.8% | 12.2% | 85% |
+| Generated commutes, 5% of the devices, two seeds | 11.9 and 11.9% | 11.3 and 11.8% | 92% |
+| All the devices | 10.3 and 11.1% | 10.3 and 11.1% | 80 to 81% |
+
+| Cost | Measured |
+| --- | --- |
+| Generated phones' deposits | 11% more in all. For 11% of phones it is over a half more. Classes add a third at most, so those are roads that had no answer before. |
+| A Porto route's packets at the phone, simulated, five boxes | 20% more at first, and 13% fewer once the keepers have the opinions |
+| The same with deposits | 3% more, and then none |
+| A box with 24,000 cells | 0.3 s more to start, and 0.2 ms more for a trip. One trip in a hundred moves its hours, and so all its classes. |
+
+### The export
+
+Of OSRM's 167 routes, 44% of the legs are on known roads, both before the export and after it. With `--reweigh` it is 40%, where it was 27% while unknown roads kept OSRM's speeds.
+Those routes are 10% longer, and 13% quicker by `trip`. Slowing a page's unknown roads by the pace of its known ones gave 39%, and was taken out.
+
+### Readers
+
+| The reader | Without | With coarse answers |
+| --- | ---: | ---: |
+| A rider who sweeps the map, and links home to work | 4.3% | 4.3% |
+| One who is also handed each alias's classes, which no reply shows | 3.2% | 4.0% |
+| A thief of every disk | 45.8% | 46.5% |
+| Times a new trip within 2%, from two answers | 8.3% | 7.6% |
+| Times a trip of an hour's answer | 10.8% | 11.4% |
+| Names the home, handed every offer with the aliases joined | 10.6% | 10.4% |
+
+The first three are means of three cities of 200 riders, so a point is six riders. The next two have a standard error of 0.5 points. The last is of two cities of 1,000 devices.
+The readers of areas, marks and timing were not run with coarse answers.
+
+## If three must know a minor road
+
+[The proof of limit 88](bugs/88-what-a-reader-works-out.md) leaves out a design that the contract forbids. A rider's answer on a minor road is served only once three devices know that road, and under an alias for that road alone.
+`bench.privacy.homes` applies that to a run's offers. It is not built. These are two cities of 1,000 devices, played for one second, where chance is 0.5%.
+
+| | Home named | Within 250 m | Questions with an answer |
+| --- | ---: | ---: | ---: |
+| As shipped, with every offer joined | 10.6% | 39.0% | 84.3% |
+| Three must know, and the roads' aliases are not joined | 7.6% | 33.5% | 82.5% |
+| The same, if they are | 8.1% | 35.1% | 82.5% |
+
+So it hides about a quarter of those homes for two points of answers, and leaves fifteen times chance. Main roads alone still point back to a home.
+The target has ten phones for each road, which is far denser than these cities, and was not run. There nearly every road would have its three, so only the aliases would be left to help.

@@ -139,7 +139,9 @@ def if_three_know(city: City, offers: pl.DataFrame) -> tuple[pl.DataFrame, pl.Da
     numbers = roads.numbered(offers["segment"].to_numpy())
     length_m = np.hypot(*(roads.junction_xy[roads.head] - roads.junction_xy[roads.tail]).T)
     is_minor = (3.6 * length_m / roads.free_flow_s)[numbers] < MINOR_KMH
-    offers = offers.with_columns(minor=is_minor & offers["device"].is_in([*homes_of(city)]))
+    offers = offers.with_columns(
+        minor=pl.Series(is_minor) & offers["device"].is_in([*homes_of(city)])
+    )
     served = offers.filter(~pl.col("minor") | (pl.col("device").n_unique().over("segment") >= 3))
     return served, served.filter(~pl.col("minor"))
 

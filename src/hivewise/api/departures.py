@@ -19,7 +19,7 @@ _MOST_LOST_S: Final = 7200.0
 """Even a long trip seldom loses more. Two times so far apart also leave no hour between theirs."""
 _SLOWEST: Final = 10.0  # times the free-flow time, for a leg that has yet to be asked about
 _OFTEN_RED: Final = 1 / 3  # of all trips. Rarer stops say little about the lights of other legs
-MAP_WORTH: Final = 8  # in known legs, for the pace of a route's others
+_MAP_WORTH: Final = 8  # in known legs, for the pace of a route's others
 _NONE_KNOWN: Final = KnownLegs()
 
 
@@ -153,7 +153,7 @@ def _known(legs: list[_Walked], heard: Heard) -> list[KnownLegs]:
     for own in shown:
         known, slower, stops = totals[0] - own[0], totals[1] - own[1], totals[2] - own[2]
         stops += max(1 - known, 0.0) / len(legs)  # if none is known, one leg in all may have them
-        weight_s = min(free_s, totals[3] - own[3] + MAP_WORTH * free_s / len(legs))
+        weight_s = min(free_s, totals[3] - own[3] + _MAP_WORTH * free_s / len(legs))
         each.append(KnownLegs(math.exp(slower / weight_s), stops / max(known, 1.0)))
     return each
 

@@ -5,10 +5,10 @@ import datetime as dt
 import time
 from bisect import bisect_left
 from collections import Counter
-from math import exp, pow
+from math import exp
 from typing import Final
 
-from hivewise.api.departures import MAP_WORTH, Heard
+from hivewise.api.departures import Heard
 from hivewise.api.errors import BadRequest, Unavailable
 from hivewise.api.legs import KnownLegs, Times, deviation_of, times_of
 from hivewise.api.questions import HOP_LIMIT, time_of_day
@@ -48,9 +48,8 @@ async def speeds_of(desk: Desk, wanted: SpeedsWanted) -> Speeds:
         some = [context_of(road.segment, slot) for road in roads[first : first + _AT_ONCE]]
         heard.take(await _ask(desk, some, date))
     speeds, refused, known = [], Counter[str](), KnownLegs(hour_pace=heard.hour_pace(slot))
-    replies = [(road, heard.replies[context_of(road.segment, slot)]) for road in roads]
-    known.slower = _slower(replies, slot, known)
-    for road, reply in replies:
+    for road in roads:
+        reply = heard.replies[context_of(road.segment, slot)]
         times = times_of(road, slot, reply, known, True)
         if (reply.outcome == "answer" or reply.reason in _NOT_KNOWN) and _mean_s(times):
             nodes, kmh = city.lines[road.segment].real_nodes(), 3.6 * road.length_m / _mean_s(times)
@@ -73,16 +72,6 @@ async def _ask(desk: Desk, contexts: list[Context], date: dt.date) -> dict[Conte
         if not (contexts := [each for each in contexts if replies[each].reason in _PASSING]):
             break
     return replies
-
-
-def _slower(replies: list[tuple[Segment, Reply]], slot: int, known: KnownLegs) -> float:
-    """How much longer a page's known roads take than the map suggests. So may its others."""
-    said_s = usual_s = count = 0.0
-    for road, reply in replies:
-        if (times := times_of(road, slot, reply, known, True)).rests_on not in ("class", "map"):
-            guess = times_of(road, slot, Reply(0, "refusal", []), known, True)
-            said_s, usual_s, count = said_s + _mean_s(times), usual_s + _mean_s(guess), count + 1
-    return pow(said_s / usual_s, count / (count + MAP_WORTH)) if said_s and usual_s else 1.0
 
 
 def _mean_s(times: Times) -> float:
