@@ -273,3 +273,34 @@ These were read by another model that wrote none of them. Nothing was played.
 | The mutation that lets a phone take a foreign volunteer | Has a new story, on three seeds | Yes, by reading. The same line is changed, and the old story stays. |
 | `sim/test_second_tries.py`, a hub that restarts | Three boxes have a turn as the expert | Stricter. The first is the old case. |
 | `client/test_packaging.py` | `links/authority.py` must be left out of the embedded install | Yes. Every other module of `links` must still be in it. |
+
+### The second stage
+
+Every change since `6b7bccaa` was read, by a model that wrote none.
+
+| Weaker without need | What had changed | Now |
+| --- | --- | --- |
+| `sim/test_recovery.py`, six times slower | Rested 5 s before the slowdown | The old timing is back, and **is expected to fail** ([2000](bugs/2000-slow-keepers-never-finish-comparing.md)). It passed before, at two starting times of four. The rested form must pass. |
+| `known/test_late_receipts.py`, four of five boxes lose most packets | Became a passing test of 120 seeds, from 600 | **Seed 424 misses a label.** The other 480 are back, and are expected to fail (967). |
+| `store/trips.py`: `shown` | Left out coarse answers, so some 40 checks that nothing is shared could not see them | An empty result means none of any kind. All pass. Checks of a single road's hour still leave them to `store/test_coarse.py`. |
+| `lab check`, answers on no record (938) | Excused a machine that was only paused | Only a lost machine is excused |
+| `deposits/test_delivery.py`, two waits | 3 s became the product's own `PASS_S` | A fixed 4 s. The second is forced: on five seeds the waits rose from 2.3 and 2.1 s to 3.3 and 3.1 s, so the slack is the same. Both receipts come within the grace. |
+
+| Test | What changed | As strict? |
+| --- | --- | --- |
+| The recorder: an answer with a day's figures first | Is recorded as the answer that it was made from | Nearly. Forged figures are caught. A phone's own such answer is skipped if it published no weekdays under that version, since it looks like one that it relays. |
+| Three ride tests | A wait of 240 s is before lights, a pause is 150 s and not 200, and a stop is 120 s and not 180 | Forced, since a stand of over 160 s on a clear road is no longer timed. The shorter stop is harder to find, and now must pass. New tests have stands of 185 and 270 s, and 200 s in a jam. |
+| `sim/test_repair.py`, pings | 40 boxes, and not 60 | Forced, and **it accepts a worse result:** among 60 a lonely box pings 41 times a second, against a limit of 24. Another test bounds that. |
+| `routing/test_ring.py`, an added box | 15 and 40 boxes may move a few zones | Forced, with a new bound |
+| `operating/test_keepers.py`, retiring from 40 | A sixth of the zones may lose all their keepers in one step | Forced, and **it asks less.** 8 and 300 boxes are stricter. |
+| `fleet/test_fleet.py`, `sim/test_far_keepers.py`, and tests of pieces, Bloom marks and corners | Replaced or deleted with the grid | Forced. No test has a silent box that others report through. |
+| `known/test_wrong_matches.py` (952) | A banned turn is costly, and not impossible | It asks less than the expected failure did |
+| Other expected failures that went (446, 653, 902, 1025, 1210, 1262, 1504, 1803, 1861, 1901, 1920) | Passing tests, some with a narrower expected failure | Yes |
+| `deposits/test_handover.py`, a refill | 24 vans, and not 8 | Yes. The refill must still be under way. |
+| Searches of disks, and the audit's | Look for packed bytes | Yes. They first find what must later be gone. |
+| Store tests that add erased trips again | Say `if_erased="store"` | Forced, with the same assertions |
+| `spec`: `LateRaces`, `Carries` | Deleted | Yes. `Races` and `Sides` now have their lateness and their clauses. |
+| `spec`: the clause of `init` | Its faulty rule is twice as long | Forced. The old one is now safe, also in a longer story. |
+| `spec`: `Hearing.listen` | Had no clause | `Races` now has older lists and a giver that is cut off. It holds in 733,039 states, and breaks if a giver never listens anew. That lists overlap is taken from `Successions`. |
+| `deposits/test_receipts.py`, `scale/test_many_hubs.py`, triggers, `known/schedules.toml` | Lower limits, and fewer expected failures | Stricter |
+| Mutations | Three have new stories, and others quote new lines | Yes, by reading |

@@ -74,7 +74,7 @@ SIZES: dict[type, list[Size]] = {
     Tables: [TWO, THREE, SWAPPED, LEASE],
     Pasts: [NEW, GROWN, EDITION, MOVED, LOST, REINSTALLED, NAMED],
     Origins: [{}],
-    Races: [{}, DEAF],
+    Races: [{}, DEAF, {"lists": True}],
     Foundings: [{}],
     Sides: [{}],
     Clocks: [FEW_RESET, MOST_RESET, {"keepers": 4, "reset": 1}, HURRIED, HURRIED | {"keepers": 2}],

@@ -120,6 +120,9 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     "a new giver listens first": (
         Races, Without("_most_since + LISTEN_S", "_most_since + SETTLE_S"), {},
     ),
+    "and so does one that has lost its two thirds, whatever their lists were": (
+        Races, Without("max(self._listened_at, at)", "inf"), {"lists": True, "stays": True},
+    ),
     "a merge counts once the keeper is heard": (
         Races, Without("self.kept_at) + SETTLE_S", "self.kept_at)"), {},
     ),

@@ -85,7 +85,12 @@ class Giver(Box):
         hearing = self.hearing
         ends = {seat: stays[-1][1] for seat, stays in hearing._stays.items()}
         hearing.passing(self.now)
-        return ends, hearing.most_at, hearing._most_since, hearing._passed
+        return ends, hearing.most_at, hearing._listened_at, hearing._most_since, hearing._passed
+
+    def run_beside_older_lists(self, present: int) -> None:
+        """For a second it hears two thirds, but some of them have yet to fetch its list."""
+        self.run(1, present, True, False)
+        self.hearing.listen(self.now)
 
 
 def shares(rule: Rule, count: int, hubs: int) -> tuple[bool, bool]:
@@ -226,7 +231,8 @@ def still_to_count(rule: Rule, words: tuple, lag_s: int, none: object) -> tuple:
 class Races:
     """A second at a time, a keeper comes and goes while another gives a receipt without it. Word
     of the first takes up to `late_s` to reach the giver. Either may restart. If the keeper is
-    `deaf`, the giver may pass it over instead, and word of that is as late.
+    `deaf`, the giver may pass it over instead, and word of that is as late. With `lists`, the
+    giver's two thirds may lack its list in any second, and it may be cut off from them for a grace.
 
     The claim: a keeper that the receipt left out does not stay whole for the grace.
     """
@@ -245,10 +251,11 @@ class Races:
         """Whether the keeper will hear so if it has a quorum again before its spell ends."""
 
     def __init__(
-        self, rule: Rule, deaf: bool = False, late_s: int = WORD_S, stays: bool = False
-    ) -> None:
+        self, rule: Rule, deaf: bool = False, late_s: int = WORD_S, stays: bool = False,
+        lists: bool = False,
+    ) -> None:  # fmt: skip
         """A keeper that `stays` is never out of touch."""
-        self.rule, self.deaf, self.late_s = rule, deaf, late_s
+        self.rule, self.deaf, self.late_s, self.lists = rule, deaf, late_s, lists
         self.places = (True,) if stays else (True, False)
         boxes = Box(rule, watched=False), Giver(rule)
         for box in boxes:
@@ -275,12 +282,18 @@ class Races:
             carried = s.told and age_s <= self.rule.PRESENT_S
             after = self.State(heard, ran, in_touch, age_s, passed, carried)
             yield ("a second in touch" if here else "a second apart", "late by", lag_s), after
+            if self.lists and age_s < 0:
+                ran = giver.do(s.giver, "run_beside_older_lists", present)
+                yield ("lists differ", here, "late by", lag_s), after._replace(giver=ran)
         if not self.deaf:
             yield "the keeper restarts", s._replace(keeper=keeper.do(s.keeper, "restart", True))
         if age_s < 0:
             started, unheard = giver.do(s.giver, "restart", True), (False,) * len(s.in_touch)
             if not self.deaf:
                 yield "the giver restarts", s._replace(giver=started, in_touch=unheard)
+            if self.lists:
+                cut = giver.do(s.giver, "run", GRACE_S, 0b01, False, False)
+                yield "the giver is cut off", s._replace(giver=cut, in_touch=unheard)
             for name, *told in (("a whole fellow", 0, 0), ("most disks", inf, 0b11)):
                 if s.in_touch[0]:
                     merged = keeper.do(s.keeper, "merge", *told, 3)

@@ -25,4 +25,13 @@ At rest, the same boxes answered 92% in their first 5 s when all pulls came toge
 
 None was kept, since none ends it, and each delays the changes that have no receipt. Pages that shrink with a keeper's speed were not tried.
 
-**Test.** `tests/known/test_coming_back.py` is expected to fail.
+**A second reader's figures.** The story that found it has a first 5 s at a hundredth of a core, and a last 10 s after the slowdown. It requires 95% in both.
+
+| The phones start later by | 0 s | 1 s | 2 s | 3 s |
+| --- | --- | --- | --- | --- |
+| Before the new heartbeats | 100%, 99% | 100%, 99% | 36%, 10% | 22%, 12% |
+| Now | 36%, 87% | 38%, 95% | 44%, 98% | 43%, 95% |
+
+So the boxes now come back from all four, and the story now fails at all four.
+
+**Test.** That story, in `tests/sim/test_recovery.py`, and a shorter one in `tests/known/test_coming_back.py` are expected to fail. Both pass after a rest of 5 s.

@@ -18,5 +18,6 @@ A lost machine's answers are still held to the records that it left, and any oth
 **What is not shown.** That run's replies are gone, so nobody can check them one by one, and it was not played again. [The manual](../../docs/scale.md) still calls true tags unproved at that size.
 
 **A second reader's verdict.** The code excuses only a model that is on no record, of a device whose machine was lost. That fits the number of false tags, and does not prove their cause.
+A third found that a machine which was only paused counted as lost. It no longer does.
 
 **Test.** `tests/check/test_lost_records.py`

@@ -39,9 +39,9 @@ def lose_offers(folder, name):
     table(folder, "offers.csv").filter(pl.col("device") != name).write_csv(folder / "offers.csv")
 
 
-def lose_machine(folder, name):
+def lose_machine(folder, name, **more):
     info = json.loads((folder / "run.json").read_text())
-    info["outages"] = [{"devices": [name], "from_s": 0, "to_s": info["end_s"]}]
+    info["outages"] = [{"devices": [name], "from_s": 0, "to_s": info["end_s"], **more}]
     (folder / "run.json").write_text(json.dumps(info))
 
 
@@ -58,9 +58,12 @@ def test_answers_whose_records_were_lost_are_unchecked_and_not_false(folder):
     assert f"the tags of {answers} answers: their records were lost" in report["unchecked"]
 
 
-def test_answers_on_no_record_are_false_if_no_machine_was_lost(folder):
+@pytest.mark.parametrize("was_paused", [False, True])
+def test_answers_on_no_record_are_false_if_no_machine_was_lost(folder, was_paused):
     name, answers = commonest_expert(folder)
     lose_offers(folder, name)
+    if was_paused:
+        lose_machine(folder, name, is_freeze=True)
     assert untruths(check_run(folder))["false_tags"] == answers
 
 

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from hivewise.routing.hub.messages import Fetched, Store
 from hivewise.routing.messages import CheckIn, Deposit
 from hivewise.routing.params import GRACE_S, LAST_RESORT_S
-from hivewise.routing.rule import PASS_S
 from tests.deposits.town import ROAD, SPARE, Town
 from tests.sim.town import any_seed, both_ways, entry_of, larger_city, listen, lose, mesh_of, tell
 
@@ -65,9 +64,9 @@ def test_a_phone_is_blocked_from_every_box_but_one_as_it_deposits_there(seed, bo
     assert said and ("ann", None) not in said
 
 
-@pytest.mark.parametrize(("away_s", "within_s"), [(3.5, GRACE_S - 3.5), (4.6, PASS_S)])
+@pytest.mark.parametrize(("away_s", "within_s"), [(3.5, GRACE_S - 3.5), (4.6, 4)])
 def test_a_keeper_that_is_back_for_a_moment_does_not_begin_the_wait_anew(seed, away_s, within_s):
-    """It is passed over from 3.75 s on, and the receipt then waits `PASS_S` more."""
+    """It is passed over from 3.75 s on, and the receipt then waits 4 s more."""
     town = Town(seed=seed)
     town.said_for(10, "bob")
     box = next(one for one in town.keepers() if one != entry_of(town, "bob"))
@@ -101,7 +100,7 @@ def test_a_phone_that_moves_stays_for_the_receipt_that_its_old_entry_is_about_to
     town.run_until(lambda: entry_of(town, "bob") == home, 1, step_s=0.01)
     town.run(0.6)
     assert entry in town.status("bob").neighbours
-    town.until_receipt("bob", within_s=PASS_S)
+    town.until_receipt("bob", within_s=4)
 
 
 @pytest.mark.long

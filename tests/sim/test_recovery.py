@@ -4,6 +4,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.routing.peer import Peer
+from tests.known.issues import should, unless_spared
 
 SIDE = 32
 
@@ -40,14 +41,17 @@ def test_the_last_of_four_boxes_is_not_swamped_by_repeated_deposits():
 
 
 @pytest.mark.long
-def test_boxes_that_were_six_times_slower_for_ten_seconds_are_back_within_twenty():
+@unless_spared("2000, slow keepers that have many new records to compare refuse most questions")
+def test_boxes_that_were_six_times_slower_for_ten_seconds_are_back_within_twenty(struck):
     """Heartbeats and questions keep them over half busy, as in a large city."""
     story, boxes, phones, known = commuting_town(20, 60)
-    story.run(5)  # until the keepers have compared the new deposits: see bug 2000
+    if not struck:
+        story.run(5)  # until the keepers have compared the new deposits
     story.set_speed(*boxes, speed=0.01)
-    assert answered(story.load(phones, known, 20, 5)) >= 0.95
+    before = answered(story.load(phones, known, 20, 5))
     story.set_speed(*boxes, speed=0.01 / 6)
     assert answered(story.load(phones, known, 20, 10)) < 0.5
     story.set_speed(*boxes, speed=0.01)
     story.load(phones, known, 20, 10)
-    assert answered(story.load(phones, known, 20, 10)) >= 0.95
+    after = answered(story.load(phones, known, 20, 10))
+    should(min(before, after) >= 0.95, f"{before:.0%} are answered before, and {after:.0%} after")

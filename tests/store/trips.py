@@ -51,7 +51,8 @@ def settled(store):
 
 
 def shown(store):
-    return by_hour(store.snapshot().estimates)
+    """Coarse answers are left out only beside others, so that an empty result means none at all."""
+    return by_hour(estimates := store.snapshot().estimates) or estimates
 
 
 def by_hour(estimates):

@@ -50,6 +50,8 @@ class Outage(msgspec.Struct, frozen=True):
     devices: list[str]
     from_s: float
     to_s: float
+    is_freeze: bool = False
+    """It was only paused, so it kept its records."""
 
 
 class RunInfo(msgspec.Struct, frozen=True, kw_only=True):

@@ -194,7 +194,7 @@ class Run:
     @cached_property
     def lost_records(self) -> Bools:
         """Which devices were on a machine that was lost, perhaps with some of their records."""
-        names = [name for outage in self.info.outages for name in outage.devices]
+        names = [name for one in self.info.outages if not one.is_freeze for name in one.devices]
         return np.isin(np.arange(len(self.names)), self.devices(pl.Series(names, dtype=pl.String)))
 
     @cached_property

@@ -132,7 +132,8 @@ def _freezes(names: list[str], outside: Sequence[Row], end_s: float) -> Iterator
     told = _told(names, outside)
     for pause in (row for row in told if row.action == "pause"):
         resumes = [row.at_s for row in told if row.action == "resume" and row.at_s > pause.at_s]
-        yield Outage(names, pause.at_s, min(min(resumes, default=inf) + CATCH_UP_S, end_s))
+        to_s = min(min(resumes, default=inf) + CATCH_UP_S, end_s)
+        yield Outage(names, pause.at_s, to_s, is_freeze=True)
 
 
 def _drop_frozen_replies(path: Path, world: World, freezes: Sequence[Outage]) -> None:
