@@ -281,7 +281,7 @@ Every change since `6b7bccaa` was read, by a model that wrote none.
 | Weaker without need | What had changed | Now |
 | --- | --- | --- |
 | `sim/test_recovery.py`, six times slower | Rested 5 s before the slowdown | The old timing is back, and **is expected to fail** ([2000](bugs/2000-slow-keepers-never-finish-comparing.md)). It passed before, at two starting times of four. The rested form must pass. |
-| `known/test_late_receipts.py`, four of five boxes lose most packets | Became a passing test of 120 seeds, from 600 | **Seed 424 misses a label.** The other 480 are back, and are expected to fail (967). |
+| `known/test_late_receipts.py`, four of five boxes lose most packets | Became a passing test of 120 seeds, from 600 | **Seeds 424 and 586 miss a label.** The other 480 are back, and are expected to fail (967). |
 | `store/trips.py`: `shown` | Left out coarse answers, so some 40 checks that nothing is shared could not see them | An empty result means none of any kind. All pass. Checks of a single road's hour still leave them to `store/test_coarse.py`. |
 | `lab check`, answers on no record (938) | Excused a machine that was only paused | Only a lost machine is excused |
 | `deposits/test_delivery.py`, two waits | 3 s became the product's own `PASS_S` | A fixed 4 s. The second is forced: on five seeds the waits rose from 2.3 and 2.1 s to 3.3 and 3.1 s, so the slack is the same. Both receipts come within the grace. |
