@@ -842,3 +842,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2122](2122-old-phone-on-a-market-day.md) | A phone of 0.8.0 gave the usual days' time on a market day | fixed |
 | [2123](2123-batches-that-are-on-time.md) | Batches of fixes gave wrong times even when they came on time | fixed |
 | [2160](2160-later-dates-of-a-change.md) | A change can have no label after its second date | open |
+| [2180](2180-route-floods-a-slow-link.md) | A route flooded a slow link | fixed |
