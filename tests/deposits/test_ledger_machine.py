@@ -14,7 +14,7 @@ from hivewise.model.context import split
 from hivewise.node.config import load_config
 from hivewise.node.runtime import kept, peering, rowfile
 from hivewise.node.runtime.assembly import serve
-from hivewise.routing.hub.entry import phones as riders
+from hivewise.routing.hub.entry import errands
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import eventually, trips
 from tests.deposits.test_shelf import no_room
@@ -33,7 +33,7 @@ class Machine:
         self.town, self.random, self.running = town, Random(seed), AsyncExitStack()
         self.roads, self.data = dict(ROADS), town.folder / "ann/data"
         self.is_full = self.is_deaf = False
-        write, tell = rowfile.RowFile.write, riders._tell
+        write, tell = rowfile.RowFile.write, errands.tell
 
         def write_unless_full(file, changes):
             if self.is_full and file.path.parent == self.data:
@@ -47,7 +47,7 @@ class Machine:
                 tell(link, heard)
 
         monkeypatch.setattr(rowfile.RowFile, "write", write_unless_full)
-        monkeypatch.setattr(riders, "_tell", tell_unless_deaf)
+        monkeypatch.setattr(errands, "tell", tell_unless_deaf)
         monkeypatch.setattr(peering, "GOODBYE_S", 0.02)
         monkeypatch.setattr(peering, "_CONFIRM_S", 0.05)
         monkeypatch.setattr(kept, "WRITE_EVERY_S", 0.02)
