@@ -12,6 +12,7 @@ A receipt is due once a phone has reached two thirds of the listed hubs for 10 s
 | The phone reaches two thirds, but no hub does | The phone counts the hubs itself. Or it relays heartbeats. Or it carries sealed notes between its entries. | The notes (`carrying.py`, `hub/gathering.py`). Counting would freeze the rule into every old app, and relayed heartbeats would join sides that cannot serve each other's questions. |
 | Two thirds were counted on every list of the last 31 days | Retired boxes go on voting. Or an old list stops counting once it can have no quorum. | The second (`rule.Succession`). A retired box is soon switched off, and its vote goes with it. |
 | A keeper sends heartbeats but confirms nothing, through loss or flapping | Resend faster. Or end that keeper's spell, and go on without it. | The second. Word that it is *passed over* travels with the presence bits, so it hears that or loses its quorum. No rate of resends gives a bound. |
+| A keeper stops just after it has taken a record, which the phone then sends again, and a cut follows (storm 48) | Wait until that keeper counts as silent, 3 s after its last reply. Or only until the new batch is 0.75 s late. | The second. The keeper had the earlier record, so the wait only spares a needless receipt, and by 3 s the giver had lost its two thirds. |
 | A keeper dies, and then the entry that waited for it (20333) | Wait less for the dead. Or tell the next entry who had the record. | The second: the phone keeps a `Tally`. The receipt is for the earlier record, which the dead entry had. Without the wait, the model finds a keeper that stays whole. |
 | A keeper's disk is full | | It says after 1 s that it has the record in memory. That is all that a receipt needs of it, if half have it on disk. |
 

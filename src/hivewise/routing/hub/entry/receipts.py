@@ -182,11 +182,16 @@ class Intake:
 
     def is_silent(self, seat: int) -> bool:
         """Whether that keeper is absent, or has left a batch unanswered and none other lately."""
-        outbox, listened_s = self._outboxes.get(seat), self._agenda.listened_s
+        is_asked = seat in self._outboxes and self._outboxes[seat].tries > 0
+        lately = self._agenda.listened_s(self._replied_at.get(seat, -inf)) < PRESENT_S
+        return self._is_late(seat) and not (is_asked and lately)
+
+    def _is_late(self, seat: int) -> bool:
+        """The same, though it may have answered an earlier batch a moment ago."""
+        outbox = self._outboxes.get(seat)
         if outbox is None or not outbox.tries:
             return not self._members.is_present(seat)
-        lately = listened_s(self._replied_at.get(seat, -inf)) < PRESENT_S
-        return listened_s(outbox.sent_at) > _SILENT_S and not lately
+        return self._agenda.listened_s(outbox.sent_at) > _SILENT_S
 
     def owe(self, one: Pending, waited_s: float = 0.0) -> bool:
         """Returns whether any keeper that is present lacks it."""
@@ -218,7 +223,7 @@ class Intake:
             # keeper that has died since it took that.
             for place in range(len(one.earlier) - 1, -1, -1) if settled else ():
                 before, had, saved = one.earlier[place]
-                rest = [seat for seat in lacking if seat not in had or not self.is_silent(seat)]
+                rest = [seat for seat in lacking if seat not in had or not self._is_late(seat)]
                 is_safe = before <= number and are_half(saved | one.saved, listed)
                 if is_safe and hearing.may_give_receipt(rest, now):
                     del one.earlier[: place + 1]
