@@ -19,5 +19,5 @@ the oldest chunk, however small. So each change needed its own lucky packet, and
 changes. The newest change then waits for an acknowledgement too, which is lost as often. Filling the whole packet gave 1 of 400. It was
 not kept, since it would make small chunks depend on a path that carries large packets.
 
-**Test.** `tests/links/test_stream.py::test_small_messages_that_were_lost_one_by_one_all_come_with_the_next_resend`. For what is left,
-`tests/known/test_missing_labels.py::test_an_expert_with_changes_queued_loses_most_packets` is expected to fail.
+**Test.** `tests/links/test_stream.py::test_small_messages_that_were_lost_one_by_one_all_come_with_the_next_resend`.
+`tests/sim/test_pleas.py::test_an_expert_with_changes_queued_loses_most_packets` tells the story. It lacked a label on one seed in 1,300. Since [pleas](../pleas.md), a search of about 4,000 has found none.

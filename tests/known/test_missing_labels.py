@@ -80,21 +80,6 @@ def test_an_expert_s_uplink_loses_nearly_every_packet(struck):
     should_label_poor_answers(ask_for(story, "bob", 3))
 
 
-@pytest.mark.long
-@known_issue("now and then, a loss of 60% takes every resend in a grace")
-def test_an_expert_with_changes_queued_loses_most_packets():
-    for seed in range(1501, 6501):  # about one in 1,300 fails, and the first ends the test
-        story = town(seed, boxes=2)
-        story.impair("ann", loss=0.6, duplication=0.3, reordering=0.3, straggle_s=1.0)
-        for n in range(12):
-            story.publish("ann", {story.context(20 + n * 9): 0.5})
-            story.run(0.2)
-        story.publish("ann", {ROAD: 0.9})
-        story.run(GRACE_S)
-        asked = ask_for(story, "bob", 1.5)
-        should(not any(one.vouched and one.node == "low" for one in asked), f"seed {seed}")
-
-
 @unless_spared("cuts that fall between an asker's check-ins are not seen")
 def test_an_asker_and_an_expert_are_cut_off_together_but_for_the_moment_of_each_check_in(struck):
     story = town(1, boxes=4, links="none")

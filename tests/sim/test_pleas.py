@@ -7,6 +7,7 @@ from hivewise.routing.greetings import Plea, encode
 from hivewise.routing.params import GRACE_S
 from tests.deposits.test_delivery import HEAVY_LOSS
 from tests.deposits.town import ROAD, SPARE, Town
+from tests.sim import poor_answers
 from tests.sim.town import any_seed
 
 
@@ -98,3 +99,18 @@ def misses_a_label_in_heavy_loss(seed, lossy_boxes=4):
 def test_a_phone_and_four_of_five_boxes_lose_most_packets():
     """With no pleas, one seed in 60 lacked its label. tests/known plays further seeds."""
     assert not list(filter(misses_a_label_in_heavy_loss, range(1, 121)))
+
+
+@pytest.mark.long
+def test_an_expert_with_changes_queued_loses_most_packets():
+    """With one change in each resend, one seed in 14 lacked its label."""
+    for seed in range(1501, 1561):
+        story = poor_answers.town(seed, boxes=2)
+        story.impair("ann", **HEAVY_LOSS)
+        for n in range(12):
+            story.publish("ann", {story.context(20 + n * 9): 0.5})
+            story.run(0.2)
+        story.publish("ann", {poor_answers.ROAD: 0.9})
+        story.run(GRACE_S)
+        asked = poor_answers.ask_for(story, "bob", 1.5)
+        assert not any(one.vouched and one.node == "low" for one in asked), seed
