@@ -70,6 +70,8 @@ The likeliest saving is to keep one last record for each zone, in place of `Carr
 - That a hub with no quorum is on a small side. One that has just started, or is slow, only seems so, and then sent everything to stand-ins ([bug 1940](bugs/1940-wiped-boxes-swamp-slow-keepers.md)).
 - Every giver answered every poll, and the entry passed each word to all of its givers. One poll then had a phone carry dozens of notes. A word now goes only to the giver that polled.
 - That the entry's choice of givers was behind the dials after a slowdown. Preferring linked keepers, or the one that questions go to, and never moving on while lately strained, left the slice at 88 to 90%.
+- That a keeper which is late by 0.75 s is lossy. With 0.6 s each way among 32 boxes, a giver sent each keeper eight batches a second, and one box sent 153 packets a second against a ceiling of 150.
+  Going by the link's round trip changed nothing, and nor did waiting after a reply that tells nothing new (153 with each). Quick repeats now share about 33 a second among all keepers, which gives 144.
 
 ## For several cells
 

@@ -73,4 +73,4 @@ A phone that is too slow to call any hub is still invisible, as it is in an old 
 ## Large steps
 
 Former keepers hold their tables until heirs have them, so no step loses data unless a retired box is switched off early. `fleet` now lists those boxes. `ca retire` refuses a step that leaves a zone none of its keepers,
-and names boxes to leave for later. Growth is not refused. Boxes are enrolled one at a time, and an offline authority cannot see when a list reaches them.
+and names boxes to leave for later. It also refuses to wind or unwind more zones than one box can: from 40 boxes to a few, most zones got new keepers although an old one stayed listed. Growth is not refused. Boxes are enrolled one at a time, and an offline authority cannot see when a list reaches them.
