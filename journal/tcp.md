@@ -20,6 +20,7 @@ A packet goes by one path only. A HELLO sent by both would earn two cookies, eac
 
 **Late packets.** The first version lacked the sender's clock. TCP delivers what was sent before a cut, and on UDP the kernel's timestamp tells a frozen phone how old a packet is.
 So each packet now has its sender's clock, and a late one is dropped. Its lateness is not passed on as the box's lag, or one phone's bad link would make a box shed others' questions.
+A second reader found that a connection's first packet was never late. A phone now judges it from when it connected. A box cannot, so one that was paused reads it as if the network had held it up.
 
 One run, uncompiled, with three real boxes and a phone in its own network namespace, a round trip of 50 ms, and `nft` dropping UDP. Questions went over HTTP, which gives up at 300 ms.
 

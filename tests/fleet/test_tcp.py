@@ -157,3 +157,17 @@ async def test_a_phone_reaches_an_ipv6_box_with_no_setting(town):
     node, phone = await town.start("phone", seeds=(box.peer,), bind="0.0.0.0:0")
     assert split_address(node.peer)[0] == "::"
     assert (await answered(phone)).node == "box"
+
+
+async def test_a_phone_that_froze_just_after_it_connected_drops_what_waited(monkeypatch):
+    taken, now = [], [100.0]
+    monkeypatch.setattr(tcp, "clock", lambda: now[0])
+    owner, box = tcp.Tcp(lambda packets, _: taken.extend(packets), 1), (OWN_HOST, 1)
+    owner.add(box, connection := tcp._Connection(owner, box))
+    with socket.create_server((OWN_HOST, 0)) as server:
+        loop = asyncio.get_running_loop()
+        await loop.create_connection(lambda: connection, *server.getsockname())
+        now[0] += 60
+        connection.data_received(framed(b"old", 0.1) + framed(b"new", 59.9))
+        connection.close()
+    assert taken == [b"new"]

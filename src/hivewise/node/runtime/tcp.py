@@ -91,6 +91,8 @@ class _Connection(asyncio.Protocol):
                 return self.close()
             self._address = peer[0].removeprefix("::ffff:"), peer[1] + CALLER
             self._owner.add(self._address, self)
+        else:  # the box's clock starts about now, so even its first packet can be judged
+            self._least_delay_s = clock()
 
     def send(self, data: bytes) -> None:
         if is_call(data):

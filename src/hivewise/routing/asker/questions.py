@@ -3,7 +3,6 @@
 from math import isfinite
 from typing import Final, cast
 
-from hivewise.model.aliases import alias
 from hivewise.model.context import SLOTS, Context, split, zone_for
 from hivewise.routing.interface import Answer, Host, Outcome, Reason, Step
 from hivewise.routing.messages import LEVEL, Question, Reply
@@ -11,6 +10,7 @@ from hivewise.routing.params import TRUST_S
 from hivewise.routing.records import confidence_of, is_near, is_sound, register_of
 from hivewise.routing.rpc.calls import refusal
 from hivewise.routing.rpc.claims import TAKEN
+from hivewise.routing.rpc.neighbour import public_name
 from hivewise.routing.rpc.pressure import Pace
 
 _REASON_CHARS: Final = 32
@@ -36,7 +36,7 @@ class Expert:
         if not self._key:
             return self._host.settings.name
         if (name := self._names.get(zone)) is None:
-            name = self._names[zone] = alias(self._key, zone)
+            name = self._names[zone] = public_name(self._host.settings.name, self._key, zone)
         return name
 
     def answer(self, context: Context) -> Answer | None:
