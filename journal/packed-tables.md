@@ -39,15 +39,15 @@ The change of storage alone (`f8910745`, before it was rebased) gave the same re
 
 | Answers | 0.8.0, 1 million | Now, 1 million | Now, 10 million |
 | --- | ---: | ---: | ---: |
-| Memory after a restart; the most in any phase | 1,177; 1,212 MB | 179; 226 MB | 998; 1,025 MB |
+| Memory after a restart; the most in any phase | 1,177; 1,212 MB | 179; 226 MB | 998; 1,106 MB |
 | The file | 118 MB | 48 MB | 482 MB |
 | After a restart, its first zone is served at | 12.8 s | 4.3 s | 7.5 s |
 | All of them at | 12.8 s | 5.8 s | 25.6 s |
 | Its askers' last refusal is at | 12.7 s | 1.4 s | 3.5 s |
 | Bytes sent for each answer meanwhile | 8.8 | 0.7 | 0.2 |
-| After a wipe it is whole at | 34.0 s | 23.7 s | Not measured |
-| Bytes sent for each answer meanwhile | 128 | 64 | |
-| The longest wait for its loop: a restart; a wipe; a midnight | 43; 53; 34 ms | 18; 55; 15 ms | 60 ms in a restart |
+| After a wipe it is whole at | 34.0 s | 23.7 s | 628 s |
+| Bytes sent for each answer meanwhile | 128 | 64 | 74 |
+| The longest wait for its loop: a restart; a wipe; a midnight | 43; 53; 34 ms | 18; 55; 15 ms | 60; 118 ms; not measured |
 
 These are single runs of `python -m bench.large_keepers`, compiled, on four cores of a machine whose load was 60 to 100 on 32. A wait includes any wait for a core.
 0.8.0 was not run with ten million. A start with a million of 0.8.0's answers took 17.5 s and 309 MB at an earlier commit, and the file grew to 168 MB until its next sort.
@@ -87,7 +87,7 @@ Unpacking costs about 6 µs an offer. Crowded rows win that back because `idle_o
 ## Left
 
 - **All of ten million answers are not served within 10 s.** Each record still becomes one object, at about 20 µs here. Only tables with no object for a record would mend that.
-- **A wiped keeper fills at 1.4 times the old speed, not 3.** It takes one page at a time from one fellow, and a link has 15 chunks in flight, so it waits about half of the time. Fetching different zones from several fellows at once was not tried.
+- **A wiped keeper fills at 1.4 times the old speed, not 3.** It takes one page at a time from one fellow, and a link has 15 chunks in flight, so it waits about half of the time. Ten million took 26 times as long as one, and 17 times the processor time. Tests shared its cores, and it answered 17,000 questions meanwhile, so the cause is not known. Fetching different zones from several fellows at once was not tried.
 - A new list takes 20 µs for each zone, in one turn ([670](bugs/670-keepers-freeze.md)).
 
 ## Twelve keepers
