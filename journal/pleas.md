@@ -49,4 +49,5 @@ The 18 small triggers came back, with an early form of this. With the last, 60 s
 | Make no dial brief while a change waits | A phone with no ticket then got in at 0.7 s each way, but not if one dial had already failed. Passing the plea on covers both, so it was taken out. |
 | Have any box that hears no other pass a plea on at once | A box that woke from a pause of 3 s read a plea that had waited, before any heartbeat, and had that phone's zones labelled for 130 s. For an epoch after a stall it now passes on only pleas that keep coming. |
 | Count every missing box's nudges, and pass pleas on to any box | A revoked box that was left running kept every answer labelled, in both ways. A box that is refused now counts for nothing, and no plea is sealed for a side that gets the phone's deposits. |
+| Count only pleas, and not the nudges between them | On seed 113 the one box that was well had a plea, lost the next six, and had two nudges meanwhile. For 5 s after a plea, a nudge from its address now counts as that plea again. Beginning a giver's quick repeats sooner did not mend that seed. |
 | Let any box act on nudges that last | Rejected on paper. One phone on a poor link, or any stranger, would label the whole network. |

@@ -98,7 +98,7 @@ A keeper could instead label while most of its own links lose most packets. That
 **A second reader's verdict.** That no number of tries is enough holds, since random loss can take every packet. That is [limit 85](85-labels-assumed-away.md). It does not show that 3 missing labels in 200 is the least.
 The case against labelling under heavy loss rests on today's rate of packets, and the late receipts of 20385, 20959 and 21518 have no proof. So the rest stays open.
 
-**Since then** a stranded phone [names its zones in single packets](../pleas.md), which need no round trip. That story then missed no label on 1,000 seeds, where it had on 17. Slightly different draws of the same design missed one. Seeds 1 to 120 must pass, in `tests/sim/test_pleas.py`. After later changes seeds 424 and 586 miss a label, which was not traced, so seeds 121 to 600 are still expected to fail.
+**Since then** a stranded phone [names its zones in single packets](../pleas.md), which need no round trip. That story then missed no label on 1,000 seeds, where it had on 17. Slightly different draws of the same design missed one. Seeds 1 to 120 must pass, in `tests/sim/test_pleas.py`. After later changes seed 424 misses a label, which was not traced, so seeds 121 to 600 are still expected to fail.
 
 **No design brings that to none.** Take a run in which the phone is idle, and one in which it learns a better answer and each packet that it sends in the next 10 s is lost. With 60% of loss and n packets, the second has a chance of 0.6 to the power n.
 Every box has the same inputs in both, and so gives the same reply, which is vouched for in the first. That covers only runs in which nothing arrives. The rule also misses those in which no two pleas arrive 2.75 s apart, and in time.

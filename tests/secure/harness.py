@@ -98,7 +98,7 @@ class Node:
     def nudged(self, address, token):
         self.nudges.append((address, token))
 
-    def told(self, token, sealed):
+    def told(self, address, token, sealed):
         self.words.append((token, sealed))
 
     def wants(self, question):

@@ -59,7 +59,7 @@ class Endpoint(Shared, Generic[L]):
         self.takes_call_for: Callable[[object], bool] = lambda message: True
         self.on_answer: Callable[[Address], None] = lambda address: None
         self.on_nudge: Callable[[Address, int], None] = lambda address, token: None
-        self.on_word: Callable[[int, bytes], None] = lambda token, sealed: None
+        self.on_word: Callable[[Address, int, bytes], None] = lambda address, token, sealed: None
         self.on_link: Callable[[str, bool], None] = lambda peer, is_open: None
         self._guest: Guest | None = None
         self._name = name
@@ -123,8 +123,8 @@ class Endpoint(Shared, Generic[L]):
     def nudged(self, address: Address, token: int) -> None:
         self.on_nudge(address, token)
 
-    def told(self, token: int, sealed: bytes) -> None:
-        self.on_word(token, sealed)
+    def told(self, address: Address, token: int, sealed: bytes) -> None:
+        self.on_word(address, token, sealed)
 
     def dial_failed(self, address: Address) -> None:
         self.dialling.discard(address)

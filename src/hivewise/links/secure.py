@@ -347,7 +347,7 @@ class SecureWire:
         elif kind == Kind.NUDGE and self.listener is not None:
             self.listener.nudged(address, int.from_bytes(dial_id))
         elif kind == Kind.TELL and self.listener is not None:
-            self.listener.told(int.from_bytes(dial_id), body)
+            self.listener.told(address, int.from_bytes(dial_id), body)
         elif kind == Kind.GONE:
             self._receive_gone(int.from_bytes(dial_id) ^ 1, address)
         elif kind in (Kind.CLONE_CHECK, Kind.CLONE_FOUND):

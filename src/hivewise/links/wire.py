@@ -118,7 +118,7 @@ class Listener(Protocol):
     def nudged(self, address: Address, token: int) -> None:
         """A nudge has come, which anyone could have sent in that address's name."""
 
-    def told(self, token: int, sealed: bytes) -> None:
+    def told(self, address: Address, token: int, sealed: bytes) -> None:
         """A sealed word has come, perhaps for another hub. Anyone can forge the token."""
 
 

@@ -244,7 +244,7 @@ class SimWire:
                 self.listener.nudged(packet[6], packet[5])
         elif -number == Kind.TELL:
             if self.listener is not None:
-                self.listener.told(*packet[5])
+                self.listener.told(packet[6], *packet[5])
         elif -number == Kind.GONE:
             session = next((s for s in self.sessions.values() if s.their_id == packet[5]), None)
             if session is not None and self.listener is not None:

@@ -215,7 +215,7 @@ class Hub:
         self.copies.stop()
         self.tables.filing.slices.stop()
         self._parts.depositing.on_change = lambda: None
-        self._parts.links.endpoint.on_word = lambda seat, sealed: None
+        self._parts.links.endpoint.on_word = lambda address, seat, sealed: None
 
     def memory(self) -> Memory:
         """Its neighbours will tell it where the other hubs are."""

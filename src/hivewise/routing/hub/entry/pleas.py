@@ -9,7 +9,7 @@ from typing import Final
 
 from hivewise.links.wire import Address
 from hivewise.routing import saved
-from hivewise.routing.apart import STRANDED, Harbour, Pleas
+from hivewise.routing.apart import STRANDED, TELLING_S, Harbour, Pleas
 from hivewise.routing.greetings import Plea
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Unheard
@@ -33,9 +33,13 @@ class Pleading:
         self._host, self._agenda, self._wire, self._links = host, host.agenda, host.wire, links
         self._members, self._keepers, self._harbour = members, keepers, harbour
         self._pleas, self._any_until = Pleas(), -inf
+        self._latest: dict[Address, tuple[str, list[int], float]] = {}
+        """The last plea from each address: its phone, its zones and when it came."""
 
     def overdue(self) -> tuple[set[int] | None, int]:
         """The zones in which offers may be missed, or None for any, and their keepers."""
+        since = self._agenda.now - TELLING_S
+        self._latest = {to: plea for to, plea in self._latest.items() if plea[2] > since}
         zones = self._pleas.zones(self._agenda.now) & self._host.city.place_of.keys()
         seats = {seat for zone in zones for seat in self._keepers.of(zone)}
         return None if self._agenda.now < self._any_until else zones, sum([1 << s for s in seats])
@@ -43,13 +47,14 @@ class Pleading:
     def _is_alone(self) -> bool:
         return self._members.present == 1 << self._members.seat
 
-    def on_plea(self, seat: int, sealed: bytes) -> None:
+    def on_plea(self, address: Address, seat: int, sealed: bytes) -> None:
         """With a seat, it is sealed for that hub, which the phone cannot reach."""
         if self._agenda.behind:
             return  # it still hears the phone's nudges
         if (reader := self._members.directory.get(seat)) is not None and seat >= FIRST_LISTED:
             self._wire.tell(reader.address, 0, sealed)
         elif (word := self._wire.unseal(sealed)) and (plea := saved.read(word[1], Plea)):
+            self._latest[address] = word[0], plea.zones, self._agenda.now
             self._note(word[0], plea.zones)
 
     def _note(self, phone: str, zones: list[int]) -> None:
@@ -78,7 +83,8 @@ class Pleading:
     def on_nudge(self, address: Address) -> None:
         """It names no zone and can be forged, so it counts only in a missing box's name, and not
         on a list so long that some box is always missing. A box that is refused, as when it
-        is revoked, speaks for nobody.
+        is revoked, speaks for nobody. From a phone that has just pleaded, it counts as that plea
+        again, since the next few may all be lost.
         """
         if self._wire.is_barred(address):
             return
@@ -89,3 +95,5 @@ class Pleading:
                     self._any_until = now + 2 * EPOCH_S
                 return
         self._harbour.was_called(now)
+        if (plea := self._latest.get(address)) is not None and self._pleas.lasts(plea[0], now):
+            self._pleas.heed(plea[1], now)
