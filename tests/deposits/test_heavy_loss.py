@@ -3,8 +3,10 @@
 import pytest
 
 from hivewise.links.link import Link
+from hivewise.links.stream import Stream
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.phone.urgent_change import Pressing
+from hivewise.routing.rpc.neighbours import Links
 from tests.deposits.test_delivery import HEAVY_LOSS
 from tests.deposits.town import ROAD, Town
 from tests.sim.town import any_seed, both_ways
@@ -75,3 +77,24 @@ def test_a_link_that_seems_slow_is_pressed_only_if_it_loses_packets(seed, monkey
         town.publish("bob", {ROAD: 0.95})
         town.said_for(GRACE_S, "bob")
     assert any(resend_s > 0.5 for resend_s in presses) == bool(loss)
+
+
+@pytest.mark.source
+@pytest.mark.parametrize("lost_s", [4, 5, 6])
+def test_a_box_repeats_its_lost_greeting_with_each_heartbeat(seed, monkeypatch, lost_s):
+    """The other box says nothing until it has that, so it seems dead, and resends back off."""
+
+    def lose_from_f1(link, *chunk):
+        if link.name != "f1" or town.now > until_s:
+            on_data(link, *chunk)
+
+    town, on_data = Town(2, seed=seed, links="none"), Stream._on_data
+    town.leave("f1")
+    town.run(1)
+    monkeypatch.setattr(Stream, "_on_data", lose_from_f1)
+    monkeypatch.setattr(Links, "ping", lambda *_: None)  # an answer would bring a new link
+    first, until_s = town.devices["f0"].router.role, town.now + lost_s
+    town.start("f1")
+    town.run(lost_s)
+    assert not first.mesh.peers
+    town.run_until(lambda: first.mesh.peers, 0.8)

@@ -67,6 +67,11 @@ class Stream(Frames):
         return not self._backlog and not any(chunk for _, chunk in (self._flight or {}).values())
 
     @property
+    def begun(self) -> bool:
+        """Whether the peer has acknowledged the first chunk."""
+        return self._acked > 0
+
+    @property
     def backlog_bytes(self) -> int:
         return len(self._backlog or b"")
 

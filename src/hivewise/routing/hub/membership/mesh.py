@@ -296,6 +296,8 @@ class Mesh:
         beat.list_number, beat.asks = self.directory.seating.number, asks
         beat.linked, beat.spares_bridges = self._linked, self._spares
         self.age.tell(beat)
+        if not link.begun and now > link.opened_at + EPOCH_S and not self._agenda.behind:
+            link.press()  # without this hub's greeting, the other ignores it and says nothing
         link.cast_now(beat)
         if self._too_slow:
             link.cast(TooSlow())
