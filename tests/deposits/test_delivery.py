@@ -79,6 +79,22 @@ def test_a_keeper_that_is_back_for_a_moment_does_not_begin_the_wait_anew(seed, a
     town.until_receipt("bob", within_s=within_s)
 
 
+@pytest.mark.long
+def test_an_absent_keeper_is_passed_over_however_many_boxes_are_missing(seed):
+    town = Town(27, seed=seed)
+    town.said_for(10, "bob")
+    entry = entry_of(town, "bob")
+    box = next(one for one in town.keepers() if one != entry)
+    away = [box, *[one for one in town.others() if one != entry][:8]]
+    town.sever(["bob"], away)
+    heal = town.partition(*away)
+    town.publish("bob", {ROAD: 0.95})
+    town.run(5.6)
+    deafen(town, box)
+    heal()
+    town.until_receipt("bob", within_s=3)
+
+
 def deafen(town, box):
     lose(town, (Store, Fetched), senders=town.all_boxes)
     drops = town.network.drops

@@ -237,19 +237,16 @@ class Intake:
 
     def _pass_over(self, one: Pending, lacking: list[int]) -> None:
         """Those that do not reply. An absent one could come back for a moment, and begin the wait
-        anew. But the marks of many would be taken for others'.
+        anew.
         """
         now, hearing = self._agenda.now, self._hearing
         # Under strain the keeper is probably only slow too, and would then have to merge.
         overdue = now > one.stuck_since + PRESENT_S + _SILENT_S and not self._members.is_strained
-        few = (
-            overdue and hearing.has_listened(now) and self._members.missing.bit_count() <= FEW_HUBS
-        )
         for seat in lacking:
             if self._members.is_present(seat):  # to be whole again it needs a whole fellow, or all
                 begins = overdue and (one.whole or len(lacking) == 1)
             else:
-                begins = few and hearing.awaits(seat, now)
+                begins = overdue and hearing.has_listened(now) and hearing.awaits(seat, now)
             is_deaf = self.is_silent(seat) or self._may_be_lossy(seat)
             if (begins or hearing.passing(now) >> seat & 1) and is_deaf:
                 hearing.pass_over(seat, now)
