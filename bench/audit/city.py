@@ -85,7 +85,7 @@ class Device:
     asleep: signal.Signals | None = None
     """What put it to sleep."""
     python: str = sys.executable
-    """Any other has an earlier release, which knows no receipts."""
+    """Any other has an earlier release."""
 
     def __post_init__(self) -> None:
         self.name, self.pid = self.row["device"], int(self.row["pid"])
@@ -224,7 +224,7 @@ class Device:
         started_s = time.monotonic()
         self.record.events_s += [] if self.asleep else [started_s]
         self.record.starts_s.setdefault(self.name, []).append(started_s)
-        await asyncio.to_thread(self._launch)  # many at once would hold up replies
+        await asyncio.to_thread(self.launch)  # many at once would hold up replies
         while time.monotonic() < started_s + busy_s:
             for number, wait_s in (signal.SIGSTOP, 0.3), (signal.SIGCONT, 0.1):
                 os.kill(self.pid, number)
@@ -276,7 +276,7 @@ class Device:
             self.process.kill()
             self.process.wait()
 
-    def _launch(self) -> None:
+    def launch(self) -> None:
         if self.process is not None:
             self.process.wait()
         with (self.config.parent / "restarts.log").open("a") as log:

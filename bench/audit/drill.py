@@ -15,7 +15,7 @@ from signal import SIGTERM
 import msgspec
 import uvloop
 
-from bench.audit import load, moving, ordeals, power, takebacks
+from bench.audit import keeping, load, moving, ordeals, power, takebacks
 from bench.audit.__main__ import attempt, say
 from bench.audit.fleet import by_phase
 from bench.audit.judge import judge
@@ -23,7 +23,8 @@ from bench.audit.network import CONTEXTS, HOURS, ROADS, Network
 from bench.audit.record import Context, Question, Record
 from bench.audit.service import Served
 
-ALL = ordeals.ALL | takebacks.ALL | {"upgrade": moving.upgrade, "power_cut": power.power_cut}
+ALL = ordeals.ALL | takebacks.ALL | keeping.ALL
+ALL |= {"upgrade": moving.upgrade, "power_cut": power.power_cut}
 USUAL = "60 withdrawals 20 old_disks 140 cut 20 changed_road edition blackout 150 lost_disks 30"
 """The longest calms let the labels end, so that the next ordeal can find them missing."""
 SLICE_S = 20
@@ -116,6 +117,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rate", type=int, default=200)
     parser.add_argument("--boxes", type=int, default=20)
+    parser.add_argument("--late-boxes", type=int, default=2, help="for `late_box` and `growth`")
     parser.add_argument("--capacity", type=int, help="each box's; a low one makes zones hot")
     parser.add_argument("--phones", type=int, default=77, help="that sleep, beside 3 that ask")
     parser.add_argument("--port", type=int, default=5000, help="the first of 3 for each device")
@@ -130,8 +132,8 @@ def main() -> None:
     options = parser.parse_args()
     if unknown := [name for name in options.ordeals if not (name.isdigit() or name in ALL)]:
         parser.error(f"no such ordeal: {' '.join(unknown)}")
-    if options.ordeals.count("upgrade") != bool(options.release):
-        parser.error("--release goes with one ordeal `upgrade`")
+    if sum(name.endswith("upgrade") for name in options.ordeals) != bool(options.release):
+        parser.error("--release goes with one ordeal `upgrade` or `killed_upgrade`")
     gc.disable()  # a collection would delay the questions that woken phones ask from here
     if not options.judge:
         uvloop.run(run(options))

@@ -26,7 +26,7 @@ from bench.audit.record import Context, Cut, Question, Record, Spell
 from bench.audit.switch import HOST, Station
 from hivewise import Reply
 
-LATE_BOXES, ASKERS, SEEDS, AT_ONCE = 2, 3, 3, 5
+ASKERS, SEEDS, AT_ONCE = 3, 3, 5
 ROADS = {n + 1: (250 + 1000 * (n % 6), 250 + 1000 * (n // 6)) for n in range(24)}
 """Each has a zone to itself, and joins no other."""
 HOURS = 4, 8, 12, 16, 20
@@ -52,7 +52,7 @@ class Network:
         self._capacity = {"capacity": options.capacity} if options.capacity else {}
         self._on_images = "power_cut" in options.ordeals
         self.record, self.authority = Record(), self.folder / "ca"
-        self.names = [f"fog-{n}" for n in range(options.boxes + LATE_BOXES)]
+        self.names = [f"fog-{n}" for n in range(options.boxes + options.late_boxes)]
         self.late = self.names[options.boxes :]
         self.names += [f"asker-{n}" for n in range(ASKERS)]
         self.names += [f"phone-{n}" for n in range(options.phones)]
@@ -186,8 +186,6 @@ class Network:
         await self.expect_receipt(device)
 
     async def expect_receipt(self, device: Device) -> None:
-        if device.python != sys.executable:
-            return
         troubled, got = self.troubled, await device.receipt()
         if got or not (troubled or self.troubled):
             detail = device.name, time.monotonic()
