@@ -165,6 +165,20 @@ async def growth(network: Network) -> None:
         await asyncio.sleep(10)
 
 
+async def troubled_growth(network: Network) -> None:
+    """Some boxes miss the new lists, and the first three, which stay, lose their disks in turn."""
+
+    async def trouble(boxes: list[Device]) -> None:
+        for box in boxes[:3]:
+            cut = asyncio.create_task(network.cut(network.random.sample(boxes[3:], 3), 17))
+            await asyncio.sleep(network.random.uniform(2, 12))
+            async with network.holding([box]):
+                await come_back(network, box, network.random.choice(["old", "empty"]), 0.5)
+            await cut
+
+    await asyncio.gather(trouble(list(network.boxes)), growth(network))
+
+
 def _standing(network: Network) -> dict[Context, list[Version]]:
     """The sleepers' present answers that have had a receipt for long enough."""
     before_s, sleepers = time.monotonic() - NEWS_S, network.record.sleepers
@@ -192,7 +206,7 @@ async def count_deposits(network: Network) -> None:
             copies[found] += 1
             await asyncio.sleep(0)
         print("deposited answers, by copies:", sorted(copies.items()), file=sys.stderr)
-        for context in CONTEXTS:
+        for context in CONTEXTS + [Context(road, 8, "snow") for road in ROADS]:
             best = max((one.offer.confidence for one in standing.get(context, [])), default=0)
             while True:
                 reply = await network.ask(network.random.choice(network.askers), context)
@@ -207,6 +221,6 @@ ALL = {
     ordeal.__name__: ordeal
     for ordeal in (
         *(switch_off, killed_upgrade, killed_merges, full_disks, make_room),
-        *(erases, growth, count_deposits),
+        *(erases, growth, troubled_growth, count_deposits),
     )
 }
