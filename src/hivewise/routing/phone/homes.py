@@ -376,7 +376,7 @@ class Homes:
         if home.told != (depositing.zones_version, live):
             home.told, check_in.zones = (depositing.zones_version, live), depositing.best_known()
         due = now >= self._advised_at + self._advice_s
-        if not self.advised or (due and self._wants_advice(home, live)):
+        if self._lacks_an_entry(home) or (due and self._wants_advice(home, live)):
             in_vain = now < self._advised_at + 2 * self._advice_s and not live
             self._advice_s = min(2 * self._advice_s, 8 * _ADVICE_S) if in_vain else _ADVICE_S
             self._advised_at, check_in.advise = now, True
@@ -429,6 +429,16 @@ class Homes:
         if load >= STRAINED or self._parts.calls.pace.overloaded:
             return True
         return load >= FULL // 3 and self._parts.host.random.random() > _MOVERS
+
+    def _lacks_an_entry(self, home: Home) -> bool:
+        """A volunteer retires when boxes are back. If the phone rested with that as its entry, its
+        next question would go there, however much later.
+        """
+        if not self.advised:
+            return True
+        seat, address = self.advised[0]
+        has_a_box = home.link.session.role == "fog"
+        return has_a_box and seat < FIRST_LISTED and self.link_at(address) is None
 
     def _wants_advice(self, home: Home, live: bool) -> bool:
         if self.advised and (self._stays_put(live) or self.search.is_restless):
