@@ -109,3 +109,15 @@ async def test_a_sleeping_phone_holds_no_lock_and_still_keeps_others_out(town, b
     os.mkfifo(data / "in-use")  # as if it had been killed in its sleep
     async with hivewise.embed(config, http=False) as phone:
         assert (await phone.status()).observations == 6
+
+
+@pytest.mark.long
+async def test_a_check_in_within_the_millisecond_in_which_it_began_counts(town, box):
+    await box[1].init()
+    node, phone = await town.start("phone", seeds=(box[0].peer,), made_up_trips=True)
+    assert (await phone.sync(60)).done
+    box[0].device.driver.detach()
+    with node.device.driver:
+        stamp_s = node.device.desk.router.status().viewed_at
+    assert await syncing._rest_s(node.device, stamp_s + 0.0009) > 0
+    assert await syncing._rest_s(node.device, stamp_s + 1) == 0

@@ -15,6 +15,8 @@ RETRY_S: Final = 900.0
 LONGEST_REST_S: Final = 86_400.0
 """Even with nothing to deposit, a phone should hear of new maps, boxes and revocations."""
 _LOOK_S: Final = 0.05
+_STAMP_S: Final = 0.001
+"""A check-in's time is rounded down to this."""
 _SAVING_S: Final = 0.25
 """Kept back from the budget, for what a sleep must find on the disk."""
 
@@ -44,7 +46,7 @@ async def _rest_s(device: Device, began: float) -> float:
         with device.driver:
             routed = router.status()
         # Only a hub that has answered in this run can say that the keepers still have everything.
-        if routed.viewed_at < began or device.editions.is_behind:
+        if routed.viewed_at + _STAMP_S < began or device.editions.is_behind:
             return 0.0
         waits.append(routed.rest_s)
     return min(waits)
