@@ -344,6 +344,47 @@ def test_a_week_later_no_hash_is_left_and_its_date_keeps_the_trip_out(start, dat
         assert store.add([[one]])[0] == STORED
 
 
+def resent_after_all_was_erased(start, days, time=MORNING):
+    """The clock is so many days from the trip's date at the erase, and at each later start."""
+    trip = Observation(3, time, "rain", 40.0, "trip-1")
+    start(today=time.date()).add([[trip]])
+    erase(start(today=time.date() + timedelta(days[0])))
+    for day in days[1:]:
+        store = start(today=time.date() + timedelta(day))
+    return store.add([[trip]])[0][0].erased
+
+
+@pytest.mark.parametrize("days", [(-30, 0), (-5, 0, 3), (-30, 9), (1, 11, 1)], ids=str)
+def test_nor_does_a_clock_that_is_put_right_let_it_in(start, days):
+    assert resent_after_all_was_erased(start, days, MORNING.replace(year=2020)) == [0]
+
+
+def test_a_trip_with_a_false_date_does_not_keep_the_hashes_for_years(start, data):
+    today = date.today()
+    start(today=today).add([[Observation(3, MORNING.replace(year=2099), "rain", 40.0, "trip-1")]])
+    erase(start(today=today))
+    start(today=today + timedelta(9))
+    assert [path.read_bytes() for path in data.glob("erased-on*")] == [b""]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="known issue: no hash is left, and the date does not yet count"
+)
+def test_a_clock_that_leaps_a_week_and_back_keeps_out_a_trip_of_the_erases_own_day(start):
+    assert resent_after_all_was_erased(start, (0, 10, 0)) == [0]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="known issue: no hash is left, and the date does not yet count"
+)
+def test_an_erase_of_everything_remembers_what_0_8_0_erased(start, data):
+    start().add([[trip := Observation(3, MORNING, "rain", 40.0, "trip-1")]])
+    erase(start(), segments=[3])
+    (data / "erased-sends").unlink()  # which that release does not write
+    erase(start())
+    assert start().add([[trip]])[0][0].erased == [0]
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_large_store_is_withheld_while_it_is_read_for_that(start, monkeypatch, restarts):
     monkeypatch.setattr(run, "SLICE", 2)

@@ -10,7 +10,7 @@ from bisect import bisect_right
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from datetime import datetime, tzinfo
+from datetime import date, datetime, tzinfo
 from functools import cached_property, partial
 from typing import Final
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
@@ -36,6 +36,7 @@ _SMALLEST_SLICE: Final = 50
 _SEARCHED_A_ROW: Final = 100
 """A slice looks through so many rows for each that it may delete."""
 _ZONES_APART_US: Final = 26 * 3_600_000_000
+_DAY_US: Final = 24 * 3_600_000_000
 _MOST_LISTED: Final = 400
 """Roads, of all the erasures that wait. So many fit in the room that the controls have reserved."""
 _LONG_BYTES: Final = 4096
@@ -384,15 +385,24 @@ class Eraser:
         with suppress(StoreError):
             stored.erased_rows.keep_sends(b"".join(sends))
             sends = []
+        day = self._date_of_emptying()
         stored.forget_all()
         self._database.destroy()
         with suppress(StoreError):  # a disk that was full has the store's room now
             stored.erased_rows.keep_sends(b"".join(sends))
-        stored.erased_rows.date_sends(stored.model.today)
+        stored.erased_rows.date_sends(day)
         if not wishes.erased:
             self._controls.drop_fingerprints()
             stored.erased_rows.forget_rows()
         stored.note_emptied(wishes.emptied, wishes.erased)
+
+    def _date_of_emptying(self) -> date:
+        """The clock may be behind. That shows if both a trip and the last change are later."""
+        stored, day = self._stored, 0
+        with suppress(StoreError):
+            changed_on = date(1970, 1, 2).toordinal() + stored.state.changed_at // _DAY_US
+            day = min(changed_on, 1 + stored.table.last_time() // _DAY_US, date.max.toordinal())
+        return date.fromordinal(max(day, stored.model.today.toordinal()))
 
     def _erasing_again(self) -> _Job:
         """An old copy of the store has come back, with rows that were erased since."""

@@ -85,8 +85,8 @@ class ErasedRows:
                 if size and (today - day).days >= _RETRY_DAYS:
                     os.truncate(path, size := 0)
                     self._marks = None
-                if not size and day < today:
-                    self._horizon = day.toordinal() + 1
+                if not size and day <= today:  # a clock may have leapt ahead, and back
+                    self._horizon = min(day.toordinal() + 1, today.toordinal())
 
     def _dated(self) -> list[Path]:
         return sorted(self._sends.parent.glob("erased-on-????-??-??"))

@@ -126,8 +126,7 @@ class TripTable:
     def _not_after_all(self, arrivals: list[Arrival]) -> list[Arrival]:
         """Most of a log that is imported in order is later than any stored row, and so is new."""
         if self._latest is None and len(arrivals) > _KEYED_EVERY:  # worth a pass over the table
-            sql = "SELECT max(time) FROM trips WHERE typeof(time) = 'integer'"
-            self._latest = self._database.select(sql)[0][0] or 0
+            self._latest = self.last_time()
         if (latest := self._latest) is None:
             return arrivals
         self._latest = max([latest, *(one.trip.time for one in arrivals)])
@@ -226,6 +225,10 @@ class TripTable:
         self._database.delete("trips", "number = ?", [(trip.number,) for trip in trips])
         self._drop_keys(trips)
         self._last_times.clear()
+
+    def last_time(self) -> int:
+        sql = "SELECT max(time) FROM trips WHERE typeof(time) = 'integer'"
+        return self._database.select(sql)[0][0] or 0
 
     def last_number(self) -> int:
         return self._database.select("SELECT max(number) FROM trips")[0][0] or 0
