@@ -281,7 +281,7 @@ Every change since `6b7bccaa` was read, by a model that wrote none.
 | Weaker without need | What had changed | Now |
 | --- | --- | --- |
 | `sim/test_recovery.py`, six times slower | Rested 5 s before the slowdown | The old timing is back, and **is expected to fail** ([2000](bugs/2000-slow-keepers-never-finish-comparing.md)). It passed before, at two starting times of four. The rested form must pass. |
-| `known/test_late_receipts.py`, four of five boxes lose most packets | Became a passing test of 120 seeds, from 600 | **Seeds 424 and 586 miss a label.** The other 480 are back, and are expected to fail (967). |
+| `known/test_late_receipts.py`, four of five boxes lose most packets | Became a passing test of 120 seeds, from 600 | **Seeds 424 and 586 missed a label,** and 424 still does. The other 480 are back, and are expected to fail (967). |
 | `store/trips.py`: `shown` | Left out coarse answers, so some 40 checks that nothing is shared could not see them | An empty result means none of any kind. All pass. Checks of a single road's hour still leave them to `store/test_coarse.py`. |
 | `lab check`, answers on no record (938) | Excused a machine that was only paused | Only a lost machine is excused |
 | `deposits/test_delivery.py`, two waits | 3 s became the product's own `PASS_S` | A fixed 4 s. The second is forced: on five seeds the waits rose from 2.3 and 2.1 s to 3.3 and 3.1 s, so the slack is the same. Both receipts come within the grace. |
@@ -304,3 +304,6 @@ Every change since `6b7bccaa` was read, by a model that wrote none.
 | `spec`: `Hearing.listen` | Had no clause | `Races` now has older lists and a giver that is cut off. It holds in 733,039 states, and breaks if a giver never listens anew. That lists overlap is taken from `Successions`. |
 | `deposits/test_receipts.py`, `scale/test_many_hubs.py`, triggers, `known/schedules.toml` | Lower limits, and fewer expected failures | Stricter |
 | Mutations | Three have new stories, and others quote new lines | Yes, by reading |
+| `known/test_missing_labels.py`, changes queued | An expected failure that searched 5,000 seeds became a passing test of 60 | **It sees less:** 60 seeds would not show the old fault of one in 1,300. Its author played about the first 4,000 and the reader the last 1,000, and none failed. |
+| `sim/test_copies.py`, turns | Waits 0.5 s before each ask, and not after | Yes. One ask came sooner than a lender's next send, by its author's trace. The assertions are the same. |
+| The audit's drills | An earlier release's phone must get receipts too | Stricter |
