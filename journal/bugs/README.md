@@ -846,3 +846,5 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2280](2280-sync-misses-its-own-check-in.md) | `sync` used its whole budget and was not done, though it had every receipt | fixed |
 | [2281](2281-everything-erased-by-a-wrong-clock.md) | Erased trips were stored again once a wrong clock was put right | fixed |
 | [2282](2282-resent-with-no-hash-and-no-date.md) | A trip that has no hash is stored again before the erase's date counts | open |
+| [2320](2320-resting-on-a-retired-volunteer.md) | A phone went to rest with a retired volunteer as its entry | fixed |
+| [2321](2321-asleep-while-a-volunteer-retires.md) | A phone that sleeps while its volunteer retires loses its next question | open |
