@@ -37,10 +37,10 @@ All but the replay are `bench.audit.drill`, whose new ordeals are in `bench/audi
 ## What it costs
 
 - **Each added box brings about 4 s of refusals** in the zones that move, since their new keepers are asked before they have merged.
-  That was 15% of all questions for the 15th box, and about 45% for a leap from 17 to 22. No earlier release was measured.
+  That was 15% of all questions for the 15th box, and about 45% for a leap from 17 to 22. No earlier release was measured. It is [bug 2341](bugs/2341-refusals-while-a-zone-moves.md).
 - **A zone that moves is refused if half of its new keepers lose their disks before they are whole,** though all its former keepers are sound.
   Five of 16 boxes were wiped as `--boxes-upgraded` went out, and 8 zones of 24 were refused for as long as we watched, with their deposits on four to eight disks.
-  That is the rule for whole tables: the lost disks may have confirmed an erase. `status` asks for `ca lost`, which gives those deposits up.
+  That is the rule for whole tables: the lost disks may have confirmed an erase. `status` asks for `ca lost`, which can give those deposits up. It is [bug 2340](bugs/2340-a-moving-zone-loses-half-its-heirs.md).
 
 ## Wrong guesses
 

@@ -1,0 +1,19 @@
+# 2342. `ca lost` in a moving zone can bring an erased answer back
+
+**Status:** open
+
+**Found by:** tracing [bug 2340](2340-a-moving-zone-loses-half-its-heirs.md), where deposits that should have been given up were served
+
+**How it showed.** A 15th box took a zone from all four of its keepers, and two of the new four were down. A phone erased its answer, had its receipt from the other two, and slept.
+Those two lost their disks at once. After `ca lost` the erased answer was served, and 165 s later it had no label, in 4 stories of 4.
+
+**Cause.** After a loss, `Past.giving_up` keeps a deposit that its phone sent during the box's present spell, since every later receipt has waited for that box.
+That is untrue of a former keeper. No receipt waits for it, and it hears of an erase only at its next pull, within 4 s. It keeps the erased deposit, and hands it to the new keepers, which are whole by then.
+0.8.0 has the same lines, by reading. A former keeper that has restarted drops the deposit.
+
+**Fix.** None yet. For a table that the box no longer keeps, count from the news of the loss, and not from the start of the spell.
+With that patched in, this test passes, and so do the four stories of `test_the_word_of_a_loss_costs_a_zone_that_is_being_handed_over_nothing`. No fault schedule was played with it.
+`ca lost` would then always drop the deposits of bug 2340, whose own fix closes this way in too.
+A table that left and came back within a spell, as a stand-in's can, was not tried.
+
+**Test.** `tests/known/test_moving_zones.py::test_an_erase_holds_though_a_moving_zone_is_given_up` is expected to fail.
