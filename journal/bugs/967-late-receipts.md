@@ -13,7 +13,7 @@ Nine more schedules failed while the phone itself lost 60% of its packets. One a
 | --- | --- | --- |
 | 20862 | The phone left an entry that was about to give the receipt. | It stays with the hubs that have the record. |
 | `24003 --deposit-s 0` | Each new entry was given a new number, which undid what keepers had confirmed. | A record that is under way keeps its number. |
-| `21422 --deposit-s 0` | A keeper that was back for a moment began the wait of 6 s anew. | An absent keeper is passed over too, while at most eight hubs are missing. |
+| `21422 --deposit-s 0` | A keeper that was back for a moment began the wait of 6 s anew. | An absent keeper is passed over too, [however many hubs are missing](2301-many-keepers-back-for-a-moment.md). |
 | 21350 | The only whole keeper lost most packets, and could not be passed over. | It can be, if all its fellows have the record. Together they are whole again. |
 | 20862, 21350 | Repeats to a lossy keeper backed off, and a batch needed all of its packets. | While both ends have time, up to four packets go at each tick, each of use alone. |
 | `22330 --sleep`, `24271 --deposit-s 0` | Two boxes started out of each other's reach. Neither would date its disk, so neither saved. | A phone that joins them shows that a receipt is due. |
@@ -73,6 +73,10 @@ It also presses a hub that has acknowledged its call, but whose greeting or firs
 **What is left.** Boxes that all lose most packets do not hear two thirds of each other, as in 21518. 20064 and 20385, in which most boxes do, still have late receipts on some draws.
 In 20064 all three boxes lose 60% for 9.4 s of a change's 10. The keepers' replies to each other and the polls that the phone carries are lost, and the receipts that were traced come 0.1 s and 0.3 s late, just after the burst.
 In 21350 the one box that kept its disk loses 60% for 14 s, just as its two fellows return wiped. Its first handshake with either ends after 9.5 s, and its own receipts come 3 to 4 s late. A box does not press its dials as a phone does. No number of tries makes any row impossible.
+In 20159 a third of 108 boxes lose 60% for 14 s. One of them hands its own record to a giver, whose receipt is sent after 1.9 s, and lost on the last hop. The box takes two givers for silent, and becomes its own.
+It then needs a round trip with each of eight keepers over its lossy links, and has the receipt 1.6 s late. A box cannot tell its own loss from a giver's silence. The second late receipt is another lossy box's, and was not traced.
+
+Passing over a keeper takes 7.75 s from when a hub has the record, which leaves a device 2.25 s to find one. In 21242, on `5a8bec03`, a phone took 2.4 s after a cut, a keeper was starved, and two receipts were 0.4 s late. Later draws pass, but that cause stands.
 
 ## The missing label of 20385
 
