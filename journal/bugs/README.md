@@ -846,6 +846,9 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2280](2280-sync-misses-its-own-check-in.md) | `sync` used its whole budget and was not done, though it had every receipt | fixed |
 | [2281](2281-everything-erased-by-a-wrong-clock.md) | Erased trips were stored again once a wrong clock was put right | fixed |
 | [2282](2282-resent-with-no-hash-and-no-date.md) | A trip that has no hash is stored again before the erase's date counts | open |
+| [2300](2300-a-lost-greeting-between-boxes.md) | Two boxes were long without a link when one's greeting was lost | fixed |
+| [2301](2301-many-keepers-back-for-a-moment.md) | Receipts were late when many boxes came back for a moment | fixed |
+| [2302](2302-an-opinion-that-only-the-asker-reaches.md) | A consensus lacks a live expert that the asker reaches, but the keeper does not | open |
 | [2320](2320-resting-on-a-retired-volunteer.md) | A phone went to rest with a retired volunteer as its entry | fixed |
 | [2321](2321-asleep-while-a-volunteer-retires.md) | A phone that sleeps while its volunteer retires loses its next question | open |
 | [2340](2340-a-moving-zone-loses-half-its-heirs.md) | A moving zone is refused if half of its new keepers lose their disks | open |
