@@ -44,4 +44,6 @@ Five of the nine triggers miss the aim of 5 s on half-busy boxes. [Faults](../do
   which takes half a minute on processors that are 40 times slower.
 - 500 new phones each need two handshakes, and a deposit at every keeper. That takes about as long.
 - After an outage, phones that stepped up as hubs must first retire, and their phones call the boxes again.
+  One such volunteer stayed for 12 s, since its one call at a time went to crowded boxes for which it had no ticket. Two of its riders' changes took 13 s, and two replies pooled what one had replaced.
+  Riders and volunteers now turn to a crowded box for which they have a ticket.
 - All of this was tuned on seed 1, and no other was run at the full size.

@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
+from hivewise.lab.sim.wire import SimWire
+from hivewise.links.handshake import Kind
 from hivewise.model.citymap import CityMap
 from hivewise.model.revising import revise
 from hivewise.routing.params import ENOUGH_HUBS, GRACE_S
@@ -233,3 +235,44 @@ def test_phones_that_lose_their_boxes_do_not_settle_for_a_foreign_volunteer(seed
     """It answers none of their questions, so one of them must step up."""
     for one in range(seed, seed + 3):  # luck spares about one in five
         assert experts_found_beside_a_foreign_volunteer(one) == {"v0"}
+
+
+@pytest.mark.long
+@pytest.mark.source
+@pytest.mark.parametrize("is_heard", [True, False], ids=["volunteers too", "only riders"])
+def test_those_with_tickets_do_not_queue_behind_a_crowd_after_an_outage(
+    seed, is_heard, monkeypatch
+):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(16))
+    for n in range(24):
+        story.phone(f"p{n}", {road(f"p{n}"): 0.8})
+    story.settle()
+    survey(story)
+    heal, greet = story.partition(*named(story, "p")), SimWire._greet
+    survey(story, questions=round(100 * 1.5 * GRACE_S))
+    hubs = volunteers(story)
+    riders = [name for name in named(story, "p") if name not in hubs]
+    assert hubs
+    for name in riders:
+        story.publish(name, {road(name): 0.9})
+    story.run(2)
+    for name in hubs:  # each keeps a ticket only for the box that it pings last
+        tickets = story.devices[name].wire_disk.tickets
+        boxes = sorted(tickets.keys() & {story.devices[box].address for box in named(story, "f")})
+        for address in boxes[:-1]:
+            del tickets[address]
+
+    def greet_in_a_crowd(wire, flight, their_id, source, proven):
+        if wire.station.kind == "fog":
+            wire._send_flight(source, their_id, Kind.BUSY, 30.0)
+        else:
+            greet(wire, flight, their_id, source, proven)
+
+    monkeypatch.setattr(SimWire, "_greet", greet_in_a_crowd)
+    heal()
+    if not is_heard:
+        story.sever(hubs, named(story, "f"))
+    story.run(GRACE_S)
+    assert not [name for name in riders if story.status(name).shared_s is not None]
+    assert not (is_heard and volunteers(story))

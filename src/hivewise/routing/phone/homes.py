@@ -558,7 +558,10 @@ class Homes:
                 for _, address in self._known([seat]):
                     self._enquire(seat, address)
         called = False  # one at a time, since each may show that the others are on its side
-        for seat, address in self._known(self._missed(view)) if self.search.answering else ():
+        missed = self._known(self._missed(view)) if self.search.answering else []
+        # A crowded box makes strangers queue for seconds, but takes a caller with a ticket at once.
+        missed.sort(key=lambda hub: wire.is_crowded(hub[1]) and not wire.has_ticket(hub[1]))
+        for seat, address in missed:
             first_at, last_at = self.search.answering.get(address, (inf, -inf))
             if now < last_at + 2 * ROUND_S and wire.is_barred(address):
                 if now >= self._retried_at.get(address, -inf) + _BARRED_S:

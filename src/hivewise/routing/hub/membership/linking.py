@@ -13,7 +13,7 @@ from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.pinging import Pinging
 from hivewise.routing.interface import Host
 from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S
-from hivewise.routing.ring import seats_in
+from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.neighbours import Links
 from hivewise.routing.rpc.pressure import Backoff
@@ -28,7 +28,7 @@ class Linking:
         self, host: Host, links: Links, directory: Directory, strangers: list[Address]
     ) -> None:
         self._agenda, self._random = host.agenda, host.random
-        self._links, self._directory = links, directory
+        self._links, self._directory, self._wire = links, directory, host.wire
         self.by_seat: dict[int, Neighbour] = {}
         self._present = self._linked = self.unreached = 0
         """The last is how many neighbours are present, and yet have no working link to it."""
@@ -141,8 +141,16 @@ class Linking:
         for address in sorted(ripe, key=self._pinging.rank):
             del self._answered[address]
             bridging = bridges >= _BRIDGES or self._under_way() - near
-            if address not in heard and self._has_room() and (address in near or not bridging):
+            is_due = address in near or not bridging or self._skips_the_queue(address)
+            if address not in heard and self._has_room() and is_due:
                 self._dial(address, brief=False)
+
+    def _skips_the_queue(self, address: Address) -> bool:
+        """After an outage, a volunteer's one call can wait for seconds behind all the phones. Its
+        riders' changes wait with it, so it also calls a crowded box for which it has a ticket.
+        """
+        is_volunteer = self._directory.own.seat < FIRST_LISTED
+        return is_volunteer and self._wire.is_crowded(address) and self._wire.has_ticket(address)
 
     def _under_way(self) -> set[Address]:
         """Dials on demand have their own budget."""
