@@ -40,7 +40,7 @@ async def test_they_fill_a_trip_and_go_with_an_erase(town, kind):
     await confirmed(rider)
 
     async def are_gone():
-        return not (await nearby(box, 6) or await nearby(box, 8))
+        """A live phone that is late gives no pace at all, which must not pass for an erase."""
+        return await nearby(box, 5) if not (await nearby(box, 6) or await nearby(box, 8)) else None
 
-    await eventually(are_gone, 10)
-    assert (await nearby(box, 5)).rests_on == "road"
+    assert (await eventually(are_gone, 10)).rests_on == "road"
