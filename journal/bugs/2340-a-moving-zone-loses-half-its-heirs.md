@@ -18,8 +18,7 @@ The former keepers are sound only up to the change. A keeper that stays, and kee
 | A list with no change, or one more box, or without the wiped boxes | Still refused |
 | The earlier keepers are listed again | Served with a label at 30 s, and refused at 230 s. The list between still counts. |
 | Waiting, with a lease of 10 minutes | The zone is whole after a lease. The deposits have lapsed by then, and were never served. |
-| `ca lost`, and the former keepers have run with a quorum since the phone sent its deposit | Kept, and served with no label within 165 s. That is unsafe: see [bug 2342](2342-a-former-keeper-proves-a-deposit.md). |
-| `ca lost`, and they have restarted since | Deleted from every disk. The answer returns within 30 s of when its phone next runs. |
+| `ca lost` | Deleted from every disk, since to keep them was [bug 2342](2342-a-former-keeper-proves-a-deposit.md). The answer returns within 30 s of when its phone next runs. |
 
 **Fix.** None yet. While a zone has no whole new keeper, a receipt should also need half of its former keepers, which still hold the table.
 Over half of their sound disks would then make a new keeper whole, whatever the other new ones have lost. Keepers already tell the giver whether they are whole.

@@ -1,6 +1,6 @@
 # 2342. `ca lost` in a moving zone can bring an erased answer back
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** tracing [bug 2340](2340-a-moving-zone-loses-half-its-heirs.md), where deposits that should have been given up were served
 
@@ -11,9 +11,7 @@ Those two lost their disks at once. After `ca lost` the erased answer was served
 That is untrue of a former keeper. No receipt waits for it, and it hears of an erase only at its next pull, within 4 s. It keeps the erased deposit, and hands it to the new keepers, which are whole by then.
 0.8.0 has the same lines, by reading. A former keeper that has restarted drops the deposit.
 
-**Fix.** None yet. For a table that the box no longer keeps, count from the news of the loss, and not from the start of the spell.
-With that patched in, this test passes, and so do the four stories of `test_the_word_of_a_loss_costs_a_zone_that_is_being_handed_over_nothing`. No fault schedule was played with it.
-`ca lost` would then always drop the deposits of bug 2340, whose own fix closes this way in too.
-A table that left and came back within a spell, as a stand-in's can, was not tried.
+**Fix.** A hub counts only from when it last began to keep the zone, and for a table that it no longer keeps, from the news of the loss.
+That also covers a table that left and came back within a spell, which has no story. The cost is that `ca lost` now always drops the deposits of bug 2340.
 
-**Test.** `tests/known/test_moving_zones.py::test_an_erase_holds_though_a_moving_zone_is_given_up` is expected to fail.
+**Test.** `tests/known/test_moving_zones.py::test_an_erase_holds_though_a_moving_zone_is_given_up`

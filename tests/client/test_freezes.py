@@ -86,14 +86,20 @@ async def phone(town, monkeypatch):
     monkeypatch.setattr("hivewise.node.runtime.peering.clock", clock.monotonic)
     monkeypatch.setattr("hivewise.node.runtime.ask_stream._monotonic", clock.monotonic)
     monkeypatch.setattr("hivewise.node.http.server.arrival", lambda _: now[0])
-    real_ask = Peer.ask
+    real_ask, real_ask_many = Peer.ask, Peer.ask_many
 
     def ask(router, query_id, context, left_s, hop_limit, done, explain, *_):
         if context >> SLOT_BITS == 1:
             given_s.append(left_s)
             real_ask(router, query_id, context, left_s, 0, done, explain)
 
+    def ask_many(router, first_id, legs, left_s, hop_limit, done):
+        """A trip asks for its road's coarse answers too."""
+        given_s.append(left_s)
+        real_ask_many(router, first_id, legs, left_s, 0, done)
+
     monkeypatch.setattr(Peer, "ask", ask)
+    monkeypatch.setattr(Peer, "ask_many", ask_many)
     node, client = await town.start("box")
     await client.connect()
 

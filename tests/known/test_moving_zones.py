@@ -65,7 +65,7 @@ def test_a_sleeper_is_answered_for_while_a_box_is_added():
     should((None, "catching_up") not in said, "some questions are refused")
 
 
-@unless_spared("2342, a former keeper takes a deposit for proved though no receipt waits for it")
+@pytest.mark.parametrize("struck", [True, False])
 def test_an_erase_holds_though_a_moving_zone_is_given_up(struck):
     town = town_of_14()
     stall_the_handover(town)

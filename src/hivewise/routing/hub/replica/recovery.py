@@ -397,7 +397,7 @@ class Past:
         spell, now = self._hearing.spell, self._agenda.now
         if not (self.has_news_of_loss() and self.has_quorum()):
             return None
-        lost, since = dict[Table, float](), min(spell.began_at, self._news_at)
+        lost = dict[Table, float]()
         for table in tables:
             standing = table.standing
             if self._loss_in(table.zone) <= (self.annals.loss or 0) or standing.is_whole(now):
@@ -407,7 +407,9 @@ class Past:
                 return None
             # One that was whole when the word came has every erase that the lost disks had.
             was_whole = max(standing.watermark, table.last_watermark) + PRESENT_S >= self._news_at
-            lost[table] = -inf if was_whole else since
+            # Receipts have waited for this hub only while it kept the zone.
+            awaited_from = inf if table.left_at < inf else max(spell.began_at, standing.kept_at)
+            lost[table] = -inf if was_whole else min(awaited_from, self._news_at)
         return lost
 
     def give_up(self, table: Table) -> None:
