@@ -306,4 +306,6 @@ Every change since `6b7bccaa` was read, by a model that wrote none.
 | Mutations | Three have new stories, and others quote new lines | Yes, by reading |
 | `known/test_missing_labels.py`, changes queued | An expected failure that searched 5,000 seeds became a passing test of 60 | **It sees less:** 60 seeds would not show the old fault of one in 1,300. Its author played about the first 4,000 and the reader the last 1,000, and none failed. |
 | `sim/test_copies.py`, turns | Waits 0.5 s before each ask, and not after | Yes. One ask came sooner than a lender's next send, by its author's trace. The assertions are the same. |
+| `client/test_freezes.py`, a trip | Its spy also records `ask_many`, by which a trip's legs now go | Yes. The assertions are the same, and a spy that saw nothing would fail. The question that the freeze catches still gets no reply. |
+| `client/test_coarse.py`, an erase | Road 5's answer is awaited in the same 10 s in which 6 and 8 must go | Nearly. It may now be missing for part of that time, but 6 and 8 count as gone only in a poll in which 5 is answered. |
 | The audit's drills | An earlier release's phone must get receipts too | Stricter |
