@@ -50,6 +50,11 @@ def _length(seconds: float) -> int:
     return max(_reading(seconds), 0)
 
 
+def _is_comparing(changes: Changes) -> bool:
+    """A page may also be full of new changes, and those never end."""
+    return changes.more and changes.position[0] < COMPARED
+
+
 class Fellow:
     def __init__(self) -> None:
         self.run = self.cursor = self.origins_version = 0
@@ -220,7 +225,7 @@ class Merging:
         if link is not None and link.window < WINDOW and (changes.more or fellow.is_behind):
             link.window = WINDOW - 1 if changes.more else FOG_WINDOW  # it asks one hub at a time
         fellow.is_behind = changes.more
-        if changes.more and seat in tables.heirs:
+        if _is_comparing(changes) and seat in tables.heirs:
             tables.drained_at = now
         self._ways.post(seat, changes)
 
@@ -262,6 +267,8 @@ class Merging:
             tables.disown()
         if changes.more or changes.is_reading:
             tables.filled_at = self._agenda.now
+        if _is_comparing(changes) or changes.is_reading:
+            tables.compared_at = self._agenda.now
         if tables.load():  # its own disk may have more to add to how the other tables stand
             changes.whole = [zone for zone in changes.whole if zone < tables.read_until]
             changes.sound, changes.former, changes.blank = [], [], []

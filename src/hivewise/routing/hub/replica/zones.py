@@ -58,8 +58,8 @@ class Tables:
         self.others: set[int] = set()
         """Those that it hands zones to, and the same with the former keepers that it needs."""
         self.range: Range = NOTHING
-        self.filled_at = self.drained_at = -inf
-        """When it last had more to read or to fetch, and when an heir had more to fetch from it."""
+        self.filled_at = self.compared_at = self.drained_at = -inf
+        """When it last had more to read or fetch, more to read or compare, and an heir had that."""
         self.gave_up_at = -inf
         """What it asked for before then may be what it has given up since."""
         self.on_gain: Callable[[], None] = lambda: None
@@ -217,7 +217,8 @@ class Tables:
         for zone, table in self.all.items():
             if table.left_at < inf:
                 self.handover.begin(zone, self.filing.log.cursor)
-        self.is_loaded, self.filled_at = True, self._agenda.now
+        self.is_loaded = True
+        self.filled_at = self.compared_at = self._agenda.now
 
     # Each second
 
@@ -270,7 +271,8 @@ class Tables:
         self.others = set(self.heirs)
         if not self.is_loaded:
             return
-        lost = past.giving_up([*self.unsure, *self.leaving], max(self.filled_at, self.drained_at))
+        busy_at = max(self.compared_at, self.drained_at)
+        lost = past.giving_up([*self.unsure, *self.leaving], busy_at)
         if self.gave_up_at < inf and lost is not None:
             self.gave_up_at = inf
             number = self._host.hubs.current.contents.losses[-1].number
@@ -375,7 +377,7 @@ class Tables:
         waits = self._members.is_shut or (self._disk.is_dated and not self.is_loaded)
         if waits or not spell.lasts(now) or (past.may_wait and past.lease_s <= LIVE_S):
             return []
-        since = max(spell.began_at, self.filled_at)
+        since = max(spell.began_at, self.compared_at)
         return [t.zone for t in self.unsure if now > max(since, t.standing.kept_at) + _STUCK_S]
 
     def warnings(self) -> list[str]:
