@@ -851,6 +851,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2302](2302-an-opinion-that-only-the-asker-reaches.md) | A consensus lacks a live expert that the asker reaches, but the keeper does not | open |
 | [2320](2320-resting-on-a-retired-volunteer.md) | A phone went to rest with a retired volunteer as its entry | fixed |
 | [2321](2321-asleep-while-a-volunteer-retires.md) | A phone that sleeps while its volunteer retires loses its next question | open |
+| [2322](2322-a-home-left-while-records-name-it.md) | A phone left homes that its records still named | fixed |
+| [2323](2323-a-lone-leg-far-from-its-trip.md) | A road with a lone leg is withheld over 1,000 m from any trip | open |
 | [2340](2340-a-moving-zone-loses-half-its-heirs.md) | A moving zone is refused if half of its new keepers lose their disks | open |
 | [2341](2341-refusals-while-a-zone-moves.md) | Adding a box brings about 4 s of refusals in the zones that move | open |
 | [2342](2342-a-former-keeper-proves-a-deposit.md) | `ca lost` in a moving zone can bring an erased answer back | fixed |

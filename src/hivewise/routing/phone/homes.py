@@ -354,6 +354,9 @@ class Homes:
             needless = home.view is not None and home not in kept and link.usable and not too_few
             needless &= link.session.address not in self._wanted(live)
             needless &= not live or now > self._moved_at + PRESENT_S  # keepers still ask through it
+            # A long list of homes is renewed late, and till then keepers go by the old one.
+            named = self._named if live and len(self._named) > HOMES else []
+            needless &= link.session.role == "fog" or not (home.view and home.view.seat in named)
             carries = self.carrying.needs(link.session.address) or self.carrying.awaits(link)
             in_use = link.calls or (link.usable and (carries or home.stranded))
             if not in_use and (needless or link.silent_s > (PRESENT_S if live else _STALL_S)):
