@@ -34,4 +34,4 @@ None was kept, since none ends it, and each delays the changes that have no rece
 
 So the boxes now come back from all four, and the story now fails at all four.
 
-**Test.** That story, in `tests/sim/test_recovery.py`, and a shorter one in `tests/known/test_coming_back.py` are expected to fail. Both pass after a rest of 5 s.
+**Test.** That story, in `tests/sim/test_recovery.py`, is expected to fail, and passes after a rest of 5 s. A shorter one in `tests/known/test_coming_back.py` now passes, though no change was aimed at it.

@@ -77,7 +77,7 @@ def hear_an_expert_in_a_crowd(seed, struck):
     should_be_answered_by("ann", ask_for(story, "f0", 10))
 
 
-@unless_spared("2000, slow keepers that have many new records to compare never finish")
+@pytest.mark.parametrize("struck", [True, False])
 @pytest.mark.long
 def test_boxes_that_slow_down_just_after_many_deposits_come_back(struck):
     story, boxes, phones, known = commuting_town(20, 60)
