@@ -228,7 +228,10 @@ class Calls:
         del self.pending[call.link, call.request.id]
         cancel(call.timer)
         call.link.calls -= 1
-        call.link.fault += (self._blame(call, reply) - call.link.fault) * _LEARNING
+        # A second try may begin too late for any reply. Blamed for that, no spare would be taken.
+        had_time = self.agenda.now > call.began_at + call.link.overdue_s
+        if reply is not None or self.is_box or had_time:
+            call.link.fault += (self._blame(call, reply) - call.link.fault) * _LEARNING
         call.done(reply)
 
     def _blame(self, call: Call, reply: Reply | None) -> float:
