@@ -856,4 +856,5 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2340](2340-a-moving-zone-loses-half-its-heirs.md) | A moving zone is refused if half of its new keepers lose their disks | open |
 | [2341](2341-refusals-while-a-zone-moves.md) | Adding a box brings about 4 s of refusals in the zones that move | open |
 | [2342](2342-a-former-keeper-proves-a-deposit.md) | `ca lost` in a moving zone can bring an erased answer back | fixed |
+| [2350](2350-copies-bypass-the-short-buffer.md) | Questions that were sent twice bypassed the short buffer | fixed |
 | [2360](2360-a-busy-log-put-off-a-loss.md) | A busy log put off `ca lost` for ever | fixed |

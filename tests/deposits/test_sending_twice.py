@@ -50,3 +50,15 @@ def test_a_strained_hub_replies_once_and_is_then_asked_once():
         town.run(1 / 160)
     assert packets_of_a_question(town)[1] == 1
     assert packets_of_a_question(town) == (1, 1)
+
+
+def test_both_copies_of_a_question_wait_in_a_box_s_short_buffer():
+    town = awake_town()
+    box = town.devices["f0"]
+    town.network.set_speed(box, 1.0)
+    box.processor.free_at = town.network.now + 0.01
+    asked = town.send("cat", ROAD)
+    town.run(0.005)
+    assert (len(box.processor.questions), len(box.processor.inbox)) == (2, 0)
+    town.run(0.01)
+    assert asked.node == "ann"

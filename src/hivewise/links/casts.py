@@ -50,12 +50,12 @@ class Casts(Stream):
         endpoint = self._endpoint
         if endpoint.tap is not None:
             endpoint.tap(self.name, message)
-        body = _encode(message)
+        body, sheddable = _encode(message), type(message) in endpoint.sheddable
         if twice and self.open and len(body) <= _CAST_BYTES:
-            self._add_casts(b"\x91" + body, twice)
+            self._add_casts(b"\x91" + body, twice, sheddable)
             self._end_packet()
         else:
-            self.recast(body, type(message) in endpoint.sheddable)
+            self.recast(body, sheddable)
         return body
 
     def cast_now(self, message: msgspec.Struct) -> None:
@@ -94,7 +94,7 @@ class Casts(Stream):
 
     def _write_casts(self, bodies: list[bytes]) -> None:
         if len(bodies) == 1:
-            self._add_casts(b"\x91" + bodies[0], self.twice)
+            self._add_casts(b"\x91" + bodies[0], self.twice, not self._vital)
             return
         start = size = 0
         for index, body in enumerate(bodies):
@@ -105,18 +105,20 @@ class Casts(Stream):
         self._cast_array(bodies[start:])
 
     def _cast_array(self, bodies: list[bytes]) -> None:
-        self._add_casts(b"\xdc" + len(bodies).to_bytes(2) + b"".join(bodies), self.twice)
+        array = b"\xdc" + len(bodies).to_bytes(2) + b"".join(bodies)
+        self._add_casts(array, self.twice, not self._vital)
 
-    def _add_casts(self, array: bytes, twice: bool) -> None:
+    def _add_casts(self, array: bytes, twice: bool, sheddable: bool) -> None:
+        """Copies are sheddable too, or a surge's first questions would queue ahead of all else."""
         if twice and not self._endpoint.agenda.behind:
             self._copies_sent += 1
             length = COPY_BYTES - HEAD_BYTES + len(array)
             frame = _COPY_FRAME.pack(COPY, length, self._copies_sent & 0xFFFFFFFF) + array
-            self._add(frame)
+            self._add(frame, sheddable)
             self._end_packet()
-            self._add(frame)
+            self._add(frame, sheddable)
         else:
-            self._add(_CAST_FRAME.pack(CAST, len(array)) + array, not (self._vital or twice))
+            self._add(_CAST_FRAME.pack(CAST, len(array)) + array, sheddable)
 
     def _on_casts(self, array: bytes) -> None:
         endpoint = self._endpoint
