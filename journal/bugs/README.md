@@ -843,6 +843,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2123](2123-batches-that-are-on-time.md) | Batches of fixes gave wrong times even when they came on time | fixed |
 | [2160](2160-later-dates-of-a-change.md) | A change can have no label after its second date | open |
 | [2180](2180-route-floods-a-slow-link.md) | A route flooded a slow link | fixed |
+| [2240](2240-lost-request-for-a-list.md) | A lost request for a new list holds up receipts for 4 s | open |
 | [2280](2280-sync-misses-its-own-check-in.md) | `sync` used its whole budget and was not done, though it had every receipt | fixed |
 | [2281](2281-everything-erased-by-a-wrong-clock.md) | Erased trips were stored again once a wrong clock was put right | fixed |
 | [2282](2282-resent-with-no-hash-and-no-date.md) | A trip that has no hash is stored again before the erase's date counts | open |

@@ -1,0 +1,14 @@
+# 2240. A lost request for a new list holds up receipts for 4 s
+
+**Status:** open
+
+**Found by:** the random schedules
+
+**How it showed.** In 20169, among 124 boxes, the list changes 4.7 s after a cut has healed. Two boxes' receipts came 38 ms late. No answer or label was wrong.
+
+**Cause.** A list is settled only once every box on the side holds it. One box had just sent a `Sync` on a link that gave no reply. `Directory.compare` then sends no other for 4 s, although its neighbours showed a newer list.
+
+**Fix.** Not shipped yet. In a trial, a box that hears of a newer list asked again after one epoch, and both that schedule and the story passed.
+It can move any schedule that changes the list, so those must all be played again with it. Its cost to busy boxes was not measured.
+
+**Test.** `tests/known/test_late_receipts.py::test_a_box_is_blocked_from_the_one_that_it_has_just_asked_for_a_new_list`, and that schedule in `tests/known/schedules.toml`.
