@@ -8,7 +8,8 @@
 
 **Cause.** A list is settled only once every box on the side holds it. One box had just sent a `Sync` on a link that gave no reply. `Directory.compare` then sends no other for 4 s, although its neighbours showed a newer list.
 
-**Fix.** Not shipped yet. In a trial, a box that hears of a newer list asked again after one epoch, and both that schedule and the story passed.
+**Fix.** Not shipped yet. `Directory.compare` should note when it last sent a `Sync`. When a neighbour shows a newer list, it should send another once `EPOCH_S` has passed since then, and not wait for `SEARCH_S`.
+A digest that merely differs keeps the longer wait. With that rule, both the schedule and the story passed.
 It can move any schedule that changes the list, so those must all be played again with it. Its cost to busy boxes was not measured.
 
 **Test.** `tests/known/test_late_receipts.py::test_a_box_is_blocked_from_the_one_that_it_has_just_asked_for_a_new_list`, and that schedule in `tests/known/schedules.toml`.
