@@ -76,7 +76,7 @@ In 21350 the one box that kept its disk loses 60% for 14 s, just as its two fell
 In 20159 a third of 108 boxes lose 60% for 14 s. One of them hands its own record to a giver, whose receipt is sent after 1.9 s, and lost on the last hop. The box takes two givers for silent, and becomes its own.
 It then needs a round trip with each of eight keepers over its lossy links, and has the receipt 1.6 s late. A box cannot tell its own loss from a giver's silence. The second late receipt is another lossy box's, and was not traced.
 In 24029, asked live, three phones lose 60% for 13 s, and so do 13 of the 40 boxes. All three homes of one are among those, and its calls to two sound boxes bring no greeting.
-The others reach a sound box, but need seconds for each round trip. Their receipts come 0.2 to 1 s late, and no answer or label is wrong.
+The others reach a sound box, but need seconds for each round trip. Their receipts come 0.2 to 1 s late, and no answer or label is wrong. Later draws pass, but that cause stands.
 In 21414, on `5a8bec03`, a lossy phone twice replaced its link while its receipts were on their way on the old one, and they came 0.8 s late. Later draws pass, but that cause stands.
 
 Passing over a keeper takes 7.75 s from when a hub has the record, which leaves a device 2.25 s to find one. In 21242, on `5a8bec03`, a phone took 2.4 s after a cut, a keeper was starved, and two receipts were 0.4 s late. Later draws pass, but that cause stands.
