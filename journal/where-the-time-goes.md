@@ -87,9 +87,9 @@ python -m bench.compare --designs hivewise --seconds 20 --scenarios asleep-lost 
 | Labelled, % | 14.0, 2.6, 5.7 | 5.8, 6.8, 1.2 | 0.39, 0.58, 0.54 | 0.79, 0.74, 0.49 |
 | Cores | 10.5, 9.7, 10.6 | 11.4, 11.2, 12.3 | 1.7, 1.6, 1.8 | 2.0, 2.2, 1.9 |
 
-The good shares' ranges overlap, so no gain is shown. The new version uses more cores. Most of its misses are timeouts. None of the 18 runs on this page broke a promise.
+The good shares' ranges overlap, so no gain is shown. The new version uses more cores. Most of its misses are timeouts. None of the 18 runs so far broke a promise.
 
-`no-fog` did not finish in the 48 to 66 s that it was first given, and is [below](#with-no-fog-box). `blackout-60` was not run.
+`no-fog` did not finish in the 48 to 66 s that it was first given, and is [below](#with-no-fog-box). `blackout-60` was run [later](#the-whole-blackout).
 
 ## With no fog box
 
@@ -103,3 +103,51 @@ The good shares' ranges overlap, so no gain is shown. The new version uses more 
 | Good answers that were labelled, % | 75, 25, 19 | 100, 100, 88 |
 
 So the missing labels have gone, but nearly every answer of those 15 s is labelled, and two runs still break promise 5 by late receipts.
+
+## The whole blackout
+
+Old is `e893808a`, which behaves as 0.8.0, and new is `b8ea7334`. Both were compiled and ran in turn, with 60 boxes among the 1,000 processes, at 20,000 questions a second for 180 s.
+
+```sh
+timeout 500 python -m bench.targets blackout-60 --seed 9401     # then 9402 and 9403
+```
+
+**The new version was worse in its one finished run, and broke a promise.** Its runs of seeds 9401 and 9402 were cut off by that timeout, and printed nothing.
+The timeout was too short: with starting and checking, the old runs took 450 to 474 s, and the finished new one nearly 500.
+
+| | Target | Old, 9401, 9402, 9403 | New, 9403 |
+| --- | ---: | ---: | ---: |
+| Good, % | 98 | 93.43, 90.42, 91.96 | **89.36** |
+| In the worst 5 s, % | 85 | 58.8, 42.4, 56.5 | 55.3 |
+| Labelled, % | No more than old | 63.6, 70.7, 69.7 | 70.9 |
+| Broken promises | None | None | **11 `late_ready`** |
+| p50, ms | | 85, 93, 91 | 93 |
+| p99, ms | | 327, 322, 331 | 369 |
+| Good in the first 5 s, % | | 94, 98, 93 | 55 |
+| Good in each 5 s from 145 s on, % | | 100 | 84 to 94 |
+| Misses by `busy`, thousands | | 116, 180, 150 | 212 |
+| Misses by timeout, thousands | | 71, 89, 74 | 84 |
+| Second tries, thousands | | 49, 55, 55 | 155 |
+| Cores of boxes | | 5.4, 4.8, 4.8 | 6.5 |
+| Cores of phones | | 13.2, 12.9, 13.0 | 11.9 |
+
+A restarted device must be ready within 5 s. The two late starts that were printed are of boxes that came back at 56 and 61 s. No cause is traced, for them or for the misses that go on to the end.
+Both versions labelled every answer from 60 or 65 s to the end (from 95 s in the first old run). The host withheld 21 to 165 core-seconds in a run, and least in the finished new one.
+
+## `boxes-lost` again
+
+The command is as [above](#when-12-of-the-20-boxes-die), with seeds 9501 to 9503. Old is `e893808a`, and new is `36eab3b7`. The host withheld about 60 core-seconds in each version's first run, and under 5 in the others.
+
+| | Old | New |
+| --- | ---: | ---: |
+| Good, % | 94.14, 95.34, 97.27 | 93.70, 96.37, 98.36 |
+| In the worst 5 s, % | 87.1, 90.6, 93.5 | 87.3, 93.3, 95.8 |
+| Good in the second of the loss, % | 53, 69, 74 | 60, 74, 84 |
+| p50, ms | 64, 65, 64 | 65, 68, 61 |
+| p99, ms | 305, 309, 310 | 318, 331, 307 |
+| Labelled, % | 6.1, 5.6, 9.9 | **27.4, 26.5**, 0.9 |
+| Cores | 11.2, 10.5, 9.9 | 12.6, 12.9, 12.0 |
+
+The target of 97% in the worst 5 s is missed, and the ranges overlap. No run broke a promise. In two new runs the labels began 2 to 3 s after the loss, and were 63 and 67% in the last second. The cause is not traced.
+
+`rush-hour` and `no-fog` were not run on these commits.
