@@ -859,3 +859,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2342](2342-a-former-keeper-proves-a-deposit.md) | `ca lost` in a moving zone can bring an erased answer back | fixed |
 | [2350](2350-copies-bypass-the-short-buffer.md) | Questions that were sent twice bypassed the short buffer | fixed |
 | [2360](2360-a-busy-log-put-off-a-loss.md) | A busy log put off `ca lost` for ever | fixed |
+| [2361](2361-a-long-blackout-at-a-peak.md) | A long blackout at a peak goes worse than in 0.8.0 | open |
