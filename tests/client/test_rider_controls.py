@@ -73,7 +73,11 @@ async def test_only_the_rider_s_own_questions_use_what_is_withheld(town, box, ri
             trip = await client.trip([60], "08:10", "rain", deadline_ms=3000)
             assert {leg.source for leg in trip.legs} == sources
         assert (await rider.ask(60, "08:10", "snow", deadline_ms=5000)).nearby.node == "ann"
-        assert (await stranger.ask(60, "08:10", "snow", deadline_ms=5000)).nearby is None
+        # Her secret decides whether she shares other roads of that zone, and so their class's pace.
+        zone_of, shared = box[0].device.city.zone_of, await rider.shared()
+        if guess := (await stranger.ask(60, "08:10", "snow", deadline_ms=5000)).nearby:
+            assert (guess.rests_on, guess.coarse.road_trips) == ("class", 0)
+            assert any(zone_of.get(row.segment) == zone_of[60] for row in shared)
     words = ["shared", "--config", str(town.folder / "ann/node.toml")]
     assert (
         "at the ends of trips: 60 "
