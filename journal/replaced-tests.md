@@ -309,3 +309,9 @@ Every change since `6b7bccaa` was read, by a model that wrote none.
 | `client/test_freezes.py`, a trip | Its spy also records `ask_many`, by which a trip's legs now go | Yes. The assertions are the same, and a spy that saw nothing would fail. The question that the freeze catches still gets no reply. |
 | `client/test_coarse.py`, an erase | Road 5's answer is awaited in the same 10 s in which 6 and 8 must go | Nearly. It may now be missing for part of that time, but 6 and 8 count as gone only in a poll in which 5 is answered. |
 | The audit's drills | An earlier release's phone must get receipts too | Stricter |
+
+## A class's pace beside a withheld road
+
+`test_only_the_rider_s_own_questions_use_what_is_withheld` required that a stranger get no `nearby` for a withheld road. Since coarse answers, that failed for 17 secrets of 144.
+It now allows a class's pace if the rider shares three other roads of that zone. A second reader found the product right, and asked for the three.
+The test would not see the withheld road's trips enter a pace that other roads already give.

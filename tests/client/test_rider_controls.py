@@ -77,7 +77,8 @@ async def test_only_the_rider_s_own_questions_use_what_is_withheld(town, box, ri
         zone_of, shared = box[0].device.city.zone_of, await rider.shared()
         if guess := (await stranger.ask(60, "08:10", "snow", deadline_ms=5000)).nearby:
             assert (guess.rests_on, guess.coarse.road_trips) == ("class", 0)
-            assert any(zone_of.get(row.segment) == zone_of[60] for row in shared)
+            others = {row.segment for row in shared if zone_of.get(row.segment) == zone_of[60]}
+            assert len(others) >= 3 and 60 not in others
     words = ["shared", "--config", str(town.folder / "ann/node.toml")]
     assert (
         "at the ends of trips: 60 "
