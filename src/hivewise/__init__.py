@@ -17,7 +17,18 @@ if TYPE_CHECKING:
         Withheld,
     )
     from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
-    from hivewise.api.replies import Coarse, Consensus, Leg, Nearby, Now, Reply, Step, Stops, Trip
+    from hivewise.api.replies import (
+        Coarse,
+        Consensus,
+        Leg,
+        Nearby,
+        Notice,
+        Now,
+        Reply,
+        Step,
+        Stops,
+        Trip,
+    )
     from hivewise.api.rides import Fix, Ride, RideLeg, read_trace
     from hivewise.blocking import BlockingClient
     from hivewise.client import Client
@@ -42,6 +53,7 @@ __all__ = [
     "Leg",
     "Nearby",
     "NotAllowed",
+    "Notice",
     "Now",
     "Observation",
     "Reply",

@@ -300,6 +300,8 @@ class BlockingClient:
     shared = _blocking(Client.shared)
     shared_coarse = _blocking(Client.shared_coarse)
     speeds = _blocking(Client.speeds)
+    notice = _blocking(Client.notice)
+    notices = _blocking(Client.notices)
     withheld = _blocking(Client.withheld)
     private_areas = _blocking(Client.private_areas)
     set_private_areas = _blocking(Client.set_private_areas)

@@ -34,7 +34,7 @@ from hivewise.api.encoding import (
     encode_rows,
 )
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
-from hivewise.api.notices import Budget, Notice, Synced
+from hivewise.api.notices import Budget, NoticeGiven, Notices, NoticeWanted, Notification, Synced
 from hivewise.api.questions import (
     HOP_LIMIT,
     Route,
@@ -223,6 +223,27 @@ class Client(AskingClient[CallLine]):
             "POST", "speeds", Speeds, SpeedsWanted(time, weather, mode, date, page)
         )
 
+    async def notice(
+        self,
+        segments: Iterable[int],
+        until: str | dt.datetime | None = None,
+        *,
+        closed: bool = False,
+        factor: float | None = None,
+        clear: bool = False,
+        modes: Sequence[Mode] = (),
+    ) -> NoticeGiven:
+        """At a fog box: closes or slows roads until then, or clears that. Ends with the receipt."""
+        if isinstance(segments, str | int) or isinstance(modes, str):
+            raise BadRequest("segments and modes must be lists")
+        ids, ends = list(map(segment_id, segments)), None if until is None else str(until)
+        wanted = NoticeWanted(ids, ends, closed, factor, clear, list(map(mode_named, modes)))
+        return await self._call("POST", "notices", NoticeGiven, wanted)
+
+    async def notices(self) -> Notices:
+        """Those in force in the whole network. Ask a fog box."""
+        return await self._call("GET", "notices", Notices)
+
     async def withheld(self) -> list[Withheld]:
         """The roads on which this device has trips, and which it keeps to itself."""
         return await self._call("GET", "withheld", list[Withheld], timeout_s=_WHOLE_STORE_S)
@@ -295,7 +316,7 @@ class Client(AskingClient[CallLine]):
 
         Optional. The node then mends its links at once, and not only when it has missed a reply.
         """
-        return await self._call("POST", "notify", Status, Notice(event), timeout_s=5)
+        return await self._call("POST", "notify", Status, Notification(event), timeout_s=5)
 
     async def sync(self, budget_s: float) -> Synced:
         """Deposits what is due, and returns at the receipt or when the budget ends.

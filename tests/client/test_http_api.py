@@ -31,6 +31,7 @@ BODIES = {
     "unnamed_rows": {"since": "2027-01-04T08:00:00"},
     "ask_many": {"questions": [{"segment": 1, "time": "08:10", "weather": "rain"}]},
     "notify": {"event": "woke"},
+    "give_notice": {"segments": [3], "until": "18:00", "factor": 2},
     "sync": {"budget_s": 0.1},
     "trip": {"segments": [1, 2], "time": "08:10", "weather": "rain", "deadline_ms": 2000},
     "observe": [ONE],

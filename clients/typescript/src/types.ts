@@ -39,11 +39,24 @@ export interface Times {
   high_s: number;
 }
 
+/** The operator's word on a road. A reply's own times stay the usual ones. */
+export interface Notice {
+  segment: Segment | null;
+  closed: boolean;
+  /** So many times its usual time, or null if it is closed. */
+  factor: number | null;
+  /** ISO 8601, with the city's offset. */
+  until: string;
+  modes: Mode[];
+  node: string;
+}
+
 interface Outcome {
   id: number;
   path: string[];
   detail?: string;
   vouched_by?: string;
+  notice?: Notice;
 }
 
 export interface Answer extends Outcome, Times {
@@ -85,4 +98,6 @@ export interface Trip extends Times {
   leave_at: string | null;
   off_map: Segment[];
   off_map_m: number;
+  /** The segments that are closed when it reaches them. A box of 0.8.0 does not send this. */
+  closed?: Segment[];
 }

@@ -8,8 +8,8 @@ from hivewise.api.allowances import widened
 from hivewise.api.doubts import doubted
 from hivewise.api.hours import Hours, Span
 from hivewise.api.legs import KnownLegs, Times, between, part_of, times_of
-from hivewise.api.present import now_factor, slowed
-from hivewise.api.replies import Leg, Reply, Trip
+from hivewise.api.present import holding, now_factor, slowed
+from hivewise.api.replies import Leg, Notice, Reply, Trip
 from hivewise.api.sums import total
 from hivewise.model.citymap import Segment
 from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context, Mode, with_mode
@@ -79,12 +79,15 @@ class Heard:
 class _Walked:
     def __init__(
         self, road: _Road, span: Span, second: int, reply: Reply, own: Times, other: Times,
-        ahead_s: float,
+        ahead_s: float, notice: Notice | None,
     ) -> None:  # fmt: skip
         self.road, self.span, self.second, self.reply = road, span, second, reply
         self.own, self.other, self.free_s = own, other, road.share * road.free_s
         times = between(own, other, span.weight(second))
         self.now_factor = now_factor(times, reply.now, ahead_s)
+        self.is_closed = notice is not None and notice.closed
+        if notice is not None and notice.factor is not None:  # `now` may be timing the same delay
+            self.now_factor = max(self.now_factor, notice.factor)
         if self.now_factor != 1:
             times = slowed(times, self.now_factor)
         self.times = times if road.share == 1 else part_of(times, road.share, road.passes_lights)
@@ -93,7 +96,8 @@ class _Walked:
 class Departure:
     def __init__(self, heard: Heard, hours: Hours, present_s: float) -> None:
         self._heard, self._hours = heard, hours
-        self._ahead_s = hours.start.timestamp() - present_s
+        self._start_s = hours.start.timestamp()
+        self._ahead_s = self._start_s - present_s
         self.legs: list[_Walked] = []
         """Those that had their replies at the last `walk`."""
 
@@ -137,7 +141,9 @@ class Departure:
             else:
                 own = heard.times(road, span.slot, reply, known[place])
                 other = heard.times(road, span.other_slot, others, known[place])
-                leg = _Walked(road, span, second, reply, own, other, self._ahead_s + after_s)
+                notice = holding(reply.notice or others.notice, self._start_s + after_s)
+                ahead_s = self._ahead_s + after_s
+                leg = _Walked(road, span, second, reply, own, other, ahead_s, notice)
                 self.legs.append(leg)
                 after_s += leg.times.with_delay_s
             free_s += road.free_s
@@ -203,4 +209,5 @@ def trip_of(departure: Departure) -> Trip:
         degraded=bool(doubts) or any(times.degraded for times in every),
         legs=legs,
         vouched_share=round(vouched_s / whole_s, 3) if whole_s else 0.0,
+        closed=[leg.road.id for leg in departure.legs if leg.is_closed],
     )

@@ -13,6 +13,7 @@ REASONS: Final[dict[str, str]] = {
     "expert_lost": "a more confident device has gone silent",
     "catching_up": "after a restart or a break in contact, a better offer cannot yet be ruled out",
     "disputed": "other devices contradict the answer, or its trips may be of another day or mode",
+    "notice": "the operator says that the road is closed or slow, so its usual time may not hold",
     "unavailable": "this device's node is down, suspended or silent",
     "upgrade_required": "the hubs no longer serve this release, so the app must be updated",
     "not_admitted": "this device's certificate is revoked or out of date, as its status explains",

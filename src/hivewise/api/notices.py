@@ -1,14 +1,46 @@
-"""What an app can tell its node about the phone, which silence would show only later."""
+"""What an operator tells a box about roads, and what an app tells its node about the phone."""
 
 import datetime as dt
-from typing import Annotated
+from typing import Annotated, Final
 
 import msgspec
 
+from hivewise.api.replies import Notice
+from hivewise.model.context import Mode
 from hivewise.routing.interface import Event
 
+MOST_SEGMENTS: Final = 1000
 
-class Notice(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+
+class NoticeWanted(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Give one of `closed`, `factor` and `clear`. With no `modes` it is for all of them.
+
+    `until` is the next HH:MM on the city's clock, or a date and time in ISO 8601.
+    """
+
+    segments: list[int]
+    until: str | None = None
+    closed: bool = False
+    factor: float | None = None
+    clear: bool = False
+    modes: list[Mode] = []
+
+
+class NoticeGiven(msgspec.Struct, frozen=True):
+    """So many segments' keepers have it safe. It ends in `lasts_s`, whatever any clock says."""
+
+    segments: int
+    lasts_s: int
+
+
+class Notices(msgspec.Struct, frozen=True):
+    """There may be more in `unheard_zones`, whose keepers are all down or catching up."""
+
+    notices: list[Notice]
+    unheard_zones: int
+
+
+class Notification(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     event: Event
 
 

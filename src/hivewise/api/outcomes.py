@@ -1,5 +1,6 @@
 """Turns what routing found into the reply that an app sees."""
 
+import datetime as dt
 from collections.abc import Callable
 from math import erf, exp, sqrt
 from typing import Any, Final
@@ -7,12 +8,13 @@ from typing import Any, Final
 from msgspec.structs import astuple, replace
 
 from hivewise.api.legs import KnownLegs, deviation_of, guess_of
-from hivewise.api.replies import Coarse, Consensus, Nearby, Now, Reply, Step, Stops
+from hivewise.api.replies import Coarse, Consensus, Nearby, Notice, Now, Reply, Step, Stops
 from hivewise.model import estimate as model
+from hivewise.model import notices
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import TOLERANCE, significant
 from hivewise.model.consensus import interval
-from hivewise.model.context import describe_slot
+from hivewise.model.context import MODES, describe_slot
 from hivewise.model.now import Now as Timing
 from hivewise.model.stops import is_sound
 from hivewise.routing.interface import Answer, Outcome
@@ -92,6 +94,13 @@ def with_paces(reply: Reply, paces: model.Paces, road: Segment, slot: int) -> Ne
 
 def now_of(now: Timing) -> Now:
     return Now(now.seconds, now.age_ms, now.vehicles, now.node)
+
+
+def notice_of(told: notices.Notice, segment: int | None, clock: dt.tzinfo) -> Notice:
+    """`segment` is the apps' id for its road."""
+    modes = [mode for place, mode in enumerate(MODES) if told.modes >> place & 1]
+    until = dt.datetime.fromtimestamp(told.until, clock)
+    return Notice(segment, not told.factor, told.factor or None, until, modes, told.node)
 
 
 def _nearby(slot: int, answer: Answer, disputed: bool, pooled: model.Consensus | None) -> Nearby:

@@ -1,11 +1,11 @@
-"""Which questions and legs a road's `now` bears on, and what it does to a leg's times."""
+"""Which questions and legs a road's `now` or notice bears on, and what they do to a leg's times."""
 
 import datetime as dt
 from math import exp, fsum, pow, sqrt
 from typing import Final
 
 from hivewise.api.legs import Times, deviation_of
-from hivewise.api.replies import Now
+from hivewise.api.replies import Notice, Now
 from hivewise.model.estimate import Stops
 from hivewise.model.now import AHEAD_S, LASTS_S, factor_over
 from hivewise.model.stops import log_delay
@@ -19,6 +19,11 @@ def is_at_hand(date: dt.date | None, hour: int, present: dt.datetime) -> bool:
     """Whether that hour meets the time that `now` speaks of. `present` is on the city's clock."""
     start = dt.datetime.combine(date or present.date(), dt.time(hour))
     return -3600 - LASTS_S < (start - present.replace(tzinfo=None)).total_seconds() < AHEAD_S
+
+
+def holding(notice: Notice | None, unix_s: float) -> Notice | None:
+    """The notice, unless it will have ended by then. The asker's own clock plays no part."""
+    return notice if notice is not None and unix_s < notice.until.timestamp() else None
 
 
 def now_factor(times: Times, now: Now | None, ahead_s: float) -> float:

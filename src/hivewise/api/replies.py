@@ -5,7 +5,7 @@ from typing import Final, Literal, TypeAlias
 
 import msgspec
 
-from hivewise.model.context import Days, Weather
+from hivewise.model.context import Days, Mode, Weather
 from hivewise.routing import interface as routing
 
 Reason: TypeAlias = Literal[routing.Reason, "invalid", "not_admitted", "retired"]
@@ -100,6 +100,21 @@ class Now(msgspec.Struct, frozen=True, gc=False):
     node: str
 
 
+class Notice(msgspec.Struct, frozen=True, gc=False):
+    """The operator's word, given at the box `node`, on a road for these `modes` until that time.
+
+    It is `closed`, or takes `factor` times its usual time. A reply's own times stay the usual ones.
+    `segment` is None if this node's map has no id for the road.
+    """
+
+    segment: int | None
+    closed: bool
+    factor: float | None
+    until: dt.datetime
+    modes: list[Mode]
+    node: str
+
+
 class Step(msgspec.Struct, frozen=True, gc=False):
     """One node's decision. `chose` is empty where the node replied."""
 
@@ -143,6 +158,8 @@ class Reply(msgspec.Struct, omit_defaults=True, gc=False):
     """Of an answer: whether a keeper gave it in the name of a phone that had left it there."""
     now: Now | None = None
     """For a question about the present hour, if a fog box is timing the road."""
+    notice: Notice | None = None
+    """While the road has one, whatever time was asked about."""
 
     @property
     def worth_a_retry(self) -> bool:
@@ -160,7 +177,7 @@ class Leg(msgspec.Struct, frozen=True):
     high_s: float
     reply: Reply
     now_factor: float = 1.0
-    """What the road's `now` has multiplied the three times by."""
+    """What the road's `now` or its notice has multiplied the three times by."""
     rests_on: RestsOn = "answer"
     """The finest knowledge behind it: its own hour's answer, the road in another hour or weather,
     the road at any hour, its class of road in its zone, or only the map."""
@@ -186,3 +203,5 @@ class Trip(msgspec.Struct, frozen=True):
     """How much of a line follows no road of the map. It is filled at the route's own pace."""
     leave_at: dt.datetime | None = None
     """For `arrive_by`: when to leave, to be on time 9 days in 10."""
+    closed: list[int] = []
+    """The segments that are closed when it reaches them. They count at their usual times."""

@@ -4,7 +4,7 @@ import datetime as dt
 
 import msgspec
 
-from hivewise.api.replies import RestsOn
+from hivewise.api.replies import Notice, RestsOn
 from hivewise.model.context import Mode, Weather
 
 
@@ -26,6 +26,8 @@ class Speed(msgspec.Struct, frozen=True, gc=False):
     degraded: bool
     rests_on: RestsOn = "answer"
     """As for a trip's leg. A road that nobody knows is filled in, or routes would seek it out."""
+    notice: Notice | None = None
+    """If one holds at that time. It is in `kmh`, which is 0 for a closed road."""
 
 
 class Speeds(msgspec.Struct, frozen=True):

@@ -43,6 +43,17 @@ class When(NamedTuple):
         return next((date for date in near if calendar.days_of(date) == days), likeliest)
 
 
+def unix_s_of(text: str, calendar: Calendar, now: float) -> float:
+    """Of a date and time, or else the next time that the city's clock shows that."""
+    if _is_full(text):
+        try:
+            return calendar.unix_s(written_time(text))
+        except (ValueError, OverflowError) as error:
+            raise BadRequest(str(error)) from None
+    time = dt.datetime.combine(calendar.local(now).date(), time_of_day(text))
+    return calendar.unix_s(time if calendar.unix_s(time) > now else time + dt.timedelta(1))
+
+
 def _is_full(text: str) -> bool:
     return len(text) >= len("2027-01-04")
 

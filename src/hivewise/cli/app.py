@@ -6,7 +6,20 @@ from typing import Annotated, Any
 import typer
 
 import hivewise
-from hivewise.cli import ask, ca, demo, export, fleet, lab, map, observe, ride, rider, status
+from hivewise.cli import (
+    ask,
+    ca,
+    demo,
+    export,
+    fleet,
+    lab,
+    map,
+    notice,
+    observe,
+    ride,
+    rider,
+    status,
+)
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -47,6 +60,7 @@ _PANELS: dict[str, list[Any]] = {
         status.init,
         status.status,
         fleet.fleet,
+        notice.notice,
         status.wait,
         status.reload,
         export.export,
@@ -55,7 +69,7 @@ _PANELS: dict[str, list[Any]] = {
 _NEGATIVE_IDS = {"ignore_unknown_options": True}  # or a segment such as -5 is taken for an option
 for panel, commands in _PANELS.items():
     for command in commands:
-        settings = _NEGATIVE_IDS if command in (ask.ask, ask.trip) else None
+        settings = _NEGATIVE_IDS if command in (ask.ask, ask.trip, notice.notice) else None
         strict = rider.Strict if command in (rider.private, rider.erase, rider.control) else None
         app.command(cls=strict, rich_help_panel=panel, context_settings=settings)(command)
 app.add_typer(ca.app, name="ca", no_args_is_help=True, rich_help_panel="Operate")

@@ -47,7 +47,7 @@ def export(
     token: TokenOption = None,
 ) -> None:
     """Print every road's mean speed, for a routing engine. This makes a central copy."""
-    day, labelled = date.date() if date else None, 0
+    day, labelled, noticed = date.date() if date else None, 0, 0
     refused, kinds = Counter[str](), Counter[str]()
     with (
         errors_reported(),
@@ -66,16 +66,18 @@ def export(
             refused.update(got.refused)
             kinds.update(speed.rests_on for speed in got.speeds)
             labelled += sum(speed.degraded for speed in got.speeds if speed.rests_on == "answer")
+            noticed += sum(speed.notice is not None for speed in got.speeds)
             day, page = got.date, got.next_page
             progress(f"{kinds.total() + refused.total():,} segments asked about")
         reasons = ", ".join(f"{count:,} {reason}" for reason, count in refused.most_common())
-        if kinds.total() == kinds["map"]:
+        if kinds.total() == kinds["map"] and not noticed:
             why = reasons or ("all are unknown" if kinds else "the map has none")
             raise Unavailable(f"no {mode} segment has an answer ({why})")
     summary = (
         f"Exported {kinds.total():,} segments: {kinds['answer']:,} from answers, {labelled:,} of"
         f" them degraded, {kinds['map']:,} from the map alone, and the rest from coarser answers."
     )
+    summary += f" Closed or slowed by notices: {noticed:,}." * bool(noticed)
     typer.echo(f"{summary} Left out: {reasons or 'none'}.", err=True)
 
 
@@ -107,5 +109,7 @@ def osrm_rows(speed: Speed, whole_kmh: bool = False, reweigh: bool = False) -> s
     kmh, pairs = f"{max(round(speed.kmh), 1)}", pairwise(speed.osm_nodes)
     if speed.kmh < 10 and not whole_kmh:
         kmh = f"{max(speed.kmh, _LEAST_KMH):.2g}"
+    if speed.notice is not None and speed.notice.closed:
+        kmh = "0"
     rate = "" if reweigh else ","
     return "".join(f"{start},{end},{kmh}{rate}\n" for start, end in pairs if min(start, end) >= 0)

@@ -3,8 +3,9 @@
 from typing import Final
 
 from hivewise.api.meanings import REASONS, step_in_words
-from hivewise.api.replies import Leg, Reply, Trip
+from hivewise.api.replies import Leg, Notice, Reply, Trip
 from hivewise.model.aliases import ALIAS_MARK
+from hivewise.model.context import MODES
 
 _RESTS_ON: Final = {
     "other_hour": "another hour or weather",
@@ -41,6 +42,8 @@ def describe_reply(reply: Reply) -> str:
         if (pooled := reply.consensus) is not None and pooled.experts > 1:
             times = _times(pooled.seconds, pooled.low_s, pooled.high_s)
             lines.append(f"  {pooled.experts} devices together say {times}")
+    if reply.notice is not None:
+        lines.append(f"  notice: {describe_notice(reply.notice)}")
     if (now := reply.now) is not None:
         lines.append(f"  now: {now.seconds:g} s, timed by {now.node} {now.age_ms // 1000} s ago")
     if (near := reply.nearby) is not None and near.rests_on != "other_hour":
@@ -60,6 +63,12 @@ def describe_reply(reply: Reply) -> str:
     return "\n".join(map(printable, lines))
 
 
+def describe_notice(notice: Notice) -> str:
+    what = "closed" if notice.closed else f"{notice.factor:g} times the usual time"
+    modes = f" for {', '.join(notice.modes)}" if len(notice.modes) < len(MODES) else ""
+    return f"{what}{modes} until {notice.until:%Y-%m-%d %H:%M}, given at {notice.node}"
+
+
 def describe_trip(trip: Trip) -> str:
     lines = [*map(_leg, trip.legs), *_whole("Total", trip)]
     if trip.off_map:
@@ -76,6 +85,8 @@ def describe_trip(trip: Trip) -> str:
 
 def _whole(name: str, trip: Trip) -> list[str]:
     lines = [f"{name}: {_times(trip.seconds, trip.low_s, trip.high_s)}"]
+    if trip.closed:
+        lines.append(f"  CLOSED, so take another route: segment {', '.join(map(str, trip.closed))}")
     for kind, words in _RESTS_ON.items():
         if count := sum(leg.rests_on == kind for leg in trip.legs):
             lines.append(f"  {count} of {len(trip.legs)} legs filled from {words}")

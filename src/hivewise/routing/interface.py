@@ -15,6 +15,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.consensus import Consensus
 from hivewise.model.context import Context
 from hivewise.model.estimate import Estimate, Paces, Published
+from hivewise.model.notices import Notice
 from hivewise.model.now import Now
 from hivewise.pki.hublist import KnownList
 
@@ -47,6 +48,7 @@ Reason: TypeAlias = Literal[
     "expert_lost",  # a more confident device has gone silent. Retry later.
     "catching_up",  # the keeper cannot yet tell what the best is. Retry later.
     "disputed",  # the context's other experts flatly contradict the answer. Not worth a retry.
+    "notice",  # the road is closed or slow, so its usual time may not hold. Not worth a retry.
     "upgrade_required",  # refusal: the hubs no longer serve this release. Not worth a retry.
     "unavailable",  # refusal: the app's own node is down, suspended or did not reply.
 ]
@@ -125,6 +127,7 @@ class Outcome(msgspec.Struct, gc=False):
     now: Now | None = None
     paces: Paces | None = None
     """Beside a refusal: the coarse answers, pooled."""
+    notice: Notice | None = None
 
 
 class AlreadyInitialised(Exception):

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from hivewise.api.fleet import MOST_STUCK
+from hivewise.model.notices import Notice
 from hivewise.node.editions.messages import Count, Message
 from hivewise.routing.greetings import SEATS, Percent, Seat
 
@@ -28,6 +29,8 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     handing_over: Count = 0
     stuck: Annotated[list[Count], Meta(max_length=MOST_STUCK)] = []
     settled: Count = 0
+    notices: list[Notice] = []
+    """Those in force in its zones, less any that another report beside it has."""
 
 
 class Release(Message, frozen=True, tag=115):

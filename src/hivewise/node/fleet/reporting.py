@@ -31,7 +31,7 @@ class Reporting:
         self, agenda: Agenda, router: Router, editions: Following, is_phone: bool,
         expires_at: Callable[[], float],
     ) -> None:  # fmt: skip
-        self._router, self._editions = router, editions
+        self._agenda, self._router, self._editions = agenda, router, editions
         self._is_phone, self._expires_at = is_phone, expires_at
         self._versions: dict[Link, str] = {}
         self.census = Census(agenda, self._members, self._report)
@@ -84,6 +84,7 @@ class Reporting:
         if (hub := self._hub()) is None:
             return report
         tables = hub.tables
+        kept = filter(None, map(tables.kept, list(tables.all)))
         return replace(
             report,
             epoch=tables.past.annals.disk,
@@ -91,4 +92,5 @@ class Reporting:
             handing_over=len(tables.leaving),
             stuck=sorted(tables.stuck())[:MOST_STUCK],
             settled=hub.hearing.lists.settled,
+            notices=[one for table in kept for one in table.notices(self._agenda.now)],
         )

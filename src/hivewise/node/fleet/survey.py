@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
@@ -16,24 +17,30 @@ from hivewise.pki.identity import date_text
 from hivewise.routing.greetings import Member
 from hivewise.routing.ring import Seating, seats_in
 
+if TYPE_CHECKING:  # a phone loads no hub code
+    from hivewise.routing.hub.membership.view import Membership
 
-async def fleet(device: Device, _: None) -> Fleet:
-    """Every listed box's state, the zones that are short of keepers, and phones by version."""
+
+async def roll_call(device: Device) -> "tuple[Membership, list[Report]]":
     census = device.peering.census
     gathered: asyncio.Queue[list[Report]] = asyncio.Queue()
     with device.driver:
         if census is None or (members := census.members()) is None:
             raise BadRequest("this node is no hub; ask a fog box that is on the list")
-        seating = members.seating
-        seats = seats_in(members.present & seating.counted)
+        seats = seats_in(members.present & members.seating.counted)
         census.gather(members, seats, MAX_WAIT_MS, gathered.put_nowait)
     try:
-        reports = await asyncio.wait_for(gathered.get(), 3 * MAX_WAIT_MS / 1000)
+        return members, await asyncio.wait_for(gathered.get(), 3 * MAX_WAIT_MS / 1000)
     except TimeoutError:
         raise Unavailable("this box left the network while it was asking the others") from None
+
+
+async def fleet(device: Device, _: None) -> Fleet:
+    """Every listed box's state, the zones that are short of keepers, and phones by version."""
+    members, reports = await roll_call(device)
     # A city's zones take too long for the loop that answers questions.
     running = members.present | members.of_other_protocol
-    known = members.directory[members.seat].name, seating, dict(members.directory), running
+    known = members.directory[members.seat].name, members.seating, dict(members.directory), running
     return await in_thread(_describe, *known, reports, device.city)
 
 

@@ -26,7 +26,7 @@ from hivewise.api.encoding import check_not_rounded
 from hivewise.api.errors import BadObservations, BadRequest, Conflict
 from hivewise.api.fleet import Fleet
 from hivewise.api.many import Questions
-from hivewise.api.notices import Budget, Notice, Synced
+from hivewise.api.notices import Budget, NoticeGiven, Notices, NoticeWanted, Notification, Synced
 from hivewise.api.questions import Question, Route
 from hivewise.api.replies import Reply, Trip
 from hivewise.api.rides import Ride, Trace
@@ -37,7 +37,7 @@ from hivewise.files.times import period_edge
 from hivewise.model.areas import Area
 from hivewise.model.observation import Observation
 from hivewise.model.plausibility import check_possible
-from hivewise.node import syncing
+from hivewise.node import notices, syncing
 from hivewise.node.device import Device
 from hivewise.node.fleet.survey import fleet
 from hivewise.node.http import bodies
@@ -249,9 +249,9 @@ async def control(device: Device, changes: Switches) -> Controls:
     return await device.control(changes)
 
 
-async def notify(device: Device, notice: Notice) -> Status:
+async def notify(device: Device, told: Notification) -> Status:
     """Say that the phone has woken, will sleep or has changed network."""
-    await device.notify(notice.event)
+    await device.notify(told.event)
     return device.status()
 
 
@@ -292,6 +292,8 @@ CALLS: Final = (
     Call("POST", "/v1/unnamed-rows", unnamed_rows, Period, int),
     Call("GET", "/v1/status", status, None, Status),
     Call("GET", "/v1/fleet", fleet, None, Fleet),
+    Call("POST", "/v1/notices", notices.give_notice, NoticeWanted, NoticeGiven),
+    Call("GET", "/v1/notices", notices.list_notices, None, Notices),
     Call("GET", "/v1/shared", shared, None, list[Shared]),
     Call("GET", "/v1/shared/coarse", shared_coarse, None, list[SharedCoarse]),
     Call("POST", "/v1/speeds", speeds, SpeedsWanted, Speeds),
@@ -301,7 +303,7 @@ CALLS: Final = (
     Call("PATCH", "/v1/private-areas", change_private_areas, AreaChanges, list[Area]),
     Call("POST", "/v1/erase", erase, WrittenErasure, Erased, max_body_bytes=1 << 20),
     Call("PATCH", "/v1/controls", control, Switches, Controls),
-    Call("POST", "/v1/notify", notify, Notice, Status),
+    Call("POST", "/v1/notify", notify, Notification, Status),
     Call("POST", "/v1/sync", sync, Budget, Synced),
     Call("POST", "/v1/reload", reload, None, Status),
     Call("POST", "/v1/init", init, None, Status),

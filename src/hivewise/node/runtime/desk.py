@@ -10,7 +10,7 @@ from typing import Final, TypeAlias
 
 from msgspec.structs import replace
 
-from hivewise.api.outcomes import now_of, reply_to, with_paces
+from hivewise.api.outcomes import notice_of, now_of, reply_to, with_paces
 from hivewise.api.present import is_at_hand
 from hivewise.api.questions import Question, check_question, time_of_day
 from hivewise.api.replies import Reason, Reply
@@ -86,9 +86,11 @@ class _Asked:
     def __call__(self, outcome: Outcome) -> None:
         done, self._done = self._done, None
         if done is not None:
-            now = outcome.now
+            now, notice = outcome.now, outcome.notice
             if self.by_rider and (self.own is not None or outcome.answer is None):
                 outcome = self._with_own(outcome)
+                if notice is not None and outcome.reason is None:
+                    outcome = replace(outcome, reason="notice", vouched_by=None)
             if self._desk.doubted or self._desk.calendar is not self._calendar:
                 outcome = self._desk.for_its_date(outcome, self.date, self._calendar)
             answer = outcome.answer
@@ -102,6 +104,9 @@ class _Asked:
                     reply.nearby = with_paces(reply, outcome.paces, road, slot)
             if now is not None and self._is_about_now():
                 reply.now = now_of(now)
+            if notice is not None:
+                own_id = self._desk.ids.own(notice.segment)
+                reply.notice = notice_of(notice, own_id, self._calendar.clock)
             if not self._desk.is_admitted(reply.reason is not None):
                 _shut_out(reply)
             self._desk.ended(self.began, reply)

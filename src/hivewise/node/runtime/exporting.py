@@ -11,6 +11,7 @@ from typing import Final
 from hivewise.api.departures import Heard
 from hivewise.api.errors import BadRequest, Unavailable
 from hivewise.api.legs import KnownLegs, Times, deviation_of, times_of
+from hivewise.api.present import holding
 from hivewise.api.questions import HOP_LIMIT, time_of_day
 from hivewise.api.replies import Reply
 from hivewise.api.speeds import Speed, Speeds, SpeedsWanted
@@ -34,8 +35,8 @@ _NOT_KNOWN: Final = ("unknown", "catching_up", "expert_lost")
 async def speeds_of(desk: Desk, wanted: SpeedsWanted) -> Speeds:
     """A page is named by its first zone, which a new edition does not change."""
     city, date = desk.ids.city, wanted.date or desk.today
-    hour = time_of_day(wanted.time).hour
-    slot = slot_of(desk.calendar.days_of(date), hour, wanted.weather, wanted.mode)
+    when = dt.datetime.combine(date, time_of_day(wanted.time))
+    slot = slot_of(desk.calendar.days_of(date), when.hour, wanted.weather, wanted.mode)
     if not city.lines:
         raise BadRequest("the network's map has no OpenStreetMap ids; build it from an extract")
     roads: list[Segment] = []
@@ -53,7 +54,9 @@ async def speeds_of(desk: Desk, wanted: SpeedsWanted) -> Speeds:
         times = times_of(road, slot, reply, known, True)
         if (reply.outcome == "answer" or reply.reason in _NOT_KNOWN) and _mean_s(times):
             nodes, kmh = city.lines[road.segment].real_nodes(), 3.6 * road.length_m / _mean_s(times)
-            speeds.append(Speed(nodes, kmh, reply.degraded is not False, times.rests_on))
+            if notice := holding(reply.notice, desk.calendar.unix_s(when)):
+                kmh = kmh / notice.factor if notice.factor else 0.0
+            speeds.append(Speed(nodes, kmh, reply.degraded is not False, times.rests_on, notice))
         else:
             refused[str(reply.reason)] += 1
     return Speeds(speeds, refused, date, city.zones[at] if at < len(city.zones) else None)

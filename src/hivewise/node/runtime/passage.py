@@ -108,6 +108,13 @@ class Passage:
         """With one leg for each of the app's segments, or with none."""
         asked = () if totals_only else zip(self._route, self._parts, strict=True)
         legs = [self._leg(id, parts, trip) for id, parts in asked]
+        if trip.closed:
+            closed = [
+                id
+                for id, parts in zip(self._route, self._parts, strict=True)
+                if any(trip.legs[place].segment in trip.closed for place, _ in parts)
+            ]
+            trip = replace(trip, closed=list(dict.fromkeys(closed)))
         return replace(trip, legs=legs, off_map=self.off_map, off_map_m=self._off_map_m, also=[])
 
     def _leg(self, id: int, parts: list[tuple[int, float]], trip: Trip) -> Leg:

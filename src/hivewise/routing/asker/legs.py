@@ -32,7 +32,7 @@ def question_of(common: Question, leg: PlacedLeg) -> Question:
 
 def is_plain(reason: str) -> bool:
     """Whether a reply calls for nothing from the nodes on its way back."""
-    return not reason or reason == "unknown" or reason == "disputed"
+    return not reason or reason == "unknown" or reason == "disputed" or reason == "notice"
 
 
 class Legs:

@@ -116,7 +116,7 @@ class Asking:
         name, answer, pooled = self._host.settings.name, reply.answer, reply.consensus
         reason = cast("Reason | None", reply.reason or None)
         outcome = Outcome([name, *reply.reached], reason=reason)
-        outcome.now = reply.now
+        outcome.now, outcome.notice = reply.now, reply.notice
         if reply.steps is not None:
             outcome.steps = [
                 Step(name, s.chose, s.expected, s.why) if s.node == alias else s

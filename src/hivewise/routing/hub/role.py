@@ -32,6 +32,7 @@ from hivewise.routing.hub.answer.present_times import Timing
 from hivewise.routing.hub.answer.query import Judged
 from hivewise.routing.hub.entry.errands import Errands
 from hivewise.routing.hub.entry.giving import Giving
+from hivewise.routing.hub.entry.notices import Noticing
 from hivewise.routing.hub.entry.old_callers import OldCallers
 from hivewise.routing.hub.entry.phones import Riders
 from hivewise.routing.hub.entry.pleas import Pleading
@@ -95,6 +96,7 @@ class Hub:
             host, members, keepers, hearing, tables.seals, ways, intake, self._on_receipts
         )
         self._giving = Giving(host, members, ways, intake, errands.gathering)
+        self.noticing = Noticing(host, mesh.seat, tables.clock, errands)
         calls, visits, expert = parts.calls, parts.visits, parts.expert
         answering = Answering(host, visits, expert, parts.depositing)
         self._live = live = Live(host, members, hearing, tables, ways, calls, answering)
@@ -448,6 +450,7 @@ class Hub:
             self._placed_for = mesh.ring.present
             self.tables.place()
         self._deposit()
+        self.noticing.tick()
         self._errands.tick()
         self._intake.tick()
         self._giving.tick()
@@ -499,6 +502,7 @@ class Hub:
     def _on_receipts(self, receipts: list[m.Receipt]) -> None:
         with_most = self._agenda.now <= self.hearing.most_at + PRESENT_S
         self._parts.depositing.on_receipts(receipts, with_most)
+        self.noticing.on_receipts(receipts)
 
     def _remember(self) -> None:
         age = self.mesh.age

@@ -164,6 +164,7 @@ class Consulting:
         return answers, unheard
 
     def _finish(self, query: Query, table: Table, reply: Reply) -> None:
+        table.add_notice(reply, query.context, self._agenda.now)
         if query.asked or query.aside or not table.standing.is_whole(self._agenda.now):
             query.basis = None
         if query.basis is not None and (on_made := self.on_made) is not None:
@@ -262,6 +263,7 @@ class Consulting:
             behind = [voices[place].answer for place in verdict.behind]
         vouches = table.standing.vouches(self._hearing, self._agenda.now)
         _label(reply, voices[0].confidence if voices else 0, "expert_lost", vouches)
+        table.add_notice(reply, context, self._agenda.now)
         return reply, behind
 
     def _gather(

@@ -5,6 +5,7 @@ time it takes little but news. The entries keep the rest, and have those zones l
 """
 
 from functools import partial
+from typing import TypeAlias
 
 from hivewise.routing.hub.entry import receipts
 from hivewise.routing.hub.entry.outbox import Pending, Sender
@@ -15,7 +16,10 @@ from hivewise.routing.hub.messages import BOX, HOLDS, LACKS, SPREAD, Give, Given
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Carry, Receipt
-from hivewise.routing.records import HELD_S
+from hivewise.routing.records import HELD_S, is_notice
+
+_From: TypeAlias = tuple[int, int, str]
+"""An entry and a ticket. A sender has one record in a zone, so a notice adds its own name."""
 
 
 class Giving:
@@ -24,15 +28,15 @@ class Giving:
     ) -> None:
         self._host, self._agenda, self._members, self._ways = host, host.agenda, members, ways
         self._intake, self._gathering = intake, gathering
-        self._senders: dict[tuple[int, int], tuple[Sender, float]] = {}
-        """By entry and ticket, each with when it last sent a record. The earliest is first."""
+        self._senders: dict[_From, tuple[Sender, float]] = {}
+        """Each with when it last sent a record. The earliest is first."""
         self._replies: dict[int, Given] = {}
         self._asked: dict[int, Give] = {}
 
     def on_give(self, entry: int, give: Give) -> None:
         for ticket, note in give.notes:
-            if (entry, ticket) in self._senders:
-                self._gathering.on_note(self._senders[entry, ticket][0], note)
+            if (entry, ticket, "") in self._senders:
+                self._gathering.on_note(self._senders[entry, ticket, ""][0], note)
         if give.stamp:
             self._asked[entry] = give
             self._take(entry, give)
@@ -44,7 +48,7 @@ class Giving:
         has_time, has_room = self._has_time(), intake.bytes < 2 * receipts.MOST_BYTES
         for (record, left_ms), about in zip(give.records, give.about, strict=False):
             ticket, settled, waited_ms, is_news = about
-            sender = self._sender(entry, ticket)
+            sender = self._sender((entry, ticket, record.node if is_notice(record) else ""))
             sender.settled, sender.checked_by = settled, give.checked_by
             sender.aliases[record.zone] = record.node
             old = intake.pending.get((record.zone, record.node))
@@ -63,11 +67,11 @@ class Giving:
             return not self._intake.is_sending()
         return self._intake.bytes < receipts.MOST_BYTES
 
-    def _sender(self, entry: int, ticket: int) -> Sender:
-        known = self._senders.pop((entry, ticket), None)
-        tell, carry = partial(self._tell, entry, ticket), partial(self._carry, entry, ticket)
-        sender = known[0] if known else Sender(tell, carry, ticket != BOX, None)
-        self._senders[entry, ticket] = sender, self._agenda.now
+    def _sender(self, key: _From) -> Sender:
+        known = self._senders.pop(key, None)
+        tell, carry = partial(self._tell, key), partial(self._carry, key[0], key[1])
+        sender = known[0] if known else Sender(tell, carry, key[1] != BOX, None)
+        self._senders[key] = sender, self._agenda.now
         return sender
 
     def _reply(self, entry: int) -> Given:
@@ -75,9 +79,9 @@ class Giving:
             self._replies[entry] = Given(self._intake.is_able(), self._has_time())
         return self._replies[entry]
 
-    def _tell(self, entry: int, ticket: int, told: list[Receipt]) -> None:
-        if (known := self._senders.get((entry, ticket))) is not None:
-            aliases = known[0].aliases
+    def _tell(self, key: _From, told: list[Receipt]) -> None:
+        if (known := self._senders.get(key)) is not None:
+            aliases, (entry, ticket, _) = known[0].aliases, key
             self._reply(entry).receipts += [(ticket, aliases[one.zone], one) for one in told]
 
     def _carry(self, entry: int, ticket: int, carry: Carry) -> None:
