@@ -69,8 +69,7 @@ class Riders:
         self._own_zones = own_zones
         self.introducing = Introducing(host, ways)
         self.heeding, self._retelling = Heeding(host, links, keepers, tables, ways), retelling
-        self._started_at, self._addresses = host.agenda.now, set[tuple[int, Address]]()
-        self._unswept = set[tuple[int, Address]]()
+        self._started_at, self._unswept = host.agenda.now, 0
         self._behind: set[Neighbour] = set()
         """The phones that have yet to hear of some box's address, or of a retirement."""
         self.recalled = b""
@@ -273,8 +272,8 @@ class Riders:
         whose zones have become needy, or who must hear of a box's new address, since their next
         check-in may be a minute away.
         """
-        members, behind, new, self._unswept = self._members, self._behind, self._unswept, set()
-        for seat, _ in sorted(new) if len(new) <= FEW_HUBS else ():
+        members, behind, new, self._unswept = self._members, self._behind, self._unswept, 0
+        for seat in sorted(seats_in(new)) if new.bit_count() <= FEW_HUBS else ():
             self.introducing.introduce(seat)
         behind.update(self._concerned(new))
         if self._errands.gathering.has_news():
@@ -297,19 +296,18 @@ class Riders:
 
     def note_new_addresses(self) -> None:
         """Phones are told at once, since a cut may be about to leave them only the new box."""
-        directory = self._members.directory
-        addresses = {(seat, one.address) for seat, one in directory.items() if seat >= FIRST_LISTED}
-        new, self._addresses = addresses - self._addresses, addresses
+        members, new = self._members, self._rosters.take_moved() & self._members.known
         self._unswept |= new
-        if len(new) <= FEW_HUBS and self._members.has_boxes:  # with more, this hub is the new one
+        if new.bit_count() <= FEW_HUBS and members.has_boxes:  # with more, this hub is the new one
+            hubs = sorted([(seat, members.directory[seat].address) for seat in seats_in(new)])
             for link in self._concerned(new):
-                link.cast(Elsewhere(encode(Roster(sorted(new)))))
+                link.cast(Elsewhere(encode(Roster(hubs))))
 
-    def _concerned(self, new: set[tuple[int, Address]]) -> list[Neighbour]:
+    def _concerned(self, new: int) -> list[Neighbour]:
         """The phones whose rosters have any of these."""
         rosters = {link: self.roster(link.name) for link in (self.zones if new else ())}
-        with_news = {one for one in set(rosters.values()) if new.intersection(roster_of(one).hubs)}
-        return [link for link, roster in rosters.items() if roster in with_news]
+        seats = {one: sum({1 << s for s, _ in roster_of(one).hubs}) for one in {*rosters.values()}}
+        return [link for link, roster in rosters.items() if new & seats[roster]]
 
     def name_standbys(self) -> None:
         """Rosters name the strongest willing phones, which serve a side that has no hub."""

@@ -54,7 +54,8 @@ class Directory:
         self.seating = seating_of(host.hubs.current)
         self.own = own
         self.members: dict[int, m.Member] = {}
-        self.known = self._digest = 0
+        self.known = self._digest = self.moved = 0
+        """The last has the hubs whose addresses are new. Whoever tells phones of them clears it."""
         self.unseated = False
         """Whether this hub's seat has gone to another, or off the list."""
         self.on_change: Callable[[m.Member | None, m.Member], None] = lambda old, new: None
@@ -155,6 +156,8 @@ class Directory:
         old = self.members.get(member.seat)
         if old is not None:
             self._count(old)
+        if old is None or old.address != member.address:
+            self.moved |= 1 << member.seat
         member = self.members[member.seat] = self._count(member)
         self.on_change(old, member)
 

@@ -22,6 +22,11 @@ class Rostering:
         named = sorted([*before, *sorted(willing - set(before))], key=lambda one: -one[0])
         self._directory.name_standbys(tuple(named[:MAX_STANDBYS]))
 
+    def take_moved(self) -> int:
+        """The listed hubs that are new, or have another address, since the last call."""
+        moved, self._directory.moved = self._directory.moved, 0
+        return moved & ~VOLUNTEERS
+
     def roster(self, phone: str) -> bytes:
         """Phones get different parts of a long list, and each the same part from every hub."""
         directory = self._directory
