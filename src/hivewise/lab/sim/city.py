@@ -6,6 +6,7 @@ from dataclasses import replace
 from functools import partial
 from hashlib import blake2s
 from math import inf
+from random import Random
 from typing import Final
 from zlib import crc32
 
@@ -21,12 +22,15 @@ from hivewise.lab.sim.network import Device, Network
 from hivewise.lab.sim.shards import Shard
 from hivewise.lab.world import BLOCKS, Action, Ints, World
 from hivewise.lab.world.blocks import Block, blocks_after
+from hivewise.lab.world.cast import sleepers
 from hivewise.links.wire import Address
 from hivewise.model.holdback import Leg
 from hivewise.model.observation import Sample
 from hivewise.routing.interface import LONGEST_LEASE_S, Router, Settings
 
 SEEDS: Final = 4
+LARGE_CITY: Final = 512
+"""With more boxes, phones join as they do in a packed run: through any box, and a few at a time."""
 _READY_POLL_S: Final = 0.05
 _CHUNK_ROWS: Final = 1 << 20
 
@@ -82,6 +86,11 @@ class City:
         """Those that can be dialled come first, and among them the fog boxes."""
         self.seeds = [device for device in self.present[:SEEDS] if device.nat is None]
         addresses += (device.address for device in self.seeds)
+        boxes = [d.address for d in self.present if d.kind == "fog" and d.nat is None]
+        self.is_large = len(boxes) > LARGE_CITY
+        for phone in [d for d in network.devices if self.is_large and d.kind != "fog"]:
+            phone.settings = replace(phone.settings, seeds=Random(phone.index).sample(boxes, SEEDS))
+        self._sleepers = sleepers(world.events) if self.is_large else set()
         network.authority.sectors = {d.name: d.sector for d in world.devices if d.sector}
         network.found([device for device in network.devices if device.name not in absent])
         self._unenrolled = {self.devices[name] for name in absent}
@@ -280,10 +289,17 @@ class City:
     def running(self) -> Iterator[Device]:
         return (d for d in self.disks if d.state == "running" and not d.leaving)
 
+    def freeze_sleepers(self) -> None:
+        """Those that have joined, and that a large city begins with asleep."""
+        for device in self.running():
+            if device.name in self._sleepers and self.network.status(device).settled:
+                self.network.pause(device)
+
     def unsettled(self) -> int:
-        """One that is paused counts."""
-        started = (device for device in self.disks if device.state != "down")
-        return sum(d.state == "paused" or not self.network.status(d).settled for d in started)
+        """Any other that is paused counts."""
+        paused = [d for d in self.disks if d.state == "paused" and d.name not in self._sleepers]
+        running = [d for d in self.disks if d.state == "running"]
+        return len(paused) + sum(not self.network.status(device).settled for device in running)
 
     def radios(self) -> dict[str, tuple[float, int]]:
         """How long each has been on so far, and how often it has woken."""

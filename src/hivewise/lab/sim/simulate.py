@@ -17,7 +17,7 @@ from hivewise.lab.names import Names
 from hivewise.lab.records import NodeRow, ReplyLog, RunInfo, RunLog, Tapes, world_digest
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.feed import Feed
-from hivewise.lab.sim.network import Network
+from hivewise.lab.sim.network import Device, Network
 from hivewise.lab.sim.shards import Shard, in_shards
 from hivewise.lab.world import World, leases_s, read_world
 from hivewise.routing.interface import LONGEST_LEASE_S, RouterFactory
@@ -29,10 +29,13 @@ SETTLE_LIMIT_S: Final = 120
 """The world then starts anyway, and run.json says how many were unsettled."""
 _PHONES_PER_S: Final = 2500
 """A large city is given a second more for so many devices."""
+_JOINS_A_BOX: Final = 0.12
+"""A second, in a large city. Among 10,000 boxes that is 1,200 phones."""
 UNSETTLED_SHARE: Final = 0.001
 """A large city always has a few devices that are mending a link."""
 INIT_S: Final = 2.0
 """For word that the network is new to reach every node."""
+_FULL_COLLECTION_S: Final = 60
 
 
 class _Result(NamedTuple):
@@ -149,6 +152,8 @@ class _Run:
         for second in range(1, math.ceil(self.end_s) + 1):
             next(feeds)
             _run_until(shard, network, second, city.zero_s + min(second, self.end_s))
+            if city.is_large and second % _FULL_COLLECTION_S == 0:
+                gc.collect()  # or each box that has died would leave megabytes behind
             say(f"played {second} of {math.ceil(self.end_s)} s")
         city.snapshot()
         replies.close()
@@ -192,22 +197,41 @@ class _Run:
 
 
 def _join(city: City, shard: Shard, say: Callable[[str], None]) -> int:
-    """Start every device at once, let them settle, and tell the first that its network is new."""
+    """Start every device at once, let them settle, and tell the first that its network is new.
+
+    A large city's phones come only after that, since none could rest before it.
+    """
     network, random = city.network, Random(city.network.seed)
-    for rank, device in enumerate(city.present):
-        at_s = random.uniform(0, START_WITHIN_S) if rank else 0.0
-        if device in city.disks:
-            network.at(at_s, partial(city.start, device, founds=rank == 0))
-    unsettled = len(city.present)
-    for second in range(1, SETTLE_LIMIT_S + len(city.present) // _PHONES_PER_S):
-        _run_until(shard, network, second, second)
-        unsettled = shard.total(city.unsettled())
-        say(f"settling, {second} s in: {unsettled:,} devices to go")
-        if unsettled <= UNSETTLED_SHARE * len(city.present):
-            break
+
+    def start(devices: list[Device], over_s: float) -> int:
+        for device in devices:
+            founds = device is city.present[0]
+            at_s = network.now + (0.0 if founds else random.uniform(0, over_s))
+            if device in city.disks:
+                network.at(at_s, partial(city.start, device, founds=founds))
+        return _settle(city, shard, say, over_s)
+
+    boxes = [device for device in city.present if device.kind == "fog"]
+    unsettled = start(boxes if city.is_large else city.present, START_WITHIN_S)
     if city.present and city.present[0] in city.disks:
         network.call(city.present[0], lambda router: router.init())
     shard.run_until(network, network.now + INIT_S)
+    if city.is_large:
+        phones = [device for device in city.present if device.kind != "fog"]
+        unsettled = start(phones, len(phones) / len(boxes) / _JOINS_A_BOX)
+    return unsettled
+
+
+def _settle(city: City, shard: Shard, say: Callable[[str], None], starting_s: float) -> int:
+    """Returns how many devices have not."""
+    began_s, unsettled = city.network.now, len(city.present)
+    for second in range(1, SETTLE_LIMIT_S + int(starting_s) + len(city.present) // _PHONES_PER_S):
+        _run_until(shard, city.network, second, began_s + second)
+        city.freeze_sleepers()
+        unsettled = shard.total(city.unsettled())
+        say(f"settling, {second} s in: {unsettled:,} devices to go")
+        if second >= starting_s and unsettled <= UNSETTLED_SHARE * len(city.present):
+            break
     return unsettled
 
 

@@ -8,6 +8,13 @@ from hivewise.pki.seating import LISTED_RELAYS
 
 SEEDS: Final = 4
 """In each device's config."""
+_ASLEEP_S: Final = 0.001
+
+
+def sleepers(events: Sequence[Event]) -> set[str]:
+    """The devices that the world begins with asleep."""
+    pauses = (event for event in events if event.action == "pause" and event.at_s <= _ASLEEP_S)
+    return {name for event in pauses for name in event.devices}
 
 
 class Cast:

@@ -37,6 +37,7 @@ from hivewise.lab.run.packed.journal import (
 )
 from hivewise.lab.run.packed.switch import Switch, clock
 from hivewise.lab.run.plan import Packing, Plan
+from hivewise.lab.world.cast import sleepers
 from hivewise.lab.world.parts import Part
 from hivewise.node.runtime.syscalls import use_huge_pages
 from hivewise.routing.interface import RouterFactory
@@ -49,7 +50,6 @@ _HUB_LOOK_S: Final = 10.0
 """Each hub is asked for its status at least this often, for the progress line."""
 _PHONES_A_BOX: Final = 100
 """With more, `init` comes before the phones start, and not once they have settled."""
-_ASLEEP_S: Final = 0.001
 _JOINING_SHARE: Final = 0.03
 """A sleeping city has joined over months. With more under way, starts are 4 times slower."""
 _NEVER: Final = 1 << 30
@@ -83,8 +83,7 @@ class Worker:
         self._journal = Journal(path, Opening(process, os.getpid(), names))
         self._devices = Devices(part, plan, job.authority, self._switch, self._journal, job.router)
         self._absent = {n for e in part.world.events if e.action == "absent" for n in e.devices}
-        pauses = (e for e in part.world.events if e.action == "pause" and e.at_s <= _ASLEEP_S)
-        self._sleepers = {name for e in pauses for name in e.devices} if part.recipe else set()
+        self._sleepers = sleepers(part.world.events) if part.recipe else set()
         self._apps: Apps | None = None
         self._order, self._stage = Order(), Stage.PREPARING
         self._to_begin: deque[Packed] = deque()
