@@ -34,10 +34,9 @@ def test_a_dead_phone_is_given_one_paging_turn():
     pair.kill("ann")
     pair.run(2)
     pair.use("bob", lambda _: None)
-    assert (link.dozing, link.paging) == (True, False)
+    assert link.dozing
     pair.use("bob", lambda _: link.cast(Note(0)))
     pair.run(PAGING_S - 0.1)
     pair.use("bob", Link.probe)
-    assert link.paging
+    assert "suspected" not in pair.bob.events
     pair.run_until(lambda: "suspected" in pair.bob.events, 1)
-    assert not link.paging

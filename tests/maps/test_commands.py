@@ -255,8 +255,8 @@ def test_only_a_map_that_was_built_after_the_last_edition_may_follow_it():
     assert published() == before
     run("map build 1.csv --out 3.map --after ca/edition")
     run("ca publish ca --map 3.map")
-    city = MapFile(Path("3.map")).as_edition(published().number, published().published)
-    assert (city.changed_since(before.number), city.changed_since(city.edition)) == ({9000}, set())
+    city = MapFile(Path("3.map"))
+    assert published().map == city.name and list(city.revisions[-1].turnover) == [9000]
     run("ca publish ca --map 2.csv --new-register")
     assert published().map.register != before.map.register
 

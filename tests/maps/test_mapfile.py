@@ -87,10 +87,8 @@ def test_successors_are_followed_through_later_revisions(built: list[MapFile]) -
 
 
 def test_only_roads_that_came_or_went_have_changed() -> None:
-    third = three_revisions()[2]
-    assert third.changed_since(200) == third.changed_since(300) == set()
-    assert third.changed_since(150) == {8, 9, 7002, 9001, *range(5000, 5009)}
-    assert third.changed_since(0) == third.changed_since(100) | {7, 7001}
+    _, second, third = (set(one.turnover) for one in three_revisions()[2].revisions)
+    assert third == {8, 9, 7002, 9001, *range(5000, 5009)} and second - third == {7, 7001}
 
 
 @pytest.mark.parametrize("held", [None, 0, 1, 2])

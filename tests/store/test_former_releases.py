@@ -261,7 +261,8 @@ def test_a_backup_of_0_4_0_without_its_file_times_shares_nothing(former, start, 
 def test_only_its_trips_with_an_offset_follow_a_corrected_time_zone(former, start):
     def times(zone, segment):
         table = start(zone=zone)._stored.table
-        return [trip.observation().wall_time for some in table.scan([segment]) for trip in some]
+        trips = (trip for some in table.scan() for trip in some if trip.segment == segment)
+        return [trip.observation().wall_time for trip in trips]
 
     corrected = ZoneInfo("Europe/Copenhagen")
     assert times(corrected, 1) == times(UTC, 1) and times(UTC, 7)

@@ -100,11 +100,6 @@ class Link(Casts):
         """Whether the peer is a phone whose radio may be idle."""
         return self._is_quiet() and not self.session.dialled and self.session.role != "fog"
 
-    @property
-    def paging(self) -> bool:
-        """Whether it has been sent something since, and may not have had the time to wake."""
-        return self.dozing and self._endpoint.agenda.now < self._woken_at
-
     def cast(self, message: msgspec.Struct, twice: bool = False) -> bytes:
         self._wake_radio()
         return super().cast(message, twice)

@@ -7,7 +7,6 @@ from hivewise.maps.sources import open_map
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap, Segment, junctions
 from hivewise.model.comparing import Comparison, compare
-from hivewise.model.revising import publishing
 from hivewise.pki.edition import EDITION_FILE, Edition, copy_with_header, edition_in
 from hivewise.pki.identity import CertificateError
 
@@ -23,18 +22,17 @@ def publish(
     path = authority.folder / EDITION_FILE
     with authority.editions() as editions:
         last = editions.last
-        name, published = last.map, last.published
+        name = last.map
         if city is not None:
             if last.map and last.map.digest not in city.lineage:
                 if not new_register:
                     raise CertificateError(_not_after(city, last, str(path)))
                 if edition_in(path).map == last.map:
                     _check_no_id_is_reused(open_map(path), city)
-                published = ()
-            name, published = city.name, publishing(city, editions.next_number, published)
+            name = city.name
         elif name and edition_in(path).map != name:
             raise CertificateError(f"{path} has lost the last edition's map; give --map again")
-        edition = Edition(editions.next_number, name, calendar or last.calendar, published)
+        edition = Edition(editions.next_number, name, calendar or last.calendar)
         if city is None and name:
             copy_with_header(path, path, editions.sign(edition))
         else:

@@ -175,12 +175,6 @@ def first_places(sizes: Mapping[int, int]) -> dict[int, int]:
     return places
 
 
-def between(zones: list[int], first: int, end: int) -> list[int]:
-    """Of some sorted zones, those from `first` up to but not including `end`, round the end."""
-    start, stop = bisect_left(zones, first), bisect_left(zones, end)
-    return zones[start:stop] if first <= end else zones[start:] + zones[:stop]
-
-
 class CityMap:
     """A map in memory. `maps.mapfile.MapFile` is the same, read in part from a file.
 
@@ -191,8 +185,6 @@ class CityMap:
     """The number of the edition that it was published in, or 0."""
     is_csv = False
     """Whether it was given as a CSV, whose ids are its own, and not as a built map."""
-    published: tuple[tuple[int, int], ...] = ()
-    """For the latest revisions that were published: the first edition with each, and its index."""
 
     def __init__(
         self,
@@ -244,15 +236,10 @@ class CityMap:
                 return revision.renaming
         return Renaming({}, {}) if digest in self.lineage else None
 
-    def as_edition(self, number: int, published: tuple[tuple[int, int], ...]) -> Self:
+    def as_edition(self, number: int) -> Self:
         numbered = copy(self)
-        numbered.edition, numbered.published = number, published
+        numbered.edition = number
         return numbered
-
-    def changed_since(self, edition: int) -> frozenset[int]:
-        """The roads that were added or retired after it. A road that was only redrawn is not."""
-        had = max((index for number, index in self.published if number <= edition), default=0)
-        return frozenset(id for later in self.revisions[had + 1 :] for id in later.turnover)
 
     def successors(self, segment: int) -> tuple[Successor, ...]:
         """The roads of this map that a retired one became, through any number of revisions."""

@@ -66,8 +66,5 @@ class Evidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
         skew = (_SKEW_WEIGHT * _USUAL_SKEW + self.cubes / deviation**3) / (_SKEW_WEIGHT + worth)
         return self.mean - (skew if -2 < skew < 2 else copysign(2, skew)) * deviation / 6
 
-    def variance(self, prior: float) -> float:
-        return (PRIOR_WEIGHT * prior + self.squares) / (PRIOR_WEIGHT + self.freedom)
-
 
 NO_EVIDENCE: Final = Evidence()

@@ -14,8 +14,6 @@ from hivewise.model.citymap import LINE, CityMap, Renaming, Retired, Revision, S
 
 _RENAMINGS: Final = 3
 """So many source files' tables are kept. Each may be as long as the map."""
-_PUBLISHED: Final = 16
-"""A node on an edition older than so many maps is taken to have the register's first."""
 
 
 def revise(
@@ -56,16 +54,7 @@ def revise(
     revision = Revision(new.digest, source_digest, renaming, turnover)
     new.revisions = _with_few_tables([*old.revisions, revision])
     new.frame = new.digest if has_moved else old.frame
-    return new.as_edition(edition, publishing(new, edition, old.published)) if edition else new
-
-
-def publishing(
-    city: CityMap, edition: int, before: tuple[tuple[int, int], ...]
-) -> tuple[tuple[int, int], ...]:
-    """What `CityMap.published` becomes when that edition has this map."""
-    index = len(city.revisions) - 1
-    is_known = bool(before) and before[-1][1] == index
-    return before if is_known else (*before, (edition, index))[-_PUBLISHED:]
+    return new.as_edition(edition) if edition else new
 
 
 def _zones(old: CityMap, new: CityMap, kept: list[int]) -> dict[int, int]:

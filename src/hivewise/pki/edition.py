@@ -42,7 +42,7 @@ class Edition(msgspec.Struct, frozen=True, array_like=True):
     calendar: Calendar | None
     """Either is None until one is first published, and the boxes' own stays in force."""
     published: tuple[tuple[int, int], ...] = ()
-    """See `CityMap.published`."""
+    """Only 0.8.0 and earlier set it, and no release reads it."""
 
 
 NO_EDITION: Final = Edition(0, None, None)

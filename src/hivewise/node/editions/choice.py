@@ -13,17 +13,16 @@ import msgspec
 from msgspec.structs import replace
 
 from hivewise.model.calendar import Calendar
-from hivewise.pki.edition import Edition, MapName
+from hivewise.pki.edition import NO_EDITION, Edition, MapName
 
 PHONE: Final = 0
 RELAY: Final = 1
 LISTED_RELAY: Final = 2
 BOX: Final = 3
-UNPUBLISHED: Final = Edition(0, None, None)
 
 
 class Signed(msgspec.Struct, frozen=True):
-    edition: Edition = UNPUBLISHED
+    edition: Edition = NO_EDITION
     header: bytes = b""
     lapsed: bool = False
     """Whether no trusted authority signed it. A new authority signs the same number again."""

@@ -271,7 +271,7 @@ class Following:
         city = next(filter(is_it, at_hand), None) or self._shelf.find(name)
         if city is None or city.edition == edition.number:
             return city
-        return city.as_edition(edition.number, edition.published)
+        return city.as_edition(edition.number)
 
     def _hold(self, own: Held, held: Held) -> None:
         with self.turn:

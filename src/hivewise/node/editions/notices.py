@@ -15,7 +15,7 @@ import msgspec
 from hivewise.links.agenda import Agenda
 from hivewise.links.link import Link
 from hivewise.model.calendar import Calendar
-from hivewise.node.editions.choice import BOX, UNPUBLISHED, Held, Signed, choose
+from hivewise.node.editions.choice import BOX, Held, Signed, choose
 from hivewise.node.editions.disputes import (
     EVERY_DAY,
     LATER_DAYS,
@@ -24,7 +24,7 @@ from hivewise.node.editions.disputes import (
     rules_differ,
 )
 from hivewise.node.editions.messages import Notice
-from hivewise.pki.edition import Edition, MapName
+from hivewise.pki.edition import NO_EDITION, Edition, MapName
 
 LINKS_A_TURN: Final = 32
 TURN_S: Final = 0.01
@@ -151,7 +151,7 @@ class Notices:
             _ = calendar and calendar.clock
         except Exception:  # it is from a peer, and the reader of time zones raises many kinds
             return None
-        if (edition := self._verify(signed) if signed else UNPUBLISHED) is None:
+        if (edition := self._verify(signed) if signed else NO_EDITION) is None:
             return None
         name, calendar = edition.map or name, edition.calendar or calendar
         return Held(name, calendar, Signed(edition, signed)) if name and calendar else None

@@ -331,7 +331,7 @@ class Store:
     def legs_of_rides_around(self, first: datetime, last: datetime) -> list[StoredLeg]:
         """From a day before to a day after, since a row may have another offset."""
         day = timedelta(days=1) // timedelta.resolution
-        found = self._stored.table.scan(None, microseconds(first) - day, microseconds(last) + day)
+        found = self._stored.table.scan(microseconds(first) - day, microseconds(last) + day)
         return [leg for some in found for trip in some if (leg := stored_leg(trip))]
 
     def _may_use(self, segment: int) -> bool:

@@ -85,7 +85,7 @@ class StoredModel:
         The model is loaded as it was left. The day, the map and the calendar then change as they
         would in a running node.
         """
-        self.state, self.city, self.ids = state, city, ids
+        self.state, self.city = state, city
         self.on_published: Callable[[Publication], None] = lambda _: None
         self._database, self._secret = database, state.wishes.secret
         self._private, self._in_areas, self._freshness = private, in_areas, freshness
@@ -313,7 +313,7 @@ class StoredModel:
             found = filter(self.roads.counts_for, lost)
             returned = (t for key in found for some in self.table.on_roads([key]) for t in some)
             samples = samples_of(returned, self.roads, ends, self.calendar, city, self.state.mode)
-        self.city, self.ids, self.model.roads = city, ids, city.segments
+        self.city, self.model.roads = city, city.segments
         self.timing.follow()
         self._cache.move(followed.moves)
         uncounted = [one for one in samples if not self._cache.has_waiting(one[1][0])]

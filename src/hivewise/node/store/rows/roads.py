@@ -162,13 +162,6 @@ class Roads:
         """All that observations count for, or turn into."""
         return {segment for row in self._rows.values() for segment, _ in row.heirs}
 
-    def called(self, segments: Iterable[int]) -> set[RoadKey]:
-        """By permanent id, by a successor's, or if it has no permanent id, by its app's."""
-        found = set[RoadKey]()
-        for id in segments:
-            found |= self.filed(id) | {k for k in self._sent_as.get(id, ()) if self.now(k) is None}
-        return found
-
     def in_use(self) -> set[RoadKey]:
         return {key for key, row in self._rows.items() if row.clocks}
 

@@ -45,8 +45,6 @@ _MOST_JOURNEYS: Final = 50_000
 _ROWS_A_PUT: Final = 1000
 """So many stay in the processor's cache while they are turned into columns and back."""
 _ROWS_A_SCAN: Final = 10_000
-_SEGMENTS_A_SCAN: Final = 5000
-"""More than this are not written into the statement, but picked out of all the rows."""
 _NAMES_A_STATEMENT: Final = 1000
 _HOUR_US: Final = 3_600_000_000
 _ROAD_SHIFT: Final = 39
@@ -368,21 +366,12 @@ class TripTable:
         return {(sent_as, generation) for sent_as, generation in self._database.select(sql)}
 
     def scan(
-        self, segments: Collection[int] | None = None, since: int = -(2**63),
-        until: int = 2**63 - 1, *, after: int = 0,
-    ) -> Iterator[list[Trip]]:  # fmt: skip
-        """In order of arrival, a few at a time. The caller may delete them as it goes.
-
-        It trusts no key, so an erase misses nothing. `segments` are as `Roads.called` takes them.
-        """
-        sql = "SELECT * FROM trips WHERE number > ? AND time BETWEEN ? AND ?"
-        roads = None if segments is None else self.roads.called(segments)
-        if roads is not None and len(roads) <= _SEGMENTS_A_SCAN:
-            sql += f" AND sent_as IN ({','.join(str(sent_as) for sent_as, _ in roads)})"
-        sql += f" ORDER BY number LIMIT {_ROWS_A_SCAN}"
-        while rows := self._database.select(sql, after, since, until):
-            trips = self._read(rows)
-            yield trips if roads is None else [trip for trip in trips if trip.road in roads]
+        self, since: int = -(2**63), until: int = 2**63 - 1, *, after: int = 0
+    ) -> Iterator[list[Trip]]:
+        """In order of arrival, a few at a time. It trusts no key, so it misses nothing."""
+        sql = "SELECT * FROM trips WHERE number > ? AND time BETWEEN ? AND ? ORDER BY number"
+        while rows := self._database.select(f"{sql} LIMIT {_ROWS_A_SCAN}", after, since, until):
+            yield self._read(rows)
             after = max(after + 1, rows[-1][0])
 
     def _read(self, rows: Iterable[Row]) -> list[Trip]:
