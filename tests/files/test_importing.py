@@ -32,8 +32,8 @@ def imported(tmp_path, monkeypatch, *files, is_loaded=True):
         _unnamed_rows=lambda _: 0,
         _observe_itemized=lambda some: sent.extend(some) or Itemized(len(some), 0),
     )
-    monkeypatch.setattr(command, "connect", lambda *_: nullcontext(node))
-    command.observe(logs)
+    monkeypatch.setattr("hivewise.cli.connect.connect", lambda *_: nullcontext(node))
+    command.observe(files=logs)
     return [o.segment for o in sent]
 
 

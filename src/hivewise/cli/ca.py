@@ -14,6 +14,7 @@ import typer
 from hivewise.api.errors import BadRequest, HivewiseError, Unavailable
 from hivewise.cli.batches import Plan, plan_new_map, plan_restart
 from hivewise.cli.calendars import read_calendar
+from hivewise.cli.connect import JsonOption
 from hivewise.cli.list_changes import epochs_to_name, must_stay, read_fleet, stuck_zones
 from hivewise.cli.local import find_config
 from hivewise.enrolment.orders import Orders
@@ -59,7 +60,6 @@ AuthorityFolder = Annotated[Path, typer.Argument(help="The authority's folder.")
 Name = Annotated[str, typer.Argument(help="The device's name: up to 64 bytes, with no spaces.")]
 _ROLE_HELP: Final = "fog for a fog box; relay for a phone that may serve as a hub."
 _SECTOR_HELP: Final = "a name for boxes that may fail together, such as a district or a power feed."
-AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 MapDecimal = Annotated[
     DecimalMark | None,
     typer.Option("--map-decimal", "--decimal", help="The map's decimal mark, if it is in doubt."),
@@ -370,7 +370,7 @@ def lost(
 
 
 @app.command()
-def hubs(authority: AuthorityFolder, as_json: AsJson = False) -> None:
+def hubs(authority: AuthorityFolder, as_json: JsonOption = False) -> None:
     """Show the list of hubs, and the retired boxes that still count on earlier lists."""
     with _authority(authority, tells_service=False) as signer:
         contents = signer.hubs().contents
@@ -399,7 +399,7 @@ def batches(
     ] = None,
     map_decimal: MapDecimal = None,
     ragged: Ragged = False,
-    as_json: AsJson = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Work out which hubs may restart, or load a new map, together: a line for each batch."""
     with _authority(authority, tells_service=False) as signer:
@@ -551,7 +551,7 @@ def _recover(signer: ca.Authority, sources: list[Path]) -> None:
 @app.command()
 def show(
     folder: Annotated[Path, typer.Argument(help="An authority's, a service's or a device's.")],
-    as_json: AsJson = False,
+    as_json: JsonOption = False,
 ) -> None:
     """List what has been signed, or check a device's credentials (exit 1 if unusable)."""
     now = time.time()

@@ -1,6 +1,5 @@
 """`hivewise export`: the network's speeds, as a file that OSRM loads."""
 
-import datetime as dt
 import fcntl
 import os
 import shutil
@@ -17,8 +16,8 @@ import typer
 
 from hivewise.api.errors import BadRequest, Unavailable
 from hivewise.api.speeds import Speed
-from hivewise.cli.ca import errors_reported
-from hivewise.cli.connect import ApiOption, ConfigOption, TokenOption, connect
+from hivewise.cli.ask import Date, Mode
+from hivewise.cli.connect import Client, on_a_node
 from hivewise.cli.progress import progress_shown
 from hivewise.files.words import parse_mode, parse_weather
 from hivewise.pki.disk import replacing
@@ -27,31 +26,26 @@ _LEAST_KMH: Final = 0.01
 """OSRM closes a road whose speed is 0."""
 
 
+@on_a_node
 def export(
+    client: Client,
     time: Annotated[str, typer.Argument(help="HH:MM on the city's clock. Its hour counts.")],
     weather: Annotated[str, typer.Argument(help="clear, rain, snow or fog.")] = "clear",
     osrm: Annotated[bool, typer.Option("--osrm", help="The only format so far.")] = True,
     out: Annotated[Path | None, typer.Option(help="Replace this file, and print nothing.")] = None,
-    mode: Annotated[str, typer.Option(help="car, bus, bike or walk.")] = "car",
-    date: Annotated[
-        dt.datetime | None, typer.Option(formats=["%Y-%m-%d"], help="Default: the city's today.")
-    ] = None,
+    mode: Mode = "car",
+    date: Date = None,
     whole_kmh: Annotated[
         bool, typer.Option("--whole-kmh", help="For an old OSRM that reads no decimals.")
     ] = False,
     reweigh: Annotated[
         bool, typer.Option("--reweigh", help="Choose routes by these times, not by the profile.")
     ] = False,
-    config: ConfigOption = None,
-    api: ApiOption = None,
-    token: TokenOption = None,
 ) -> None:
     """Print every road's mean speed, for a routing engine. This makes a central copy."""
     day, labelled, noticed = date.date() if date else None, 0, 0
     refused, kinds = Counter[str](), Counter[str]()
     with (
-        errors_reported(),
-        connect(config, api, token) as client,
         _written_whole(out) if out else nullcontext(sys.stdout.buffer) as file,
         progress_shown("asking") as progress,
     ):

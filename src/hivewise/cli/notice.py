@@ -7,20 +7,15 @@ import typer
 
 from hivewise.api.errors import BadRequest
 from hivewise.api.notices import Notices
-from hivewise.cli.connect import (
-    ApiOption,
-    ConfigOption,
-    JsonOption,
-    TokenOption,
-    connect,
-    print_json,
-)
+from hivewise.cli.connect import Client, JsonOption, on_a_node, print_json
 from hivewise.cli.show import describe_notice, printable
 from hivewise.files.numbers import integer
 from hivewise.files.words import parse_mode
 
 
+@on_a_node
 def notice(
+    client: Client,
     segments: Annotated[list[str] | None, typer.Argument(help="Ids, as 17 18 or 17,18.")] = None,
     until: Annotated[
         str | None, typer.Option(help="The next HH:MM on the city's clock, or 2027-01-04T18:00.")
@@ -35,20 +30,16 @@ def notice(
     ] = None,
     listing: Annotated[bool, typer.Option("--list", help="Show the notices in force.")] = False,
     as_json: JsonOption = False,
-    config: ConfigOption = None,
-    api: ApiOption = None,
-    token: TokenOption = None,
 ) -> None:
     """Tell riders that some roads are closed or slow, from any box."""
-    with connect(config, api, token) as client:
-        if listing:
-            if segments or until or closed or factor is not None or clear or mode:
-                raise BadRequest("--list shows every notice, and takes no segments or terms")
-            found = client.notices()
-            return print_json(found) if as_json else typer.echo(_describe(found))
-        ids = [integer(id, "segment") for id in " ".join(segments or ()).replace(",", " ").split()]
-        modes = [parse_mode(one) for one in mode or ()]
-        given = client.notice(ids, until, closed=closed, factor=factor, clear=clear, modes=modes)
+    if listing:
+        if segments or until or closed or factor is not None or clear or mode:
+            raise BadRequest("--list shows every notice, and takes no segments or terms")
+        found = client.notices()
+        return print_json(found) if as_json else typer.echo(_describe(found))
+    ids = [integer(id, "segment") for id in " ".join(segments or ()).replace(",", " ").split()]
+    modes = [parse_mode(one) for one in mode or ()]
+    given = client.notice(ids, until, closed=closed, factor=factor, clear=clear, modes=modes)
     if as_json:
         return print_json(given)
     what = "Cleared" if clear else f"In force for {dt.timedelta(seconds=given.lasts_s)}"

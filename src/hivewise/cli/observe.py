@@ -11,7 +11,7 @@ from functools import partial
 from heapq import merge
 from itertools import chain, islice
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Final, NamedTuple
+from typing import Annotated, Final, NamedTuple
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import typer
@@ -19,14 +19,7 @@ from msgspec.structs import astuple, replace
 
 from hivewise.api.device import Itemized, Period, Status
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError
-from hivewise.cli.connect import (
-    ApiOption,
-    ConfigOption,
-    JsonOption,
-    TokenOption,
-    connect,
-    print_json,
-)
+from hivewise.cli.connect import Client, JsonOption, on_a_node, print_json
 from hivewise.cli.overlap import Overlap
 from hivewise.files.numbers import DecimalMark
 from hivewise.files.observations import (
@@ -47,9 +40,6 @@ from hivewise.model.exits import with_exits
 from hivewise.model.observation import MAX_ID_BYTES, Observation
 from hivewise.node.config import local_path, path_text
 from hivewise.node.ids import AppIds
-
-if TYPE_CHECKING:
-    from hivewise.blocking import BlockingClient
 
 BATCH: Final = 5000
 LONGEST_BATCH: Final = 10 * BATCH
@@ -87,7 +77,7 @@ class Tally:
     def __post_init__(self) -> None:
         self.overlap = Overlap()
 
-    def set_doubts_apart(self, client: "BlockingClient", is_alone: bool) -> None:
+    def set_doubts_apart(self, client: Client, is_alone: bool) -> None:
         if not self.stopped and self.overlap.is_in_doubt(client._unnamed_rows, is_alone):
             self.in_doubt = self.overlap.known
             self.duplicates -= self.in_doubt
@@ -129,7 +119,9 @@ class _Sent(NamedTuple):
             entry.reject(cause)
 
 
+@on_a_node
 def observe(
+    client: Client,
     files: Annotated[list[Path], typer.Argument(help="CSV or JSON Lines, gzipped or not.")],
     decimal: Annotated[
         DecimalMark | None, typer.Option(help="The files' decimal mark, to settle 1,250 or 1.250.")
@@ -159,9 +151,6 @@ def observe(
     ] = False,
     with_erased: WithErasedOption = False,
     as_json: JsonOption = False,
-    config: ConfigOption = None,
-    api: ApiOption = None,
-    token: TokenOption = None,
 ) -> None:
     """Store observations, with the columns segment, time, weather and seconds.
 
@@ -171,58 +160,57 @@ def observe(
     tallies, source = [Tally(path_text(path)) for path in files], source and path_text(source)
     for tally in tallies:
         tally.overlap.source = source or None
-    with connect(config, api, token) as client:
-        status = client.status()
-        city, zone = _map_in_force(status), _zone_of(status)
-        own, to_apps_id = city, None
-        if logs_map is not None:
-            if city is None:
-                raise BadRequest(f"--map needs {status.map} as the node loaded it; reload first")
-            own = open_map(logs_map, status.map_decimal or decimal, status.map_ragged or ragged)
-            to_apps_id = _translation(own, city, status)
-        # An edition may have roads that the file lacks, and only the node knows those.
-        all_roads = city if status.network_map == status.map_digest else None
-        ignored = set(map(column_name, ignore_column or ()))
-        if not ignored.issubset(OPTIONAL):
-            raise BadRequest(f"--ignore-column takes one of {', '.join(OPTIONAL)}")
-        if source and len(source.encode()) > MAX_ID_BYTES:
-            raise BadRequest(f"--source may have at most {MAX_ID_BYTES} bytes")
-        read = partial(
-            read_rows,
-            decimal=decimal,
-            source=source,
-            mode=None if mode is None else parse_mode(mode),
-            ragged=ragged,
-            hash_rows=hash_rows,
-            ignored=ignored,
-        )
+    status = client.status()
+    city, zone = _map_in_force(status), _zone_of(status)
+    own, to_apps_id = city, None
+    if logs_map is not None:
+        if city is None:
+            raise BadRequest(f"--map needs {status.map} as the node loaded it; reload first")
+        own = open_map(logs_map, status.map_decimal or decimal, status.map_ragged or ragged)
+        to_apps_id = _translation(own, city, status)
+    # An edition may have roads that the file lacks, and only the node knows those.
+    all_roads = city if status.network_map == status.map_digest else None
+    ignored = set(map(column_name, ignore_column or ()))
+    if not ignored.issubset(OPTIONAL):
+        raise BadRequest(f"--ignore-column takes one of {', '.join(OPTIONAL)}")
+    if source and len(source.encode()) > MAX_ID_BYTES:
+        raise BadRequest(f"--source may have at most {MAX_ID_BYTES} bytes")
+    read = partial(
+        read_rows,
+        decimal=decimal,
+        source=source,
+        mode=None if mode is None else parse_mode(mode),
+        ragged=ragged,
+        hash_rows=hash_rows,
+        ignored=ignored,
+    )
 
-        def batches_of(path: Path, tally: Tally) -> Iterator[list[_Entry]]:
-            ordered = in_time_order if status.kind == "phone" else toward_time_order
-            rows = ordered(read(path, own, zone, tally.reject))
-            if status.kind == "phone":
-                rows = with_ends_marked(rows, is_closed=closed)
-            entries = _entries(rows, tally)
-            if with_erased:
-                entries = (e._replace(row=replace(e.row, if_erased="store")) for e in entries)
-            if own and to_apps_id:
-                entries = _in_present_ids(entries, own, to_apps_id)
-            return _batches(entries, all_roads)
+    def batches_of(path: Path, tally: Tally) -> Iterator[list[_Entry]]:
+        ordered = in_time_order if status.kind == "phone" else toward_time_order
+        rows = ordered(read(path, own, zone, tally.reject))
+        if status.kind == "phone":
+            rows = with_ends_marked(rows, is_closed=closed)
+        entries = _entries(rows, tally)
+        if with_erased:
+            entries = (e._replace(row=replace(e.row, if_erased="store")) for e in entries)
+        if own and to_apps_id:
+            entries = _in_present_ids(entries, own, to_apps_id)
+        return _batches(entries, all_roads)
 
-        each = list(map(batches_of, files, tallies))
-        jobs = [(batches, [tally]) for batches, tally in zip(each, tallies, strict=True)]
-        if status.kind == "phone":  # it hides a trip's ends only if it is given its legs together
-            entries = merge(*map(chain.from_iterable, each), key=lambda entry: entry.row.wall_time)
-            jobs = [(_batches(entries, all_roads), tallies)]
-        unnamed = client._unnamed_rows(Period()) if source else 0
-        for batches, counted in jobs:
-            _import(client, _with_turns(batches, city) if city else batches, counted)
-            before, unnamed = unnamed, unnamed and client._unnamed_rows(Period())
-            # A source's rows are surely its own, unless it has just taken some that had none.
-            for tally in counted if not source or unnamed < before else ():
-                tally.set_doubts_apart(client, len(counted) == 1)
-            for tally in counted * (not as_json):
-                _report(tally, source)
+    each = list(map(batches_of, files, tallies))
+    jobs = [(batches, [tally]) for batches, tally in zip(each, tallies, strict=True)]
+    if status.kind == "phone":  # it hides a trip's ends only if it is given its legs together
+        entries = merge(*map(chain.from_iterable, each), key=lambda entry: entry.row.wall_time)
+        jobs = [(_batches(entries, all_roads), tallies)]
+    unnamed = client._unnamed_rows(Period()) if source else 0
+    for batches, counted in jobs:
+        _import(client, _with_turns(batches, city) if city else batches, counted)
+        before, unnamed = unnamed, unnamed and client._unnamed_rows(Period())
+        # A source's rows are surely its own, unless it has just taken some that had none.
+        for tally in counted if not source or unnamed < before else ():
+            tally.set_doubts_apart(client, len(counted) == 1)
+        for tally in counted * (not as_json):
+            _report(tally, source)
     if as_json:
         print_json(tallies)
     if any(tally.bad_rows or tally.stopped or tally.in_doubt for tally in tallies):
@@ -341,9 +329,7 @@ def _with_turns(batches: Iterable[list[_Entry]], city: CityMap) -> Iterator[list
     yield from (batch for batch, _ in held)
 
 
-def _import(
-    client: "BlockingClient", batches: Iterable[list[_Entry]], tallies: list[Tally]
-) -> None:
+def _import(client: Client, batches: Iterable[list[_Entry]], tallies: list[Tally]) -> None:
     sending: deque[Future[_Sent]] = deque()
 
     def settle(keep: int) -> bool:
@@ -365,7 +351,7 @@ def _import(
         settle(keep=0)
 
 
-def _send(client: "BlockingClient", batch: list[_Entry]) -> _Sent:
+def _send(client: Client, batch: list[_Entry]) -> _Sent:
     refused: list[tuple[_Entry, str]] = []
     while True:
         try:

@@ -2,22 +2,14 @@
 
 import datetime as dt
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Final
+from typing import Annotated, Final
 
 import msgspec
 import typer
 
 from hivewise.api.errors import BadRequest
 from hivewise.api.rides import RideLeg, read_trace
-from hivewise.cli.connect import (
-    ApiOption,
-    ConfigOption,
-    JsonOption,
-    TokenOption,
-    connect,
-    errors_reported,
-    print_json,
-)
+from hivewise.cli.connect import Client, JsonOption, errors_reported, on_a_node, print_json
 from hivewise.cli.observe import WithErasedOption
 from hivewise.cli.progress import progress_shown
 from hivewise.files.table import FileError
@@ -28,9 +20,6 @@ from hivewise.matching.rides import match_ride, off_the_map
 from hivewise.matching.roads import Roads
 from hivewise.model.context import Mode, Weather
 from hivewise.node.config import path_text
-
-if TYPE_CHECKING:
-    from hivewise.blocking import BlockingClient
 
 _TRACE: Final = "GPX, or a CSV with time, lat and lon; gzipped or not."
 
@@ -45,7 +34,9 @@ class Tally(msgspec.Struct):
     erased: int = 0
 
 
+@on_a_node
 def ride(
+    client: Client,
     traces: Annotated[list[Path], typer.Argument(help=f"One ride each. {_TRACE}")],
     mode: Annotated[
         str | None, typer.Option(help="car, bus, bike or walk. Default: the device's, or car.")
@@ -53,16 +44,13 @@ def ride(
     weather: Annotated[str, typer.Option(help="clear, rain, snow or fog.")] = "clear",
     with_erased: WithErasedOption = False,
     as_json: JsonOption = False,
-    config: ConfigOption = None,
-    api: ApiOption = None,
-    token: TokenOption = None,
 ) -> None:
     """Match GPS traces to the map on this device, and store their legs. No fix is kept.
 
     A file that is refused does not stop the others. Giving one again stores nothing twice.
     """
     tallies = []
-    with connect(config, api, token) as client, progress_shown("matching") as tell:
+    with progress_shown("matching") as tell:
         how = parse_mode(mode) if mode else None, parse_weather(weather)
         for number, path in enumerate(traces, 1):
             tell(f"matching ride {number:,} of {len(traces):,}")
@@ -85,7 +73,7 @@ def ride(
 
 
 def _sent(
-    client: "BlockingClient", path: Path, mode: Mode | None, weather: Weather, with_erased: bool
+    client: Client, path: Path, mode: Mode | None, weather: Weather, with_erased: bool
 ) -> Tally:
     try:
         done = client.ride(read_trace(path), mode, weather, with_erased=with_erased)

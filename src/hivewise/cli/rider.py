@@ -8,14 +8,7 @@ import typer
 from typer.core import TyperCommand
 
 from hivewise.api.device import Erasure, Status, Withheld
-from hivewise.cli.connect import (
-    ApiOption,
-    ConfigOption,
-    JsonOption,
-    TokenOption,
-    connect,
-    print_json,
-)
+from hivewise.cli.connect import Client, JsonOption, on_a_node, print_json
 from hivewise.cli.status import describe_controls, in_utc
 from hivewise.files.numbers import integer
 from hivewise.files.times import period_edge
@@ -87,19 +80,17 @@ def _unconfirmed(status: Status) -> dt.datetime | None:
     return status.shared_until if status.kind == "phone" else None
 
 
+@on_a_node
 def shared(
+    client: Client,
     withheld: Annotated[
         bool, typer.Option("--withheld", help="List only the roads that are not shared.")
     ] = False,
     as_json: JsonOption = False,
-    config: ConfigOption = None,
-    api: ApiOption = None,
-    token: TokenOption = None,
 ) -> None:
     """List everything that other devices can learn from this one, and what it withholds."""
-    with connect(config, api, token) as client:
-        contexts, roads = [] if withheld else client.shared(), client.withheld()
-        coarse = [] if withheld or as_json else client.shared_coarse()
+    contexts, roads = [] if withheld else client.shared(), client.withheld()
+    coarse = [] if withheld or as_json else client.shared_coarse()
     if as_json:
         return print_json(roads if withheld else contexts)
     if withheld:
@@ -122,25 +113,23 @@ def shared(
     typer.echo("\n".join([*lines, *_reasons(roads), total]))
 
 
+@on_a_node
 def private(
+    client: Client,
     add: Circle = None,
     remove: Circle = None,
     add_lon_lat: PlaceCircle = None,
     remove_lon_lat: PlaceCircle = None,
     as_json: JsonOption = False,
-    config: ConfigOption = None,
-    api: ApiOption = None,
-    token: TokenOption = None,
 ) -> None:
     """List, add or remove areas about which nothing is ever published."""
-    with connect(config, api, token) as client:
-        added, removed = _areas(add, add_lon_lat), _areas(remove, remove_lon_lat)
-        if added or removed:
-            areas = client.change_private_areas(add=added, remove=removed)
-        else:
-            areas = client.private_areas()
-        shared_until = _unconfirmed(client.status()) if added else None
-        ends = [] if as_json else [road for road in client.withheld() if road.why == "trip_end"]
+    added, removed = _areas(add, add_lon_lat), _areas(remove, remove_lon_lat)
+    if added or removed:
+        areas = client.change_private_areas(add=added, remove=removed)
+    else:
+        areas = client.private_areas()
+    shared_until = _unconfirmed(client.status()) if added else None
+    ends = [] if as_json else [road for road in client.withheld() if road.why == "trip_end"]
     if as_json:
         return print_json(areas)
     for area in areas:
@@ -152,7 +141,9 @@ def private(
     _tell_if_unconfirmed(shared_until)
 
 
+@on_a_node
 def erase(
+    client: Client,
     id: Annotated[list[str] | None, typer.Option(help="May be repeated.")] = None,
     segment: Annotated[
         list[str] | None, typer.Option(metavar="ID", help="May be repeated.")
@@ -164,9 +155,6 @@ def erase(
     since: Moment = None,
     until: Moment = None,
     everything: Annotated[bool, typer.Option("--everything", help="Instead of filters.")] = False,
-    config: ConfigOption = None,
-    api: ApiOption = None,
-    token: TokenOption = None,
 ) -> None:
     """Erase the observations that match every filter, from the disk and the network.
 
@@ -174,16 +162,13 @@ def erase(
     that sends them again.
     The exit status is 1 if some may still be on the disk.
     """
-    with connect(config, api, token) as client:
-        if len(areas := _areas(area, area_lon_lat)) > 1:
-            raise ValueError("give --area or --area-lon-lat, not both")
-        start, end = period_edge(since, ends=False), period_edge(until, ends=True)
-        segments = [integer(text, "segment") for text in segment] if segment else None
-        told = list(map(path_text, source)) if source else None, journey or None
-        erasure = Erasure(
-            id or None, segments, next(iter(areas), None), start, end, everything, *told
-        )
-        erased = client.erase_fully(erasure)
+    if len(areas := _areas(area, area_lon_lat)) > 1:
+        raise ValueError("give --area or --area-lon-lat, not both")
+    start, end = period_edge(since, ends=False), period_edge(until, ends=True)
+    segments = [integer(text, "segment") for text in segment] if segment else None
+    told = list(map(path_text, source)) if source else None, journey or None
+    erasure = Erasure(id or None, segments, next(iter(areas), None), start, end, everything, *told)
+    erased = client.erase_fully(erasure)
     if erased.pending:
         typer.echo(
             f"Withdrew {erased.erased:,} observations, but they are still on the disk:"
@@ -198,7 +183,9 @@ def erase(
         raise typer.Exit(1)
 
 
+@on_a_node
 def control(
+    client: Client,
     share: Annotated[bool | None, typer.Option(help="Offer this device's answers.")] = None,
     relay: Annotated[bool | None, typer.Option(help="Serve as a hub when needed.")] = None,
     suspended: Annotated[
@@ -211,17 +198,13 @@ def control(
             help="Turn deposits off, and answer only while running. Or let keepers answer for it.",
         ),
     ] = None,
-    config: ConfigOption = None,
-    api: ApiOption = None,
-    token: TokenOption = None,
 ) -> None:
     """Change whether this device shares, relays, deposits or is suspended.
 
     It outlasts a restart.
     """
-    with connect(config, api, token) as client:
-        controls = client.control(share=share, relay=relay, suspended=suspended, live=live)
-        takes_back = share is False or suspended or live
-        shared_until = _unconfirmed(client.status()) if takes_back else None
+    controls = client.control(share=share, relay=relay, suspended=suspended, live=live)
+    takes_back = share is False or suspended or live
+    shared_until = _unconfirmed(client.status()) if takes_back else None
     typer.echo(describe_controls(controls))
     _tell_if_unconfirmed(shared_until)

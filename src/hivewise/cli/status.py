@@ -10,11 +10,12 @@ from hivewise.api.device import Controls, Status
 from hivewise.api.errors import Unavailable
 from hivewise.cli.connect import (
     ApiOption,
+    Client,
     ConfigOption,
     JsonOption,
     TokenOption,
-    connect,
     errors_reported,
+    on_a_node,
     open_client,
     print_json,
 )
@@ -26,15 +27,10 @@ AGREE_WITHIN_S: Final = 20.0
 """Boxes that are reloaded together differ for as long as the slowest takes to read its map."""
 
 
-def status(
-    as_json: JsonOption = False,
-    config: ConfigOption = None,
-    api: ApiOption = None,
-    token: TokenOption = None,
-) -> None:
+@on_a_node
+def status(client: Client, as_json: JsonOption = False) -> None:
     """Show a node's name, readiness, model and neighbours."""
-    with connect(config, api, token) as client:
-        now = client.status()
+    now = client.status()
     if as_json:
         return print_json(now)
     names = sorted(now.neighbours)
@@ -113,24 +109,24 @@ def _why_not_vouching(now: Status) -> str:
     return "not yet: it is catching up on some zones" if gauges.get("zones_catching_up") else ""
 
 
-def init(config: ConfigOption = None, api: ApiOption = None, token: TokenOption = None) -> None:
+@on_a_node
+def init(client: Client) -> None:
     """Tell a running hub that its network is new, so that its answers need no label.
 
     Run it once, on the first hub. Never run it after a wipe or a restart: it would hide
     poor answers.
     """
-    with connect(config, api, token) as client:
-        now = client.init()
+    now = client.init()
     typer.echo(f"{now.node} now knows that its network is new.")
 
 
-def reload(config: ConfigOption = None, api: ApiOption = None, token: TokenOption = None) -> None:
+@on_a_node
+def reload(client: Client) -> None:
     """Have a node read its config, map, edition and credentials again, now.
 
     It exits with 1 if a changed setting needs a restart.
     """
-    with connect(config, api, token) as client:
-        now = client.reload()
+    now = client.reload()
     ignored = [f"{name} needs a restart" for name in now.needs_restart]
     ignored += [f"{name} is overruled by the network" for name in now.overruled]
     done = f"Not all is applied: {', '.join(ignored)}." if ignored else "Reloaded."
