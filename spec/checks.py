@@ -4,6 +4,7 @@ from typing import Any
 
 from spec.apart import Apart, Pleadings
 from spec.explore import Verdict, explore
+from spec.heirs import Heirs
 from spec.lists import Lists, Rosters, Successions
 from spec.origins import Origins
 from spec.pasts import Pasts
@@ -50,6 +51,9 @@ GROWN, EDITION = pasts("0", "0", "01", "12", begins="new"), pasts("012", begins=
 MOVED, LOST = pasts("01", "12", "23"), pasts("012", "012")
 REINSTALLED = pasts("01", "02", faults=("reinstall",))
 NAMED = pasts("01", "01", begins="new", faults=("wipe", "restore", "reinstall any"))
+JOINED = pasts("01", "012", faults=("wipe", "reinstall"))
+REPLACED = pasts("012", "013", faults=("reinstall",))
+FITFUL_HEIR, FITFUL_FORMER, IN_TOUCH = ({"fitful": who} for who in ("heir", "former", ""))
 UNEVEN = {"boxes": 1, "changes": 2, "uneven": True}
 AGED = UNEVEN | {"ages": True}
 RESTORED = {"boxes": 4, "changes": 1, "restores": True}
@@ -72,7 +76,8 @@ SIZES: dict[type, list[Size]] = {
         {"boxes": 3, "changes": 2, "carried": True},
     ],
     Tables: [TWO, THREE, SWAPPED, LEASE],
-    Pasts: [NEW, GROWN, EDITION, MOVED, LOST, REINSTALLED, NAMED],
+    Pasts: [NEW, GROWN, EDITION, MOVED, LOST, REINSTALLED, NAMED, JOINED, REPLACED],
+    Heirs: [FITFUL_HEIR, FITFUL_FORMER, IN_TOUCH],
     Origins: [{}],
     Races: [{}, DEAF, {"lists": True}],
     Foundings: [{}],

@@ -8,9 +8,12 @@ from spec.checks import (
     DEAF,
     EDITION,
     FEW_RESET,
+    FITFUL_FORMER,
+    FITFUL_HEIR,
     GROWN,
     HURRIED,
     IN_A_GROUP,
+    IN_TOUCH,
     KEEPER,
     LEASE,
     LOST,
@@ -33,6 +36,7 @@ from spec.checks import (
     tables,
 )
 from spec.explore import Verdict
+from spec.heirs import Heirs
 from spec.lists import Lists, Rosters, Successions
 from spec.origins import Origins
 from spec.pasts import Pasts
@@ -132,6 +136,20 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     "blank disks must be over half": (Pasts, Without("> len(keepers) // 2", "> 0"), LOST),
     "they add up with sound ones only with one to spare": (
         Pasts, Without("count - 1 > len", "count > len"), NEW,
+    ),
+    "or if they are older than the list": (Pasts, Without("[2] < number", "[2] <= number"), NEW),
+    "an heir's spell spans the change": (
+        Heirs, Without("max(hearing.spell.began_at, mapped_at)", "mapped_at"), FITFUL_HEIR,
+    ),
+    "and it had the zone's map": (Heirs, Without("at, mapped_at)", "at, -inf)"), IN_TOUCH),
+    "the former keeper's spell spans it too": (
+        Heirs, Without("if hearing.spell.began_at < self.left_with", "if True"), FITFUL_FORMER,
+    ),
+    "and outlasts the earlier list": (
+        Heirs, Without(" and heard_at >= self._count_since(hearing)", ""), FITFUL_FORMER,
+    ),
+    "until then a bequest is served for under a grace": (
+        Heirs, Without("bequest + GRACE_S - 2 * EPOCH_S", "bequest + GRACE_S + 1"), IN_TOUCH,
     ),
     "a wiped disk is not blank": (Pasts, Without(step="wipe"), MOVED),
     "it is only for later lists": (Pasts, Without("if intact_from <= number", ""), GROWN),

@@ -30,6 +30,8 @@ class Pasts:
         intact_from: int = 0
         on_list: int = 1
         """The last under which it had a quorum, or 0."""
+        used_by: int = 0
+        """The first such."""
         given_up: bool = False
         named: bool = False
         mapped: bool = False
@@ -110,7 +112,8 @@ class Pasts:
             kept = all(n in self.lists[at] for at in range(s.loss, s.number + 1))
             sound = disk.sound or (kept and (disk.named or not takes("named")))
             disk = disk._replace(holds=holds, sound=sound, given_up=True)
-        return disk._replace(on_list=s.number, intact_from=min(disk.intact_from, s.number + 1))
+        intact_from, used_by = min(disk.intact_from, s.number + 1), disk.used_by or since
+        return disk._replace(on_list=s.number, intact_from=intact_from, used_by=used_by)
 
     def _meet(self, were: tuple, s: State) -> tuple[dict[int, Disk], list[int]]:
         disks, last = {n: self._adopt(n, disk, s) for n, disk in were}, len(s.disks) - 1
@@ -140,7 +143,7 @@ class Pasts:
             standing.merged_former(hearing, n, disk.sound_until)
             if disk.given_up or not disk.sound:
                 standing.merged_blank(
-                    hearing, box.now, n, disk.intact_from, 0, (s.loss, disk.named)
+                    hearing, box.now, n, disk.intact_from, 0, (s.loss, disk.named), disk.used_by
                 )
         lists = list(self.lists.items())[: s.number]
         standing.inherit(hearing, [one for one in lists if one[1] != self.lists.get(one[0] - 1)])

@@ -1,6 +1,6 @@
 # 1210. After every disk is lost, boxes that were retired count again in spite of `--phones-know`
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the fix of bug 1200
 
@@ -19,8 +19,8 @@ because a revived erase is worse than a missing receipt.
 After boxes come or go, it now keeps a box's signature on the settled list's number, with that box's certificate. Any box that knows less takes that as true for every phone, if the signer is on its list and not revoked.
 The list, the certificate and the signature are under 3 kB, fetched once.
 
-**What is left.** That word is given only for a list of up to 100 boxes. On a longer one, one phone that knows still gets no other its receipt.
-The same word would mend that, at up to 800 bytes for every phone at every change of the list, which in a large city is daily. That was not built.
+With over 100 boxes the word comes without the list, in the phone's next view. No idle phone is called for it, since such a list changes daily. That costs a phone up to 800 bytes for each list that it sees settled.
 If no device in reach knows, no word can be had: see [bug 2080](2080-nobody-remembers-a-settled-list.md).
 
-**Test.** `tests/deposits/test_remembered_lists.py`, `tests/secure/test_list.py::test_only_a_listed_box_is_believed_that_a_list_is_settled`, and `tests/deposits/test_lost_disks.py::test_a_list_that_records_a_retirement_as_settled_outlasts_every_disk`. What is left is expected to fail in `tests/known/test_keepers_limits.py`.
+**Test.** `tests/deposits/test_remembered_lists.py`, `tests/secure/test_list.py::test_only_a_listed_box_is_believed_that_a_list_is_settled`, and `tests/deposits/test_lost_disks.py::test_a_list_that_records_a_retirement_as_settled_outlasts_every_disk`.
+The long list there is a short one with the threshold lowered.

@@ -1,6 +1,6 @@
 # 2240. A lost request for a new list holds up receipts for 4 s
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the random schedules
 
@@ -8,8 +8,8 @@
 
 **Cause.** A list is settled only once every box on the side holds it. One box had just sent a `Sync` on a link that gave no reply. `Directory.compare` then sends no other for 4 s, although its neighbours showed a newer list.
 
-**Fix.** Not shipped yet. `Directory.compare` should note when it last sent a `Sync`. When a neighbour shows a newer list, it should send another once `EPOCH_S` has passed since then, and not wait for `SEARCH_S`.
-A digest that merely differs keeps the longer wait. With that rule, both the schedule and the story passed.
-It can move any schedule that changes the list, so those must all be played again with it. Its cost to busy boxes was not measured.
+**Fix.** When a neighbour shows a newer list, a box asks again one epoch after its last `Sync`. A digest that merely differs keeps the longer wait.
 
-**Test.** `tests/known/test_late_receipts.py::test_a_box_is_blocked_from_the_one_that_it_has_just_asked_for_a_new_list`, and that schedule in `tests/known/schedules.toml`.
+**Cost.** At most one request a second from a box that lacks the list. No labels. Its cost to busy boxes was not measured.
+
+**Test.** `tests/deposits/test_due_receipts.py::test_a_box_is_blocked_from_the_one_that_it_has_just_asked_for_a_new_list`, and schedule 20169.

@@ -1,27 +1,36 @@
 # 2340. A moving zone is refused if half of its new keepers lose their disks
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** [the audit of the second stage](../audit-of-stage-2.md)
 
 **How it showed.** Five of 16 real boxes were wiped as a new list went out. Sleepers in 8 zones of 24 were refused, with their deposits on four to eight disks.
 In a story, a 15th box takes a zone from all four of its keepers, and two of the new four are wiped before the handover ends. The deposit is then on all eight disks, and is refused. `status` asks for `ca lost`.
 
-**Cause.** A receipt under the new list needs half of the new keepers, and no former one. So the two lost disks alone may have confirmed an erase.
-`Standing.inherit` therefore needs over half of the new keepers to be sound or blank, and a wiped disk is blank only from the next list on.
-The former keepers are sound only up to the change. A keeper that stays, and keeps running, is whole and fills the others. 0.8.0 has the same rule, by reading.
+**Cause.** A receipt under the new list needs half of the new keepers, and no former one. So the two lost disks alone might have confirmed an erase.
+A new keeper therefore waited for over half of its fellows' disks. But it had been running all along, and every such receipt would have waited for it too.
 
-**What becomes of the deposits.** Each of these was played in the simulator.
+**Fix.** Receipts under earlier lists wait for a former keeper, and later ones for its heir. So one heir is whole once it has merged one former keeper, if both had a quorum across the change.
+The former keeper gives the watermark that it left with, its *bequest*. The heir must have had its quorum and its map for 3 s by then, and the former's quorum must last 3 s past the change.
+`Standing.succeed` has the rule, and `spec/heirs.py` checks it and each of its clauses.
+
+**Cost.** One number for each zone in a handover's replies. No label, answer or receipt is lost.
+
+**What failed.** To have a receipt need half of the former keepers, while no new one is whole, was rejected on paper. A receipt is due with half of the zone's present keepers, so it would be late whenever the former ones are down.
+Merely trusting the former keepers revives the erase of [bug 2342](2342-a-former-keeper-proves-a-deposit.md).
+
+**What is left.** The zone is still refused if half of its heirs lose their disks, and no other heir and former keeper both ran across the change. A box that the change adds does not count, since it has no quorum before.
+A zone that does not move fares the same when half of its disks are lost and no keeper has kept running. Each of these steps was played in the simulator.
 
 | Step | Result |
 | --- | --- |
 | A list with no change, or one more box, or without the wiped boxes | Still refused |
 | The earlier keepers are listed again | Served with a label at 30 s, and refused at 230 s. The list between still counts. |
 | Waiting, with a lease of 10 minutes | The zone is whole after a lease. The deposits have lapsed by then, and were never served. |
-| `ca lost` | Deleted from every disk, since to keep them was [bug 2342](2342-a-former-keeper-proves-a-deposit.md). The answer returns within 30 s of when its phone next runs. |
+| `ca lost` | Deleted from every disk. The answer returns within 30 s of when its phone next runs. |
 
-**Fix.** None yet. While a zone has no whole new keeper, a receipt should also need half of its former keepers, which still hold the table.
-Over half of their sound disks would then make a new keeper whole, whatever the other new ones have lost. Keepers already tell the giver whether they are whole.
-Receipts would wait while most former keepers are down, unless those are retired with `--switched-off`. `spec/pasts.py` must check it first. Merely trusting the former keepers revives the erase of bug 2342.
+No design mends that if the former keepers were out of reach too. Let all keepers but that half be down for 10 s after the change, with two thirds of the list running.
+In one run a phone erases then, and its receipt is due. In the other it sleeps. That half then loses its disks, and the others return. Every disk is the same in both runs, and the first forbids the answer.
+That does not cover former keepers that ran throughout. Receipts could wait for them for as long as they are heard, which was not built.
 
-**Test.** `tests/known/test_moving_zones.py::test_a_moving_zone_is_served_though_half_of_its_new_keepers_lose_their_disks` is expected to fail.
+**Test.** `tests/deposits/test_heirs.py`. What is left is expected to fail in `tests/known/test_moving_zones.py`.

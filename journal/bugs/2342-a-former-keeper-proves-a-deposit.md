@@ -12,6 +12,6 @@ That is untrue of a former keeper. No receipt waits for it, and it hears of an e
 0.8.0 has the same lines, by reading. A former keeper that has restarted drops the deposit.
 
 **Fix.** A hub counts only from when it last began to keep the zone, and for a table that it no longer keeps, from the news of the loss.
-That also covers a table that left and came back within a spell, which has no story. The cost is that `ca lost` now always drops the deposits of bug 2340.
+That also covers a table that left and came back within a spell, which has no story. The cost is that `ca lost` drops the deposits in what is left of bug 2340.
 
-**Test.** `tests/known/test_moving_zones.py::test_an_erase_holds_though_a_moving_zone_is_given_up`
+**Test.** `tests/deposits/test_heirs.py::test_an_erase_holds_though_a_moving_zone_is_given_up`

@@ -721,7 +721,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1207](1207-original-disk-returns.md) | A box's own disk came back after its backup had run, and revived an erase | fixed |
 | [1208](1208-edition-just-after-upgrade.md) | An edition that comes within seconds of the upgrade can stay labelled for a lease | open |
 | [1209](1209-first-boxes-after-relays.md) | The first boxes of a network of relays never served sleepers | fixed |
-| [1210](1210-retired-boxes-count-again.md) | After every disk is lost, boxes that were retired count again in spite of `--phones-know` | partly fixed |
+| [1210](1210-retired-boxes-count-again.md) | After every disk is lost, boxes that were retired count again in spite of `--phones-know` | fixed |
 | [1211](1211-loss-declared-too-soon.md) | `ca lost` has no effect on wiped boxes that have only just started | fixed |
 | [1212](1212-renewal-is-cut-down-with-its-table.md) | A renewal at a box with another origin can end a deposit | fixed |
 | [1220](1220-change-told-to-a-volunteer.md) | A change that only a volunteer heard never reaches the boxes | fixed |
@@ -765,7 +765,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1401](1401-old-loss-that-comes-late.md) | An old `ca lost` that reaches restored boxes late is taken for a new one | fixed |
 | [1402](1402-list-during-the-upgrade-hides-sleepers.md) | A change of list during the upgrade hid sleepers for a lease | fixed |
 | [1403](1403-many-lists-at-once-freeze-a-box.md) | Many lists at once froze a box | fixed |
-| [1404](1404-heirs-that-were-down-and-one-new-disk.md) | One new disk can hide sleepers, if heirs were down during a handover | open |
+| [1404](1404-heirs-that-were-down-and-one-new-disk.md) | One new disk can hide sleepers, if heirs were down during a handover | fixed |
 | [1405](1405-a-guess-passes-for-a-deposit.md) | A network that never had a deposit labelled for three days | fixed |
 | [1440](1440-test-of-a-short-pause-forbids-a-move.md) | The test of a hub's pause took a phone's ordinary move for a fault | fixed |
 | [1441](1441-stalled-apps-read-as-missing-replies.md) | The lab reported missing replies after its own apps had stalled | fixed |
@@ -843,7 +843,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2123](2123-batches-that-are-on-time.md) | Batches of fixes gave wrong times even when they came on time | fixed |
 | [2160](2160-later-dates-of-a-change.md) | A change can have no label after its second date | open |
 | [2180](2180-route-floods-a-slow-link.md) | A route flooded a slow link | fixed |
-| [2240](2240-lost-request-for-a-list.md) | A lost request for a new list holds up receipts for 4 s | open |
+| [2240](2240-lost-request-for-a-list.md) | A lost request for a new list holds up receipts for 4 s | fixed |
 | [2280](2280-sync-misses-its-own-check-in.md) | `sync` used its whole budget and was not done, though it had every receipt | fixed |
 | [2281](2281-everything-erased-by-a-wrong-clock.md) | Erased trips were stored again once a wrong clock was put right | fixed |
 | [2282](2282-resent-with-no-hash-and-no-date.md) | A trip that has no hash is stored again before the erase's date counts | open |
@@ -854,8 +854,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2321](2321-asleep-while-a-volunteer-retires.md) | A phone that sleeps while its volunteer retires loses its next question | open |
 | [2322](2322-a-home-left-while-records-name-it.md) | A phone left homes that its records still named | fixed |
 | [2323](2323-a-lone-leg-far-from-its-trip.md) | A road with a lone leg is withheld over 1,000 m from any trip | open |
-| [2340](2340-a-moving-zone-loses-half-its-heirs.md) | A moving zone is refused if half of its new keepers lose their disks | open |
-| [2341](2341-refusals-while-a-zone-moves.md) | Adding a box brings about 4 s of refusals in the zones that move | open |
+| [2340](2340-a-moving-zone-loses-half-its-heirs.md) | A moving zone is refused if half of its new keepers lose their disks | partly fixed |
+| [2341](2341-refusals-while-a-zone-moves.md) | Adding a box brings about 4 s of refusals in the zones that move | partly fixed |
 | [2342](2342-a-former-keeper-proves-a-deposit.md) | `ca lost` in a moving zone can bring an erased answer back | fixed |
 | [2350](2350-copies-bypass-the-short-buffer.md) | Questions that were sent twice bypassed the short buffer | fixed |
 | [2360](2360-a-busy-log-put-off-a-loss.md) | A busy log put off `ca lost` for ever | fixed |

@@ -10,6 +10,7 @@ from random import Random
 
 import pytest
 
+from hivewise.routing.greetings import Sync
 from hivewise.routing.params import GRACE_S
 from tests.deposits.town import LEASE_S, ROAD, Town
 
@@ -88,3 +89,19 @@ class Storm:
 def test_a_receipt_comes_in_time_through_any_storm(draw):
     storm = Storm(draw)
     assert storm.has_its_receipt(), "\n".join(storm.told)
+
+
+def test_a_box_is_blocked_from_the_one_that_it_has_just_asked_for_a_new_list():
+    town, asked = Town(6), []
+    town.run(10)
+
+    def block_the_first(by, to, message):
+        if by == "f3" and isinstance(message, Sync) and not asked:
+            asked.append(to)
+            town.sever([by], [to])
+
+    town.on_sent, before = block_the_first, town.status("f3").gauges["list_number"]
+    town.retire("f5", via="f0")
+    town.run_until(lambda: asked, 3)
+    town.run(2)
+    assert town.status("f3").gauges["list_number"] > before

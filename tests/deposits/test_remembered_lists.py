@@ -4,6 +4,7 @@ import pytest
 
 from hivewise.pki.hublist import Settlement
 from hivewise.routing.greetings import encode
+from hivewise.routing.hub.entry import split_receipts
 from hivewise.routing.params import GRACE_S
 from tests.deposits.operator import sign
 from tests.deposits.town import ROAD, SPARE, Town
@@ -61,7 +62,10 @@ def test_a_phone_keeps_a_list_only_if_its_boxes_have_changed(has_shrunk):
     assert (homes.settled, homes.signed_list) == (current.number, word * has_shrunk)
 
 
-def bob_has_a_receipt_by_anns_word():
+@pytest.mark.parametrize("is_long", [False, pytest.param(True, marks=pytest.mark.source)])
+def test_one_phone_that_knows_of_a_retirement_gets_another_its_receipt(is_long, monkeypatch):
+    if is_long:
+        monkeypatch.setattr(split_receipts, "ROSTER_HUBS", 1)  # in place of over 100 boxes
     town = Town(2)
     town.run(10)
     town.pause("bob")
@@ -76,11 +80,10 @@ def bob_has_a_receipt_by_anns_word():
         town.publish(phone, {ROAD: 0 if phone == "bob" else 0.7})
     town.run(15)
     assert town.status("ann").shared_s is None
-    return town.status("bob").shared_s is None
-
-
-def test_one_phone_that_knows_of_a_retirement_gets_another_its_receipt():
-    assert bob_has_a_receipt_by_anns_word()
+    assert town.status("bob").shared_s is None
+    current = town.network.authority.current
+    word = Settlement(current.number, b"" if is_long else current.signed)
+    assert town.devices["ann"].router.role.homes.signed_list == encode(word)
 
 
 @pytest.mark.parametrize("switched_off", [False, True])

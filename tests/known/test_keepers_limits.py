@@ -8,20 +8,16 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.routing.greetings import encode
-from hivewise.routing.hub.entry import split_receipts
 from hivewise.routing.hub.messages import PROTOCOL, Annals
 from hivewise.routing.peer import Peer
-from hivewise.routing.ring import Seating, seating_of
+from hivewise.routing.ring import Seating
 from hivewise.routing.saved import ANNALS, read
 from tests.deposits.operator import (
     LABELS_S,
     edition,
-    listed_keepers,
-    zone_of,
 )
 from tests.deposits.test_disks_of_0_7_0 import SAMPLE, stopped_town
 from tests.deposits.test_pacing import city
-from tests.deposits.test_remembered_lists import bob_has_a_receipt_by_anns_word
 from tests.deposits.town import ROAD, Town
 from tests.known.issues import known_issue, should, unless_spared
 
@@ -81,13 +77,6 @@ def test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_r
     should(town.status("bob").shared_s is None, "no receipt")
 
 
-@known_issue("1210, only a short list comes with a box's signed word")
-@pytest.mark.source
-def test_one_phone_that_knows_of_a_long_list_gets_another_its_receipt(monkeypatch):
-    monkeypatch.setattr(split_receipts, "ROSTER_HUBS", 1)  # in place of over 100 boxes
-    should(bob_has_a_receipt_by_anns_word(), "no receipt")
-
-
 @unless_spared("1600, no box can tell off from cut off")
 def test_an_erase_holds_though_a_box_that_is_said_to_be_off_is_only_cut_off(struck):
     town = Town(2)
@@ -98,25 +87,3 @@ def test_an_erase_holds_though_a_box_that_is_said_to_be_off_is_only_cut_off(stru
     town.run(30)
     has_receipt = town.status("ann").shared_s is None
     should(not (has_receipt and town.says("f1") == ("ann", None)), "it vouches for the answer")
-
-
-@unless_spared("1404, an heir that has never been whole counts only with a disk to spare")
-def test_one_new_disk_hides_no_sleeper_though_two_heirs_were_down_in_the_handover(struck):
-    town = Town(8)
-    town.run(10)
-    retired, place = listed_keepers(town)[:2], town.network.city.place_of[zone_of(town)]
-    seating = seating_of(town.network.authority.current)
-    left = seating.listed - sum(1 << seating.seat_of[box] for box in retired)
-    keepers = [seating.names[seat] for seat in seating.keepers(place, left)]
-    stayer, heirs = keepers[0], [box for box in keepers if box not in listed_keepers(town)]
-    town.kill("ann", *heirs)
-    town.run(8)
-    for box in retired:
-        town.retire(box, via=stayer)
-    town.run(20)
-    town.kill(*town.all_boxes)
-    for box in town.all_boxes:
-        town.wipe(box) if struck and box == heirs[0] else town.start(box)
-    town.run(30)
-    assert len(heirs) == 2
-    should(town.says(stayer)[0] == "ann", "the sleeper has no answer")

@@ -2,7 +2,6 @@
 
 import pytest
 
-from hivewise.routing.greetings import Sync
 from hivewise.routing.params import GRACE_S
 from tests.deposits.test_delivery import HEAVY_LOSS, others_than
 from tests.deposits.town import ROAD, Town
@@ -41,21 +40,3 @@ def test_every_box_loses_most_packets(struck):
 def test_a_phone_and_four_of_five_boxes_lose_most_packets(struck):
     for seed in range(121, 601) if struck else range(1, 5):
         should(not misses_a_label_in_heavy_loss(seed, 4 * struck), f"no label, on seed {seed}")
-
-
-@unless_spared("2240: a box whose request for a new list is lost waits 4 s to ask another")
-def test_a_box_is_blocked_from_the_one_that_it_has_just_asked_for_a_new_list(struck):
-    town, asked = Town(6), []
-    town.run(10)
-
-    def block_the_first(by, to, message):
-        if by == "f3" and isinstance(message, Sync) and not asked:
-            asked.append(to)
-            if struck:
-                town.sever([by], [to])
-
-    town.on_sent, before = block_the_first, town.status("f3").gauges["list_number"]
-    town.retire("f5", via="f0")
-    town.run_until(lambda: asked, 3)
-    town.run(2)
-    should(town.status("f3").gauges["list_number"] > before, "it still lacks the list")

@@ -7,6 +7,8 @@ keeper's *spell* of quorum lasts, it is heard, and no receipt is given without i
 what came before the spell: from a whole fellow, or from more than half of the keepers' disks.
 A keeper that is heard, and yet takes nothing in, is *passed over*: word of that ends its spell.
 Sides that only a phone joins count as one, if each speaks of the same moment.
+When a list moves a zone, earlier lists' receipts wait for a former keeper and later ones for its
+*heir*. So those two tables together are whole, if both spells span the change.
 
 **Only a table that has been whole is *sound*,** and counts as such a disk. Any other is at most
 *blank*: its disk has all that it ever confirmed. No disk can tell by itself that a zone has no
@@ -14,7 +16,8 @@ past, so only the operator *begins* one: with `init`, or with a *loss*, a list b
 receipt counts. That list names the disks that are older than it, and only those are blank by it.
 Blank tables make one whole if they are over half of the keepers by each list since. A box that is
 installed again cannot tell that it is not new. So the two kinds add up only with one to spare, or
-if they are all of the keepers, or if over half of an earlier list's keepers were sound to its end.
+if they are all of the keepers, or if over half of an earlier list's keepers were sound to its end,
+or if the blank disks were in use before the list came.
 
 **A running device with no receipt** keeps giving its change to every side that it can find. So a
 keeper that has been *steady* for `TRUST_S` has the offers of all who were on its side. It vouches
@@ -323,8 +326,8 @@ class Standing:
     """What a keeper may say of its table of one zone. Only its soundness outlasts a restart."""
 
     __slots__ = (
-        "_blanks", "_disks", "_disks_since", "_formers", "_lease_s", "_whole_in", "awaits_until",
-        "kept_at", "missed_at", "sound", "sound_until",
+        "_blanks", "_disks", "_disks_since", "_formers", "_lease_s", "_lent_until", "_whole_in",
+        "awaits_until", "kept_at", "left_with", "missed_at", "sound", "sound_until",
     )  # fmt: skip
 
     def __init__(self, now: float, sound: bool) -> None:
@@ -337,15 +340,22 @@ class Standing:
         """Whether it has been whole, and has since kept the zone and lost nothing that it saved."""
         self.sound_until = 0
         """The number of the list that took the zone away, if the table was sound until then."""
-        self._whole_in = Spell(-inf, -inf)
+        self.left_with = -inf
+        """Its watermark when it last ceased to keep the zone."""
+        self._whole_in, self._lent_until = Spell(-inf, -inf), -inf
         self._disks, self._disks_since, self._lease_s = 0, -inf, 0.0
-        self._blanks: dict[int, tuple[int, int]] = {}
+        self._blanks: dict[int, tuple[int, int, int]] = {}
         self._formers: dict[int, int] = {}
 
     def after_leaving(self, number: int, now: float) -> "Standing":
         after = Standing(now, False)
         after.sound_until = max(self.sound_until, number if self.sound else 0)
+        after.left_with = self.watermark
         return after
+
+    def bequest(self, hearing: Hearing) -> float:
+        """The watermark that it left with, if the same spell goes on."""
+        return self.left_with if hearing.spell.began_at < self.left_with else -inf
 
     @property
     def watermark(self) -> float:
@@ -369,18 +379,19 @@ class Standing:
 
     def merged_blank(
         self, hearing: Hearing, asked_at: float, seat: int, intact_from: int, fresh_from: int = 0,
-        loss: tuple[int, bool] = (0, False),
+        loss: tuple[int, bool] = (0, False), used_by: int = 0,
     ) -> None:  # fmt: skip
         """The same of a hub that has all that it confirmed under lists from `intact_from` on. It
         merely knows of no other disk from `fresh_from` on, which counts only in a handover: the
         former keepers would have told it of one. `loss` is the number of the zone's latest, and
         whether that names this disk. Outside a handover, it outweighs the disk's own word.
+        `used_by` is the first list under which the disk had some whole table, or 0.
         """
         (number, is_named), as_heir = loss, min(fresh_from or intact_from, intact_from)
         if number:
             intact_from = min(intact_from, number) if is_named else max(intact_from, number + 1)
         if self._count_since(hearing) <= asked_at:
-            self._blanks[seat] = intact_from, min(as_heir, intact_from)
+            self._blanks[seat] = intact_from, min(as_heir, intact_from), used_by
 
     def forget_blanks(self) -> None:
         """There is a later loss."""
@@ -390,6 +401,17 @@ class Standing:
         """The same of a former keeper. It has confirmed nothing under its lists since."""
         self._count_since(hearing)
         self._formers[seat] = sound_until
+
+    def succeed(self, hearing: Hearing, bequest: float, heard_at: float, mapped_at: float) -> None:
+        """It has all that a former keeper held, and has kept the zone by every list since that one
+        left. `heard_at` is when that one last had a quorum. No receipt need have waited for this
+        hub before `mapped_at`, when it took its present map.
+        """
+        # Any receipt that it lacks came after the bequest, and binds only a grace later.
+        self._lent_until = max(self._lent_until, bequest + GRACE_S - 2 * EPOCH_S)
+        was_awaited = bequest >= max(hearing.spell.began_at, mapped_at) + SETTLE_S
+        if was_awaited and heard_at >= self._count_since(hearing):
+            self.make_whole(hearing)
 
     def has_heard_most(self, keepers: list[int]) -> bool:
         return _are_most({*self._blanks, *seats_in(self._disks)}, keepers)
@@ -420,7 +442,9 @@ class Standing:
                 return self.make_whole(hearing)
         number, keepers = lists[0]
         count = len((sound | self._blank_by(number)).intersection(keepers))
-        if sound and (count == len(keepers) or count - 1 > len(keepers) / 2):
+        older = {seat for seat in self._blank_by(number) if 0 < self._blanks[seat][2] < number}
+        are_enough = count == len(keepers) or count - 1 > len(keepers) / 2
+        if sound and (are_enough or _are_most(sound | older, keepers)):
             self.make_whole(hearing)
 
     def review(self, hearing: Hearing, lease_s: float, now: float, may_wait: bool = True) -> None:
@@ -449,7 +473,7 @@ class Standing:
 
     def serves(self, told_at: float, now: float) -> bool:
         """Whether to use a record. `told_at` is when its device last sent it here, in this run."""
-        return now < max(self.watermark, told_at) + SERVE_S
+        return now < max(self.watermark, told_at) + SERVE_S or now < self._lent_until
 
     def awaits_backlog(self, until: float, is_lost: bool, now: float) -> None:
         self.awaits_until = until

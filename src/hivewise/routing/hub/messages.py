@@ -188,8 +188,8 @@ class Changes(Message, tag=102):
     list_number: Count = 0
     sound: list[tuple[Zone, Count, Count]] = []
     """Each with its table's `keepers` and `whole_list`."""
-    former: list[tuple[Zone, Count, Count]] = []
-    """Each with its `sound_until` and `whole_list`."""
+    former: list[tuple[Zone, Count, Count, Count | None]] = []
+    """Each with its `sound_until`, its `whole_list`, and its bequest's age in milliseconds."""
     whole: list[Zone] = []
     blank: list[Zone] = []
     """All four are of the `unsure` zones."""
@@ -201,7 +201,8 @@ class Changes(Message, tag=102):
     disk: Count = 0
     voided_at: Count = 0
     fresh_from: Count = 0
-    """These six are as in the sender's `Annals`."""
+    used_by: Count = 0
+    """These seven are as in the sender's `Annals`."""
     writes: Count = 0
     met: Met = ((), 0, 0)
     origins: list[tuple[Zone, Count, bool, bool]] = []
@@ -345,6 +346,8 @@ class Annals(Message):
     """Those that have replaced `first_disks`, the latest last."""
     outlived: Count | None = None
     """The rest of `succession`. Release 0.8.0 wrote none, and went by the calendar."""
+    used_by: Count = 0
+    """The first list under which it had a quorum and a whole table, with this disk."""
 
 
 ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, TooSlow, Unheard, Passed, Carried, Post

@@ -5,11 +5,13 @@ givers reply with their `Word`s. The sides then count as one, if they all spoke 
 They must have one list, so a side with an older one is sent the newer in reply.
 
 A phone also remembers which list was settled, for hubs that have lost that with their disks.
-On a short list it has a box's signed word for that, which then counts for every phone.
+It has a box's signed word for that, which then counts for every phone.
 """
 
 from functools import partial
 from typing import Final
+
+from msgspec.structs import replace
 
 from hivewise.pki.hublist import Settlement
 from hivewise.routing import saved
@@ -95,19 +97,24 @@ class Gathering:
         if settled >= own or not self._has_changed_since(0):
             return b""
         if self._word is None or self._word.number != own:
-            self._word = hubs.attest(own)
+            word = hubs.attest(own)
+            self._word = word if self._is_short() else replace(word, signed_list=b"")
         return encode(self._word)
 
     def has_news(self) -> bool:
-        """Whether a change of boxes has just been settled, which even an idle phone is to hear."""
+        """Whether a change of boxes has just been settled, which even an idle phone is to hear. A
+        long list changes daily, so its phones hear only when they next check in.
+        """
         before, self._settled = self._settled, self._hearing.lists.settled
-        return 0 < before < self._settled and self._has_changed_since(before)
+        return 0 < before < self._settled and self._is_short() and self._has_changed_since(before)
+
+    def _is_short(self) -> bool:
+        hubs = self._host.hubs.current
+        return len(hubs.contents.seats) <= ROSTER_HUBS and len(hubs.signed) <= _CARRIED_BYTES
 
     def _has_changed_since(self, number: int) -> bool:
-        """Whether boxes have come or gone, on a list that is short enough to carry."""
+        """Whether boxes have come or gone."""
         hubs = self._host.hubs.current
-        if len(hubs.contents.seats) > ROSTER_HUBS or len(hubs.signed) > _CARRIED_BYTES:
-            return False
         struck = [one.until for one in hubs.contents.formers if one.flips]
         return max([at for at, _ in hubs.versions[1:]] + struck, default=0) > number
 

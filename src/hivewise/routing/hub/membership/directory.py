@@ -60,7 +60,7 @@ class Directory:
         """Whether this hub's seat has gone to another, or off the list."""
         self.on_change: Callable[[m.Member | None, m.Member], None] = lambda old, new: None
         self._digests = [0] * (m.SEATS // _ROW_SEATS)
-        self._sync_at = -inf
+        self._sync_at = self._asked_at = -inf
         self._keep(own)
         self.learn(others)
 
@@ -111,8 +111,11 @@ class Directory:
 
     def compare(self, link: Neighbour, digest: int, list_number: int) -> None:
         now, seating = self._agenda.now, self.seating
-        differs = digest != self.digest or list_number > seating.number
-        if differs and now >= self._sync_at and link.drained:
+        # Every receipt waits until this hub has a new list, so a lost request is soon made again.
+        lacks_list = list_number > seating.number
+        is_due = now >= self._sync_at or (lacks_list and now >= self._asked_at + EPOCH_S)
+        if (lacks_list or digest != self.digest) and is_due and link.drained:
+            self._asked_at = now
             # A busy hub puts it off, and new phones cannot join here while it knows too few.
             self._sync_at = now + (SEARCH_S if self.quorate else EPOCH_S)  # or once it is answered
             rows = self._digests[: self.known.bit_length() // _ROW_SEATS + 1]

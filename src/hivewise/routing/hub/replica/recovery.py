@@ -311,7 +311,7 @@ class Past:
             return set()
         has_caught_up = has_whole or not unsure
         if has_whole:
-            annals.past = _CAUGHT_UP
+            annals.past, annals.used_by = _CAUGHT_UP, annals.used_by or number
         elif has_caught_up and self._agenda.now > self._hearing.leans_until:
             annals.past = annals.past or _NEW  # with no zone it lacks nothing, and learns nothing
         # Until a lost disk has caught up, an earlier one may have confirmed under a later list.
@@ -334,7 +334,8 @@ class Past:
             zone, standing = table.zone, table.standing
             if own is not None and self.is_blank(table):
                 loss, now = self.loss_for(zone, self.annals.disk), self._agenda.now
-                standing.merged_blank(hearing, now, seat, own, self.annals.fresh_from, loss)
+                fresh_from, used_by = self.annals.fresh_from, self.annals.used_by
+                standing.merged_blank(hearing, now, seat, own, fresh_from, loss, used_by)
             standing.merged_former(hearing, seat, standing.sound_until)
             if standing.has_heard_most(self._keepers.listed(zone)):
                 beginning = 0 if has_news else self._loss_in(zone)
@@ -406,7 +407,7 @@ class Past:
             if now < max(spell.began_at, moved_at, busy_at) + _PROVING_S:
                 return None
             # One that was whole when the word came has every erase that the lost disks had.
-            was_whole = max(standing.watermark, table.last_watermark) + PRESENT_S >= self._news_at
+            was_whole = max(standing.watermark, standing.left_with) + PRESENT_S >= self._news_at
             # Receipts have waited for this hub only while it kept the zone.
             awaited_from = inf if table.left_at < inf else max(spell.began_at, standing.kept_at)
             lost[table] = -inf if was_whole else min(awaited_from, self._news_at)

@@ -249,10 +249,13 @@ class Merging:
         held = [tables.all[zone] for zone in zones if zone in tables.all]
         changes.sound = [(t.zone, t.keepers, t.whole_list) for t in held if tables.is_sound(t)]
         changes.whole = [table.zone for table in held if table.standing.is_whole(now)]
-        formers = [table for table in held if table.standing.sound_until]
-        changes.former = [(t.zone, t.standing.sound_until, t.whole_list) for t in formers]
+        for table in [table for table in held if table.standing.sound_until]:
+            bequest = table.standing.bequest(self._hearing)
+            age_ms = None if bequest == -inf else _length(now - bequest)
+            changes.former += [(table.zone, table.standing.sound_until, table.whole_list, age_ms)]
         if tables.is_loaded and (intact_from := tables.past.intact_from) is not None:
             changes.intact_from, changes.fresh_from = intact_from, tables.past.annals.fresh_from
+            changes.used_by = tables.past.annals.used_by
             changes.blank = [zone for zone in zones if tables.past.is_blank(tables.all.get(zone))]
 
     def on_changes(self, seat: int, changes: Changes) -> None:
@@ -379,8 +382,8 @@ class Merging:
         if changes.loss != self._tables.past.come_through:
             return
         kept, hearing = self._tables.kept, self._hearing
+        watermark = asked_at - changes.watermark_ms / 1000
         for table in filter(None, map(kept, changes.whole)):
-            watermark = asked_at - changes.watermark_ms / 1000
             table.standing.merged(hearing, asked_at, watermark, 0, table.keepers)
         if changes.list_number != self._members.seating.number:
             return
@@ -388,12 +391,16 @@ class Merging:
             if (sound := kept(zone)) is not None and seat in self._keepers.listed(zone):
                 sound.count_from(whole_list, keepers)
                 sound.standing.merged(hearing, asked_at, -inf, 1 << seat, sound.keepers)
-        for zone, until, whole_list in changes.former:
+        for zone, until, whole_list, age_ms in changes.former:
             if (heir := kept(zone)) is not None:
                 heir.count_from(whole_list, 0)
                 heir.standing.merged_former(hearing, seat, until)
+                if age_ms is not None and self._keepers.has_kept(zone, until):
+                    bequest = asked_at - age_ms / 1000
+                    heir.standing.succeed(hearing, bequest, watermark, self._tables.mapped_at)
         for table in filter(None, map(kept, changes.blank)):
             loss = self._tables.past.loss_for(table.zone, changes.disk)
             table.standing.merged_blank(
-                hearing, asked_at, seat, changes.intact_from, changes.fresh_from, loss
-            )
+                hearing, asked_at, seat, changes.intact_from, changes.fresh_from, loss,
+                changes.used_by,
+            )  # fmt: skip

@@ -79,6 +79,7 @@ class Tables:
         self._go_over_at, self._maps_agreed_at = -inf, host.agenda.now
         self._calm_in: Spell | None = None
         self._list_number = members.seating.number
+        self._city, self.mapped_at = host.city, -inf
 
     def _pull_anew(self) -> None:
         self.on_gain()
@@ -87,6 +88,8 @@ class Tables:
 
     def place(self) -> None:
         """After a change in the list, the map, or who is present."""
+        if self._host.city is not self._city:
+            self._city, self.mapped_at = self._host.city, self._agenda.now
         keepers, zones = self._keepers, self._keepers.own_zones()
         number, own = self._members.seating.number, set(zones)
         for zone, table in self.all.items():
@@ -113,7 +116,7 @@ class Tables:
         if not is_own or not (
             len(keepers.since(zone, number)) == 1 or keepers.has_kept(zone, number)
         ):
-            table.left_at, table.last_watermark = self._agenda.now, table.standing.watermark
+            table.left_at = self._agenda.now
             until = keepers.kept_until(zone, number)
             table.standing = table.standing.after_leaving(until, table.left_at)
             self.handover.begin(table.zone, self.filing.log.cursor)

@@ -62,8 +62,6 @@ class Table:
         """For each other origin: the number of each device's figures in a table that has it."""
         self.left_at = inf
         """Since when this hub no longer keeps the zone."""
-        self.last_watermark = -inf
-        """Its standing's, when that was."""
         self.owed = False
         """Whether some list has made this hub a keeper, so that receipts may rest on the table."""
         self.revision = 0
