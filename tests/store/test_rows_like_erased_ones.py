@@ -15,6 +15,7 @@ from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.observation import Observation
 from hivewise.model.revising import revise
 from hivewise.node.store.erase import run
+from hivewise.node.store.rider import controls
 from hivewise.node.store.rows import erased as erased_rows
 from hivewise.node.store.rows.ride_legs import leg_id
 from hivewise.node.store.sqlite.database import Database
@@ -319,7 +320,7 @@ def test_what_that_erase_leaves_of_a_trip_with_an_id_says_nothing_of_its_road(st
     for segment in 3, 4:
         start().add([[replace(row(segment, repeat=0), id="a", if_erased="store")]])
         erase(start())
-    left = (data / "erased-on-2027-01-04").read_bytes()
+    left = b"".join(path.read_bytes() for path in data.glob("erased-on-2027-01-04*"))
     assert len(left) == 16 and left[:8] == left[8:]
 
 
@@ -367,22 +368,51 @@ def test_a_trip_with_a_false_date_does_not_keep_the_hashes_for_years(start, data
     assert [path.read_bytes() for path in data.glob("erased-on*")] == [b""]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="known issue: no hash is left, and the date does not yet count"
-)
+@pytest.fixture
+def at_noon(monkeypatch):
+    """By UTC, on the day of `MORNING`."""
+    noon_ns = int(MORNING.replace(hour=12, minute=0, tzinfo=UTC).timestamp()) * 10**9
+    monkeypatch.setattr(controls.time, "time_ns", lambda: noon_ns)
+
+
+AFTERNOON = Observation(3, MORNING.replace(hour=12), "rain", 50.0, "trip-2")
+
+
+@pytest.mark.usefixtures("at_noon")
 def test_a_clock_that_leaps_a_week_and_back_keeps_out_a_trip_of_the_erases_own_day(start):
     assert resent_after_all_was_erased(start, (0, 10, 0)) == [0]
+    assert start().add([[AFTERNOON]])[0] == STORED
 
 
-@pytest.mark.xfail(
-    strict=True, reason="known issue: no hash is left, and the date does not yet count"
-)
-def test_an_erase_of_everything_remembers_what_0_8_0_erased(start, data):
-    start().add([[trip := Observation(3, MORNING, "rain", 40.0, "trip-1")]])
+@pytest.mark.usefixtures("at_noon")
+@pytest.mark.parametrize("days_later", [None, 0, 1, 9])
+@pytest.mark.parametrize("erases_again", [False, True])
+def test_an_erase_of_everything_remembers_what_0_8_0_erased(start, data, days_later, erases_again):
+    trip = Observation(3, MORNING, "rain", 40.0, "trip-1")
+    start().add([[trip, replace(trip, segment=4, id="other")]])
     erase(start(), segments=[3])
-    (data / "erased-sends").unlink()  # which that release does not write
-    erase(start())
-    assert start().add([[trip]])[0][0].erased == [0]
+    for name in "erased-sends", "erased-map":  # which that release does not write
+        (data / name).unlink()
+    if erases_again:
+        erase(start(), segments=[4])
+    erase(store := start())
+    if days_later is not None:
+        store = start(today=MORNING.date() + timedelta(days_later))
+    assert store.add([[trip]])[0][0].erased == [0]
+    later = replace(AFTERNOON, time=AFTERNOON.time + timedelta(days_later == 9))
+    assert store.add([[later, replace(trip, if_erased="store"), row(5)]])[0] == [Receipt(3, 0)]
+
+
+@pytest.mark.usefixtures("at_noon")
+def test_its_time_is_read_in_the_citys_zone(start, data):
+    def berlin(**more):
+        return start(zone=BERLIN, **more)
+
+    berlin().add([[AFTERNOON]])  # which is before noon by UTC
+    erase(berlin())
+    berlin(today=date(2027, 1, 14))
+    later = replace(AFTERNOON, time=MORNING.replace(hour=13), id="trip-3")
+    assert berlin().add([[AFTERNOON, later]])[0] == [Receipt(1, 1, known=[0], erased=[0])]
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -390,7 +390,9 @@ class Eraser:
         self._database.destroy()
         with suppress(StoreError):  # a disk that was full has the store's room now
             stored.erased_rows.keep_sends(b"".join(sends))
-        stored.erased_rows.date_sends(day)
+        given = datetime.fromtimestamp(wishes.emptied_at / 1e6, stored.table.zone)
+        stored.erased_rows.date_sends(datetime.combine(day, given.time()))
+        stored.erased_rows.note_day(stored.model.today)
         if not wishes.erased:
             self._controls.drop_fingerprints()
             stored.erased_rows.forget_rows()

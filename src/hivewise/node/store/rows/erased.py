@@ -13,15 +13,15 @@ Another map may also time more of it, so a ride that is erased whole leaves a ha
 
 An erase of everything removes those, but an app may still retry what it once sent. So a second
 file keeps one hash for each send and each ride. With an id, that hash has no road in it.
-A thief could try every time and road against those. So that erase names the file by its date, and
-it is emptied a week later. From then on the date alone keeps out what an app sends from before it.
+A thief could try every time and road against those. So that erase names the file by its time, and
+it is emptied a week later. From then on the time alone keeps out what an app sends from before it.
 """
 
 import os
 from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from datetime import date
+from datetime import date, datetime
 from functools import lru_cache
 from hashlib import blake2b
 from itertools import product
@@ -69,31 +69,35 @@ _Marks: TypeAlias = dict[bytes, bytearray]
 class ErasedRows:
     def __init__(self, folder: Path, secret: bytes) -> None:
         self._rows, self._sends = folder / "erased-rows", folder / "erased-sends"
-        self._former = FormerNames(folder)
+        self._former, self._unhashed = FormerNames(folder), folder / "erased-unhashed"
         self._keyed = blake2b(key=secret, digest_size=_MARK_BYTES, person=b"erased rows")
         self._marks: _Marks | None = None
         """Once an import has needed them."""
         self._horizon = 0.0
-        """An app's trips from before this day are left out."""
+        """An app's trips from before this `day_of` are left out."""
 
     def note_day(self, today: date) -> None:
         """Deletes the hashes that an erase of everything left a week ago."""
         self._horizon = 0.0
         with suppress(OSError, ValueError):  # tomorrow or the next start tries again
             for path in self._dated():
-                day, size = date.fromisoformat(path.name[-10:]), path.stat().st_size
-                if size and (today - day).days >= _RETRY_DAYS:
+                at, size = datetime.fromisoformat(path.name[10:27]), path.stat().st_size
+                if size and (today - at.date()).days >= _RETRY_DAYS:
                     os.truncate(path, size := 0)
                     self._marks = None
-                if not size and day <= today:  # a clock may have leapt ahead, and back
-                    self._horizon = min(day.toordinal() + 1, today.toordinal())
+                if not size and at.date() <= today:  # a clock may have leapt ahead, and back
+                    # With a clock that was behind, hashes stood for trips until that day's end.
+                    end = 0 if path.suffix else min(at.toordinal() + 1, today.toordinal())
+                    self._horizon = max(self._horizon, day_of(at), end)
 
     def _dated(self) -> list[Path]:
-        return sorted(self._sends.parent.glob("erased-on-????-??-??"))
+        return sorted(self._sends.parent.glob("erased-on-*"))
 
     def note_map(self, city: CityMap, frame: Frame) -> None:
         """At each start, in case that is the first since 0.8.0. Raises StoreError."""
-        if self._rows.exists():
+        if self._rows.exists() and not self._former.path.exists():
+            with explained(self._unhashed):
+                self._unhashed.touch(0o600)  # that release kept no hash of a send
             self._former.keep(city, frame)
 
     def keep(
@@ -223,12 +227,15 @@ class ErasedRows:
             self._rows.unlink(missing_ok=True)
             self._former.path.unlink(missing_ok=True)
 
-    def date_sends(self, today: date) -> None:
-        """At an erase of everything, so that `note_day` deletes them."""
-        self._marks = None
+    def date_sends(self, at: datetime) -> None:
+        """At an erase of everything, for `note_day`. With any unhashed, `at` counts at once."""
+        self._marks, dated = None, self._sends.with_name(f"erased-on-{at:%Y-%m-%dT%H%M%S}")
         with explained(self._sends):
             with suppress(OSError, StoreError):  # the erase goes ahead without them
-                self._append(self._sends.with_name(f"erased-on-{today}"), self._sends.read_bytes())
+                self._append(dated, self._sends.read_bytes())
+            with suppress(OSError):
+                self._unhashed.rename(dated.with_suffix(".unhashed"))
+                sync_folder(dated.parent)
             self._sends.unlink(missing_ok=True)
 
     def _loaded(self) -> _Marks:
