@@ -134,12 +134,31 @@ def test_but_new_trips_move_no_other_road():
     assert found
 
 
-@unless_spared("an import has only the last 16 roads judged again (653)")
-def test_so_are_those_that_come_after_many_roads_with_lights(struck):
+def imported(lights, jams):
+    """A road at a time, and those with lights first."""
     random, model = Random(1), Model(TODAY)
-    for road in range(100, 160 if struck else 110):
+    for road in range(1000, 1000 + lights):
         times = [(DAY - ago, 40 + 100 * (random.random() < 0.2) + ago % 3) for ago in range(60)]
         model.apply(model.learn([(context_of(road, SLOT), *trip) for trip in times], 1))
-    for road in range(60):
-        model.apply(model.learn(a_weekly_jam(road, range(60)), 1))
-    should(model.estimates[context_of(0, SLOT)].jam, "its first road is taken for a light")
+    for trips in jams:
+        model.apply(model.learn(trips, 1))
+    return model
+
+
+@pytest.mark.parametrize("lights", [10, 60])
+def test_so_are_those_that_come_after_many_roads_with_lights(lights):
+    model = imported(lights, [a_weekly_jam(road, range(60)) for road in range(60)])
+    assert all(model.estimates[context_of(road, SLOT)].jam for road in range(60))
+
+
+@unless_spared("an import judges its roads again only when its jams have doubled (653)")
+def test_and_so_is_a_road_that_the_jam_reaches_on_only_some_of_its_days(struck):
+    random, late = Random(2), 0
+    for share in (0.5, 0.6, 0.7) if struck else (1,):
+        jams = [
+            [(c, day, s if random.random() < share else 41) for c, day, s in trips]
+            for trips in (a_weekly_jam(road, range(60)) for road in range(60))
+        ]
+        at_midnight = imported(30, jams).review(TODAY + timedelta(1), 2)
+        late += sum(cell.jam for cell in at_midnight.cells.values())
+    should(not late, f"{late} wait for midnight")

@@ -135,7 +135,7 @@ class _Trace:
     def passing(self, run: Run, number: int, along: float) -> tuple[float, bool]:
         """When the rider left that pass, which ends so far along, and whether fixes show it."""
         road, onward = run.passes[number].road, run.passes[number + 1].road
-        place = bisect_right(run.anchors, along, key=_along)
+        place = bisect_right(run.anchors, along, key=itemgetter(1))
         if not 0 < place < len(run.anchors):
             return self.time_of(run.anchors[-1 if place else 0]), False
         (first, start), (last, end) = run.anchors[place - 1 : place + 1]
@@ -196,10 +196,6 @@ def _past(road: Road, onward: Road, points: list[Point]) -> list[float]:
     ahead = arriving / (abs(arriving) or 1) + leaving / (abs(leaving) or 1)
     ahead /= max(abs(ahead) ** 2 / 2, _SHARPEST)
     return [(x - road.end_x) * ahead.real + (y - road.end_y) * ahead.imag for x, y in points]
-
-
-def _along(anchor: tuple[int, float]) -> float:
-    return anchor[1]
 
 
 def _legs(

@@ -11,8 +11,6 @@ from collections.abc import Mapping
 from math import fsum, sqrt
 from typing import Final
 
-from msgspec.structs import replace
-
 from hivewise.model.cells import Cell, counted_in
 from hivewise.model.context import SLOT_MASK, Context
 from hivewise.model.history import one_a_day
@@ -20,7 +18,6 @@ from hivewise.model.history import one_a_day
 _PLAIN: Final = 3.5  # standard errors
 _SHARED: Final = 0.3  # how much likelier another road is to be slow when this one is
 _SHARED_PACE: Final = 0.4  # the same with no stops, as a correlation. A route allows for half of it
-_LATEST: Final = 16
 _TO_JUDGE: Final = 12  # days, of a road with no stops
 _MOST_DAYS: Final = 24
 _FURTHEST: Final = 3.0  # deviations, at which one trip counts
@@ -43,19 +40,22 @@ class Days:
 
     def __init__(self) -> None:
         self.sums: dict[int, tuple[int, float, float]] = {}
-        self.latest: tuple[Context, ...] = ()
-        """The last few to come. A jam's first roads have too few like them to be known by."""
+        self.imported = 0
+        """The jams that imports have shown among them."""
 
     def copy(self) -> "Days":
         copy = Days()
-        copy.sums, copy.latest = dict(self.sums), self.latest
+        copy.sums, copy.imported = dict(self.sums), self.imported
         return copy
 
-    def add(self, context: Context, cell: Cell, times: int = 1) -> dict[int, list[float]]:
+    def doubles(self) -> bool:
+        """Counts an imported jam. To judge all again at each would take the square of the work."""
+        self.imported += 1
+        return self.imported.bit_count() == 1
+
+    def add(self, cell: Cell, times: int = 1) -> dict[int, list[float]]:
         """-1 takes it out again. Returns what `is_jam` needs."""
         offs = _offs(cell)
-        if context not in self.latest:
-            self.latest = (context, *self.latest)[:_LATEST]
         for day, own in offs.items():
             (roads, total, squares), mean = self.sums.get(day, (0, 0.0, 0.0)), sum(own) / len(own)
             self.sums[day] = roads + times, total + times * mean, squares + times * mean * mean
@@ -92,19 +92,9 @@ def jammed(cells: Mapping[Context, Cell], slots: dict[int, Days]) -> set[Context
     found = set[Context]()
     for group, contexts in groups.items():
         days = slots.setdefault(group, Days())
-        offs = {context: days.add(context, cells[context]) for context in contexts}
+        offs = {context: days.add(cells[context]) for context in contexts}
         found.update(c for c in contexts if days.is_jam(offs[c], bool(cells[c].evidence.waits)))
     return found
-
-
-def found_late(cells: Mapping[Context, Cell], slots: dict[int, Days]) -> dict[Context, Cell]:
-    """Of cells that are among their groups' days already, those that now prove to be jams."""
-    return {
-        context: replace(cell, jam=True)
-        for context, cell in cells.items()
-        if not cell.jam and (days := slots.get(group_of(context, cell)))
-        if days.is_jam(_offs(cell), bool(cell.evidence.waits))
-    }
 
 
 def _offs(cell: Cell) -> dict[int, list[float]]:

@@ -40,7 +40,7 @@ from hivewise.model.context import SLOT_BITS, Context, is_coarse, split
 from hivewise.model.dates import in_lull
 from hivewise.model.estimate import Estimate, Figures, Turn, Weekdays
 from hivewise.model.history import CARRIED, TOLD, last_day, trips_of
-from hivewise.model.jams import Days, found_late, group_of, is_judged, jammed
+from hivewise.model.jams import Days, group_of, is_judged, jammed
 from hivewise.model.moments import evidence_of
 from hivewise.model.observation import Observation
 from hivewise.model.posterior import STEP, Evidence
@@ -184,10 +184,13 @@ class Model(Snapshot):
                 if new or before:
                     estimates[context] = new
         # Only an import does this. A new trip that moved other roads would link a phone's aliases.
-        jams = {group_of(c, x) for c, x in judged.items() if x.jam > self.cells.get(c, EMPTY).jam}
-        if jams and min([one[1] for one in samples]) < self.today.toordinal() - _IMPORTED_DAYS:
-            early = {c: self.cells.get(c) for n in jams for c in slots[n].latest if c not in cells}
-            cells |= (late := found_late(_judged(early, self.private, len(self.cells)), slots))
+        jams = [group_of(c, x) for c, x in judged.items() if x.jam > self.cells.get(c, EMPTY).jam]
+        is_import = jams and min([s[1] for s in samples]) < self.today.toordinal() - _IMPORTED_DAYS
+        # A jam's first roads had too few like them to be known by, so they are judged again.
+        if is_import and (due := {group for group in jams if slots[group].doubles()}):
+            every = {c: x for c, x in self.cells.items() if group_of(c, x) in due} | cells
+            again, _ = self.with_jams(every)
+            cells |= (late := {c: x for c, x in again.items() if x.jam > every[c].jam})
             estimates |= {c: self._estimate(c, cell, self.private) for c, cell in late.items()}
         version = version if estimates else self.version
         return Publication(
@@ -206,7 +209,7 @@ class Model(Snapshot):
         old = _judged({context: self.cells.get(context) for context in cells}, self.private, size)
         slots = self._days_of({group_of(*one) for one in (*new.items(), *old.items())})
         for context, cell in old.items():
-            slots[group_of(context, cell)].add(context, cell, -1)
+            slots[group_of(context, cell)].add(cell, -1)
         jams = jammed(new, slots)
         return {c: msgspec.structs.replace(cell, jam=c in jams) for c, cell in new.items()}, slots
 
@@ -341,7 +344,7 @@ class Model(Snapshot):
             self._slots |= {slot: Days() for slot in missing}
             near = {c: cell for c, cell in self.cells.items() if group_of(c, cell) in missing}
             for context, cell in _judged(near, self.private, 0).items():
-                self._slots[group_of(context, cell)].add(context, cell)
+                self._slots[group_of(context, cell)].add(cell)
         return {slot: self._slots[slot].copy() for slot in slots}
 
     def _cell_with(self, context: Context, trips: list[Newcomer]) -> Cell:
