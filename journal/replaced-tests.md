@@ -315,3 +315,13 @@ Every change since `6b7bccaa` was read, by a model that wrote none.
 `test_only_the_rider_s_own_questions_use_what_is_withheld` required that a stranger get no `nearby` for a withheld road. Since coarse answers, that failed for 17 secrets of 144.
 It now allows a class's pace if the rider shares three other roads of that zone. A second reader found the product right, and asked for the three.
 The test would not see the withheld road's trips enter a pace that other roads already give.
+
+## Erases of everything, and imported jams
+
+No second reader has checked these.
+
+| Test | What changed |
+| --- | --- |
+| `store/test_rows_like_erased_ones.py`, the two expected failures of 2282 | They pass, with the erase's clock set to noon, and also require that a later trip is stored. The store of 0.8.0 now lacks `erased-map` too, which that release does not write. |
+| The same file, what an erase leaves | It reads every file of that date, since a name now has the time too. |
+| `model/test_same_days.py`, 653 | The expected failure passes, and now asks it of all 60 roads. A narrower one takes its place. |

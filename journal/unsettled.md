@@ -16,7 +16,7 @@ A market day was the same until its fourth date. A change needs four dates befor
 
 At each step the device takes its last 20 dates that count, each by its median. The last two *stand out* if both lie a quarter from the others' median, on one side, and by two deviations.
 There must be seven others, of which at most a fifth are like them. If they are within a week of each other, `unsettled` has every day. Otherwise the same is asked of each weekday's last two dates.
-The keeper labels if a third of those heard name the question's day.
+The keeper labels if two of those heard, or a third of them, name the question's day.
 
 **Promise 3.** The mask moves only with a step, needs two dates, and says neither how far nor which way. A weekday's bit shows that the rider drove on two such days, which `weekdays` shows from three.
 
@@ -45,6 +45,25 @@ No time changes, and no answer is lost. An estimate is one byte longer. These ar
 | **Seven others, and the two within a week** | 0.54% | 0.21% | 0.53% |
 
 Aarhus's month has no holidays, and its labels fell on wrong answers little more often than chance would have it. So there they are a cost.
+
+## How many must say so
+
+At first it was a third of those heard. The table above hid what that costs, since all of a road's riders there make their steps on the same days.
+Here each has steps of their own, on 60 roads. The rule was chosen on seed 71, and these are of seed 2441. Each cell has the share that was over a fifth out with no label, on days 3, 4, 5 and 6.
+
+| Riders | Spread | From 120 s to | A third | **Two, or a third** | Any one | A third, with the bit sent between steps |
+| ---: | ---: | ---: | --- | --- | --- | --- |
+| 3 | 0.08 | 70 | 33, 3, 0, 0 | The same | The same | 0, 0, 0, 0 |
+| 6 | 0.08 | 70 | 42, 5, 0, 0 | The same | 13, 0, 0, 0 | 0, 0, 0, 0 |
+| 16 | 0.08 | 70 | 43, 0, 0, 0 | 0, 0, 0, 0 | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| 6, on four days in five | 0.2 | 70 | 88, 68, 62, 38 | The same | 60, 38, 22, 17 | 48, 45, 45, 47 |
+| 16, likewise | 0.2 | 70 | 100, 97, 82, 45 | 57, 25, 15, 7 | 25, 3, 5, 0 | 78, 65, 73, 50 |
+| 16, likewise | 0.12 | 170 | 100, 97, 83, 55 | 52, 10, 2, 2 | 23, 3, 0, 0 | 67, 47, 65, 52 |
+| *Labelled before the change, at worst* | | | 0 | 0 | 9.8% | 0.2% |
+| *Labelled in `rush-hour`* | | | 0.50% | 0.57% | 1.77% | |
+| *In Aarhus, dealt to 8 a road* | | | 0.32% | 0.32% | 0.43% | |
+
+On seed 71 the chosen rule labelled 0.8% before the change, at worst. A quarter, a fifth and an eighth of those heard each labelled more in `rush-hour`, and only an eighth gained as much among 16.
 
 ## What failed
 

@@ -5,6 +5,7 @@
 TRIPS is as for `bench.rides.predicting`, with a TAXI_ID. Four fifths are dealt to five boxes. With
 `--phones` each goes to its taxi's phone, with the usual defences, and the boxes only keep deposits.
 The other fifth are asked of a box, each as its longest row of timed legs. A fold is one process.
+With `--asked TRIPS` nothing is held out, and the trips of that second file are asked.
 """
 
 import argparse
@@ -56,7 +57,10 @@ async def play(options: argparse.Namespace, fold: int) -> list[tuple[Trip, float
         taxis = [row["TAXI_ID"] for row in csv.DictReader(file)]
     trips = [(taxi, fixes) for taxi, fixes in zip(taxis, trips, strict=True) if len(fixes) > 1]
     held_out, today = trips[fold::5], max(f[-1].time for _, f in trips).date() + dt.timedelta(1)
-    del trips[fold::5]
+    if options.asked:
+        held_out = [("", fixes) for fixes in read_trips(options.asked) if len(fixes) > 1]
+    else:
+        del trips[fold::5]
     async with AsyncExitStack() as stack:
         folder = Path(stack.enter_context(TemporaryDirectory()))
         roads = Roads(write_map(read_extract(options.extract), folder / "map"), "car")
@@ -109,9 +113,11 @@ def main() -> None:
     parser.add_argument("trips", type=Path)
     parser.add_argument("--zone", default="Europe/Lisbon")
     parser.add_argument("--phones", action="store_true")
+    parser.add_argument("--asked", type=Path)
     parser.add_argument("--folds", type=int, nargs="+", default=range(5))
     parser.add_argument("--processes", type=int, default=4)
     options, every = parser.parse_args(), []
+    options.folds = [0] if options.asked else options.folds
     with ProcessPoolExecutor(options.processes) as pool:
         played = pool.map(partial(play_apart, options), options.folds)
         for fold, found in zip(options.folds, played, strict=True):

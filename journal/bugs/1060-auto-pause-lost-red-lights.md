@@ -16,6 +16,17 @@
 The second stopped at steps of 100 m, which left such a recorder's routes 16% too quick. It also gave every wait to the step's first junction, so with a fix every 50 m a short road's light slowed the road before it.
 The third took any recorder's usual step. An independent test then put half of a tunnel's jam on the road before, with a fix every 30 s, and passed a steady tracker for one that writes by distance. So a recorder that goes by the clock, and pauses at unmarked lights, still loses waits in steps of over 100 m.
 
+**On real trips** what is left is small. Porto's 976 taxi trips have a fix every 15 s, and 50,902 timed legs. Each fix within 10 m of the last one kept was taken out, as such a recorder would.
+*Pace* is the timed legs' time over their free-flow time, against that of the whole traces.
+
+| The longest step that may hold a wait at unmarked lights | Timed legs | Pace | Over 50% from the whole trace's time |
+| --- | ---: | ---: | ---: |
+| 100 m, as shipped | 50,874 | 1.002 | 3.75% |
+| 200 m | 50,988 | 1.007 | 3.89% |
+| Any usual step | 51,044 | 1.006 | 3.89% |
+
+So the limit costs 0.3% of the legs there, and routes do not come out too quick. It stays, for the tunnels.
+
 Judging evenness by the shortest step let one extra fix spoil a whole trace. It goes by the tenth percentile again.
 
 **Test.** `tests/rides/test_matching.py`. The rest is expected to fail in `tests/known/test_wrong_matches.py`.

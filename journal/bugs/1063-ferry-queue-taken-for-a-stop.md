@@ -14,6 +14,10 @@
 No rule can part those: a car that is parked there and one that waits there give the same fixes on the same map, and only one of them is travel time. Dropping both is the old bug, which took the long waits of every rider.
 A wait that is further back, and is followed by a quick drive to the ramp, is dropped as before.
 
+**The proof, exactly.** Take any ride whose fixes stand still on the road, within those distances and times, and then go on over the crossing or onto the ferry. In one city the barrier was down or the ferry was away. In another the driver chose to stop.
+The map has no timetable, so the matcher's input is the same, and so is the leg that it gives. If that leg has the wait, the second city's is wrong. If it lacks the wait, the first city's is wrong. If it is untimed, the first city's road is known only by its trips with no long wait, and is too quick.
+This is about one ride. It does not show that many riders' stops at one moment could not tell a barrier from parking, but promise 3 lets no trip's time leave a phone.
+
 **What failed.** The first rule took any stop near the quay that ended within the hour. An independent test made a ferry take four hours with a morning at work.
 The second only asked that the rider had not turned round. Then 45 minutes parked on the way made a ferry of 375 s take 3,070 s.
 

@@ -21,4 +21,18 @@ No message has a new field. A piece costs up to eight entries where it had none.
 **What is left.** The pieces have no `now` in an hour and weather that the box has not timed on two days, or in which a day of the week has its own figures. Nor does a mild jam show through a volunteer of 0.8.0.
 With no usual time, the keeper of one piece has the same figures from a jam as from an ordinary day on which the other piece takes most of the time.
 
+**Proof, for an hour with no usual time.** A road is split into halves, and its sensor reads 100 s. The box has no trip of this hour, and riders say that the first half takes 20 s.
+In one city the second half usually takes 80 s, and all is as usual. In another it usually takes 20 s, and a jam has made each half take 50 s. If nobody has timed the second half, every device holds the same in both.
+So the first half's `now` is the same in both, and is wrong in one. This does not cover a road all of whose pieces riders have timed, where a route could add them up.
+
+**An attempt at days of the week,** on the real model with no network. Wednesday takes 1.5 times as long, and the box has learned that. Each cell is the piece's mean error on a Wednesday, over 100 draws.
+
+| The percentage is of | Riders know Wednesdays: it is quiet, usual, jammed | They drive only on other days |
+| --- | --- | --- |
+| None is sent, as shipped | +50%, 0, -29% | 0, -33%, -52% |
+| The box's time for that day | 0, 0, 0 | -33%, -33%, -33% |
+| Its time for other days | +50%, +50%, +50% | 0, 0, 0 |
+
+The box cannot know which days the riders know. The second row is better on the whole, but makes a right time wrong and calls it `now`, so it is not shipped.
+
 **Test.** `tests/now/test_levels.py::test_it_follows_roads_that_are_split_or_joined`. What is left is expected to fail in the test after it.

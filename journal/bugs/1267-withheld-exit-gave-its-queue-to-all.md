@@ -14,4 +14,8 @@
 
 **What failed.** Naming it on every road would have shown that for all of a phone's hidden ends. At first a route had no label if others with no exit were left, so three old trips overruled the queue on the riders' own turn.
 
-**Test.** `tests/model/test_turns.py::test_a_queue_for_a_withheld_road_is_not_taken_for_another_turns`. That route is expected to fail in `tests/known/test_model_limits.py`.
+**Proof of what is left.** A road has two exits, L and R. Some riders take 200 s on it, and others, who name no exit, take 40 s. In one city the slow riders queue for L and withhold it. In another they queue for R and withhold that.
+Promise 3 lets no answer show which road a rider withholds, so the answers are the same in both. A route into L truly takes 200 s in the first and 40 s in the second. No time is within a factor of two of both, so only a label can serve, and it has one.
+This does not cover a road where other riders have named every exit but one. A keeper could then guess the withheld one, but its reply would tell every reader where those riders go.
+
+**Test.** `tests/model/test_turns.py::test_a_queue_for_a_withheld_road_is_not_taken_for_another_turns`, which also compares the two cities' answers. That route is expected to fail in `tests/known/test_model_limits.py`.

@@ -35,6 +35,16 @@ A narrower erase, a private area, `share=False` and a suspension still miss the 
 Riders give those controls daily, and a sweep at each would leave up to 160,000 withdrawals on a map of 20,000 zones.
 The step also misses an erase within 4 s of the image, two starts whose times since the image differ by under 0.4%, and half of the cases in which the image's row had no receipt.
 
+**A sweep at every withdrawal** was tried in the story of the expected failure, among three boxes. It mends that story. The bytes are those of the phone's messages, both ways, until the receipt.
+
+| Zones on the map | One road is withdrawn | With the sweep |
+| ---: | --- | --- |
+| 64 | 104 bytes, 0.2 s | 5,400 bytes, 0.2 s |
+| 2,025 | 104 bytes, 0.2 s | 175,000 bytes, 1.1 s |
+
+That would be 1.7 MB on a map of 20,000 zones, in each run of each phone that gives any control. Each such receipt would also wait for every zone's keepers. It is not shipped, since only a phone whose image was rolled back gains by it.
+A cheaper design was not built: each deposit in a new zone also sends a record to one fixed zone, where the next start would meet it. That zone's keepers would see when the rider's journeys reach new places.
+
 **Why a phone cannot do better after a lease.** Take two pasts from one image. In the first the phone is switched off. In the second it runs, erases a road, gets its receipt, and has the image put back.
 In both it starts more than a lease later. Its disk and clock are then the same in both. So are the keepers: promise 3 has them delete withdrawn and lapsed figures, and store no phone's name, and the last record lapsed within the lease.
 So the phone gets the same packets, and acts alike. If it shares, the second past shows erased trips. If it does not, every phone that sleeps for three days stops sharing until its rider acts, though the contract has its deposits return when it next runs.

@@ -841,12 +841,12 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2121](2121-first-dates-of-a-change.md) | The first days of a change get the earlier time with no label | limit |
 | [2122](2122-old-phone-on-a-market-day.md) | A phone of 0.8.0 gave the usual days' time on a market day | fixed |
 | [2123](2123-batches-that-are-on-time.md) | Batches of fixes gave wrong times even when they came on time | fixed |
-| [2160](2160-later-dates-of-a-change.md) | A change can have no label after its second date | open |
+| [2160](2160-later-dates-of-a-change.md) | A change can have no label after its second date | partly fixed |
 | [2180](2180-route-floods-a-slow-link.md) | A route flooded a slow link | fixed |
 | [2240](2240-lost-request-for-a-list.md) | A lost request for a new list holds up receipts for 4 s | fixed |
 | [2280](2280-sync-misses-its-own-check-in.md) | `sync` used its whole budget and was not done, though it had every receipt | fixed |
 | [2281](2281-everything-erased-by-a-wrong-clock.md) | Erased trips were stored again once a wrong clock was put right | fixed |
-| [2282](2282-resent-with-no-hash-and-no-date.md) | A trip that has no hash is stored again before the erase's date counts | open |
+| [2282](2282-resent-with-no-hash-and-no-date.md) | A trip that has no hash is stored again before the erase's date counts | fixed |
 | [2300](2300-a-lost-greeting-between-boxes.md) | Two boxes were long without a link when one's greeting was lost | fixed |
 | [2301](2301-many-keepers-back-for-a-moment.md) | Receipts were late when many boxes came back for a moment | fixed |
 | [2302](2302-an-opinion-that-only-the-asker-reaches.md) | A consensus lacks a live expert that the asker reaches, but the keeper does not | open |

@@ -244,12 +244,13 @@ async def test_so_is_one_that_reaches_further_or_that_one_device_met(by_turn, is
 
 
 async def test_a_queue_for_a_withheld_road_is_not_taken_for_another_turns():
-    def rider(ways):
-        model = Model.from_history(samples(ways), TODAY, roads=ROADS, private=LEFT.__eq__)
+    def rider(ways, withheld=LEFT):
+        model = Model.from_history(samples(ways), TODAY, roads=ROADS, private=withheld.__eq__)
         return model.estimates[CONTEXT]
 
     assert rider({LEFT: trips(24, 60)}) == rider({None: trips(24, 60)})
     queueing = rider({LEFT: trips(24, 200)})
+    assert queueing == rider({AHEAD: trips(24, 200)}, AHEAD)
     assert queueing.turns == (Turn(ROAD),) and (await route_by(AHEAD, queueing)).degraded
     trip = await route_by(AHEAD, queueing, queueing, commuted(trips(6, 40)))
     assert trip.legs[0].seconds == pytest.approx(40, rel=0.1) and trip.degraded

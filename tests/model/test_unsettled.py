@@ -1,12 +1,14 @@
 """A road whose latest dates contradict its figures is labelled, as soon as promise 3 allows."""
 
+from datetime import date
 from math import log
 from random import Random
 from statistics import fmean
 
 import pytest
 
-from bench.model.dates import MONDAY, WORKING_DAYS, lived
+from bench.model.dates import MONDAY, WORKING_DAYS, asked, lived
+from hivewise.model.publishing import Model
 from hivewise.model.unsettled import unsettled_days
 from tests.known.issues import should, unless_spared
 
@@ -24,6 +26,20 @@ def test_a_change_is_labelled_from_the_first_step_with_two_of_its_dates(since_s,
     """A third of the roads make a step on each day."""
     wrong = share_wrong(lambda n: 120 if n < 30 else since_s, range(30, 40), riders)
     assert wrong == pytest.approx([1, 1, 2 / 3, 1 / 3, *[0] * 6])
+
+
+@pytest.mark.parametrize(("stepped", "is_labelled"), [(0, False), (1, False), (2, True), (5, True)])
+def test_two_of_a_crowd_who_have_seen_a_change_are_enough(stepped, is_labelled):
+    """The others have seen it too, but its two trips wait for a third."""
+    today, models = WORKING_DAYS[32], []
+    for rider in range(16):
+        model, random = Model(date.fromordinal(today)), Random(rider)
+        for n in range(2 * (rider < stepped), 32):
+            seconds = (120 if n < 30 else 70) * random.lognormvariate(0, 0.05)
+            model.apply(model.learn([(0, WORKING_DAYS[n], seconds)], n + 1))
+        models.append(model)
+    assert sum(bool(model.estimates[0].unsettled) for model in models) == stepped
+    assert asked(models, 0, today).disputed == is_labelled
 
 
 @unless_spared("a device tells of a change only with a step of three trips (2160)")

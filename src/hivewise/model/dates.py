@@ -39,7 +39,8 @@ def judge_on(
     _allow_for_lull(verdict, estimates)
     asked = bit or EVERY_DAY
     unsettled = sum([estimates[n].unsettled & asked == asked for n in verdict.behind])
-    is_unsettled = unsettled >= _WITNESSES * len(verdict.behind)
+    # Two are enough among many, since most who have seen the change still wait for a step.
+    is_unsettled = unsettled >= min(_WITNESSES * len(verdict.behind), 2)
     if is_unsettled or _rests_on_a_guess(estimates[verdict.winners[0]], estimates):
         verdict.disputed = True
     return verdict
