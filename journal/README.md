@@ -110,7 +110,8 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [keys](keys.md) | Slots for trams and coarse answers | |
 | [coarse](coarse.md) | A road at any hour, a class of road, and a box's pace by the hour | |
 | [news](news.md) | Three newer riders against a road's veterans | |
-| [now](now.md) | A road's present time, from fog boxes | |
+| [now](now.md) | A road's present time, from fog boxes, buses and vehicles' units | |
+| [notices](notices.md) | Closed and slow roads, as one record for each | |
 | [recency](recency.md) | Who is newer, and one judge of it | |
 | **Privacy** | | |
 | [publishing](publishing.md) | Publishing without giving away a trip | |

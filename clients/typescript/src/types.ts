@@ -45,7 +45,7 @@ export interface Notice {
   closed: boolean;
   /** So many times its usual time, or null if it is closed. */
   factor: number | null;
-  /** ISO 8601, with the city's offset. */
+  /** A date and time on the city's clock, as `enters` is. */
   until: string;
   modes: Mode[];
   node: string;

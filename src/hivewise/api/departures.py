@@ -85,6 +85,7 @@ class _Walked:
         self.own, self.other, self.free_s = own, other, road.share * road.free_s
         times = between(own, other, span.weight(second))
         self.now_factor = now_factor(times, reply.now, ahead_s)
+        notice = None if notice is None else holding(notice, span.clock(second))
         self.is_closed = notice is not None and notice.closed
         if notice is not None and notice.factor is not None:  # `now` may be timing the same delay
             self.now_factor = max(self.now_factor, notice.factor)
@@ -96,8 +97,7 @@ class _Walked:
 class Departure:
     def __init__(self, heard: Heard, hours: Hours, present_s: float) -> None:
         self._heard, self._hours = heard, hours
-        self._start_s = hours.start.timestamp()
-        self._ahead_s = self._start_s - present_s
+        self._ahead_s = hours.start.timestamp() - present_s
         self.legs: list[_Walked] = []
         """Those that had their replies at the last `walk`."""
 
@@ -141,8 +141,7 @@ class Departure:
             else:
                 own = heard.times(road, span.slot, reply, known[place])
                 other = heard.times(road, span.other_slot, others, known[place])
-                notice = holding(reply.notice or others.notice, self._start_s + after_s)
-                ahead_s = self._ahead_s + after_s
+                notice, ahead_s = reply.notice or others.notice, self._ahead_s + after_s
                 leg = _Walked(road, span, second, reply, own, other, ahead_s, notice)
                 self.legs.append(leg)
                 after_s += leg.times.with_delay_s

@@ -99,7 +99,7 @@ def now_of(now: Timing) -> Now:
 def notice_of(told: notices.Notice, segment: int | None, clock: dt.tzinfo) -> Notice:
     """`segment` is the apps' id for its road."""
     modes = [mode for place, mode in enumerate(MODES) if told.modes >> place & 1]
-    until = dt.datetime.fromtimestamp(told.until, clock)
+    until = dt.datetime.fromtimestamp(told.until, clock).replace(tzinfo=None)
     return Notice(segment, not told.factor, told.factor or None, until, modes, told.node)
 
 

@@ -21,9 +21,9 @@ def is_at_hand(date: dt.date | None, hour: int, present: dt.datetime) -> bool:
     return -3600 - LASTS_S < (start - present.replace(tzinfo=None)).total_seconds() < AHEAD_S
 
 
-def holding(notice: Notice | None, unix_s: float) -> Notice | None:
+def holding(notice: Notice | None, clock: dt.datetime) -> Notice | None:
     """The notice, unless it will have ended by then. The asker's own clock plays no part."""
-    return notice if notice is not None and unix_s < notice.until.timestamp() else None
+    return notice if notice is not None and clock < notice.until else None
 
 
 def now_factor(times: Times, now: Now | None, ahead_s: float) -> float:

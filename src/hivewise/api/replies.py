@@ -101,7 +101,7 @@ class Now(msgspec.Struct, frozen=True, gc=False):
 
 
 class Notice(msgspec.Struct, frozen=True, gc=False):
-    """The operator's word, given at the box `node`, on a road for these `modes` until that time.
+    """The operator's word, given at the box `node`, on a road for these `modes`, by the city's clock.
 
     It is `closed`, or takes `factor` times its usual time. A reply's own times stay the usual ones.
     `segment` is None if this node's map has no id for the road.

@@ -11,7 +11,7 @@ PATIENCE_S: Final = 20.0
 _LAST_UNIX_S: Final = 1 << 37
 
 
-class Notice(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class RoadNotice(msgspec.Struct, frozen=True, array_like=True, gc=False):
     segment: int
     factor: Annotated[float, msgspec.Meta(ge=0, le=MOST_FACTOR)]
     """What the road's usual time is multiplied by, or 0 if it is closed."""
@@ -21,3 +21,6 @@ class Notice(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The Unix time that the operator named, for apps. Keepers end it by a duration instead."""
     node: str
     """The box at which it was given."""
+
+
+Notice = RoadNotice

@@ -54,7 +54,7 @@ async def speeds_of(desk: Desk, wanted: SpeedsWanted) -> Speeds:
         times = times_of(road, slot, reply, known, True)
         if (reply.outcome == "answer" or reply.reason in _NOT_KNOWN) and _mean_s(times):
             nodes, kmh = city.lines[road.segment].real_nodes(), 3.6 * road.length_m / _mean_s(times)
-            if notice := holding(reply.notice, desk.calendar.unix_s(when)):
+            if notice := holding(reply.notice, when):
                 kmh = kmh / notice.factor if notice.factor else 0.0
             speeds.append(Speed(nodes, kmh, reply.degraded is not False, times.rests_on, notice))
         else:
