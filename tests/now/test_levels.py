@@ -23,7 +23,7 @@ from hivewise.maps.building import build_after, match_roads
 from hivewise.model.citymap import CityMap
 from hivewise.model.consensus import weigh
 from hivewise.model.context import context_of, slot_of
-from hivewise.model.now import LASTS_S, factor_over, of_all, with_vehicles
+from hivewise.model.now import BUS_LASTS_S, LASTS_S, factor_over, of_all, with_buses, with_vehicles
 from hivewise.model.now import Now as Timed
 from hivewise.model.publishing import Model
 from hivewise.node.ids import AppIds
@@ -38,6 +38,7 @@ from tests.store.winding import drawn
 
 NOON = dt.datetime(2027, 1, 4, 12)
 NOON_S = NOON.replace(tzinfo=dt.UTC).timestamp()
+BY_BUS = messages.Question(1, 0, 1, 0, 7, slot_of("weekday", 12, "clear", "bus"), 8, 0)
 
 
 def said(times_s, gap_s=10, seed=1):
@@ -80,18 +81,47 @@ def test_a_reader_who_knows_every_other_vehicle_is_still_left_with_a_wide_range(
         assert log(max(fit) / min(fit)) > 0.11
 
 
+def said_of_buses(times_s, gap_s=600, seed=1):
+    level, waiting, every, values, random = {}, [], [], [], Random(seed)
+    for n, seconds in enumerate(times_s):
+        every.append(one := (n * gap_s, seconds, None))
+        level, waiting = with_buses(level, [*waiting, one], every[-3:], n * gap_s, random)
+        values.append(of_all(level, n * gap_s))
+    return [now and now.seconds for now in values]
+
+
+@pytest.mark.parametrize("before", range(9))
+@pytest.mark.parametrize("gap_s", [60, 300, 600, 900])
+def test_three_slow_buses_show_whatever_came_before(before, gap_s):
+    for seed in range(100):
+        times_s = said_of_buses([50] * before + [150] * 3, gap_s, seed)
+        assert times_s[-1] == pytest.approx(150, rel=0.1)
+
+
+def test_no_one_buss_wait_shows_nor_do_two_buses_give_a_time():
+    assert said_of_buses([50, 150]) + said_of_buses([50] * 9, BUS_LASTS_S / 2) == [None] * 11
+    for place in range(9):
+        slow, parked = ([50] * place + [wait_s] + [50] * 9 for wait_s in (65, 900))
+        assert said_of_buses(slow) == said_of_buses(parked)
+
+
 def most_within_15_percent(logs):
     """Of the one best guess."""
     logs = sorted(logs)
     return max(bisect(logs, low + 0.3) - place for place, low in enumerate(logs))
 
 
-def test_that_reader_times_the_last_of_ordinary_traffic_at_under_twice_chance():
+@pytest.mark.parametrize(
+    ("rule", "usual", "slow"),
+    [(said, 7, 0), (said_of_buses, 2, 0), (said_of_buses, 5, 0), (said_of_buses, 4, 2)],
+)
+def test_that_reader_times_the_last_vehicle_at_under_twice_chance(rule, usual, slow):
     random, spread, blind, read = Random(1), 0.3, 0, 0
     for _ in range(8):
-        others, by_now = [random.lognormvariate(4, spread) for _ in range(7)], defaultdict(list)
-        for last in (lasts := [random.gauss(4, spread) for _ in range(600)]):
-            by_now[said([*others, exp(last)], seed=random.random())[-1]].append(last)
+        means, by_now = [4] * usual + [5.1] * slow, defaultdict(list)
+        others = [random.lognormvariate(mean, spread) for mean in means]
+        for last in (lasts := [random.gauss(means[-1], spread) for _ in range(600)]):
+            by_now[rule([*others, exp(last)], seed=random.random())[-1]].append(last)
         blind += most_within_15_percent(lasts)
         read += sum(map(most_within_15_percent, by_now.values()))
     assert read < 2 * blind
@@ -120,6 +150,17 @@ def test_only_new_vehicles_that_have_just_passed_count(box):
     box.add([vehicles(1, ago_s=1200), vehicles(2, ago_s=-600), paused, vehicles(4, count=3), bikes])
     box.add([vehicles(4, count=3), vehicles(6, ago_s=0), vehicles(7)])
     assert timed(box) == {(5, 2): 200, (6, 0): 200, (7, 0): 200}
+
+
+def test_a_box_gives_three_buses_time_for_longer_than_other_vehicles(box, monkeypatch):
+    for ago_s, seconds in (2000, 66.0), (1900, 200.0), (1000, 200.0), (200, 200.0):
+        (one,) = vehicles(ago_s=ago_s, count=1)
+        box.add([[replace(one, seconds=seconds, mode=m, id=None) for m in ("bus", "car")]])
+    assert timed(box) == {(7, 1): 200}
+    for more_s, lasts in (1800, True), (300, False):
+        monkeypatch.setattr(timing, "uptime_s", partial(float, timing.uptime_s() + more_s))
+        said = newest([Told("box", 0, box.timed())], BY_BUS, messages.Reply(1), 0)
+        assert bool(said) == lasts
 
 
 def test_it_ages_by_a_clock_that_nobody_can_set(box, monkeypatch):

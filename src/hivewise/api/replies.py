@@ -101,10 +101,10 @@ class Now(msgspec.Struct, frozen=True, gc=False):
 
 
 class Notice(msgspec.Struct, frozen=True, gc=False):
-    """The operator's word, given at the box `node`, on a road for these `modes`, by the city's clock.
+    """The operator's word, given at the box `node`, on a road for these `modes`.
 
     It is `closed`, or takes `factor` times its usual time. A reply's own times stay the usual ones.
-    `segment` is None if this node's map has no id for the road.
+    `until` is on the city's clock. `segment` is None if this node's map has no id for the road.
     """
 
     segment: int | None

@@ -2,6 +2,7 @@
 
 Each vehicle joins one batch, with others that took its exit, and a batch gives one rounded *level*.
 All that is published comes from the levels, so comparing any two values shows no more than those.
+A bus may join a second batch, if it is among three slow ones in a row.
 A level has secret noise, or a reader who knew the batch's other vehicles could time the last.
 journal/now.md has the measurements behind the constants.
 """
@@ -14,6 +15,7 @@ from typing import Annotated, Final
 
 import msgspec
 
+from hivewise.model.context import MODES
 from hivewise.model.estimate import Consensus, Estimate
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 from hivewise.model.posterior import STEP
@@ -21,6 +23,8 @@ from hivewise.model.stops import log_mean_s
 
 LASTS_S: Final = 900.0
 """A vehicle that left the road longer ago starts nothing, and a road this quiet has no `now`."""
+BUS_LASTS_S: Final = 2100.0
+"""The same for buses, which are few: half an hour, and some minutes for their times to come in."""
 AHEAD_S: Final = 1800.0
 """It says nothing of a leg that begins later than this."""
 STALE_S: Final = 150.0
@@ -66,9 +70,10 @@ class Level(msgspec.Struct, frozen=True, gc=False):
     at: float
     is_mixed: bool = False
     """It is of one batch, whose vehicles differ as those before and in a jam do."""
+    lasts_s: float = LASTS_S
 
     def as_of(self, at: float) -> Now | None:
-        if at >= self.at + LASTS_S:
+        if at >= self.at + self.lasts_s:
             return None
         seconds = float(f"{exp(self.log_s):.3g}")
         return Now(seconds, round(self.vehicles), int(1000 * max(at - self.at, 0.0)))
@@ -78,27 +83,49 @@ Levels = dict[int | None, Level]
 """One road's, by exit."""
 
 
+def lasts_s_of(mode: int) -> float:
+    return BUS_LASTS_S if MODES[mode] == "bus" else LASTS_S
+
+
 def with_vehicles(
-    levels: Levels, waiting: list[Passing], at: float, random: Random
+    levels: Levels, waiting: list[Passing], at: float, random: Random, lasts_s: float = LASTS_S
 ) -> tuple[Levels, list[Passing]]:
     """The levels once these are in batches, and those of them that are too few for one."""
-    waiting = sorted([one for one in waiting if at < one[0] + LASTS_S], key=lambda one: one[0])
-    levels = {exit: level for exit, level in levels.items() if at < level.at + LASTS_S}
-    if len(waiting) < (STEP if levels else FIRST_BATCH):
+    waiting = sorted([one for one in waiting if at < one[0] + lasts_s], key=lambda one: one[0])
+    levels = {exit: level for exit, level in levels.items() if at < level.at + lasts_s}
+    first = FIRST_BATCH if lasts_s == LASTS_S else STEP
+    if len(waiting) < (STEP if levels else first):
         return levels, waiting
     exits = [exit for exit, count in Counter([one[2] for one in waiting]).items() if count >= STEP]
-    if not exits and len(waiting) >= FIRST_BATCH:
+    if not exits and len(waiting) >= first:
         exits, waiting = [None], [(left_at, seconds, None) for left_at, seconds, _ in waiting]
     for exit in exits:
         start, own = 0, [one for one in waiting if one[2] == exit]
         for end in range(STEP + len(own) % STEP, len(own) + 1, STEP):
-            levels[exit], start = _with_batch(levels.get(exit), own[start:end], at, random), end
+            new, start = _with_batch(levels.get(exit), own[start:end], at, random), end
+            levels[exit] = msgspec.structs.replace(new, lasts_s=lasts_s)
     return levels, [one for one in waiting if one[2] not in exits]
+
+
+def with_buses(
+    levels: Levels, waiting: list[Passing], last: list[Passing], at: float, random: Random
+) -> tuple[Levels, list[Passing]]:
+    """The same, but a jam need not wait for a batch of its own, which may be half an hour away.
+
+    The `last` three make one at once if each is far slower than the level. So no one bus decides.
+    """
+    levels, waiting = with_vehicles(levels, waiting, at, random, BUS_LASTS_S)
+    if len(last) == STEP and at < last[0][0] + BUS_LASTS_S and levels:
+        level = levels.get(last[-1][2]) or max(levels.values(), key=lambda one: one.at)
+        if log(min([one[1] for one in last])) > level.log_s + _LEAP * (not level.is_mixed):
+            jam, waiting = with_vehicles({}, last, at, random, BUS_LASTS_S)
+            levels |= jam
+    return levels, waiting
 
 
 def of_all(levels: Levels, at: float) -> Now | None:
     """Whichever way the vehicles went."""
-    lasting = [level for level in levels.values() if at < level.at + LASTS_S]
+    lasting = [level for level in levels.values() if at < level.at + level.lasts_s]
     if not lasting:
         return None
     last = max(lasting, key=lambda level: level.at)
@@ -153,7 +180,7 @@ def _joined(before: Level, new: Level) -> Level:
     latest = max(new.at, before.at)
     old, added = (one.vehicles * exp((one.at - latest) / _FADE_S) for one in (before, new))
     log_s = (old * before.log_s + added * new.log_s) / (old + added)
-    return Level(log_s, min(old + added, _MOST_VEHICLES), latest)
+    return Level(log_s, min(old + added, _MOST_VEHICLES), latest, lasts_s=new.lasts_s)
 
 
 def factor_over(ratio: float, spread: float, vehicles: int, age_s: float, ahead_s: float) -> float:

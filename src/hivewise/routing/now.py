@@ -4,13 +4,15 @@ from collections.abc import Iterable
 from typing import Final
 
 from hivewise.model.context import SLOTS_A_MODE
-from hivewise.model.now import LASTS_S, STALE_S, Now, for_its_turn, from_percent
+from hivewise.model.now import STALE_S, Now, for_its_turn, from_percent, lasts_s_of
 from hivewise.routing.interface import Timed
 from hivewise.routing.messages import Question, Reply
-from hivewise.routing.params import OPINION_S
+from hivewise.routing.params import GRACE_S, OPINION_S
 
 STANDS_S: Final = OPINION_S - 1.0
 """A box's word is repeated for this long after it was asked, so an erase is in force in time."""
+UNIT_STANDS_S: Final = GRACE_S - STANDS_S - 0.5
+"""A vehicle's unit's word is passed on by its home for so long before that."""
 
 
 class Told:
@@ -32,11 +34,11 @@ def newest(words: Iterable[Told], question: Question, reply: Reply, now: float) 
     """
     segment, mode = question.segment, question.slot // SLOTS_A_MODE
     found = [
-        (Now(said.seconds, said.vehicles, age_ms, told.node, exit), kind < 0)
+        (Now(said.seconds, said.vehicles, age_ms, said.node or told.node, exit), kind < 0)
         for told in words
         for kind, exit in {(mode, question.exit), (mode, None), (~question.slot, None)}
         if (said := told.by_road.get((segment, kind, exit))) is not None and told.stands(now)
-        if (age_ms := said.age_ms + int(1000 * (now - told.asked_at))) < 1000 * LASTS_S
+        if (age_ms := said.age_ms + int(1000 * (now - told.asked_at))) < 1000 * lasts_s_of(mode)
     ]
     found.sort(key=lambda one: (one[1], one[0].age_ms + 1000 * STALE_S * (one[0].exit is None)))
     for one, is_percent in found:

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from datetime import timedelta
 from math import inf, log
+from operator import itemgetter
 from random import SystemRandom
 from typing import Final
 
@@ -19,16 +20,20 @@ from hivewise.model.confidence import significant
 from hivewise.model.context import MODES, SLOTS_A_MODE, WEATHERS, Mode, context_of, with_mode
 from hivewise.model.history import one_a_day
 from hivewise.model.now import (
+    BUS_LASTS_S,
     LASTS_S,
     STALE_S,
     Levels,
     Now,
     Passing,
     as_percent,
+    lasts_s_of,
     of_all,
+    with_buses,
     with_vehicles,
 )
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
+from hivewise.model.posterior import STEP
 from hivewise.model.publishing import Model
 from hivewise.node.store.learn.freshness import uptime_s
 from hivewise.node.store.rows.new_map import Road
@@ -69,6 +74,7 @@ class Timing:
         self._exits: dict[_Key, dict[int | None, int]] = {}
         """The ids of those that are on the map."""
         self._waiting: dict[_Key, list[Passing]] = {}
+        self._last: dict[_Key, list[Passing]] = {}
         self._rows: dict[_Key, tuple[int, float]] = {}
         """The first row that may count on each road, and when its last came."""
         self._sweep_at = 0.0
@@ -81,22 +87,25 @@ class Timing:
         at, touched = uptime_s(), set[_Key]()
         if at >= self._sweep_at:
             self._sweep_at = at + LASTS_S
-            self._drop([key for key, (_, last) in self._rows.items() if at >= last + LASTS_S])
+            self._drop([key for key, (_, last) in self._rows.items() if at >= last + BUS_LASTS_S])
         for trip, ago_s in _fresh(new, calendar):
             heirs = self._heirs_of(trip.road)
-            if (key := self._key(trip, mode)) and not all(private(one.segment) for one in heirs):
+            if (key := self._key(trip, mode)) and not all(private(heir.segment) for heir in heirs):
                 touched.add(key)
                 self._heirs[key] = heirs
                 slot = calendar.slot_at(trip.observation().wall_time, "clear")
                 self._slots[key] = with_mode(slot, MODES[key[1]])
                 way = self._way_of(key, trip)
                 self._roads[key] = trip.road
-                self._waiting.setdefault(key, []).append((at - ago_s, trip.seconds, way))
+                self._waiting.setdefault(key, []).append(one := (at - ago_s, trip.seconds, way))
+                self._last[key] = sorted([*self._last.get(key, ()), one], key=itemgetter(0))[-STEP:]
                 self._rows[key] = self._rows.get(key, (trip.number, at))[0], at
         for key in touched:
-            before = self._levels.get(key, {})
-            self._levels[key], self._waiting[key] = with_vehicles(
-                before, self._waiting[key], at, _SECRET
+            before = self._levels.get(key, {}), self._waiting[key]
+            self._levels[key], self._waiting[key] = (
+                with_vehicles(*before, at, _SECRET)
+                if lasts_s_of(key[1]) == LASTS_S
+                else with_buses(*before, self._last[key], at, _SECRET)
             )
             self._exits[key] = self._exits_of(key)
 
@@ -140,6 +149,7 @@ class Timing:
         self._slots = {now: self._slots[was] for now, was in moved.items()}
         self._rows = {now: self._rows[was] for now, was in moved.items()}
         self._waiting = {now: self._waiting[was] for now, was in moved.items()}
+        self._last = {now: self._last[was] for now, was in moved.items()}
         self._levels = {now: self._levels[was] for now, was in moved.items() if was in self._levels}
         self._ways = {now: self._ways[was] for now, was in moved.items()}
         self._exits = {key: self._exits_of(key) for key in self._levels}
@@ -154,7 +164,7 @@ class Timing:
         for key in keys:
             del self._rows[key], self._waiting[key], self._roads[key], self._ways[key]
             self._levels.pop(key, None)
-            del self._heirs[key], self._slots[key]
+            del self._heirs[key], self._slots[key], self._last[key]
             self._exits.pop(key, None)
 
     def roads(self, private: Callable[[int], bool], model: Model | None = None) -> list[Timed]:
@@ -230,5 +240,5 @@ def _fresh(trips: Iterable[Trip], calendar: Calendar) -> Iterator[tuple[Trip, fl
     for trip in trips:
         if trip.time >= earliest and not trip.paused:
             began_ago_s = unix_s - calendar.unix_s(trip.observation().time)
-            if -_AHEAD_S <= began_ago_s < trip.seconds + LASTS_S:
+            if -_AHEAD_S <= began_ago_s < trip.seconds + BUS_LASTS_S:
                 yield trip, max(began_ago_s - trip.seconds, 0.0)
