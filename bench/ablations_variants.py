@@ -6,8 +6,8 @@ A patch holds for its whole process, so every run needs a fresh one, on the buil
 from dataclasses import dataclass
 from typing import Final
 
-from hivewise.routing.copies.hub import HubCopies
 from hivewise.routing.copies.recruiting import Recruiting
+from hivewise.routing.hub.answer.cache import Cache
 from hivewise.routing.hub.entry.home_advice import Advice
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.placement.next_hop import Ways
@@ -59,7 +59,7 @@ VARIANTS: Final[dict[str, tuple[Patch, ...]]] = {
     **{f"no-{lesson}": patches for lesson, patches in LESSONS.items()},
     "no-feedback": tuple(patch for patches in LESSONS.values() for patch in patches),
     "one-try": ((Budget, "earn", _nothing),),
-    "no-copies": ((HubCopies, "_borrow", _nothing), (Recruiting, "_appoint", _nothing)),
+    "no-copies": ((Cache, "keep_at_entry", _nothing), (Recruiting, "_appoint", _nothing)),
 }
 
 

@@ -62,7 +62,7 @@ FIELDS = {
     "Answer": "node version estimate outdated",
     "Attempt": "span_ms list_number number first_entry claims_phones",
     "Reply": "id load held_ms answer reason keeper reached age_ms deposited consensus best "
-    "edition nearby steps gap_ms digest items now expert home paces",
+    "edition nearby steps gap_ms digest items now expert home paces repeated_from",
     "Paces": "road road_trips kind kind_trips hour nearby_hour",
     "Consensus": "seconds low_s high_s experts stops crowded trips jam other_turn turns_s "
     "pace_spread divided",

@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.peer import Peer
-from tests.deposits.town import ROAD, Town
+from tests.deposits.town import REPEAT_S, ROAD, Town
 from tests.sim.town import any_seed
 
 
@@ -28,8 +28,10 @@ def test_a_box_and_a_sleeper_win_in_turn_by_confidence():
     for confidence, winner in (0.95, box), (0.6, "ann"):
         town.publish(box, {ROAD: confidence})
         town.until_receipt(box)
-        asked = town.ask("cat", ROAD)
-        assert (asked.node, asked.vouched, asked.outcome.consensus.experts) == (winner, True, 3)
+        at_once = town.ask(town.keepers()[0], ROAD)
+        town.run(REPEAT_S)
+        for asked in at_once, town.ask("cat", ROAD):
+            assert (asked.node, asked.vouched, asked.outcome.consensus.experts) == (winner, True, 3)
 
 
 def test_a_live_phone_that_sleeps_is_missed_until_it_wakes():

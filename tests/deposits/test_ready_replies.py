@@ -1,8 +1,11 @@
 """A ready reply counts as any other, and the simulator would notice a stale one."""
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise.model.context import SLOT_BITS
+from hivewise.routing.greetings import encode
+from hivewise.routing.messages import read
 from tests.deposits.test_routes import ROUTE, ask, said, town_with_route
 
 both_ways = pytest.mark.parametrize("together", [False, True])
@@ -38,8 +41,9 @@ def test_hits_count_as_visits_and_as_load(together):
 def test_the_simulator_stops_at_a_hit_that_consulting_would_not_give(together):
     town, keeper = warm_town()
     table = keeper.role.tables.kept(town.network.city.zone_of[ROUTE[5] >> SLOT_BITS])
-    table.reply_for(ROUTE[5]).reply.best += 1
-    with pytest.raises(AssertionError, match="was ready, but consulting gives"):
+    (cached,) = [one for key, one in table.replies.items() if key[0] == ROUTE[5]]
+    cached.body = encode(replace(read(cached.body), best=1))
+    with pytest.raises(AssertionError, match="was cached, but consulting gives"):
         ask_again(town, together)
 
 

@@ -9,7 +9,7 @@ from hivewise.lab.sim.story import Story, grid_city
 from hivewise.pki.identity import key_mark
 from hivewise.routing.peer import Peer
 from hivewise.routing.records import LIVE_S
-from tests.deposits.town import LEASE_S, ROAD, SPARE, Town
+from tests.deposits.town import LEASE_S, REPEAT_S, ROAD, SPARE, Town
 
 ANNS_FIGURE = struct.pack(">d", 0.8)
 
@@ -25,9 +25,12 @@ def test_an_erase_leaves_answers_pools_and_disks():
     assert ANNS_FIGURE in town.disks()
     assert town.says() == ("ann", None)
     erase(town)
-    asked = town.ask("cat", ROAD)
+    asked = town.ask(town.keepers()[0], ROAD)
     assert (asked.node, asked.vouched, asked.outcome.consensus.experts) == ("bob", True, 1)
     assert ANNS_FIGURE not in town.disks()
+    town.run(REPEAT_S)
+    asked = town.ask("cat", ROAD)
+    assert (asked.node, asked.vouched, asked.outcome.consensus.experts) == ("bob", True, 1)
 
 
 def test_offline_she_is_told_how_long_it_may_be_served_and_a_crash_does_not_lose_the_erase():

@@ -9,6 +9,8 @@ from hivewise.routing.peer import Peer
 from hivewise.routing.saved import RECORD, packed_in
 
 LEASE_S = 3 * 86_400.0
+REPEAT_S = 1.0
+"""For so long an entry may go on vouching for a reply that its keeper no longer gives."""
 ROAD, SPARE = Story.context(7), Story.context(100)
 
 

@@ -12,4 +12,4 @@ def test_an_answer_that_its_asker_will_label_is_not_counted_as_vouched_for():
     judged = Judged()
     for outdated in (False, True, True):
         judged.count(Stub(age_ms=0, reason="", answer=Stub(outdated=outdated)))
-    assert (judged.vouched, judged.degraded) == (1, 2)
+    assert (judged.counts["judged_vouched"], judged.counts["judged_degraded"]) == (1, 2)

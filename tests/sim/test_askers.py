@@ -62,14 +62,31 @@ def test_no_second_try_is_planned_just_after_a_hub_was_busy():
 def test_an_answer_that_is_worse_than_another_keeper_just_gave_is_labelled():
     town = Town(1)
     asking = asking_in(town)
-    assert asking.outcome(ROAD, 0, reply(0.9)).reason is None
-    assert asking.outcome(ROAD, 0, reply(0.5, "f1")).reason == "expert_lost"
+    assert asking.outcome(ROAD, 0, reply(0.9), town.now).reason is None
+    assert asking.outcome(ROAD, 0, reply(0.5, "f1"), town.now).reason == "expert_lost"
     town.run(TRUST_S + 1)
     town.status("cat")  # which brings its clock up to date
-    assert asking.outcome(ROAD, 0, reply(0.5, "f1")).reason is None
+    assert asking.outcome(ROAD, 0, reply(0.5, "f1"), town.now).reason is None
+
+
+def test_a_repeat_says_that_an_answer_has_fallen_only_if_it_is_surely_the_later_word():
+    town = Town(1)
+    town.status("cat")
+    asking, began, given = asking_in(town), town.now, reply(0.9)
+    clock = town.devices["cat"].agenda
+    assert asking.outcome(ROAD, 0, given, clock.now).reason is None
+
+    def repeated(keeper, after_s):
+        town.run(began + after_s - town.now)
+        town.status("cat")
+        repeat = replace(reply(0.5, "entry"), repeated_from=keeper)
+        return asking.outcome(ROAD, 0, repeat, clock.now).reason
+
+    assert repeated(given.keeper, 0.5) == repeated("another", 1.1) == "expert_lost"
+    assert repeated(given.keeper, 1.2) is None
 
 
 def test_figures_that_are_no_numbers_never_reach_the_app():
     asking, broken = asking_in(Town(1)), reply(0.9)
     broken.answer = replace(broken.answer, estimate=replace(broken.answer.estimate, seconds=nan))
-    assert asking.outcome(ROAD, 0, broken).answer is None
+    assert asking.outcome(ROAD, 0, broken, 0.0).answer is None

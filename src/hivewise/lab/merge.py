@@ -43,6 +43,7 @@ _NOTED: Final[dict[str, dict[str, type]]] = {
     "receipts.csv": {"zone": int, "sent_s": float, "until_s": float},
     "served.csv": {"id": int, "pooled": str},
     "served_coarse.csv": {"id": int, "pooled": str},
+    "repeats.csv": {"id": int, "earlier": int, "keeper": str},
     "renewals.csv": {"zone": int},
     "held.csv": {"zone": int, "contexts": int},
     "keepers.csv": {"zone": int, "devices": str},
@@ -274,6 +275,11 @@ def _read_notes(
         for name, columns in _NOTED.items()
     }
     acks = _spell_slots(noted["acks.csv"]).select("at_s", "device", "id", *_CONTEXT, "trip")
+    repeats = noted.pop("repeats.csv")
+    for name in "served.csv", "served_coarse.csv":  # a repeat pools what its keeper had pooled
+        made = noted[name].select("pooled", earlier="id", keeper="device")
+        again = repeats.join(made, on=["earlier", "keeper"], maintain_order="left_right")
+        noted[name] = pl.concat([noted[name], again.select(noted[name].columns)])
     served = noted["served.csv"].select("id", "device", "pooled")
     return noted | {"acks.csv": acks, "served.csv": served}
 
@@ -303,6 +309,9 @@ def _cells(note: Note, at_s: float, resolver: Resolver | None) -> tuple[str, lis
             return "served_coarse.csv" if note.are_coarse else "served.csv", [
                 (note.id, " ".join(models))
             ]
+        case records.Repeat():
+            keeper = resolver.device(note.keeper, note.zone) if resolver else note.keeper
+            return "repeats.csv", [(note.id, note.earlier, keeper)]
         case records.Renewal():
             return "renewals.csv", [(note.zone,)]
         case records.Held():

@@ -137,6 +137,9 @@ class Recorder(Observer):
         models = [(answer.node, answer.version) for answer in answers]
         self._write(records.Pooled(self._clock(), query_id, zone, models, True))
 
+    def repeated(self, query_id: int, zone: int, earlier: int, keeper: str) -> None:
+        self._write(records.Repeat(self._clock(), query_id, zone, earlier, keeper))
+
     def renews(self, zone: int) -> None:
         self._write(records.Renewal(self._clock(), zone))
 

@@ -142,6 +142,16 @@ class Pooled(msgspec.Struct, tag=True):
     are_coarse: bool = False
 
 
+class Repeat(msgspec.Struct, tag=True):
+    """An entry gave again the reply that a keeper had made for an `earlier` query."""
+
+    at_s: float
+    id: int
+    zone: int
+    earlier: int
+    keeper: str
+
+
 class Renewal(msgspec.Struct, tag=True):
     """A keeper asked a live expert, unprompted by any query."""
 
@@ -163,7 +173,7 @@ class Keepers(msgspec.Struct, tag=True):
 
 Note: TypeAlias = (
     Acknowledged | Erased | Snapshot | Opaque | Linked | Hub | Receipt | Pooled | Held | Keepers
-    | Renewal
+    | Renewal | Repeat
 )  # fmt: skip
 
 

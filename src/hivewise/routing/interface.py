@@ -164,6 +164,9 @@ class Observer:
     def paced(self, query_id: int, zone: int, answers: list[Answer]) -> None:
         """This hub pooled these coarse answers beside a refusal."""
 
+    def repeated(self, query_id: int, zone: int, earlier: int, keeper: str) -> None:
+        """This entry gave again the reply which that keeper had made for an earlier query."""
+
     def renews(self, zone: int) -> None:
         """This keeper asks a live expert for the sake of the copies that it lends."""
 

@@ -373,6 +373,8 @@ class Reply(Response, tag=69):
     paces: Paces | None = None
     """Beside a refusal."""
     notice: Notice | None = None
+    repeated_from: str = ""
+    """The keeper that made it, if `keeper` is an entry that is repeating it."""
 
     def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
         if self.answer is not None:
@@ -429,7 +431,7 @@ class Replies(Response, tag=75):
     reached: list[str] = []
     """Who received them all after the sender, and before those that each reply names."""
     unusual: list[Count] = []
-    """The places of those that an entry must read. It passes the others on as they are."""
+    """No longer sent."""
     gap_ms: Milliseconds = 0
     packed: bytes = b""
     """In place of `bodies`: that list, encoded and then deflated (RFC 1951)."""

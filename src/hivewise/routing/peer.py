@@ -312,7 +312,7 @@ class Peer:
         """A keeper knows phones only by their aliases."""
         if isinstance(self.role, Phone):
             return {}
-        self.role.tables.report_holdings()
+        self.role.cache.report_holdings()
         return self.role.tables.leaders()
 
     def status(self) -> Status:

@@ -45,6 +45,7 @@ class Legs:
         self._asking, self._first, self._done = asking, first, done
         self.all, self.deadline, zone_of = legs, deadline, host.city.zone_of
         self.zones = [zone_of[leg[0] >> SLOT_BITS] for leg in legs]
+        self._asked_at = host.agenda.now
         self.judge: Callable[[Reply], None] | None = None
         """Adds the asker's own label to each reply."""
         if (observer := host.observer) is not None:
@@ -70,7 +71,8 @@ class Legs:
     def end(self, place: int, reply: Reply) -> None:
         if (judge := self.judge) is not None:
             judge(reply)
-        self._done(place, self._asking.outcome(self.all[place][0], self.zones[place], reply))
+        context, zone = self.all[place][0], self.zones[place]
+        self._done(place, self._asking.outcome(context, zone, reply, self._asked_at))
 
     def refuse(self, places: Iterable[int], reason: str) -> None:
         for place in places:

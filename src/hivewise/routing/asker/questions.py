@@ -6,7 +6,7 @@ from typing import Final, cast
 from hivewise.model.context import SLOTS, Context, split, zone_for
 from hivewise.routing.interface import Answer, Host, Outcome, Reason, Step
 from hivewise.routing.messages import LEVEL, Question, Reply
-from hivewise.routing.params import TRUST_S
+from hivewise.routing.params import LEASE_S, TRUST_S
 from hivewise.routing.records import confidence_of, is_near, is_sound, register_of
 from hivewise.routing.rpc.calls import refusal
 from hivewise.routing.rpc.claims import TAKEN
@@ -68,7 +68,7 @@ class Asking:
         question.edition, question.exit, question.explain = host.city.edition, exit, explain
         return question
 
-    def outcome(self, context: Context, zone: int, reply: Reply) -> Outcome:
+    def outcome(self, context: Context, zone: int, reply: Reply, asked_at: float) -> Outcome:
         if reply.answer is not None and not is_sound(reply.answer):
             reply = refusal("no_route")
         if reply.reason == TAKEN or not reply.reason.isprintable():
@@ -85,12 +85,13 @@ class Asking:
             label(reply)
         if reply.answer is not None and reply.answer.outdated:
             label(reply)
-        self._hold_to_earlier(context, reply)
+        self._hold_to_earlier(context, reply, asked_at)
         return self._outcome(reply, self._expert.name_in(zone))
 
-    def _hold_to_earlier(self, context: Context, reply: Reply) -> None:
+    def _hold_to_earlier(self, context: Context, reply: Reply, asked_at: float) -> None:
         """A better answer that the app has just had may have no receipt, so that this keeper lacks
-        it. Only the keeper that gave it can say that it has fallen since.
+        it. Only the keeper that gave it can say that it has fallen since, and an entry's repeat
+        of its word may be the older of the two.
         """
         now, confidence = self._host.agenda.now, confidence_of(reply.answer)
         if now >= self._sweep_at:
@@ -101,15 +102,21 @@ class Asking:
                 if any(now < at + TRUST_S for _, at in given.values())
             }
         given = self._given.setdefault(context, {})
-        if reply.reason in ("", "unknown"):
-            given.pop(reply.keeper, None)
+        source = reply.repeated_from or reply.keeper
+        may_be_older = bool(reply.repeated_from) and source in given
+        may_be_older = may_be_older and asked_at < given[source][1] + LEASE_S
+        if reply.reason in ("", "unknown") and not may_be_older:
+            given.pop(source, None)
         for keeper, (earlier, at) in list(given.items()):
             if now >= at + TRUST_S or earlier <= confidence:
                 del given[keeper]
             elif not is_near(confidence, earlier):
                 reply.best = max(reply.best, earlier)
                 label(reply, "expert_lost")
-        given[reply.keeper] = max(confidence, given.get(reply.keeper, (0, now))[0]), now
+        if not (
+            may_be_older and source in given
+        ):  # or an app that keeps asking would stay labelled
+            given[source] = max(confidence, given.get(source, (0, now))[0]), now
 
     def _outcome(self, reply: Reply, alias: str) -> Outcome:
         """To its own app a node goes by its name."""

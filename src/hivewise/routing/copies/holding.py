@@ -46,7 +46,7 @@ class Holding:
         until = min(self.lender.heard_at + PRESENT_S, self._heard_at + GRACE_S)
         return self.lender.open and self._agenda.now < until
 
-    def want(self, zones: list[int], demand: int = 0) -> None:
+    def want(self, zones: list[int], demand: int) -> None:
         self.lender.send(WantCopy(int(self._agenda.now * 1000), zones, demand, self._run))
 
     def take(self, lent: Copy) -> None:

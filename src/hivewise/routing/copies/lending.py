@@ -76,7 +76,7 @@ class Lending:
         if borrower is None or borrower.run != want.run:
             borrower = self.borrowers[link] = Borrower(want.run)
             link.send(Copy(want.run, []))  # it may have copies that this hub has forgotten
-        borrower.zones, borrower.demand = want.zones, want.demand
+        borrower.demand = want.demand
         stamp = min(max(want.stamp, -(1 << 49)), 1 << 49)  # so that times by it fit the wire
         borrower.heard_at, borrower.ahead_s = self._agenda.now, stamp / 1000 - self._agenda.now
         return borrower
@@ -164,9 +164,7 @@ class Lending:
         return heard
 
     def _send(self, link: Neighbour, borrower: Borrower) -> None:
-        now, hearing, room, zones = self._agenda.now, self._hearing, _BATCH // 4, []
-        # A hub that answers from a copy is a witness, as it would be if it relayed the question.
-        trusted = link.member is None or hearing.has_been_with(link.member.seat, now)
+        now, room, zones = self._agenda.now, _BATCH // 4, []
         had, borrower.has, ahead_s = borrower.has, {}, borrower.ahead_s
         wanted = [zone for zone in borrower.zones if zone in self._lent]
         for zone in sorted(wanted, key=lambda zone: had[zone][2] if zone in had else 0):
@@ -187,7 +185,7 @@ class Lending:
             watermark = int((lent.stood_at + ahead_s) * 1000)
             words = self._timing.zones.get(zone, {}).values()
             timed = [(one.node, int((one.asked_at + ahead_s) * 1000), one.roads) for one in words]
-            zones.append(ZoneCopy(zone, watermark, trusted, changes, asked, timed))
+            zones.append(ZoneCopy(zone, watermark, True, changes, asked, timed))
             borrower.has[zone], room = (lent, lent.changes, tiers + more), room - len(changes)
         filled = all(tiers > len(_TIERS) for _, _, tiers in borrower.has.values())
         borrower.sent_at = now if filled else -inf

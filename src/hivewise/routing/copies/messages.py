@@ -16,7 +16,7 @@ class WantCopy(Message, tag=77):
     stamp: Reading
     """Its clock. The lender gives all times by this, so that a delay can only make them older."""
     zones: list[Zone] = []
-    """What an entry wants. A volunteer is lent what its hub chooses."""
+    """No longer read. A volunteer is lent what its hub chooses."""
     demand: Count = 0
     """A volunteer's questions a second."""
     run: Count = 0

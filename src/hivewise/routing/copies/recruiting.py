@@ -1,4 +1,4 @@
-"""A keeper that is full, or whose borrowers are, appoints its strongest willing phones."""
+"""A keeper that is full, or whose volunteers are, appoints its strongest willing phones."""
 
 from typing import Final
 
@@ -56,9 +56,6 @@ class Recruiting:
             self.zones = []
             return
         hot = [zone for zone, rate in heat.items() if rate > _HOT * capacity]
-        hot += [
-            z for link, one in borrowers.items() if link.member and one.demand for z in one.zones
-        ]
         self.zones = list(dict.fromkeys([*hot, *(self.zones or self._first_kept())]))
         for link in self.volunteers.keys() & borrowers.keys():
             borrowers[link].zones = self.zones

@@ -25,11 +25,10 @@ from hivewise.routing.apart import ENQUIRY, STRANDED
 from hivewise.routing.copies.hub import HubCopies
 from hivewise.routing.greetings import MAX_STANDBYS, Heartbeat, Member, Members, Sync, encode
 from hivewise.routing.hub import messages as h
-from hivewise.routing.hub.answer.cache import Ready
+from hivewise.routing.hub.answer.cache import Cache
 from hivewise.routing.hub.answer.choose import Consulting
 from hivewise.routing.hub.answer.live_experts import Live
 from hivewise.routing.hub.answer.present_times import Timing
-from hivewise.routing.hub.answer.query import Judged
 from hivewise.routing.hub.entry.errands import Errands
 from hivewise.routing.hub.entry.giving import Giving
 from hivewise.routing.hub.entry.notices import Noticing
@@ -37,8 +36,8 @@ from hivewise.routing.hub.entry.old_callers import OldCallers
 from hivewise.routing.hub.entry.phones import Riders
 from hivewise.routing.hub.entry.pleas import Pleading
 from hivewise.routing.hub.entry.receipts import FEW_HUBS, Intake
+from hivewise.routing.hub.forward.onward import Forwarding
 from hivewise.routing.hub.forward.question import Serving
-from hivewise.routing.hub.forward.route import Splitting
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.on_demand import OnDemand
@@ -102,10 +101,11 @@ class Hub:
         self._live = live = Live(host, members, hearing, tables, ways, calls, answering)
         consulting = Consulting(host, hearing, tables, live, expert)
         self._timing = timing = Timing(host, members, keepers, ways)
-        ready = Ready(parts, tables, consulting, Judged())
-        self._serving = Serving(
-            host, members, tables, ways, calls, visits, consulting, expert, timing, ready
+        self.cache = cache = Cache(parts, tables, ways, consulting)
+        self._forwarding = onward = Forwarding(
+            parts, members, tables, ways, consulting, live, cache
         )
+        self._serving = Serving(parts, members, tables, ways, consulting, timing, cache, onward)
         self._riders = Riders(
             host,
             links,
@@ -122,21 +122,10 @@ class Hub:
             parts.depositing.zones,
         )
         self.copies = HubCopies(
-            parts,
-            members,
-            keepers,
-            hearing,
-            tables,
-            ways,
-            live,
-            consulting,
-            self._serving,
+            parts, members, keepers, hearing, tables, live, consulting, self._serving, timing,
             answering,
-        )
-        self._serving.from_copy = self.copies.reply
-        self._splitting = Splitting(parts, members, ways, self._serving, self.copies.has_copy_for)
+        )  # fmt: skip
         self._riders.add_load, self._riders.recalled = visits.add_load, memory.roster
-        self._serving.follow_up = live.follow_up
         self._pleading = Pleading(host, links, members, keepers, mesh.listening.harbour)
         self._door, self._old_callers = Door(host.agenda, host.wire), OldCallers(host, links)
         ways.deliver, mesh.on_presence = self._deliver, self._presence_changed
@@ -268,10 +257,13 @@ class Hub:
             self._far.dialled,
         )
         gauges["other_protocols"] = self._versions.others()
-        counters["forwards"] = self._serving.forwards
-        counters["forwards_corrected"] = self._serving.forwards_corrected
-        counters["ready_replies"] = self._serving.ready.hits
-        self._serving.judged.report(counters)
+        counters["forwards"] = self._forwarding.forwards
+        counters["forwards_corrected"] = self._forwarding.forwards_corrected
+        counters["ready_replies"], counters["entry_repeats"] = (
+            self.cache.hits,
+            self.cache.entry_hits,
+        )
+        counters.update(self.cache.judged.counts)
         counters["asks_direct"] = self._live.asks_direct
         counters["asks_via_home"] = self._live.asks_via_home
 
@@ -352,7 +344,7 @@ class Hub:
 
     def _on_route(self, link: Neighbour, route: m.Route) -> None:
         if route.askers is None or link.is_fellow:
-            self._timely(self._splitting.on_route, link, route)
+            self._timely(self._serving.on_route, link, route)
 
     def _timely(self, handler: Callable[[Neighbour, Any], None], link: Neighbour, one: Any) -> None:
         self.mesh.catch_up_with_clock()
@@ -459,6 +451,7 @@ class Hub:
         if now >= self._review_at:
             self._review_at = now + EPOCH_S / 2
             self.tables.review()
+            self.cache.sweep()
             self._intake.confirm_unsaved()
             self._merging.tick()
             if len(mesh.directory.own.standbys) < MAX_STANDBYS:
@@ -530,4 +523,4 @@ class Hub:
         self._versions.sweep()
         if now >= self._report_at:
             self._report_at = now + _REPORT_S
-            self.tables.report_holdings()
+            self.cache.report_holdings()

@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from typing import Final
 
-from hivewise.routing.greetings import in_ms
+from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.interface import MAX_DEADLINE_S, Host
-from hivewise.routing.messages import Ping, Replies, Reply, Request, View
+from hivewise.routing.messages import Ping, Replies, Reply, Request, View, read
 from hivewise.routing.rpc.calls import refusal
 from hivewise.routing.rpc.expiring_cache import Recent
 from hivewise.routing.rpc.neighbour import Neighbour
@@ -20,6 +20,8 @@ _PINGS: Final = 0.01
 _PING_BURST_S: Final = 6.0
 """Sessions for pings may be this share of a hub's capacity, which is about 3% of its processor,
 and so many seconds' worth may come at once."""
+_LONG: Final = 0xDC
+"""MessagePack's mark for an array of over 15 fields, whose length then takes two more bytes."""
 
 
 class Visit:
@@ -43,12 +45,24 @@ class Visit:
             twice = self._came_twice and isinstance(reply, Reply) and reply.load < STRAINED
             self.sent = self.link.cast(reply, twice)
 
+    def repeat(self, body: bytes) -> None:
+        """As `reply`, from one that is encoded with no id, load or time held. Those come first."""
+        visits = self._visits
+        if self._came_twice or visits.spacing.gap_ms or not self.link.open:
+            return self.reply(read(body))
+        held_ms, tag_at = in_ms(visits.agenda.now - self._began_at), 3 if body[0] == _LONG else 1
+        stamp = encode((self._id, visits.load.percent, held_ms))[1:]
+        self.sent = body[: tag_at + 1] + stamp + body[tag_at + 4 :]
+        if visits.observer is not None:
+            visits.observer.sent(self.link.name, read(self.sent))
+        self.link.recast(self.sent)
+
 
 class Visits:
     """The requests that others have sent. A resend draws the same reply, and is no second visit."""
 
     def __init__(self, host: Host) -> None:
-        self.agenda, self._observer = host.agenda, host.observer
+        self.agenda, self.observer = host.agenda, host.observer
         self.load = Load(host.agenda, host.settings.capacity)
         self.spacing = Spacing(host.agenda)
         self.on_request: Callable[[Neighbour, Request], None] | None = None
@@ -112,8 +126,8 @@ class Visits:
         served = not visit.is_given_up() and self.load.admit(reserve, self._last_cost)
         self.served += served
         self.busy += not served
-        if self._observer is not None:
-            self._observer.visited(query, served)
+        if self.observer is not None:
+            self.observer.visited(query, served)
         return served
 
     def charge_in_full(self) -> None:

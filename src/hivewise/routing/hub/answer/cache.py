@@ -1,145 +1,235 @@
-"""Ready replies: a keeper gives again what it has made, while consulting would give the same.
+"""Cached replies. A keeper gives again what it has made, and an entry what it has passed back.
 
-| A reply rests on                      | So                                                     |
-| ------------------------------------- | ------------------------------------------------------ |
-| records, their leases and midnights,  | the table drops its ready replies whenever its         |
-| revocations and the calendar          | generation rises                                       |
-| the edition                           | they are dropped with the map that they were made by   |
-| the watermark, witnesses and relays   | the label is judged for each question                  |
-| the keeper's model, and live experts  | each is compared with the reply's `Basis`              |
+| A reply rests on                  | At its keeper                   | At an entry                |
+| --------------------------------- | ------------------------------- | -------------------------- |
+| records, revocations, the date,   | a generation ends it            | `may_repeat` ends it       |
+| the calendar and the edition      |                                 |                            |
+| the asker's witnesses             | the label is judged anew        | the same, by its own past  |
+| the hub's own model               | it is compared with the `Basis` | the same                   |
+| live experts                      | the same                        | their lease ends it        |
 
-The simulator consults for each such question all the same, and stops if the two replies differ.
+An entry may judge witnesses, since the keeper vouched only if the entry had been on its side. So
+whoever was with the entry was with the keeper too.
+
+The simulator consults for each of a keeper's repeats all the same, and stops if the two differ.
+journal/repeats.md has the reasons.
 """
 
 from typing import Final
 
-from msgspec import msgpack
 from msgspec.structs import replace
 
-from hivewise.model.context import SLOT_MASK, Context, split
+from hivewise.model.context import split
+from hivewise.model.now import LASTS_S
+from hivewise.routing.asker.questions import label
+from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.hub.answer.choose import Consulting
-from hivewise.routing.hub.answer.query import Judged, Query
+from hivewise.routing.hub.answer.query import Judged, Query, kind_of
 from hivewise.routing.hub.messages import Passed
+from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
-from hivewise.routing.hub.storage.cached_reply import Basis, Made
+from hivewise.routing.hub.storage.cached_reply import Basis, Cached, CachedReplies, Key
 from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.interface import MAX_HOP_LIMIT
-from hivewise.routing.messages import LEVEL, Question, Reply, Witnesses
+from hivewise.routing.messages import LEVEL, Question, Reply, Witnesses, read
+from hivewise.routing.params import LEASE_S, PRESENT_S
 from hivewise.routing.parts import Parts
-from hivewise.routing.records import is_of_its_day
+from hivewise.routing.rpc.load import load_of
 
-_MOST_EXITS: Final = 8
-"""For one context. An asker may name any road as its exit."""
-_encode: Final = msgpack.Encoder().encode
+_A_ROW: Final = 4
+_SPARE: Final = 1024
+"""A table has so many replies for each row, and so many more. An asker may name any exit, and
+refusals are kept too."""
+_OWN_A_REPEAT: Final = 16
+"""Beside its busiest zone, an entry repeats one context for each so many that it keeps. That leaves
+it under the cap on what one device may hold."""
+_MOST_IN_A_ZONE: Final = 20_000
+_FULL: Final = 95
+"""Once a zone's keepers all have this load, a labelled repeat is better than asking them."""
+_UNSURE: Final = frozenset({"catching_up", "expert_lost"})
+_OF_ONE_TRY: Final = frozenset({"busy", "timeout", "no_route", "hop_limit", "taken"})
+"""These say what befell a question, and nothing of its context."""
 
 
-class Ready:
-    def __init__(
-        self, parts: Parts, tables: Tables, consulting: Consulting, judged: Judged
-    ) -> None:
-        self.parts, self.host, self.agenda = parts, parts.host, parts.host.agenda
-        self.observer = parts.host.observer
-        self._tables, self.consulting, self.judged = tables, consulting, judged
-        self.hits = 0
-        consulting.on_made = self._keep
+def may_repeat(asked_at: float, is_labelled: bool, now: float) -> bool:
+    """Whether an entry may still use a keeper's reply. One that is cut off hears of no erase."""
+    return now < asked_at + (PRESENT_S if is_labelled else LEASE_S)
 
-    def zone(
-        self, zone: int, relays: list[int], witnesses: Witnesses, path: list[str]
-    ) -> "ReadyZone | None":
-        """For one request, and only at this moment. `path` is all who had it before this hub, and
-        `relays` the hubs among them.
-        """
-        table = self._tables.kept(zone)
-        if table is None or not table.standing.is_whole(self.agenda.now):
+
+class Cache:
+    def __init__(self, parts: Parts, tables: Tables, ways: Ways, consulting: Consulting) -> None:
+        self._parts, self._host, self._agenda = parts, parts.host, parts.host.agenda
+        self._observer, self._expert = parts.host.observer, parts.expert
+        self._tables, self._ways, self._consulting = tables, ways, consulting
+        self._passed_back: dict[int, CachedReplies] = {}
+        """By zone. A keeper's replies are in its tables, which end them."""
+        self._held = self._largest = self._room = 0
+        """Of those: how many, the most of one zone, and how many more than that it may have."""
+        self.judged, self.hits, self.entry_hits = Judged(), 0, 0
+        consulting.on_made = self._keep_at_keeper
+
+    # Keeping
+
+    def _keep_at_keeper(self, query: Query, table: Table, reply: Reply, basis: Basis) -> None:
+        table.serve_by(self._host.city)
+        if len(table.replies) > _A_ROW * len(table.contexts()) + _SPARE:
+            table.replies.clear()
+        table.replies[query.key] = Cached(encode(reply), kind_of(reply), basis)
+
+    def keep_at_entry(self, query: Query, reply: Reply, asked_at: float) -> None:
+        """The reply goes out in this hub's name, since its keeper will not have the question."""
+        is_for_all = not (query.relays or query.known or query.question.explain)
+        if not (is_for_all and reply.keeper) or reply.reason in _OF_ONE_TRY:
+            return
+        replies = self._passed_back.setdefault(query.zone, {})
+        node = "" if reply.answer is None else reply.answer.node
+        if (old := replies.get(query.key)) is not None and old.node not in ("", node):
+            # That device may have erased, and the rest of its answers need not wait to go.
+            for key in [key for key, one in replies.items() if one.node == old.node]:
+                del replies[key]
+                self._held -= 1
+            self._largest = max(map(len, self._passed_back.values()))
+        if query.key not in replies:
+            largest = max(self._largest, len(replies) + 1)
+            if self._held + 1 - largest > self._room or largest > _MOST_IN_A_ZONE:
+                return
+            self._held, self._largest = self._held + 1, largest
+        own = replace(reply, id=0, load=0, held_ms=0, reached=[], keeper=query.name)
+        own.repeated_from = reply.keeper
+        cached = replies[query.key] = Cached(encode(own), kind_of(own), Basis())
+        cached.basis.own.append((query.context, self._expert.answer(query.context)))
+        cached.asked_at, cached.query_id, cached.keeper = asked_at, query.app_id, reply.keeper
+        cached.node, cached.is_sure = node, reply.reason not in _UNSURE
+        cached.is_timeless = reply.now is None and not _is_live(reply)
+
+    def sweep(self) -> None:
+        """Withdrawn figures must leave an entry's memory, whether or not anybody asks."""
+        now, old, self._passed_back = self._agenda.now, self._passed_back, {}
+        for zone, replies in old.items():
+            if left := {
+                k: one for k, one in replies.items() if may_repeat(one.asked_at, True, now)
+            }:
+                self._passed_back[zone] = left
+        sizes = [len(replies) for replies in self._passed_back.values()]
+        self._held, self._largest = sum(sizes), max(sizes, default=0)
+        self._room = sum([one.context_count for one in self._tables.all.values()]) // _OWN_A_REPEAT
+
+    def report_holdings(self) -> None:
+        self._tables.report_holdings()
+        if self._observer is not None:
+            for zone, replies in self._passed_back.items():
+                self._observer.holds(zone, len({context for context, _, _ in replies}))
+
+    # Repeating
+
+    def of_zone(self, zone: int, table: Table | None, relays: list[int]) -> CachedReplies | None:
+        """Those that a request may have, which has come through these hubs."""
+        if table is None:
+            return None if relays else self._passed_back.get(zone)
+        table.go_by(self._host.calendar())
+        table.serve_by(self._host.city)
+        return table.replies if table.standing.is_whole(self._agenda.now) else None
+
+    def vouches(self, table: Table | None, relays: list[int], witnesses: Witnesses) -> bool:
+        if table is None:
+            return self._consulting.was_with_all(witnesses)
+        return self._consulting.vouches(table, relays, witnesses)
+
+    def last_resort(self, query: Query) -> bytes | None:
+        """For a question that no keeper will take."""
+        replies = None if query.known else self.of_zone(query.zone, None, query.relays)
+        return self.repeat(replies, query.key, query.zone, False, query.app_id, True)
+
+    def repeat(
+        self, replies: CachedReplies | None, key: Key, zone: int,
+        vouches: bool, app_id: int, is_last_resort: bool = False,
+    ) -> bytes | None:  # fmt: skip
+        """None if it must be made anew. One that is given is counted and recorded."""
+        cached = None if replies is None else replies.get(key)
+        if cached is None:
             return None
-        return ReadyZone(self, table, relays, witnesses, path)
-
-    def _keep(self, query: Query, table: Table, reply: Reply, basis: Basis) -> None:
-        table.serve_by(self.host.city)
-        made = last = Made(query.question.exit, replace(reply), _encode(reply), basis)
-        other = table.keep_reply(query.context, made)
-        for _ in range(_MOST_EXITS - 1):
-            if other is not None:
-                if other.exit != made.exit or other.day != made.day:
-                    last.other = other
-                    last = other
-                other = other.other
-        last.other = None
-
-
-class ReadyZone:
-    """One zone's ready replies, as one request may have them."""
-
-    def __init__(
-        self, ready: Ready, table: Table, relays: list[int], witnesses: Witnesses, path: list[str]
-    ) -> None:
-        host = ready.host
-        self._ready, self._table = ready, table
-        self._relays, self._witnesses, self._path = relays, witnesses, path
-        self._calendar, self._own = host.calendar(), host.model.estimates
-        table.go_by(self._calendar)
-        table.serve_by(host.city)
-        self._vouches = ready.consulting.vouches(table, relays, witnesses)
-
-    def reply(self, context: Context, exit: int | None, day: int, app_id: int) -> Made | None:
-        """None if the keeper must consult. Not for a question that brings answers with it."""
-        made = self.find(context, exit, day)
-        if made is not None:
-            self.give(made, context, day, app_id)
-        return made
-
-    def find(self, context: Context, exit: int | None, day: int) -> Made | None:
-        made = self._table.reply_for(context)
-        while made is not None and (made.exit != exit or made.day not in (None, day)):
-            made = made.other
-        if made is None:
+        for context, own in cached.basis.own:
+            if self._expert.answer(context) != own:
+                return None
+        if cached.keeper:
+            return self._at_entry(cached, zone, vouches, app_id, is_last_resort)
+        if vouches != cached.basis.vouched:
             return None
-        vouches = self._vouches and is_of_its_day(self._calendar, context & SLOT_MASK, day)
-        if vouches != made.vouched:
-            return None
-        if made.of_deposits:
-            return None if context in self._own else made
-        return made if self._stands(made) else None
+        return self._at_keeper(cached, key, zone, app_id)
 
-    def give(self, made: Made, context: Context, day: int, app_id: int) -> None:
-        """Counts and records it, as consulting would."""
-        ready = self._ready
-        ready.hits += 1
-        ready.judged.count(made.reply)
-        if ready.parts.double_checks:
-            self._consult_too(made, context, day, app_id)
-        elif ready.observer is not None:
-            if made.basis.pooled is not None:
-                ready.observer.pooled(app_id, self._table.zone, made.basis.pooled)
-            if made.basis.paced:
-                ready.observer.paced(app_id, self._table.zone, made.basis.paced)
-
-    def _stands(self, made: Made) -> bool:
-        consulting, basis = self._ready.consulting, made.basis
-        for context, own in basis.own:
-            if self._ready.parts.expert.answer(context) != own:
-                return False
+    def _at_keeper(self, cached: Cached, key: Key, zone: int, app_id: int) -> bytes | None:
+        basis, consulting, body = cached.basis, self._consulting, cached.body
         for expert in basis.live:
-            if expert.offer.node in self._path or not consulting.is_as_it_was(self._table, expert):
-                return False
-        if basis.winner is None:
-            return True
-        age_ms = consulting.age_ms(basis.winner)
-        if made.reply.answer is not None and made.reply.age_ms != age_ms:
-            made.reply = replace(made.reply, age_ms=age_ms)
-            made.body = _encode(made.reply)
-        return not consulting.is_due(basis.winner)
+            if not consulting.is_as_it_was(self._tables.all[zone], expert):
+                return None
+        if basis.winner is not None:
+            if consulting.is_due(basis.winner):
+                return None
+            body = encode(replace(read(body), age_ms=consulting.age_ms(basis.winner)))
+            self.judged.counts["repeated"] += 1
+        self.hits += 1
+        self.judged.counts[cached.kind] += 1
+        if self._parts.double_checks:
+            self._consult_too(body, basis, key, zone, app_id)
+        elif self._observer is not None:
+            if basis.pooled is not None:
+                self._observer.pooled(app_id, zone, basis.pooled)
+            if basis.paced:
+                self._observer.paced(app_id, zone, basis.paced)
+        return body
 
-    def _consult_too(self, made: Made, context: Context, day: int, app_id: int) -> None:
-        ready, zone, (segment, slot) = self._ready, self._table.zone, split(context)
+    def _at_entry(
+        self, cached: Cached, zone: int, vouches: bool, app_id: int, is_last_resort: bool
+    ) -> bytes | None:
+        now, body = self._agenda.now, cached.body
+        is_late = not may_repeat(cached.asked_at, False, now)
+        if is_late or not (vouches and cached.is_sure):  # a keeper might do without the label
+            if not may_repeat(cached.asked_at, True, now):
+                return None
+            if not (is_last_resort or self._has_full_keepers(zone)):
+                return None
+        if vouches and cached.is_timeless and not is_late:
+            self.judged.counts[cached.kind] += 1
+        else:
+            reply, since_ms = read(body), in_ms(now - cached.asked_at) + 1
+            if _is_live(reply):
+                reply.age_ms += since_ms
+                if reply.age_ms >= 1000 * self._host.settings.lease_s:
+                    return None
+            if (timed := reply.now) is not None:
+                has_ended = is_late or timed.age_ms + since_ms >= 1000 * LASTS_S
+                reply.now = None if has_ended else replace(timed, age_ms=timed.age_ms + since_ms)
+            if is_late or not vouches:
+                label(reply)
+            self.judged.count(reply)
+            body = encode(reply)
+        self.entry_hits += 1
+        if self._observer is not None:
+            self._observer.repeated(app_id, zone, cached.query_id, cached.keeper)
+        return body
+
+    def _has_full_keepers(self, zone: int) -> bool:
+        """By those that this hub has links to, since it knows no other's load."""
+        links = [self._ways.link_to(seat) for seat in self._ways.keepers_for(zone, [])]
+        loads = [load_of(link, self._agenda.now) for link in links if link is not None]
+        return bool(loads) and min(loads) >= _FULL
+
+    def _consult_too(
+        self, body: bytes, basis: Basis, key: Key, zone: int,
+        app_id: int,
+    ) -> None:  # fmt: skip
+        (segment, slot), consulting = split(key[0]), self._consulting
         question = Question(app_id, 0, LEVEL, 0, segment, slot, MAX_HOP_LIMIT, 0)
-        question.day, question.exit, question.witnesses = day, made.exit, self._witnesses
-        passed = Passed(app_id, 0, 0, question, self._path, self._relays)
-        name, replies = ready.parts.expert.name_in(zone), list[Reply]()
-        query = Query(passed, zone, name, -1, ready.agenda.now + 1.0, replies.append, Judged())
-        keep, ready.consulting.on_made = ready.consulting.on_made, None
-        ready.consulting.consult(query)
-        ready.consulting.on_made = keep
-        basis = query.basis
-        if replies != [made.reply] or basis is None or basis.pooled != made.basis.pooled:
-            raise AssertionError(f"{made.reply} was ready, but consulting gives {replies}")
+        question.exit, question.day = key[1], key[2]
+        passed = Passed(app_id, 0, 0, question, [], [] if basis.vouched else [-1])
+        name, replies = self._expert.name_in(zone), list[Reply]()
+        query = Query(passed, zone, name, -1, self._agenda.now + 1.0, replies.append, Judged())
+        consulting.on_made = None
+        consulting.consult(query)
+        consulting.on_made = self._keep_at_keeper
+        if replies != [read(body)] or query.basis is None or query.basis.pooled != basis.pooled:
+            raise AssertionError(f"{read(body)} was cached, but consulting gives {replies}")
+
+
+def _is_live(reply: Reply) -> bool:
+    return not reply.deposited and (reply.answer is not None or reply.nearby is not None)

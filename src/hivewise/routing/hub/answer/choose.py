@@ -117,6 +117,8 @@ class Consulting:
                 disputed = reply.reason == "disputed"
                 query.refused.nearby = query.target & SLOT_MASK, reply.answer, disputed
                 query.refused.consensus = reply.consensus
+                # No app sees these, but an entry must know how long it may repeat the answer.
+                query.refused.age_ms, query.refused.deposited = reply.age_ms, reply.deposited
             if query.refused is None and reply.answer is not None:
                 self._finish(query, table, reply)
             elif reply.answer is not None or not self._turn_nearby(query, table):
@@ -407,22 +409,15 @@ class Consulting:
         if not _go_by_weekday(voices):
             return 0
         day = query.question.day
-        if query.basis is not None:
-            query.basis.day = day
         is_its = day and is_of_its_day(self._host.calendar(), query.target & SLOT_MASK, day)
         return bit_of(day) if is_its else 0
 
     def _judge(
         self, table: Table, context: Context, exit: int | None, bit: int, voices: list[Voice]
     ) -> Verdict:
-        answers = [voice.answer for voice in voices]
-        verdicts = table.verdicts(context, answers)
-        verdict = verdicts.get((exit, bit))
-        if verdict is None:
-            road = self._host.city.segments.get(context >> SLOT_BITS)
-            said, days = [answer.estimate for answer in answers], [voice.day for voice in voices]
-            verdict = verdicts[exit, bit] = judge_on(bit, said, days, exit, road, table.today)
-        return verdict
+        road = self._host.city.segments.get(context >> SLOT_BITS)
+        said, days = [voice.answer.estimate for voice in voices], [voice.day for voice in voices]
+        return judge_on(bit, said, days, exit, road, table.today)
 
     def _give(
         self, verdict: Verdict, voices: list[Voice], reply: Reply, query: Query | None
@@ -458,8 +453,14 @@ class Consulting:
 
     def vouches(self, table: Table, relays: list[int], witnesses: Witnesses) -> bool:
         now, hearing = self._agenda.now, self._hearing
-        for seat, since_ms, until_ms in witnesses:
-            if not hearing.was_with(seat, now - since_ms / 1000, now - until_ms / 1000, now):
+        for seat in relays:
+            if not hearing.has_been_with(seat, now):
                 return False
-        relayed = all(hearing.has_been_with(seat, now) for seat in relays)
-        return relayed and table.standing.vouches(hearing, now)
+        return self.was_with_all(witnesses) and table.standing.vouches(hearing, now)
+
+    def was_with_all(self, witnesses: Witnesses) -> bool:
+        now = self._agenda.now
+        for seat, since_ms, until_ms in witnesses:
+            if not self._hearing.was_with(seat, now - since_ms / 1000, now - until_ms / 1000, now):
+                return False
+        return True

@@ -5,36 +5,32 @@ from collections.abc import Callable
 from hivewise.links.agenda import Timer, cancel
 from hivewise.model.context import context_of
 from hivewise.routing.hub.messages import Passed
-from hivewise.routing.hub.storage.cached_reply import Basis
+from hivewise.routing.hub.storage.cached_reply import Basis, Key
 from hivewise.routing.hub.storage.table import Offer
 from hivewise.routing.interface import MAX_HOP_LIMIT, Step
 from hivewise.routing.messages import Claim, Reply
 from hivewise.routing.rpc.claims import may_ask_phones
 
 
+def kind_of(reply: Reply) -> str:
+    is_outdated = reply.answer is not None and reply.answer.outdated  # its asker labels that
+    if not (reply.reason or is_outdated):
+        return "judged_vouched"
+    if reply.answer is not None:
+        return "judged_degraded"
+    return "judged_unknown" if reply.reason == "unknown" else "judged_failed"
+
+
 class Judged:
-    """Counts the replies that a hub has made."""
+    """Counts the replies that a hub has made, under the names of its metrics."""
 
     def __init__(self) -> None:
-        self.vouched = self.degraded = self.unknown = self.failed = self.repeated = 0
+        kinds = "judged_vouched", "judged_degraded", "judged_unknown", "judged_failed"
+        self.counts = dict.fromkeys([*kinds, "repeated"], 0)
 
     def count(self, reply: Reply) -> None:
-        if reply.age_ms and not reply.deposited:
-            self.repeated += 1
-        is_outdated = reply.answer is not None and reply.answer.outdated  # its asker labels that
-        if not (reply.reason or is_outdated):
-            self.vouched += 1
-        elif reply.answer is not None:
-            self.degraded += 1
-        elif reply.reason == "unknown":
-            self.unknown += 1
-        else:
-            self.failed += 1
-
-    def report(self, counters: dict[str, int]) -> None:
-        counters["judged_vouched"], counters["judged_degraded"] = self.vouched, self.degraded
-        counters["judged_unknown"], counters["judged_failed"] = self.unknown, self.failed
-        counters["repeated"] = self.repeated
+        self.counts["repeated"] += bool(reply.age_ms) and not reply.deposited
+        self.counts[kind_of(reply)] += 1
 
 
 class Query:
@@ -52,6 +48,9 @@ class Query:
         self.may_ask_phones = may_ask_phones(self.claim)
         self.context = self.target = context_of(question.segment, question.slot)
         """What is looked up: the context, or a nearby one if nobody knows that."""
+        self.key: Key = self.context, question.exit, question.day
+        self.place = 0
+        """In its route."""
         self.relays, self.known = passed.seats, passed.known
         self.path, self.seats = [*passed.path, name], [*passed.seats, seat]
         self.hops_left = min(question.hops_left, MAX_HOP_LIMIT) - len(passed.path)

@@ -1,9 +1,11 @@
-"""A reply that a keeper has made, kept with all that it was made from."""
+"""A reply that a hub keeps as bytes, with all that it was made from."""
+
+from math import inf
+from typing import TypeAlias
 
 from hivewise.model.context import Context
 from hivewise.routing.hub.storage.held import Offer
 from hivewise.routing.interface import Answer
-from hivewise.routing.messages import Reply
 
 
 class LiveExpert:
@@ -18,7 +20,7 @@ class Basis:
 
     def __init__(self) -> None:
         self.own: list[tuple[Context, Answer | None]] = []
-        """The keeper's own answer, for the context and for each nearby one that was tried."""
+        """This hub's own answer, for the context and for each nearby one that was tried."""
         self.live: list[LiveExpert] = []
         self.winner: Offer | None = None
         """The live expert whose answer was repeated."""
@@ -26,17 +28,20 @@ class Basis:
         self.paced: list[Answer] = []
         """The coarse answers that were pooled beside a refusal."""
         self.vouched = False
-        self.day: int | None = None
-        """The date that was asked about, if another might get another reply."""
 
 
-class Made:
-    def __init__(self, exit: int | None, reply: Reply, body: bytes, basis: Basis) -> None:
-        self.exit, self.day, self.basis = exit, basis.day, basis
-        self.reply, self.body = reply, body
-        """With no id, load or path. Many questions share it, so copy it before any change."""
-        self.vouched = basis.vouched
-        self.of_deposits = not basis.live and [own for _, own in basis.own] == [None]
-        """Whether it rests on deposits alone, as most do. Then `basis` need not be read."""
-        self.other: Made | None = None
-        """For the same context and another exit or date."""
+class Cached:
+    def __init__(self, body: bytes, kind: str, basis: Basis) -> None:
+        self.body, self.kind, self.basis = body, kind, basis
+        """The reply has no id, load or path. `kind` is what it is counted as."""
+        self.asked_at, self.query_id, self.keeper = inf, 0, ""
+        """At an entry: when it asked, for which of an app's questions, and whom."""
+        self.node = ""
+        """Whose answer it is."""
+        self.is_sure = self.is_timeless = True
+        """Whether the keeper knew of nothing that it might be missing, and gave no age."""
+
+
+Key: TypeAlias = tuple[Context, int | None, int]
+"""With an exit and a date."""
+CachedReplies: TypeAlias = dict[Key, Cached]

@@ -13,7 +13,8 @@ from mypy_extensions import mypyc_attr
 from hivewise.model.calendar import Calendar
 from hivewise.model.choosing import MOST_POOLED, worth_hearing, worth_keeping
 from hivewise.model.context import Context
-from hivewise.model.news import Verdict, times_in
+from hivewise.model.estimate import MOST_TURNS
+from hivewise.model.news import times_in
 from hivewise.routing.hub.storage import packing
 from hivewise.routing.hub.storage.dating import Dating, Glance
 from hivewise.routing.hub.storage.held import Held, Offer, hide
@@ -31,7 +32,7 @@ _CROWD: Final = 96
 MOST_RANKED: Final = 120_000
 """Offers in all of a keeper's rankings. They take about 40 MB."""
 _RANKING: Final = 8
-"""A ranking and its verdicts take as much memory as so many offers."""
+"""A ranking itself takes as much memory as so many offers."""
 
 
 def _rank(offer: Offer) -> tuple[int, str]:
@@ -109,24 +110,19 @@ class Ranking:
         """The confidence of the best offer that has ended, or is waiting to be served."""
         self.calendar: Calendar | None = None
         """By which its deposits were found outdated or not."""
-        self.weighed: list[Answer] = []
-        self.verdicts: dict[tuple[int | None, int], Verdict] = {}
-        """Of the answers that were last weighed, for each exit and day of the week."""
-        self.judged_on = 0
         self._panels: dict[int | None, list[Offer]] = {}
 
     def panel(self, exit: int | None) -> list[Offer]:
         """The live offers whose opinions a question needs."""
         if exit not in self._panels:
+            if len(self._panels) > MOST_TURNS:  # an asker may name any road as its exit
+                self._panels.clear()
             ranked = self.offers
             heard = worth_hearing([o.outline for o in ranked], [o.day for o in ranked], exit)
             live = [place for place, offer in enumerate(ranked) if not offer.deposited]
             heard.update(live[:_MOST_CONFIDENT])
             self._panels[exit] = [ranked[n] for n in live if n in heard]
         return self._panels[exit]
-
-    def forget_verdicts(self) -> None:
-        self.verdicts, self._panels = {}, {}
 
 
 # Most rows have neither, so they share these until they have something of their own.

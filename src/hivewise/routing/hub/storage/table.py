@@ -6,7 +6,6 @@ A deposit that may not be served is *cut down* to its confidences, which still c
 from collections.abc import Collection, Iterator
 from heapq import heappop, heappush
 from math import inf
-from typing import Final
 
 from msgspec.structs import replace
 
@@ -15,12 +14,11 @@ from hivewise.model.choosing import outline
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import SLOT_BITS, SLOT_MASK, SLOTS, SLOTS_A_MODE, Context, context_of
 from hivewise.model.estimate import MOST_TURNS
-from hivewise.model.news import Verdict
 from hivewise.model.notices import Notice
 from hivewise.model.recency import blurred
 from hivewise.routing.clock import AGREED_S
 from hivewise.routing.hub.storage.buckets import Buckets
-from hivewise.routing.hub.storage.cached_reply import Made
+from hivewise.routing.hub.storage.cached_reply import CachedReplies
 from hivewise.routing.hub.storage.dating import Dating, Glance
 from hivewise.routing.hub.storage.held import Held as Held
 from hivewise.routing.hub.storage.held import Offer as Offer
@@ -34,18 +32,12 @@ from hivewise.routing.hub.storage.row import (
     glance_of,
 )
 from hivewise.routing.hub.storage.row import Rankings as Rankings
-from hivewise.routing.interface import Answer
 from hivewise.routing.messages import Item, Offered, Record, Reply
 from hivewise.routing.origin import Origin
 from hivewise.routing.params import TRUST_S
 from hivewise.routing.records import is_notice
 from hivewise.routing.rule import Standing
 from hivewise.routing.saved import Answers, Packed
-
-_MOST_VERDICTS: Final = 16
-"""A row remembers its verdicts for so many. An asker may name any road as its exit."""
-_SPARE_REPLIES: Final = 1024
-"""A zone has replies for up to twice its rows and so many more, since refusals are kept too."""
 
 
 class Table:
@@ -74,7 +66,7 @@ class Table:
         """Of the rows that are for an hour. Coarse answers are left out."""
         self.generation = 0
         """It rises whenever a record's answers come, go or change."""
-        self._ready: dict[Context, Made] = {}
+        self.replies: CachedReplies = {}
         """The replies that have been made in this generation."""
         self._city: CityMap | None = None
         self._lapsed: dict[str, tuple[float, list[Offered]]] = {}
@@ -148,13 +140,13 @@ class Table:
 
     def next_generation(self) -> None:
         self.generation += 1
-        self._ready.clear()
+        self.replies.clear()
 
     def serve_by(self, city: CityMap) -> None:
         """A reply names its edition, and weighs the answers by the road that this describes."""
         if city is not self._city:
             self._city = city
-            self._ready.clear()
+            self.replies.clear()
 
     def judge_on(self, today: int) -> None:
         """Which of two experts is the newer may depend on the date."""
@@ -389,29 +381,6 @@ class Table:
         """The live offers whose opinions a question needs. Call it after `ranking`."""
         ranking = self._rows[context].ranking
         return [] if ranking is None else ranking.panel(exit)
-
-    def verdicts(
-        self, context: Context, answers: list[Answer]
-    ) -> dict[tuple[int | None, int], Verdict]:
-        """What has been judged of just these answers today, by exit and day. Callers add to it."""
-        if (row := self._rows.get(context)) is None or (ranking := row.ranking) is None:
-            return {}
-        if len(ranking.verdicts) > _MOST_VERDICTS:
-            ranking.forget_verdicts()
-        if ranking.weighed != answers or ranking.judged_on != self.today:
-            ranking.weighed, ranking.verdicts, ranking.judged_on = answers, {}, self.today
-        return ranking.verdicts
-
-    def reply_for(self, context: Context) -> Made | None:
-        return self._ready.get(context)
-
-    def keep_reply(self, context: Context, made: Made) -> Made | None:
-        """Until the next generation. Returns the reply that it replaces."""
-        if len(self._ready) > 2 * len(self._rows) + _SPARE_REPLIES:
-            self._ready.clear()
-        other = self._ready.get(context)
-        self._ready[context] = made
-        return other
 
     def best_withheld(self, context: Context) -> int:
         """Call it after `ranking`."""
