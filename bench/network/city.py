@@ -21,11 +21,14 @@ from typing import Final
 import msgspec
 
 from hivewise.lab.sim.city import City
+from hivewise.lab.sim.device import Device
 from hivewise.lab.sim.medium import Station
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import Event, World, read_world
+from hivewise.routing.greetings import Member
 from hivewise.routing.hub.role import Hub
 from hivewise.routing.peer import Peer
+from hivewise.routing.ring import seating_of
 
 _EVERY_S: Final = 5
 _SHOWN: Final = 8
@@ -99,6 +102,23 @@ class Watch:
         )
 
 
+def spare_forming(city: City) -> None:
+    """Each box begins with every address. One that restarts must fetch them as usual."""
+    seat_of = seating_of(city.network.authority.current).seat_of
+    boxes = [(seat, city.devices[name].settings) for name, seat in seat_of.items()]
+    members = [
+        Member(seat, 0, its.name, 0, city.devices[its.name].address, its.rating, b"")
+        for seat, its in boxes
+    ]
+
+    def tell(device: Device) -> None:
+        router = device.router
+        if device.starts == 1 and isinstance(router, Peer) and isinstance(router.role, Hub):
+            router.role.mesh.directory.learn(members)
+
+    city.on_start = tell
+
+
 def with_deaths(world: World, share: float, at_s: float, seed: int) -> World:
     """These boxes die for good, so their later events are dropped."""
     boxes = [device.name for device in world.devices if device.kind == "fog"]
@@ -118,13 +138,21 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--kill", type=float, nargs=2, metavar=("SHARE", "SECOND"))
+    parser.add_argument("--formed", action="store_true", help="boxes begin with every address")
     options = parser.parse_args()
     world = read_world(options.world)
     if options.kill:
         world = with_deaths(world, *options.kill, options.seed)
+    watch = Watch(options.processes)
+
+    def prepare(city: City) -> None:
+        watch.begin(city)
+        if options.formed:
+            spare_forming(city)
+
     simulate(
         options.world, options.out, seed=options.seed, processes=options.processes, world=world,
-        prepare=Watch(options.processes).begin,
+        prepare=prepare,
     )  # fmt: skip
 
 

@@ -7,8 +7,10 @@ import sys
 import pytest
 
 from hivewise.lab.check import check_run
+from hivewise.lab.sim import city as cities
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import write_world
+from hivewise.lab.world.cast import sleepers
 from hivewise.lab.world.generate import generate
 
 SIMULATE = """
@@ -85,3 +87,24 @@ def test_records_and_history_may_be_taken_in_slices_of_any_size(world, run, tmp_
     simulate(world, tmp_path, seed=7)
     assert rows(tmp_path) == rows(run)
     assert check_run(tmp_path) == whole
+
+
+@pytest.mark.long
+def test_a_large_citys_phones_join_through_any_box_and_its_sleepers_are_frozen(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(cities, "LARGE_CITY", 8)
+    world = generate("metropolis", devices=40, rate=20, seconds=5, fog=10, segments=200)
+    write_world(world, tmp_path / "world")
+
+    def at_first(city):
+        phones = [device for device in city.disks if device.kind == "phone"]
+        seeds = {seed for phone in phones for seed in phone.settings.seeds}
+        frozen = {phone.name for phone in phones if phone.state == "paused"}
+        return len(seeds), frozen, [phone.started_at for phone in phones]
+
+    [(seeds, frozen, starts_s)] = simulate(tmp_path / "world", tmp_path / "run", script=at_first)
+    assert seeds == 10 and frozen == sleepers(world.events) and len(frozen) > 20
+    assert min(starts_s) > 2 and max(starts_s) - min(starts_s) > 15
+    report = check_run(tmp_path / "run")
+    assert report["from_stopped_share"] > 0 and not any(report["violations"].values())

@@ -35,9 +35,9 @@ from hivewise.routing.interface import DEFAULT_CAPACITY
 
 RECIPE_FILE: Final = "recipe.json"
 CENSUS_FILE: Final = "census.npz"
-_METROPOLIS: Final = "metropolis"
+_METROPOLIS: Final = "metropolis", "metropolis-no-surge"
 EVERYWHERE: Final = (
-    "rush-hour", "churn", "dense", "storm", "storm-after-calm", "tenth-lost", _METROPOLIS,
+    "rush-hour", "churn", "dense", "storm", "storm-after-calm", "tenth-lost", *_METROPOLIS,
 )  # fmt: skip
 """The scenarios in which the same happens to every part."""
 BLOCK: Final = 50
@@ -167,7 +167,7 @@ def _count(recipe: Recipe, roads: Roads, part: int) -> tuple[Census, int, int, l
     for _, history in _blocks(recipe, city, part, np.arange(len(city.devices))):
         census.add(roads, history)
         rows += len(history)
-    groups = restarting(city) if recipe.scenario == _METROPOLIS else []
+    groups = restarting(city) if recipe.scenario in _METROPOLIS else []
     return census, _trips(city), rows, [boxes * recipe.parts + part for boxes in groups]
 
 
@@ -220,7 +220,7 @@ def _make_part(recipe: Recipe, folder: Path, index: int) -> Part:
         census = Census(counted["knowers"], counted["most"])
     demand = Demand(roads, census, default_rng([recipe.seed, 6]))
     # A scenario looks at what the whole city asks. The part's riders then ask their share of that.
-    drawn = 1 if recipe.scenario == _METROPOLIS else recipe.parts  # it would fill a machine
+    drawn = 1 if recipe.scenario in _METROPOLIS else recipe.parts  # it would fill a machine
     rate = recipe.rate * (drawn / recipe.parts)
     draft = Draft(city, rate, recipe.seconds, default_rng([recipe.seed, 7, index]), demand)
     if alter := SCENARIOS[recipe.scenario].alter:

@@ -1,5 +1,6 @@
 """A large city's bad morning: sleeping phones, routes, failing boxes and a surge, all together."""
 
+from functools import partial
 from typing import Final
 
 import numpy as np
@@ -20,13 +21,14 @@ SURGE_WAKINGS: Final = 6.25
 _OPEN_S: Final = RUNS_S - sleep.FROZEN_AFTER_S
 
 
-def metropolis(draft: Draft) -> None:
+def metropolis(draft: Draft, surges_too: bool = True) -> None:
     city = draft.city
+    factor, wakings = (surges.FACTOR, SURGE_WAKINGS) if surges_too else (1, 1)
     if not len(city.boxes):
         raise ValueError("this scenario needs at least one fog box")
-    more = (surges.FACTOR - 1) * (SURGE[1] - SURGE[0])
+    more = (factor - 1) * (SURGE[1] - SURGE[0])
     draft.asked_s = np.zeros(round(len(draft.asked_s) * (1 + more)))
-    sleep.in_routes(draft, _take_turns)
+    sleep.in_routes(draft, partial(_take_turns, factor, wakings))
     failures.failing_boxes(draft, city.boxes, _centre(city))
 
 
@@ -41,13 +43,13 @@ def _centre(city: City) -> Floats:
     return np.asarray(city.roads.junction_xy[city.places[0]])
 
 
-def _take_turns(draft: Draft) -> None:
+def _take_turns(factor: float, wakings: float, draft: Draft) -> None:
     """Each phone wakes as seldom as it can, so that its links are as old as can be."""
     rng, phones, seconds = draft.rng, draft.city.phones, draft.seconds
     for phone in phones.tolist():
         draft.devices[phone] = draft.devices[phone]._replace(dialable=False)
     gap_s = min(RUNS_S / RUNNING_SHARE / len(phones), _OPEN_S - 2 * sleep.COLD_S)
-    extra = int((SURGE_WAKINGS - 1) * (SURGE[1] - SURGE[0]) * seconds / gap_s)
+    extra = int((wakings - 1) * (SURGE[1] - SURGE[0]) * seconds / gap_s)
     surge_s = rng.uniform(*SURGE, min(extra, len(phones) // 3)) * seconds
     wakes_s = np.sort(np.append(np.arange(gap_s - RUNS_S, seconds, gap_s), surge_s))
     waking = np.resize(rng.permutation(phones), len(wakes_s))
@@ -64,7 +66,7 @@ def _take_turns(draft: Draft) -> None:
             draft.happen(max(at_s + RUNS_S, 0.001), "pause", [phone])
 
     firsts_s = wakes_s + np.where(is_cold, sleep.COLD_S, sleep.WARM_S)
-    at_s = _times(draft)
+    at_s = _times(draft, factor)
     last = np.searchsorted(wakes_s, at_s - sleep.COLD_S)
     turn = rng.integers(np.searchsorted(wakes_s, at_s - _OPEN_S), last)
     # A rider opens the app to ask, so the next call of the city becomes that rider's first.
@@ -82,9 +84,9 @@ def _take_turns(draft: Draft) -> None:
     draft.live = [live[(awake_s < _OPEN_S) | (live.device < len(draft.city.boxes))]]
 
 
-def _times(draft: Draft) -> Floats:
+def _times(draft: Draft, factor: float) -> Floats:
     """Of the riders' calls, in order."""
     edges = np.array([0, *SURGE, 1])
-    sums = np.append(0, np.cumsum(np.diff(edges) * [1, surges.FACTOR, 1]))
+    sums = np.append(0, np.cumsum(np.diff(edges) * [1, factor, 1]))
     drawn = np.sort(draft.rng.uniform(0, sums[-1], len(draft.asked_s)))
     return np.asarray(np.interp(drawn, sums, edges * draft.seconds))

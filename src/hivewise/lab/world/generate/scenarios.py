@@ -376,6 +376,14 @@ SCENARIOS: Final = {
         fog=lambda devices: max(2, round(devices / 501)),
         segments=lambda devices: max(200, devices // 10),
     ),
+    "metropolis-no-surge": Scenario(
+        "The same, for boxes that share processors and so could not bear the surge together",
+        20,
+        900,
+        partial(metropolis, surges_too=False),
+        fog=lambda devices: max(2, round(devices / 501)),
+        segments=lambda devices: max(200, devices // 10),
+    ),
     "dense": Scenario(
         "Hundreds of phones know each busy context, and come and go",
         2000,
