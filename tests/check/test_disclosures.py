@@ -43,7 +43,8 @@ FIELDS = {
     "Elsewhere": "roster",
     "Deposit": "level records backlog news more waited_ms",
     "Record": "zone node seal number items offers homes digest coming day calendar outdated "
-    "after_ms blind",
+    "after_ms blind notice",
+    "RoadNotice": "segment factor modes until node",
     "Item": "segment slot version estimate day",
     "Estimate": "seconds low_s high_s confidence count variance entropy stops turns jam "
     "weekdays lull guessed unsettled hours",
@@ -62,7 +63,7 @@ FIELDS = {
     "Answer": "node version estimate outdated",
     "Attempt": "span_ms list_number number first_entry claims_phones",
     "Reply": "id load held_ms answer reason keeper reached age_ms deposited consensus best "
-    "edition nearby steps gap_ms digest items now expert home paces repeated_from",
+    "edition nearby steps gap_ms digest items now expert home paces notice repeated_from",
     "Paces": "road road_trips kind kind_trips hour nearby_hour",
     "Consensus": "seconds low_s high_s experts stops crowded trips jam other_turn turns_s "
     "pace_spread divided",

@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.model.context import MODES, context_of, slot_of
-from hivewise.model.notices import LONGEST_NOTICE_S, PATIENCE_S, Notice
+from hivewise.model.notices import LONGEST_NOTICE_S, PATIENCE_S, RoadNotice
 from hivewise.routing.messages import Deposit
 from hivewise.routing.params import GRACE_S, TRUST_S
 from hivewise.routing.records import notice_name
-from tests.deposits.town import ROAD, Town
+from tests.deposits.town import REPEAT_S, ROAD, Town
 from tests.sim.test_copies import city, rush, volunteers
 
 CLOSED, CLEAR, HOUR_S = 0.0, None, 3600.0
@@ -20,7 +20,7 @@ UNTIMED = Town.context(6)
 
 def give(story, box, factor=CLOSED, lasts_s=HOUR_S, roads=(7,), modes=EVERY_MODE):
     """Returns the roads that have yet to have their receipts."""
-    notices = {n: None if factor is CLEAR else Notice(n, factor, modes, 1, box) for n in roads}
+    notices = {n: None if factor is CLEAR else RoadNotice(n, factor, modes, 1, box) for n in roads}
     given = []
     story.network.call(
         story.devices[box], lambda router: given.append(router.role.noticing.give(notices, lasts_s))
@@ -29,9 +29,11 @@ def give(story, box, factor=CLOSED, lasts_s=HOUR_S, roads=(7,), modes=EVERY_MODE
 
 
 def gives(story, box, *terms, **more):
-    """Returns how long the receipts took."""
+    """Until entries repeat no earlier reply. Returns how long the receipts took."""
     waiting = give(story, box, *terms, **more)
-    return story.run_until(lambda: not waiting, GRACE_S)
+    waited_s = story.run_until(lambda: not waiting, GRACE_S)
+    story.run(REPEAT_S)
+    return waited_s
 
 
 def factor_in(asked):
@@ -51,7 +53,7 @@ def set_clocks_wrong(town):
 
 @pytest.mark.parametrize("settings", [{}, {"live": True}, {"lease_s": 0}])
 @pytest.mark.parametrize("among", [Town.keepers, Town.others])
-def test_it_is_in_every_reply_from_its_receipt_on(among, settings):
+def test_it_is_in_every_reply_a_second_after_its_receipt(among, settings):
     town = Town(**settings)
     assert town.says() == ("ann", None)
     gives(town, box := among(town)[0], roads=(6, 7))
@@ -205,7 +207,7 @@ def test_a_phone_can_neither_give_nor_clear_one(under_the_roads_name):
         if by == "bob" and isinstance(message, Deposit):
             for place, (record, left_ms) in enumerate(message.records):
                 node = notice_name(7) if under_the_roads_name else record.node
-                notice = Notice(7, CLOSED, EVERY_MODE, 1, "f0")
+                notice = RoadNotice(7, CLOSED, EVERY_MODE, 1, "f0")
                 message.records[place] = replace(record, node=node, notice=notice), left_ms
                 forged.append(record)
 

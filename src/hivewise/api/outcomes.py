@@ -10,11 +10,11 @@ from msgspec.structs import astuple, replace
 from hivewise.api.legs import KnownLegs, deviation_of, guess_of
 from hivewise.api.replies import Coarse, Consensus, Nearby, Notice, Now, Reply, Step, Stops
 from hivewise.model import estimate as model
-from hivewise.model import notices
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import TOLERANCE, significant
 from hivewise.model.consensus import interval
 from hivewise.model.context import MODES, describe_slot
+from hivewise.model.notices import RoadNotice
 from hivewise.model.now import Now as Timing
 from hivewise.model.stops import is_sound
 from hivewise.routing.interface import Answer, Outcome
@@ -96,7 +96,7 @@ def now_of(now: Timing) -> Now:
     return Now(now.seconds, now.age_ms, now.vehicles, now.node)
 
 
-def notice_of(told: notices.Notice, segment: int | None, clock: dt.tzinfo) -> Notice:
+def notice_of(told: RoadNotice, segment: int | None, clock: dt.tzinfo) -> Notice:
     """`segment` is the apps' id for its road."""
     modes = [mode for place, mode in enumerate(MODES) if told.modes >> place & 1]
     until = dt.datetime.fromtimestamp(told.until, clock).replace(tzinfo=None)

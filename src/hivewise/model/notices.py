@@ -21,6 +21,3 @@ class RoadNotice(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The Unix time that the operator named, for apps. Keepers end it by a duration instead."""
     node: str
     """The box at which it was given."""
-
-
-Notice = RoadNotice

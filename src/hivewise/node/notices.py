@@ -9,7 +9,7 @@ from hivewise.api.notices import MOST_SEGMENTS, NoticeGiven, Notices, NoticeWant
 from hivewise.api.outcomes import notice_of
 from hivewise.api.when import unix_s_of
 from hivewise.model.context import MODES
-from hivewise.model.notices import LONGEST_NOTICE_S, MOST_FACTOR, PATIENCE_S, Notice
+from hivewise.model.notices import LONGEST_NOTICE_S, MOST_FACTOR, PATIENCE_S, RoadNotice
 from hivewise.node.device import Device
 from hivewise.node.fleet.survey import roll_call
 from hivewise.node.threads import in_thread
@@ -40,7 +40,7 @@ async def give_notice(device: Device, wanted: NoticeWanted) -> NoticeGiven:
     return NoticeGiven(len(notices), round(lasts_s))
 
 
-def _checked(device: Device, wanted: NoticeWanted) -> tuple[dict[int, Notice | None], float]:
+def _checked(device: Device, wanted: NoticeWanted) -> tuple[dict[int, RoadNotice | None], float]:
     """By permanent id, and how long they last."""
     ids, factor = device.ids, wanted.factor
     if wanted.closed + wanted.clear + (factor is not None) != 1:
@@ -68,7 +68,7 @@ def _checked(device: Device, wanted: NoticeWanted) -> tuple[dict[int, Notice | N
         )
     modes = sum({1 << MODES.index(mode) for mode in wanted.modes or MODES})
     terms = factor or 0.0, modes, int(until), device.desk.name
-    return {road: Notice(road, *terms) for road in roads}, until - now
+    return {road: RoadNotice(road, *terms) for road in roads}, until - now
 
 
 async def list_notices(device: Device, _: None) -> Notices:

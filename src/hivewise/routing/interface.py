@@ -15,7 +15,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.consensus import Consensus
 from hivewise.model.context import Context
 from hivewise.model.estimate import Estimate, Paces, Published
-from hivewise.model.notices import Notice
+from hivewise.model.notices import RoadNotice
 from hivewise.model.now import Now
 from hivewise.pki.hublist import KnownList
 
@@ -127,7 +127,7 @@ class Outcome(msgspec.Struct, gc=False):
     now: Now | None = None
     paces: Paces | None = None
     """Beside a refusal: the coarse answers, pooled."""
-    notice: Notice | None = None
+    notice: RoadNotice | None = None
 
 
 class AlreadyInitialised(Exception):

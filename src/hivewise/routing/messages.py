@@ -21,7 +21,7 @@ from hivewise.links.stream import UNREADABLE
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.context import Context, context_of
 from hivewise.model.estimate import Consensus, Estimate, Paces
-from hivewise.model.notices import Notice
+from hivewise.model.notices import RoadNotice
 from hivewise.model.now import Now
 from hivewise.routing.greetings import Count, Dialable, Milliseconds, Range, Salt, Thousandths, Zone
 from hivewise.routing.interface import Answer, Step
@@ -192,7 +192,7 @@ class Record(Part, frozen=True):
     """For this last part of its time it is only a withdrawal. It must outlast all it replaces."""
     blind: bool = False
     """Whether it withdraws only in case. A whole table that has nothing to withdraw skips it."""
-    notice: Notice | None = None
+    notice: RoadNotice | None = None
     """Only under a road's `notice_name`, and then the record is no device's."""
 
 
@@ -372,7 +372,7 @@ class Reply(Response, tag=69):
     """The hub to ask it at, unless that is on the path."""
     paces: Paces | None = None
     """Beside a refusal."""
-    notice: Notice | None = None
+    notice: RoadNotice | None = None
     repeated_from: str = ""
     """The keeper that made it, if `keeper` is an entry that is repeating it."""
 

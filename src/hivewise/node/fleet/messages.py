@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from hivewise.api.fleet import MOST_STUCK
-from hivewise.model.notices import Notice
+from hivewise.model.notices import RoadNotice
 from hivewise.node.editions.messages import Count, Message
 from hivewise.routing.greetings import SEATS, Percent, Seat
 
@@ -29,7 +29,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     handing_over: Count = 0
     stuck: Annotated[list[Count], Meta(max_length=MOST_STUCK)] = []
     settled: Count = 0
-    notices: list[Notice] = []
+    notices: list[RoadNotice] = []
     """Those in force in its zones, less any that another report beside it has."""
 
 

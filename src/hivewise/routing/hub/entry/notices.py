@@ -8,7 +8,7 @@ journal/notices.md has the other designs.
 from collections.abc import Mapping
 from typing import Final
 
-from hivewise.model.notices import LONGEST_NOTICE_S, PATIENCE_S, Notice
+from hivewise.model.notices import LONGEST_NOTICE_S, PATIENCE_S, RoadNotice
 from hivewise.routing.clock import Clock
 from hivewise.routing.greetings import SEATS, in_ms
 from hivewise.routing.hub.entry.errands import Errands
@@ -22,7 +22,7 @@ _HIGHEST: Final = 1 << 61
 
 
 class _Unsafe:
-    def __init__(self, zone: int, notice: Notice | None, ends_at: float, now: float) -> None:
+    def __init__(self, zone: int, notice: RoadNotice | None, ends_at: float, now: float) -> None:
         self.zone, self.notice, self.ends_at, self.began_at = zone, notice, ends_at, now
         self.number, self.send_at = 0, now
         """The number is 0 until it is sent, and again once it is outbid."""
@@ -37,7 +37,7 @@ class Noticing:
         """By segment."""
         self._stamp = 0
 
-    def give(self, notices: Mapping[int, Notice | None], lasts_s: float) -> set[int]:
+    def give(self, notices: Mapping[int, RoadNotice | None], lasts_s: float) -> set[int]:
         """Returns the segments, and takes each out of that set when it has its receipt."""
         now, waiting = self._agenda.now, set(notices)
         for segment, notice in notices.items():

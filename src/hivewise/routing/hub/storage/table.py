@@ -14,7 +14,7 @@ from hivewise.model.choosing import outline
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import SLOT_BITS, SLOT_MASK, SLOTS, SLOTS_A_MODE, Context, context_of
 from hivewise.model.estimate import MOST_TURNS
-from hivewise.model.notices import Notice
+from hivewise.model.notices import RoadNotice
 from hivewise.model.recency import blurred
 from hivewise.routing.clock import AGREED_S
 from hivewise.routing.hub.storage.buckets import Buckets
@@ -60,7 +60,7 @@ class Table:
         """Of the map that brought the zone, if this hub saw it come."""
         self.buckets = Buckets()
         self._rows: dict[Context, Row] = {}
-        self._notices: dict[int, tuple[Held, Notice]] = {}
+        self._notices: dict[int, tuple[Held, RoadNotice]] = {}
         """By segment."""
         self.context_count = 0
         """Of the rows that are for an hour. Coarse answers are left out."""
@@ -360,7 +360,7 @@ class Table:
 
     # Notices
 
-    def notices(self, now: float) -> list[Notice]:
+    def notices(self, now: float) -> list[RoadNotice]:
         return [one for held, one in self._notices.values() if self._is_in_force(held, now)]
 
     def _is_in_force(self, held: Held, now: float) -> bool:
