@@ -105,7 +105,7 @@ FIELDS = {
     "position until digests origins_version",
     "Changes": "stamp run cursor clock succession heads more is_reading list_number sound former "
     "whole blank watermark_ms intact_from loss lapsed_by disk voided_at fresh_from writes met "
-    "origins origins_version position",
+    "origins origins_version position used_by",
     "Fetch": "stamp wanted",
     "Fetched": "stamp run records checked_by leases",
     "HasNow": "zones",

@@ -76,7 +76,7 @@ def test_it_reaches_a_routes_legs_and_leaves_other_roads_their_ready_replies():
 
     def route():
         legs = town.send_route("cat", contexts)
-        town.run(0.5)
+        town.run(0.5 + REPEAT_S)
         return [factor_in(leg) for leg in legs]
 
     assert route() == [CLEAR] * 3
