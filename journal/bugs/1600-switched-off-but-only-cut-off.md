@@ -58,11 +58,21 @@ And a true word would break the promise that a receipt is due in 10 s. A longer 
 **To refuse the flag only where the struck boxes could be a quorum does not work.** The second row strikes a quarter, or a third, and the erased answer returns. The struck boxes need only complete a quorum with others beside them.
 The flag hastens a receipt only when over a third of a list are missing, and those are a quorum if they run. So it is unsafe just when it is of use, and a safe refusal would delete it. A quorum of over half was not built.
 
-**What any design must give up.** The reader's way out needs a side with under two thirds to stop. No threshold helps in general. Take any number of boxes, one of which is A, and a phone P with a deposit.
-In run 1 all but A die, the operator strikes them, and P erases beside A: the receipt is due in 10 s. In run 2 only A dies, and P sleeps. In run 3 A and P are cut off, and the operator and P act as in run 1.
-A's side cannot tell 3 from 1, so P gets its receipt. The others cannot tell 3 from 2, so in run 2 they must label P's answer within 20 s, and drop it after 3 minutes.
-So a design that keeps the promises after a false word loses every sleeper's answers whenever any one box is dead. The promises allow that to the letter, since they set no floor for the fleet share. It would end what deposits are for.
-So the bug stays open unless the promises take the operator's word as true, as they do for lost disks.
+**What any design must give up.** Take any run R in which this bug shows. A cut has sides N and F, the operator strikes boxes of F, and a phone in N erases. It runs for 10 s in reach of two thirds of the new list, and of half of the zone's keepers.
+
+- In run 1 all of F dies as the cut begins, so the word is true. N and the authority have the same inputs as in R. The receipt is due, so R has it too.
+- In run 2 all of N dies as the cut begins, the phone included, and the operator does nothing. F has the same inputs as in R.
+
+In R, F must label the old answer from 10 s after the receipt, and drop it after 3 minutes. So it does both in run 2. F cannot know which phone or road that is, so it labels every answer and drops every sleeper that it does not hear from.
+N may be any set of boxes that the authority lets stand as a list, even one box. Every design therefore does one of three things.
+
+1. It has this bug.
+2. It labels all answers, and loses all sleepers, while any such set of boxes is dead.
+3. It never lets the operator take over a third of the boxes off the list unheard. After such a loss no erase gets a receipt again.
+
+**No proof can show more.** The promises allow a label on every answer, and never require a sleeper's. So the second design keeps them all, and they do not contradict each other.
+This is a limit only in the sense of [limit 85](85-labels-assumed-away.md), whose cure is also to label everything. The construction above has had no second reader.
+One sentence would end it: "The operator's word that a box is switched off is taken as true."
 
 One more design was weighed on paper. A phone could go without a receipt until its deposits under the old list have lapsed. Every true word would then cost three days of receipts, and the struck boxes would still leave off labels.
 

@@ -19,6 +19,15 @@ This takes for granted that the old boxes go on serving sleepers when the rest a
 **A third reader's verdict.** The proof fails, just where that of bug 1600 does, so this is open. The two runs do look alike to the phone's side, and the receipt is due in the first.
 But no promise makes the old boxes serve a sleeper in the second. They could label once they have under two thirds, and stop after 3 minutes, and the receipt would then be safe.
 That is the attempt which bug 1600 records, and it loses every sleeper's answers in any such outage. So this is the same trade-off, and both stand or fall together.
-It becomes a limit if the promises say that boxes with over a third go on serving deposits, or that a receipt is not due while no device in reach knows that the earlier list has ended.
+
+**What any design must give up.** Take any run 1 in which this bug shows: the receipt is due on side N, and no device there holds any record that the earlier list has ended.
+Let F be all the other boxes of that list. They are over a third of it, or the receipt would have come.
+
+- In run 2, F is cut off just before the new list is signed, and runs on. N then holds no such record either, and loses the same disks. So it has the same files and packets when the phone erases, and a design that mends this bug gives the receipt.
+- In run 3, N and the phone die at the moment of that cut. F has the same inputs as in run 2.
+
+F must drop the erased answer in run 2, and so drops every sleeper in run 3, which is a mere outage. So a design has this bug, or loses its sleepers whenever the boxes that a later list might keep are dead.
+As for bug 1600, the promises allow the second, so no proof can show more. This form has had no second reader.
+One sentence would end it: "No receipt is due while no device in reach knows that an earlier list has ended."
 
 **Test.** `tests/known/test_keepers_limits.py::test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_retired` is expected to fail.

@@ -13,4 +13,6 @@ While that box had the best offer the replies were labelled. Once a phone had a 
 
 **Fix.** None was built. The asker could fetch the opinion, as it does a better answer that a keeper names. But it would then have to pool, or send the opinion back, and the keeper would have to trust it.
 
+No proof is possible. The asker reaches that expert, so it can tell this run from one in which the expert is dead. No promise is broken either, since none says whom a consensus must pool, and the reply counts its experts truly. The judge gives a warning.
+
 **Test.** That schedule, in `tests/known/schedules.toml`.

@@ -25,8 +25,12 @@ packets of a power cut from which one box does not return. [The
 proof](../receipts.md#two-limits-where-the-promise-asks-for-more-than-any-rule-can-know) shows that the only cure is three days of
 labels after each restart of two boxes in three.
 
-That is a trade-off, and not a case in which the promises contradict each other: they never require a sleeper's answer to be served. A design that waits for every keeper after a restart keeps them all.
-It would lose every sleeper for a lease after any power cut that one box does not survive, to guard against an exact rollback, a missed erase and a cut together. So the bug stays open unless the promises count a keeper that is out of reach as down.
+**What any design must give up.** Take any run R in which this bug shows. Let S be the hubs in reach of the keeper that serves the answer. Every keeper in S has restarted, and no hub in S has a record of the erase, or of a time after the rolled-back images or the reset clocks.
+In run Q nobody erases. The power fails everywhere, and S alone returns, with the disks and clocks that it has in R. Both can be true there: each image is of the moment of the failure, and the clocks are right.
+S has the same inputs in both. R forbids the answer, so Q does not get it.
+
+So a design has this bug, or withholds every sleeper after any power cut until the last keeper is back. The promises allow the second, since they never require a sleeper's answer. No proof can show more, and this form has had no second reader.
+One sentence would end it: "A keeper that is out of reach counts as down."
 
 **Test.** Three tests in `tests/deposits/test_forgetting.py`.
 `tests/known/test_assumptions.py::test_an_erase_outlasts_one_keepers_rollback_while_another_runs_on` and
