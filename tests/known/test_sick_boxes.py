@@ -26,8 +26,8 @@ def test_boxes_that_only_phones_reach_cost_no_label(which, struck):
 @pytest.mark.parametrize(
     ("slow", "delay_s", "more"),
     [
-        ("phone", 4.5, {}),
-        ("phone", 2.5, {"has_ticket": False}),
+        ("phone", 8.0, {}),
+        ("phone", 8.0, {"has_ticket": False}),
         ("box", 4.0, {}),
         ("box", 2.5, {"restarts": True}),
     ],

@@ -44,6 +44,8 @@ def assert_no_label_is_missing(town, askers):
         (3.0, {"restarts": True}),
         (0.7, {"has_ticket": False}),
         (1.5, {"has_ticket": False}),
+        (5.5, {}),
+        (4.5, {"has_ticket": False}),
     ],
 )
 def test_a_slow_phone_has_its_own_zone_labelled(seed, delay_s, more):
@@ -60,7 +62,7 @@ def test_a_box_that_is_too_slow_for_the_others_passes_the_call_on(seed, delay_s,
 
 @any_seed
 @pytest.mark.parametrize("cut_s", [3, 5, 8, 30])
-def test_the_pleas_that_get_through_as_a_cut_ends_cost_no_label(seed, cut_s):
+def test_the_pleas_that_get_through_as_a_cut_ends_cost_no_lasting_label(seed, cut_s):
     town = Town(4, seed=seed)
     town.run(GRACE_S)
     heal = town.partition("bob")

@@ -142,6 +142,8 @@ class Plea(Part, frozen=True):
 
     zones: Annotated[list[Zone], Meta(max_length=PLEA_ZONES)]
     """Where a stranded phone has offers with no receipt."""
+    is_urgent: bool = False
+    """Whether no keeper has some of them yet, and their grace is running out."""
 
 
 class Roster(Part, frozen=True):

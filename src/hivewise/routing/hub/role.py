@@ -10,9 +10,8 @@ storage/      the tables themselves, in memory and on disk
 """
 
 from collections.abc import Callable
-from functools import partial, reduce
+from functools import partial
 from math import inf
-from operator import or_
 from typing import Any, Final
 
 from msgspec.structs import replace
@@ -425,13 +424,12 @@ class Hub:
         mesh.load, mesh.phones = load.percent, len(self._riders.zones)
         mesh.owed = self._intake.kept_waiting()
         mesh.behind, mesh.given_up, mesh.zones = self._errands.overdue()
-        pleaded, keepers = self._pleading.overdue()
-        if self._hidden is None or pleaded is None:
+        if (pleaded := self._pleading.overdue(self._hidden)) is None:
             mesh.owed = self._members.everyone
-        elif hidden := self._hidden | pleaded:  # to the keepers, a backlog which will never come
-            keepers = self._members.everyone if self._hidden else keepers
-            mesh.behind, mesh.given_up = mesh.behind | keepers, mesh.given_up | keepers
-            mesh.zones = reduce(or_, map(zone_marks, hidden), mesh.zones)
+        else:
+            mesh.behind |= pleaded.keepers
+            mesh.given_up |= pleaded.given_up
+            mesh.zones |= pleaded.zones
         self._sure_at = self._sure_at if self.tables.lacks_own() else now
         mesh.troubled = now > self._sure_at + GRACE_S  # so that phones deposit here again
         if self._old_callers.may_be_stranded():

@@ -35,18 +35,22 @@ class Pleader:
         if now < depositing.strained_at + REFRESH_S:
             return
         is_new = now < max(stranded_at, depositing.changed_at) + _IN_TIME_S
+        is_urgent = is_new and depositing.has_news()
         is_due = bool(search.answering) or now >= self._urged_at + _SILENT_S
-        if is_urgent := is_new and is_due and depositing.has_news():
+        if tells_all := is_urgent and is_due:
             self._urged_at = now
         turns = -(-len(zones) // PLEA_ZONES)
-        plea = encode(Plea(zones[int(now - stranded_at) % turns :: turns]))
+        plea = encode(Plea(zones[int(now - stranded_at) % turns :: turns], is_urgent))
         hubs = [hub for hub in roster_of(search.roster).hubs if not wire.is_crowded(hub[1])]
         untold = [to for seat, to in hubs if all(seat in view.absent for view in views)]
         met = [(seat, to) for seat, to in hubs if to in untold and wire.has_ticket(to)]
         answering = [to for to in untold if to in search.answering]
-        direct = [to for _, to in met if to in answering or is_urgent]
+        direct = [to for _, to in met if to in answering or tells_all]
         for to in direct[:_MOST_HUBS]:
             wire.tell(to, 0, wire.seal(to, plea))
-        if answering and not any(map(wire.has_ticket, answering)):
-            for seat, to in met[:_READERS]:  # at random, or one hub would pass on every phone's
-                wire.tell(parts.host.random.choice(answering), seat, wire.seal(to, plea))
+        passers = [] if any(map(wire.has_ticket, answering)) else answering
+        if tells_all and not answering and len(direct) + _READERS <= _MOST_HUBS:
+            passers = [to for to in untold if to not in direct]
+        for seat, to in met[:_READERS] if passers else ():
+            # At random, or one hub would pass on every phone's.
+            wire.tell(parts.host.random.choice(passers), seat, wire.seal(to, plea))

@@ -2,15 +2,22 @@
 
 A plea names the zones in which a phone has offers with no receipt. It is sealed by a ticket and
 needs no reply, so it arrives wherever one packet can. `apart.Pleas` has the rule.
+
+An urgent plea may be the only one to arrive within the grace. So its keepers label at once, as for
+a backlog, and stop a few seconds after the last. Only pleas that go on cost minutes of labels.
 """
 
+from functools import reduce
 from math import inf
+from operator import or_
 from typing import Final
 
 from hivewise.links.wire import Address
 from hivewise.routing import saved
 from hivewise.routing.apart import STRANDED, TELLING_S, Harbour, Pleas
 from hivewise.routing.greetings import Plea
+from hivewise.routing.hub.entry.backlogs import Overdue
+from hivewise.routing.hub.membership.remarks import zone_marks
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Unheard
 from hivewise.routing.hub.placement.keepers import Keepers
@@ -32,17 +39,25 @@ class Pleading:
     ) -> None:
         self._host, self._agenda, self._wire, self._links = host, host.agenda, host.wire, links
         self._members, self._keepers, self._harbour = members, keepers, harbour
-        self._pleas, self._any_until = Pleas(), -inf
+        self._pleas, self._urgent, self._any_until = Pleas(), Pleas(), -inf
         self._latest: dict[Address, tuple[str, list[int], float]] = {}
         """The last plea from each address: its phone, its zones and when it came."""
 
-    def overdue(self) -> tuple[set[int] | None, int]:
-        """The zones in which offers may be missed, or None for any, and their keepers."""
-        since = self._agenda.now - TELLING_S
-        self._latest = {to: plea for to, plea in self._latest.items() if plea[2] > since}
-        zones = self._pleas.zones(self._agenda.now) & self._host.city.place_of.keys()
-        seats = {seat for zone in zones for seat in self._keepers.of(zone)}
-        return None if self._agenda.now < self._any_until else zones, sum([1 << s for s in seats])
+    def overdue(self, hidden: set[int] | None) -> Overdue | None:
+        """The zones in which offers may be missed, or None for any. Those that are `hidden` from
+        this hub in other ways are added. To the keepers, most are a backlog that will never come.
+        """
+        now, mapped = self._agenda.now, self._host.city.place_of.keys()
+        self._latest = {to: plea for to, plea in self._latest.items() if plea[2] > now - TELLING_S}
+        lost, urgent = self._pleas.zones(now) & mapped, self._urgent.zones(now) & mapped
+        if hidden is None or now < self._any_until:
+            return None
+        given_up = self._members.everyone if hidden else self._keepers_of(lost)
+        marks = reduce(or_, map(zone_marks, hidden | lost | urgent), 0)
+        return Overdue(given_up | self._keepers_of(urgent), given_up, marks)
+
+    def _keepers_of(self, zones: set[int]) -> int:
+        return sum({1 << seat for zone in zones for seat in self._keepers.of(zone)})
 
     def _is_alone(self) -> bool:
         return self._members.present == 1 << self._members.seat
@@ -56,6 +71,8 @@ class Pleading:
         elif (word := self._wire.unseal(sealed)) and (plea := saved.read(word[1], Plea)):
             self._latest[address] = word[0], plea.zones, self._agenda.now
             self._note(word[0], plea.zones)
+            if plea.is_urgent:
+                self._urgent.heed(plea.zones, self._agenda.now)
 
     def _note(self, phone: str, zones: list[int]) -> None:
         """A hub that hears no other may be the slow one, so it has no time to lose. But one that
