@@ -32,5 +32,7 @@ This is [limit 86](86-box-never-heard-of.md). The schedules' excuse for it ends 
 **A second reader's verdict.** The runs are alike to every other node, so it holds for a phone that gets no packet in that window. Like limit 86, it takes a label on every answer to be no design, though the promises allow one.
 It does not cover the window's length, which more check-ins would shorten. So this seed has a cost and no proof, and rightly stays open.
 
+No proof can cover the rest. A phone that sent a packet every 20 s would have heard in this seed, and the promises do not forbid that.
+
 **Test.** `test_a_phone_hears_of_a_new_box_as_soon_as_its_entry_does` in `tests/sim/test_stranded_phones.py`.
 `tests/known/test_fresh_schedules.py::test_a_blocked_phone_s_change_reaches_the_box_that_was_added` is expected to fail.

@@ -18,13 +18,14 @@ Among 20 boxes a delay of 0.7 s was enough, and now and then 0.3 s, if the phone
 
 **Fix.** The phone names its zones in single sealed packets. None of those cases now misses a label. [The journal](../pleas.md) has the figures, the cost and what failed.
 
-**What is left.** Longer delays, each way: over 3 s at the phone or at its only box, or over 1.5 s if it has no ticket for that box or a slow box has restarted.
+**What is left.** Longer delays, each way: over 6 s at the phone, over 3 s at its only box, or over 1.5 s if that slow box has restarted.
+A phone that has no ticket for its only box gets 6 s among a few boxes. With tickets for over nine others it must first hear that box, and gets 2.5 s.
 Among over 100 boxes, a slow one with no link passes nothing on, since its nudge would label every zone.
 
 No design helps from 10 s at the phone, or 5 s at its only box. Take a run in which the phone is asleep, and one in which it learns a better answer as that delay begins.
 No packet that depends on the answer reaches any other box within the grace, so those give the same replies in both. The second needs a label on each, so every good answer would get one.
 
-Between those figures there is no proof. The rule spends 5 s of the grace on telling such a phone from one that is merely leaving a tunnel, and each second less labels more of those.
+Between those figures there is no proof. A phone waits 2 s before it pleads, and word takes up to 2 s to reach the keepers. With no wait, every change would label its zones.
 
 **A second reader's verdict.** The case of 10 s at the phone holds. That of a slow box holds too, but costs less than it says: the other boxes can see that one is slow, so they would label only while some box is slow or dead.
 Among thousands of boxes that is always. Neither case reaches down to the delays that the README names, so the bug rightly stays open.

@@ -105,10 +105,17 @@ A keeper could instead label while most of its own links lose most packets. That
 **A second reader's verdict.** That no number of tries is enough holds, since random loss can take every packet. That is [limit 85](85-labels-assumed-away.md). It does not show that 3 missing labels in 200 is the least.
 The case against labelling under heavy loss rests on today's rate of packets, and the late receipts of 20385, 20959 and 21518 have no proof. So the rest stays open.
 
-**Since then** a stranded phone [names its zones in single packets](../pleas.md), which need no round trip. That story then missed no label on 1,000 seeds, where it had on 17. Slightly different draws of the same design missed one. Seeds 1 to 120 must pass, in `tests/sim/test_pleas.py`. After later changes seed 424 misses a label, which was not traced, so seeds 121 to 600 are still expected to fail.
+**Since then** a stranded phone [names its zones in single packets](../pleas.md), which need no round trip. At first those counted only once two had reached one box 2.75 s apart. Three seeds of 1,000 still missed a label.
+None was within limit 85, since in each a plea reached a box in time.
+
+| Seed | The first plea arrives at | Why a keeper still vouched at 10 s |
+| --- | ---: | --- |
+| 424 | 3.8 s | The deposit reached a box at 7.7 s, and its repeats to one lossy keeper were all lost. |
+| 742 | 5.8 s | No box had two pleas far enough apart. The deposit came at 9.7 s, and had reached one keeper. |
+| 968 | 5.3 s | Pleas counted only at 9.4 s, and word of that had not reached one lossy keeper. |
+
+Now one plea in the grace of a change has its zones labelled for some seconds. Seeds 1 to 1,000 then miss none. Seeds 1 to 600 must pass, in `tests/sim/test_pleas.py`.
 
 **No design brings that to none.** Take a run in which the phone is idle, and one in which it learns a better answer and each packet that it sends in the next 10 s is lost. With 60% of loss and n packets, the second has a chance of 0.6 to the power n.
-Every box has the same inputs in both, and so gives the same reply, which is vouched for in the first. That covers only runs in which nothing arrives. The rule also misses those in which no two pleas arrive 2.75 s apart, and in time.
-It could act on one, but would then label each phone's zones whenever it left a tunnel with a change. So the rate is a choice, and is not proved to be the least.
-
-**A second reader's verdict.** That holds, and claims no more than limit 85. The rest stays open.
+Every box has the same inputs in both, and so gives the same reply, which is vouched for in the first. A second reader found that this holds, and claims no more than limit 85.
+The same goes for one keeper, if every packet that carries word to it is lost. How many packets are spent on either is a choice, so the rate is not proved to be the least.

@@ -6,7 +6,6 @@ from hivewise.routing.params import GRACE_S
 from tests.deposits.test_delivery import HEAVY_LOSS, others_than
 from tests.deposits.town import ROAD, Town
 from tests.known.issues import should, unless_spared
-from tests.sim.test_pleas import misses_a_label_in_heavy_loss
 
 
 @pytest.mark.long
@@ -33,10 +32,3 @@ def test_every_box_loses_most_packets(struck):
         town.publish("bob", {ROAD: 0.95})
         town.run(GRACE_S)
         should(town.status("bob").shared_s is None, f"no receipt, on seed {seed}")
-
-
-@pytest.mark.long
-@unless_spared("967: a phone may not get two pleas through to any box within the grace")
-def test_a_phone_and_four_of_five_boxes_lose_most_packets(struck):
-    for seed in range(121, 601) if struck else range(1, 5):
-        should(not misses_a_label_in_heavy_loss(seed, 4 * struck), f"no label, on seed {seed}")

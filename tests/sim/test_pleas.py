@@ -86,10 +86,10 @@ def test_a_stranger_s_calls_cost_no_label(seed):
     assert town.said_for(3, "f0") == {("ann", None)}
 
 
-def misses_a_label_in_heavy_loss(seed, lossy_boxes=4):
+def misses_a_label_in_heavy_loss(seed):
     town = Town(5, seed=seed)
     town.said_for(3, "bob")
-    town.impair("bob", *town.all_boxes[1 : 1 + lossy_boxes], **HEAVY_LOSS)
+    town.impair("bob", *town.all_boxes[1:], **HEAVY_LOSS)
     town.run(2.5)
     town.publish("bob", {ROAD: 0.95})
     town.run(GRACE_S + 0.02)
@@ -98,9 +98,10 @@ def misses_a_label_in_heavy_loss(seed, lossy_boxes=4):
 
 
 @pytest.mark.long
-def test_a_phone_and_four_of_five_boxes_lose_most_packets():
-    """With no pleas, one seed in 60 lacked its label. tests/known plays further seeds."""
-    assert not list(filter(misses_a_label_in_heavy_loss, range(1, 121)))
+@pytest.mark.parametrize("first", range(1, 601, 120))
+def test_a_phone_and_four_of_five_boxes_lose_most_packets(first):
+    """With no pleas, one seed in 60 lacked its label."""
+    assert not list(filter(misses_a_label_in_heavy_loss, range(first, first + 120)))
 
 
 @pytest.mark.long
