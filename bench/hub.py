@@ -12,8 +12,9 @@ the busiest phone process's share: near 100%, it is the limit and not the hub.
 `--surge RATE...` sends questions that were sealed beforehand, and heeds no pacing, as millions of
 phones that each ask once would. It prints the right answers in each second.
 
-`--flat-out` sends a sealed question for each reply. It then does the same to the C roofline, Valkey
-and NATS on that core.
+`--flat-out` sends a sealed question for each reply: *cold*, with only the replies that the warm-up
+has cached, and *warm*, once every context has been asked. It then does the same to the C roofline,
+Valkey and NATS on that core.
 
 `--legs RATE...` asks so many legs a second, in routes of 80. A row then counts legs, not routes.
 
@@ -74,7 +75,7 @@ ROUTE_LEGS = 80
 GOAL = 0.99
 WARM_UP, WARM_UP_ROUNDS = (5_000, 10.0), 2
 RATES = (10_000, 15_000, 20_000, 25_000, 30_000, 35_000, 40_000)
-MOST_A_SECOND = 150_000
+MOST_A_SECOND = 200_000
 _EARLIER_RELEASE = """
 import sys
 from bench import hub
@@ -188,6 +189,9 @@ class Crowd(Hooks):
 
         sent = yardsticks.exchange(packets, window, self.hub, began, seconds, take)
         self.sealed = None
+        for driver in self.askers:
+            parts = driver.router.parts
+            parts.links.endpoint.handlers[Reply] = parts.calls.on_reply
         verdicts = {r.id: self.verdict(self.plan[r.id][1], r) for r in replies}
         return Counter(verdicts.values(), lost=sent - len(verdicts))
 
@@ -211,6 +215,14 @@ class Crowd(Hooks):
         while self.ended < asked:
             await asyncio.sleep(0.05)
         return asked, self.waits_s, self.packets, time.process_time() - cpu_s
+
+    async def ask_all(self, contexts):
+        """Slowly enough for the hub to judge each."""
+        for at in range(0, len(contexts), 20):
+            with (driver := self.rng.choice(self.askers)):
+                self.ask(driver.router, contexts[at : at + 20], clock())
+            await asyncio.sleep(0.025)
+        await asyncio.sleep(DEADLINE_S)
 
     def ask(self, router, contexts, due):
         def ended(place, outcome):
@@ -343,18 +355,18 @@ def surge(crowds, hub, rate, seconds):
     )
 
 
-def flat_out(crowds, hub, pid, seconds):
+def flat_out(name, crowds, hub, pid, seconds):
     call_crowds(crowds, Crowd.seal, MOST_A_SECOND / len(crowds), seconds)
     before, began = hub(), time.monotonic() + 0.5
     for crowd in crowds:
         crowd.send((Crowd.flat_out, yardsticks.UNDER_WAY // len(crowds), began, seconds))
     used_s = yardsticks.used_during(pid, began, seconds)
     verdicts = sum((crowd.recv() for crowd in crowds), Counter())
-    yardsticks.report("Hivewise", [(verdicts.total(), verdicts.pop("right", 0))], seconds, used_s)
+    yardsticks.report(name, [(verdicts.total(), verdicts.pop("right", 0))], seconds, used_s)
     used = hub() - before
     print(
         f"          not right: {dict(verdicts)}; the kernel shed {used['questions_shed']:,};"
-        f" {used['ready_replies'] / max(used['served'], 1):.0%} of replies were ready"
+        f" {used['ready_replies'] / max(used['served'], 1):.0%} of replies were cached"
     )
 
 
@@ -427,7 +439,12 @@ def run_hub(options, core):
         for rate in options.surge:
             surge(crowds, hub, rate, options.seconds)
         if options.flat_out:
-            flat_out(crowds, hub, pid, options.seconds)
+            flat_out("Cold", crowds, hub, pid, options.seconds)
+            for number, crowd in enumerate(crowds):
+                crowd.send((Crowd.ask_all, CONTEXTS[number::count]))
+            for crowd in crowds:
+                crowd.recv()
+            flat_out("Warm", crowds, hub, pid, options.seconds)
 
 
 def climb(crowds, hub, rates, seconds, legs):

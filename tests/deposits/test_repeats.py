@@ -1,5 +1,7 @@
 """An entry repeats what keepers have told it, for no longer and no more boldly than they would."""
 
+import sys
+
 import pytest
 from msgspec.structs import replace
 
@@ -118,6 +120,43 @@ def test_an_entrys_own_new_answer_ends_its_repeat():
     assert town.says("cat", road) == (entry, None)
 
 
+def test_an_entry_that_has_just_started_repeats_nothing_labelled():
+    town, entry, road = town_with_entry()
+    town.kill(entry)
+    town.run(5)
+    town.start(entry)
+    town.run(15)
+    for _ in range(2):
+        assert town.says(entry, road) == ("ann", "catching_up")
+    assert not any(cache_of(town, entry)._passed_back.values())
+
+
+@pytest.mark.source
+@pytest.mark.parametrize("at_keeper", [False, True])
+def test_a_repeat_takes_its_hub_few_calls(at_keeper, monkeypatch):
+    town, entry, road = town_with_entry()
+    if at_keeper:
+        road = next(c for c in map(Town.context, range(256)) if entry in town.keepers(c))
+        town.publish("ann", {road: 0.8})
+        town.run(6)
+    town.load(["cat"], [road], 20, 1.1)
+    device, calls, counts = town.devices[entry], [], []
+    device.router.parts.double_checks, receive = False, type(device.wire).receive
+
+    def counted(wire, *packet):
+        cache = cache_of(town, entry)
+        hits, calls[:] = cache.hits + cache.entry_hits, []
+        sys.setprofile(lambda frame, event, _: event == "call" and calls.append(frame.f_code))
+        receive(wire, *packet)
+        sys.setprofile(None)
+        if cache.hits + cache.entry_hits > hits:
+            counts.append(len(calls))
+
+    monkeypatch.setattr(type(device.wire), "receive", counted)
+    town.load(["cat"], [road], 50, 0.4)
+    assert len(counts) > 10 and sorted(counts)[len(counts) // 2] <= 100
+
+
 class Holdings(Observer):
     def __init__(self):
         self.zones = {}
@@ -135,7 +174,7 @@ def test_repeats_are_counted_as_held_and_stay_few_beside_what_the_entry_keeps():
     cache._observer = held = Holdings()
     cache.report_holdings()
     sizes = sorted(held.zones.values())
-    assert sizes and sum(sizes[:-1]) <= kept / 16 < len(ROUTE) - kept - sizes[-1]
+    assert 0 < sum(sizes) <= kept / 16 < (len(ROUTE) - kept) / 2
 
 
 @pytest.mark.parametrize("long", [False, True])

@@ -27,7 +27,7 @@ Key: TypeAlias = tuple[int, int | None]
 class _Zone:
     def __init__(self) -> None:
         self.replies: dict[Key, Ready] = {}
-        self.watermark, self.vouches = -inf, False
+        self.watermark = -inf
         self.asked: dict[str, int] = {}
         self.timed: list[Told] = []
 
@@ -46,8 +46,8 @@ class Holding:
         until = min(self.lender.heard_at + PRESENT_S, self._heard_at + GRACE_S)
         return self.lender.open and self._agenda.now < until
 
-    def want(self, zones: list[int], demand: int) -> None:
-        self.lender.send(WantCopy(int(self._agenda.now * 1000), zones, demand, self._run))
+    def want(self, demand: int) -> None:
+        self.lender.send(WantCopy(int(self._agenda.now * 1000), [], demand, self._run))
 
     def take(self, lent: Copy) -> None:
         if lent.run != self._run:
@@ -56,8 +56,7 @@ class Holding:
         self.zones = {one.zone: self.zones.get(one.zone) or _Zone() for one in lent.zones}
         for one in lent.zones:
             zone = self.zones[one.zone]
-            zone.watermark, zone.vouches = one.watermark / 1000, one.vouches
-            zone.asked = dict(one.asked)
+            zone.watermark, zone.asked = one.watermark / 1000, dict(one.asked)
             zone.timed = [Told(node, at_ms / 1000, roads) for node, at_ms, roads in one.timed]
             for ready in one.changes:
                 zone.replies[context_of(ready.segment, ready.slot), ready.exit] = ready
@@ -89,7 +88,7 @@ class Holding:
             reply.now = newest(zone.timed, question, reply, now)
         if not is_of_its_day(self._host.calendar(), question.slot, question.day):
             label(reply)
-        if not zone.vouches or now > zone.watermark + _VOUCH_S or question.witnesses:
+        if now > zone.watermark + _VOUCH_S or question.witnesses:
             label(reply)
         if self._host.observer is not None and reply.answer is not None:
             pooled = [

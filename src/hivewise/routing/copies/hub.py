@@ -53,11 +53,7 @@ class HubCopies:
         parts.visits.on_request = self._note
 
     def handlers(self) -> dict[type, Callable[[Neighbour, Any], None]]:
-        return {
-            WantCopy: self._on_want,
-            Refer: self._on_refer,
-            Unheld: self._on_unheld,
-        }
+        return {WantCopy: self._on_want, Refer: self._on_refer, Unheld: self._on_unheld}
 
     def stop(self) -> None:
         self._visits.on_request = None
@@ -108,7 +104,7 @@ class HubCopies:
 
     def _on_want(self, link: Neighbour, want: WantCopy) -> None:
         if link in self._recruiting.volunteers:
-            self._lending.on_want(link, want).zones = self._recruiting.zones
+            self._lending.on_want(link, want)
 
     def _on_refer(self, link: Neighbour, refer: Refer) -> None:
         for referral in refer.referrals:
@@ -128,7 +124,7 @@ class HubCopies:
     def tick(self) -> None:
         now, recruiting, borrowers = self._agenda.now, self._recruiting, self._lending.borrowers
         recruiting.tick(self._heat)
-        self._lending.tick()
+        self._lending.tick(recruiting.zones)
         kept, self._ticked_at = exp((self._ticked_at - now) / _HEAT_S), now
         self._heat = {zone: rate * kept for zone, rate in self._heat.items() if rate > 1}
         if (own := recruiting.referral()) is not None:

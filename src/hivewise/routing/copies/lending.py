@@ -39,7 +39,6 @@ _VOICES: Final = 6
 class Borrower:
     def __init__(self, run: int) -> None:
         self.run, self.demand = run, 0
-        self.zones: list[int] = []
         self.has: dict[int, tuple[_Lent, int, int]] = {}
         """For each zone, the last change that it was sent, and how many tiers."""
         self.heard_at = self.sent_at = -inf
@@ -56,6 +55,8 @@ class _Lent:
         self.experts: dict[Held, Watched] = {}
         self.changes = 0
         self.made_from: object = None
+        self.made_in = -1, False
+        """The table's generation, and whether it vouched."""
         self.made_at = self.stood_at = -inf
         self.asked: list[tuple[str, float]] = []
         """When the replies last stood, and when their live experts had then been asked."""
@@ -71,7 +72,7 @@ class Lending:
         self.borrowers: dict[Neighbour, Borrower] = {}
         self._lent: dict[int, _Lent] = {}
 
-    def on_want(self, link: Neighbour, want: WantCopy) -> Borrower:
+    def on_want(self, link: Neighbour, want: WantCopy) -> None:
         borrower = self.borrowers.get(link)
         if borrower is None or borrower.run != want.run:
             borrower = self.borrowers[link] = Borrower(want.run)
@@ -79,7 +80,6 @@ class Lending:
         borrower.demand = want.demand
         stamp = min(max(want.stamp, -(1 << 49)), 1 << 49)  # so that times by it fit the wire
         borrower.heard_at, borrower.ahead_s = self._agenda.now, stamp / 1000 - self._agenda.now
-        return borrower
 
     def add(self, zone: int, key: Key) -> None:
         """A question has come that a copy may have lacked."""
@@ -89,12 +89,12 @@ class Lending:
             if len(lent.asked_for) > _CONTEXTS:
                 del lent.asked_for[next(iter(lent.asked_for))]
 
-    def tick(self) -> None:
+    def tick(self, zones: list[int]) -> None:
         now, lent, room = self._agenda.now, dict[int, _Lent](), _BATCH
         for link, borrower in list(self.borrowers.items()):
             if not link.open or now > borrower.heard_at + PRESENT_S:
                 del self.borrowers[link]
-        for zone in dict.fromkeys([z for one in self.borrowers.values() for z in one.zones]):
+        for zone in zones if self.borrowers else ():
             table, old = self._tables.kept(zone), self._lent.get(zone)
             if table is not None and table.standing.is_whole(now):
                 lent[zone] = old if old is not None and old.table is table else _Lent(table)
@@ -129,7 +129,12 @@ class Lending:
         lent.experts, lent.changes = {}, lent.changes + 1
         for expert in earlier.values():
             expert.leads = 0
+        now, table, before = self._agenda.now, lent.table, lent.made_in
+        lent.made_in = table.generation, table.standing.vouches(self._hearing, now)
         for key in [*keys, *[key for key in old if key not in keys]]:
+            is_same = before == lent.made_in and key in keys and key in old and old[key][2].reply
+            if is_same and all(offer.deposited for offer in table.ranking(key[0], now)):
+                continue  # only live experts' answers age, and judging is most of the work
             segment, slot = split(key[0])
             ready = Ready(segment, slot, key[1])
             if key in keys and self._has_heard(lent, key[0], earlier):
@@ -166,8 +171,7 @@ class Lending:
     def _send(self, link: Neighbour, borrower: Borrower) -> None:
         now, room, zones = self._agenda.now, _BATCH // 4, []
         had, borrower.has, ahead_s = borrower.has, {}, borrower.ahead_s
-        wanted = [zone for zone in borrower.zones if zone in self._lent]
-        for zone in sorted(wanted, key=lambda zone: had[zone][2] if zone in had else 0):
+        for zone in sorted(self._lent, key=lambda zone: had[zone][2] if zone in had else 0):
             lent = self._lent[zone]
             source, since, tiers = had.get(zone, (lent, 0, 0))
             if source is not lent or not lent.changes or (room <= 0 and not since):

@@ -38,6 +38,7 @@ class ZoneCopy(Part, frozen=True):
     watermark: Reading
     """When the keeper's table was whole, and it would have given these very replies."""
     vouches: bool
+    """Always true. A volunteer of 0.8.0 reads it."""
     changes: list[Ready] = []
     asked: list[tuple[str, Reading]] = []
     """When each live expert was last asked whether its answers stand."""

@@ -57,8 +57,6 @@ class Recruiting:
             return
         hot = [zone for zone, rate in heat.items() if rate > _HOT * capacity]
         self.zones = list(dict.fromkeys([*hot, *(self.zones or self._first_kept())]))
-        for link in self.volunteers.keys() & borrowers.keys():
-            borrowers[link].zones = self.zones
 
     def _first_kept(self) -> list[int]:
         """If all hubs are full, each zone is so lent once. The best known come first."""

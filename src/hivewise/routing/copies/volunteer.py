@@ -73,7 +73,7 @@ class Volunteer:
         if holding is not None and holding.lasts and links.willing:
             self._where.asked(now)  # so that it stays in touch
             self._parts.visits.load.advance()
-            holding.want([], int(self._parts.visits.load.demand))
+            holding.want(int(self._parts.visits.load.demand))
         else:
             self._end_duty()
         for link in [link for link in links.all.values() if link in self.askers]:

@@ -100,7 +100,7 @@ class Hub:
         self._live = live = Live(host, members, hearing, tables, ways, calls, answering)
         consulting = Consulting(host, hearing, tables, live, expert)
         self._timing = timing = Timing(host, members, keepers, ways)
-        self.cache = cache = Cache(parts, tables, ways, consulting)
+        self.cache = cache = Cache(parts, members, hearing, tables, ways, consulting)
         self._forwarding = onward = Forwarding(
             parts, members, tables, ways, consulting, live, cache
         )

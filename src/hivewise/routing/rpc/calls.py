@@ -201,10 +201,9 @@ class Calls:
         assert isinstance(route, Route)
         left = [leg for leg in route.legs if leg[0] not in places]
         repeats = len(route.legs) - len(left) < len(replies.places)
-        # An entry passes the usual ones on as they are.
-        if replies.packed and (route.askers is None or replies.unusual or repeats):
+        if replies.packed:
             replies.bodies, replies.packed = unpack(replies.packed), b""
-        if not replies.packed and len(replies.places) != len(replies.bodies):
+        if len(replies.places) != len(replies.bodies):
             return
         self._learn(call, replies)
         if repeats:

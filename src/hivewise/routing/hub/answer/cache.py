@@ -25,6 +25,7 @@ from hivewise.routing.asker.questions import label
 from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.hub.answer.choose import Consulting
 from hivewise.routing.hub.answer.query import Judged, Query, kind_of
+from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Passed
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
@@ -32,22 +33,24 @@ from hivewise.routing.hub.storage.cached_reply import Basis, Cached, CachedRepli
 from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.interface import MAX_HOP_LIMIT
 from hivewise.routing.messages import LEVEL, Question, Reply, Witnesses, read
-from hivewise.routing.params import LEASE_S, PRESENT_S
+from hivewise.routing.params import ENOUGH_HUBS, GRACE_S, LAST_RESORT_S, LEASE_S, PRESENT_S
 from hivewise.routing.parts import Parts
+from hivewise.routing.rpc.claims import TAKEN
 from hivewise.routing.rpc.load import load_of
+from hivewise.routing.rule import Hearing
 
 _A_ROW: Final = 4
 _SPARE: Final = 1024
 """A table has so many replies for each row, and so many more. An asker may name any exit, and
 refusals are kept too."""
 _OWN_A_REPEAT: Final = 16
-"""Beside its busiest zone, an entry repeats one context for each so many that it keeps. That leaves
-it under the cap on what one device may hold."""
-_MOST_IN_A_ZONE: Final = 20_000
+"""An entry repeats one context for each so many that it keeps. So repeats add little to its share
+of the city's offers, which is capped among enough hubs. The cap leaves its largest zone aside."""
+_MOST_REPEATS: Final = 20_000
 _FULL: Final = 95
 """Once a zone's keepers all have this load, a labelled repeat is better than asking them."""
 _UNSURE: Final = frozenset({"catching_up", "expert_lost"})
-_OF_ONE_TRY: Final = frozenset({"busy", "timeout", "no_route", "hop_limit", "taken"})
+_OF_ONE_TRY: Final = frozenset({"busy", "timeout", "no_route", "hop_limit", TAKEN})
 """These say what befell a question, and nothing of its context."""
 
 
@@ -57,14 +60,17 @@ def may_repeat(asked_at: float, is_labelled: bool, now: float) -> bool:
 
 
 class Cache:
-    def __init__(self, parts: Parts, tables: Tables, ways: Ways, consulting: Consulting) -> None:
+    def __init__(
+        self, parts: Parts, members: Membership, hearing: Hearing, tables: Tables, ways: Ways,
+        consulting: Consulting,
+    ) -> None:  # fmt: skip
+        self._members, self._hearing, self._started_at = members, hearing, parts.host.agenda.now
         self._parts, self._host, self._agenda = parts, parts.host, parts.host.agenda
         self._observer, self._expert = parts.host.observer, parts.expert
         self._tables, self._ways, self._consulting = tables, ways, consulting
         self._passed_back: dict[int, CachedReplies] = {}
         """By zone. A keeper's replies are in its tables, which end them."""
-        self._held = self._largest = self._room = 0
-        """Of those: how many, the most of one zone, and how many more than that it may have."""
+        self._held = self._room = self._largest_kept = 0
         self.judged, self.hits, self.entry_hits = Judged(), 0, 0
         consulting.on_made = self._keep_at_keeper
 
@@ -81,6 +87,10 @@ class Cache:
         is_for_all = not (query.relays or query.known or query.question.explain)
         if not (is_for_all and reply.keeper) or reply.reason in _OF_ONE_TRY:
             return
+        # A labelled reply may show what was erased 3 minutes ago, unless its hub has started since.
+        is_new = self._started_at > max(asked_at - LAST_RESORT_S - GRACE_S, self._hearing.born_at)
+        if is_new and reply.reason not in ("", "unknown"):
+            return
         replies = self._passed_back.setdefault(query.zone, {})
         node = "" if reply.answer is None else reply.answer.node
         if (old := replies.get(query.key)) is not None and old.node not in ("", node):
@@ -88,12 +98,11 @@ class Cache:
             for key in [key for key, one in replies.items() if one.node == old.node]:
                 del replies[key]
                 self._held -= 1
-            self._largest = max(map(len, self._passed_back.values()))
         if query.key not in replies:
-            largest = max(self._largest, len(replies) + 1)
-            if self._held + 1 - largest > self._room or largest > _MOST_IN_A_ZONE:
+            aside = max(len(replies) + 1 - self._largest_kept, 0)
+            if self._held >= min(self._room + aside, _MOST_REPEATS):
                 return
-            self._held, self._largest = self._held + 1, largest
+            self._held += 1
         own = replace(reply, id=0, load=0, held_ms=0, reached=[], keeper=query.name)
         own.repeated_from = reply.keeper
         cached = replies[query.key] = Cached(encode(own), kind_of(own), Basis())
@@ -106,13 +115,14 @@ class Cache:
         """Withdrawn figures must leave an entry's memory, whether or not anybody asks."""
         now, old, self._passed_back = self._agenda.now, self._passed_back, {}
         for zone, replies in old.items():
-            if left := {
-                k: one for k, one in replies.items() if may_repeat(one.asked_at, True, now)
-            }:
+            left = {key: one for key, one in replies.items() if may_repeat(one.asked_at, True, now)}
+            if left:
                 self._passed_back[zone] = left
-        sizes = [len(replies) for replies in self._passed_back.values()]
-        self._held, self._largest = sum(sizes), max(sizes, default=0)
-        self._room = sum([one.context_count for one in self._tables.all.values()]) // _OWN_A_REPEAT
+        self._held = sum(map(len, self._passed_back.values()))
+        kept = [table.context_count for table in self._tables.all.values()]
+        is_capped = self._members.seating.count >= ENOUGH_HUBS
+        self._room = sum(kept) // _OWN_A_REPEAT if is_capped else _MOST_REPEATS
+        self._largest_kept = max(kept, default=0)
 
     def report_holdings(self) -> None:
         self._tables.report_holdings()
