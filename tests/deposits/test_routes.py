@@ -13,7 +13,7 @@ from hivewise.model.estimate import Estimate, Stops
 from hivewise.routing import messages as m
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.messages import Passed
-from tests.deposits.town import Town
+from tests.deposits.town import REPEAT_S, Town
 from tests.sim.town import any_seed
 
 ROUTE = [Town.context(road, hour) for road in range(16, 96) for hour in (8, 9)]
@@ -81,6 +81,7 @@ def test_each_leg_gets_the_reply_that_it_would_get_alone(asker, live):
         return asked.node, one.answer and one.answer.estimate, one.reason, one.consensus, one.nearby
 
     together = [gist(leg) for leg in ask(town, asker, route)]
+    town.run(REPEAT_S)
     assert together == [gist(town.ask(asker, context)) for context in route]
     assert {one[0] for one in together} == {"ann", None, *town.all_boxes}
 
@@ -107,6 +108,7 @@ def test_a_keeper_that_stalls_costs_only_its_own_legs_some_time():
     town = town_with_route(links="none")
     before = ask(town)
     [(slow, _)] = Counter(leg.path[2] for leg in before if leg.path[2:]).most_common(1)
+    town.run(REPEAT_S)
     town.pause(slow)
     legs = ask(town)
     assert said(legs) == {("ann", None): len(ROUTE)}
