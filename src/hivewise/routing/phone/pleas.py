@@ -17,6 +17,9 @@ _READERS: Final = 3
 """A hub that has given it no ticket passes its plea on to so many that have. Some may be dead."""
 _IN_TIME_S: Final = GRACE_S - 2 * EPOCH_S
 """Word of a later plea might not reach the keepers within the grace."""
+_GETTING_IN_S: Final = 4.25
+"""A phone whose pings are answered has got in by then over a round trip of 1 s, and so must cost
+no label."""
 _SILENT_S: Final = 0.9
 """Between pleas while no hub answers at all, since most often the phone is simply cut off."""
 
@@ -34,10 +37,12 @@ class Pleader:
         now, wire, depositing = parts.host.agenda.now, parts.host.wire, parts.depositing
         if now < depositing.strained_at + REFRESH_S:
             return
-        is_new = now < max(stranded_at, depositing.changed_at) + _IN_TIME_S
-        is_urgent = is_new and depositing.has_news()
+        waits_s = [now - at for at in (stranded_at, depositing.changed_at) if depositing.has_news()]
+        is_new = any(wait_s < _IN_TIME_S for wait_s in waits_s)
+        patience_s = _GETTING_IN_S if search.answering else 0.0
+        is_urgent = any(patience_s <= wait_s < _IN_TIME_S for wait_s in waits_s)
         is_due = bool(search.answering) or now >= self._urged_at + _SILENT_S
-        if tells_all := is_urgent and is_due:
+        if tells_all := is_new and is_due:
             self._urged_at = now
         turns = -(-len(zones) // PLEA_ZONES)
         plea = encode(Plea(zones[int(now - stranded_at) % turns :: turns], is_urgent))
