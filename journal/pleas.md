@@ -11,7 +11,7 @@ A nudge gets through such paths. But it names no zone and anyone can forge it, s
 
 A stranded phone sends its zones in one packet, sealed by a ticket. That needs no reply and no state, outlasts the box's restart, and is as private as a deposit.
 A box that has had a phone's pleas for 2.75 s has the keepers of those zones label. `spec/apart.py` checks that step as `Pleadings`.
-A plea is *urgent* in the first 8 s of a change that no keeper has. If some hub answers the phone's pings, it is so only from 4.25 s on.
+A plea is *urgent* from 2 to 8 s after a change that no keeper has. If some hub answers the phone's pings, it is so only from 4.25 s on.
 One such has its keepers label at once, as for a backlog, until about 8 s after the last.
 
 The phone below reaches one box only. Each cell is the longest delay each way at which no story missed a label, of those tried from 0.3 to 7 s.
@@ -56,6 +56,7 @@ The 18 small triggers came back, with an early form of this. With the last, 60 s
 | Have any box that hears no other pass a plea on at once | A box that woke from a pause of 3 s read a plea that had waited, before any heartbeat, and had that phone's zones labelled for 130 s. For an epoch after a stall it now passes on only pleas that keep coming. |
 | Count every missing box's nudges, and pass pleas on to any box | A revoked box that was left running kept every answer labelled, in both ways. A box that is refused now counts for nothing, and no plea is sealed for a side that gets the phone's deposits. |
 | Count only pleas, and not the nudges between them | On seed 113 the one box that was well had a plea, lost the next six, and had two nudges meanwhile. For 5 s after a plea, a nudge from its address now counts as that plea again. Beginning a giver's quick repeats sooner did not mend that seed. |
+| Count the 2 s from when the phone was stranded | An idle phone counts that from when it last ran. If that was 2 to 3 s before a change, it pleaded at once, and a sound network labelled its zones. |
 | Make every plea in those 8 s urgent | A phone that got in at a slow box after 4 s, which is in time, had its zones labelled. To wait 4.25 s in every case lost all the gain for long delays. |
 | Have a box with no link nudge every other at each plea | A slow box that had restarted then missed no label at 2.5 s, against 1.5 s. It was left out: each plea would cost up to 100 packets, and a box that is merely slow to link could have every zone labelled. |
 | Let any box act on nudges that last | Rejected on paper. One phone on a poor link, or any stranger, would label the whole network. |

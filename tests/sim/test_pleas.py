@@ -74,6 +74,17 @@ def test_the_pleas_that_get_through_as_a_cut_ends_cost_no_lasting_label(seed, cu
 
 
 @any_seed
+@pytest.mark.parametrize("links", ["city", "mobile"])
+def test_an_idle_phone_s_change_costs_no_label_whenever_it_last_ran(seed, links):
+    town = Town(3, seed=seed, links=links)
+    for n in range(8):
+        town.run(n / 2)
+        town.publish("bob", {Town.context(7, n): 0.6})
+        town.run(1)
+        assert town.says("f0") == ("ann", None)
+
+
+@any_seed
 def test_a_stranger_s_calls_cost_no_label(seed):
     town = Town(4, seed=seed)
     wire, box = town.devices["cat"].router.parts.host.wire, town.devices["f0"].address

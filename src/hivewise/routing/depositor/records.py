@@ -617,6 +617,9 @@ class Depositing:
             if own.contexts and (own.safe_until < soon or zone in owed or zone in self._unreviewed)
         ]
 
+    def last_change_in(self, zones: list[int]) -> float:
+        return max([self.zones[z].turn.changed_at for z in zones if z in self.zones], default=-inf)
+
     def has_news(self) -> bool:
         return bool(self._ledger.owed) and not self.spread
 

@@ -3,6 +3,7 @@
 from math import inf
 from typing import Final
 
+from hivewise.routing.apart import STRANDED_S
 from hivewise.routing.depositor.send_queue import REFRESH_S
 from hivewise.routing.greetings import PLEA_ZONES, Plea, encode
 from hivewise.routing.messages import View
@@ -37,10 +38,10 @@ class Pleader:
         now, wire, depositing = parts.host.agenda.now, parts.host.wire, parts.depositing
         if now < depositing.strained_at + REFRESH_S:
             return
-        waits_s = [now - at for at in (stranded_at, depositing.changed_at) if depositing.has_news()]
-        is_new = any(wait_s < _IN_TIME_S for wait_s in waits_s)
-        patience_s = _GETTING_IN_S if search.answering else 0.0
-        is_urgent = any(patience_s <= wait_s < _IN_TIME_S for wait_s in waits_s)
+        # An idle phone is stranded since it last ran, which may be before it had anything to send.
+        waited_s = now - max(stranded_at, depositing.changed_at, depositing.last_change_in(zones))
+        is_new = waited_s < _IN_TIME_S and depositing.has_news()
+        is_urgent = is_new and waited_s >= (_GETTING_IN_S if search.answering else STRANDED_S)
         is_due = bool(search.answering) or now >= self._urged_at + _SILENT_S
         if tells_all := is_new and is_due:
             self._urged_at = now
