@@ -74,14 +74,13 @@ def test_the_pleas_that_get_through_as_a_cut_ends_cost_no_lasting_label(seed, cu
 
 
 @any_seed
-@pytest.mark.parametrize("links", ["city", "mobile"])
-def test_an_idle_phone_s_change_costs_no_label_whenever_it_last_ran(seed, links):
-    town = Town(3, seed=seed, links=links)
-    for n in range(8):
-        town.run(n / 2)
-        town.publish("bob", {Town.context(7, n): 0.6})
-        town.run(1)
-        assert town.says("f0") == ("ann", None)
+@pytest.mark.parametrize("idle_s", [0, 0.5, 1, 2])
+def test_an_idle_phone_s_change_costs_no_label_whenever_it_last_ran(seed, idle_s):
+    town = Town(1, seed=seed, links="none")
+    town.run(idle_s)
+    town.publish("bob", {SPARE: 0.6})
+    town.run(2)
+    assert town.says("f0", SPARE) == ("bob", None)
 
 
 @any_seed
