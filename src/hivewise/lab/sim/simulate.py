@@ -20,6 +20,7 @@ from hivewise.lab.sim.feed import Feed
 from hivewise.lab.sim.network import Device, Network
 from hivewise.lab.sim.shards import Shard, in_shards
 from hivewise.lab.world import World, leases_s, read_world
+from hivewise.node.runtime.syscalls import use_huge_pages
 from hivewise.routing.interface import LONGEST_LEASE_S, RouterFactory
 from hivewise.routing.peer import Peer
 
@@ -137,6 +138,8 @@ class _Run:
 
     def _play_shard(self, city: City, feed: Feed, shard: Shard) -> _Result:
         say, network = self.say if shard.index == 0 else lambda _: None, city.network
+        if city.is_large:
+            use_huge_pages()
         city.adopt(shard, self.hold_back)
         if self.prepare:
             self.prepare(city)
