@@ -1,7 +1,12 @@
-"""A box that has lost the others pings no more of them on a longer list."""
+"""The search for missing boxes costs no more on a longer list."""
+
+from collections import Counter
+
+import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.greetings import Member
+from hivewise.routing.hub.membership import pinging
 from hivewise.routing.peer import Peer
 
 
@@ -23,3 +28,23 @@ def pings_a_second(boxes):
 def test_twice_the_boxes_cost_a_box_that_has_lost_them_at_most_a_quarter_more():
     few, many = pings_a_second(512), pings_a_second(1024)
     assert many <= 1.25 * few
+
+
+def pings_to_the_absent(boxes, monkeypatch):
+    """A second, to a seed and to another box, from all the rest. Each is a dial once it is back."""
+    monkeypatch.setattr(pinging, "SWEPT_SEATS", 4)
+    story, pinged = Story(Peer, links="none"), Counter()
+    for n in range(boxes):
+        story.fog(f"f{n}")
+    story.settle()
+    story.kill("f0", "f9")
+    story.run(12)
+    story.network.on_send = lambda sender, receiver, size: pinged.update([receiver.name])
+    story.run(10)
+    return pinged["f0"] / 10, pinged["f9"] / 10
+
+
+@pytest.mark.long
+def test_an_absent_box_is_looked_for_by_no_more_boxes_on_a_longer_list(monkeypatch):
+    few, many = pings_to_the_absent(48, monkeypatch), pings_to_the_absent(96, monkeypatch)
+    assert min(many) > 0 and all(b <= 1.3 * a for a, b in zip(few, many, strict=True))

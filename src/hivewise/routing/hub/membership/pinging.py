@@ -52,8 +52,9 @@ class Pinging:
         absent = self._directory.known & ~present & ~(VOLUNTEERS if with_most else 0)
         if not self._pings and now >= self._round_at:
             self._round_at = now + (PING_S if with_most else EPOCH_S)
-            missing = self._missing(absent, with_most, wanted, by_seat)
-            self._pings = deque([*self._unmet_seeds(present, with_most), *missing])
+            spared = self._left_to_others() & ~wanted if with_most and by_seat else 0
+            missing = self._missing(absent & ~spared, with_most, wanted, by_seat)
+            self._pings = deque([*self._unmet_seeds(present | spared, with_most), *missing])
         due = int(min(now - self._pinged_at, HEARTBEAT_S) * PINGS_A_SECOND)
         for _ in range(min(due, len(self._pings))):
             self._pinged_at = now
@@ -77,6 +78,15 @@ class Pinging:
 
     def _may_be_hub(self, address: Address) -> bool:
         return self._agenda.now >= self._no_hub_until.get(address, -inf)
+
+    def _left_to_others(self) -> int:
+        """All but its own 512 seats and another 512. Whoever pings a hub dials it once it is back,
+        and that must not be the whole city.
+        """
+        last = (self._directory.known.bit_length() - 1 - FIRST_LISTED) // SWEPT_SEATS
+        own = max(self._directory.own.seat - FIRST_LISTED, 0) // SWEPT_SEATS
+        other, part = self._random.randint(0, last) if last > 0 else own, (1 << SWEPT_SEATS) - 1
+        return ~(part << own * SWEPT_SEATS | part << other * SWEPT_SEATS) << FIRST_LISTED
 
     def _sweep(self, hubs: int) -> None:
         """Goes once round its part of the seats in each `SWEEP_S`. Each hub begins at its own."""
