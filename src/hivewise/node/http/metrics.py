@@ -20,6 +20,10 @@ from hivewise.node.device import Device
 from hivewise.node.runtime.desk import WAIT_BUCKETS_S, Desk
 
 _QUALITIES: Final = ("vouched", "degraded", "unknown", "failed")
+_JUDGED: Final = (
+    "Questions that this hub ended as their keeper or last relay: answered and vouched for,"
+    " answered but degraded, known to nobody, or failed."
+)
 _STARTED_AT: Final = time.time()
 
 
@@ -33,7 +37,8 @@ class _Metrics(Collector):
         status = device.status()
         counters, gauges = dict(status.counters), dict(status.gauges)
         yield from _replies(device.desk)
-        yield _judged({quality: counters.pop(f"judged_{quality}", 0) for quality in _QUALITIES})
+        judged = {quality: counters.pop(f"judged_{quality}", 0) for quality in _QUALITIES}
+        yield _events("hivewise_judged", _JUDGED, judged, "quality")
         yield InfoMetricFamily(
             "hivewise_map",
             "This node's map. Equal maps have equal digests.",
@@ -97,20 +102,8 @@ def _replies(desk: Desk) -> Iterator[Metric]:
     )
 
 
-def _judged(counts: dict[str, int]) -> Metric:
-    judged = CounterMetricFamily(
-        "hivewise_judged",
-        "Questions that this hub ended as their keeper or last relay: answered and vouched for,"
-        " answered but degraded, known to nobody, or failed.",
-        labels=["quality"],
-    )
-    for quality, count in counts.items():
-        judged.add_metric([quality], count)
-    return judged
-
-
-def _events(name: str, meaning: str, counts: dict[str, int]) -> Metric:
-    family = CounterMetricFamily(name, meaning, labels=["event"])
+def _events(name: str, meaning: str, counts: dict[str, int], label: str = "event") -> Metric:
+    family = CounterMetricFamily(name, meaning, labels=[label])
     for event, count in counts.items():
         family.add_metric([event], count)
     return family
