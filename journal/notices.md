@@ -52,6 +52,9 @@ The price is a needless label on a question about a time after the notice's end.
 
 Among eight real boxes on two cores, 40 notices had their receipts after a median 0.15 s, and at most 0.20 s. One for 100 roads took 0.18 s. All 360 questions that were asked straight after a receipt had the notice.
 
+`play` in `tests/deposits/test_notices.py` gives and clears notices while a quarter of the boxes are cut off, paused, killed, wiped or restored, with a third of the clocks wrong by hours. It then asks as they come back.
+In 42 fresh runs on 4 to 48 boxes, 437 of 100,622 replies that were no timeout or the like did not have the road's present notice, and in the worst run 1.9%. Each of those bore another label. That was before entries repeated replies.
+
 The first test on real processes cut all power, and wiped a box, within a second of `init`. It failed in 9 runs of 14, and in each that was looked at no more than two boxes had yet had whole tables.
 Such a network serves no deposit either, so the test now waits for the founding to end.
 

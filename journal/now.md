@@ -74,6 +74,41 @@ Noise alone broke the rule that a threefold jam shows by its fifth vehicle, sinc
 So a lone batch of very different vehicles is now replaced by a steady one that follows it. With that, over three seeds, 1.09 to 1.11% of the error goes, with 40 to 45 false alarms.
 Through the whole rule, where a replacement tells something too, the reader times 75, 69 and 64% at spreads of 0.2, 0.3 and 0.4. With no noise it times 95 to 98%.
 
+## Buses
+
+A box that timed a bus every five or ten minutes at three times the usual never had five in 15 minutes, so it said nothing. For buses the first batch now has three, and the window is 35 minutes.
+That alone is not enough, since the three slow ones fall in one batch only a third of the time.
+
+The figures are from `bench.model.now --buses` on Aarhus's last week, with each row as one bus. A planted jam makes three rows within half an hour take thrice their time. No constant was tuned.
+
+| Rule | `now` is at least twice the typical time | Within 25% of the three | Median |
+| --- | --- | --- | --- |
+| Batches of three | 70% | 58% | 2.56 |
+| **And the last three make a batch at once, if each is far above the level** | 96% | 95% | 2.97 |
+
+Two other ways were ruled out by reasoning. A sliding mean gives each bus away by differences. To hold a slow bus back until two more have come would show, by the late batch, that just that one was slow.
+As built, the trigger compares only with the public level and needs all three, so one long wait still changes nothing. But a slow bus may be in two batches.
+The reader who knows all the others times it within 15% in up to 71% of cases, at a spread of 0.3. For a car that is 62%, and a blind guess gives 39%.
+
+| With no planted jam | Alarms | False | Of the undelayed buses that had a `now` |
+| --- | --- | --- | --- |
+| Aarhus | 136 | 38 | 0.31% |
+| Porto's taxis, as buses | 828 | 144 | 1.6% |
+
+So false alarms are under 1% on Aarhus only as a share of ordinary traffic. As a share of alarms they are 28%, much as for cars. `now` itself, before a trip allows for chance, was 1.3 times the typical time for 5% of the undelayed buses
+of the first three weeks, and twice that time for 0.3%. Neither set has a real bus in it.
+
+On Porto the buses' rule removes 2.4% of the error, and the cars' 1.2%. It may suit cars too, but it raises their false alarms from 61 to 144.
+
+## A vehicle's unit
+
+Keepers cannot ask a unit that only dials out. So it tells its homes, about each second while it has a `now`, and they treat that as their own word.
+It stamps each message with the hubs' clock as that home last gave it, and the home passes it on for 2.5 s from then. So a paused home revives nothing, and with the keeper's 7 s an erase is in force within 10 s.
+A first design had the home echo its own clock, which took a reply and a class more.
+
+`vehicle` is off by default, since `now` shows within seconds where a device has been, and no network can tell a van from a rider. A unit is then treated as a box is, and holds no trip back.
+One bus seldom passes a road three times in half an hour. Pooling several units' single passes at a keeper would be of far more use, but each pass would be a raw observation.
+
 ## The rules of 0.7.0
 
 | Step | Rule |

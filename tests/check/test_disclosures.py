@@ -56,6 +56,7 @@ FIELDS = {
     "Offered": "segment slot confidence count idle day exits",
     "Receipts": "receipts",
     "Receipt": "zone number safe whole reason highest",
+    "Timings": "roads clock_ms",
     "Hearsay": "records heeded via",
     "Carry": "note hubs keep",
     "Question": "id left_ms level register segment slot hops_left salt edition day exit witnesses"

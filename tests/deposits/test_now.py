@@ -1,5 +1,7 @@
 """A box's `now` reaches every reply about its road, and ends by itself."""
 
+from dataclasses import replace
+
 import pytest
 
 from hivewise.model.context import context_of, slot_of
@@ -112,6 +114,49 @@ def test_no_phone_gives_one_even_as_a_hub():
     town.run(5)
     asked = town.ask("cat", ROAD)
     assert asked.node == "ann" and asked.outcome.now is None
+
+
+def with_a_unit(town, vehicle=True):
+    van = town.rider("van", live=True, start=False)
+    van.settings = replace(van.settings, vehicle=vehicle)
+    town.start("van")
+    town.settle()
+    times_a_jam(town, "van")
+    town.run(2)
+
+
+@pytest.mark.parametrize("vehicle", [False, True])
+def test_a_vehicles_unit_gives_one_under_its_alias_though_it_only_dials_out(vehicle):
+    town = Town()
+    with_a_unit(town, vehicle)
+    said = {one.outcome.now for one in town.load(["cat", *town.all_boxes], [ROAD], 5, 90)}
+    if not vehicle:
+        assert said == {None}
+        return
+    ((seconds, node),) = {(now.seconds, now.node) for now in said}
+    assert node != "van" and (seconds, town.resolve(node, ROAD)) == (JAM_S, "van")
+
+
+@pytest.mark.parametrize("fault", [erases, Town.kill, Town.pause, Town.partition])
+def test_a_units_ends_with_it_even_at_homes_that_were_paused(fault):
+    town = Town()
+    with_a_unit(town)
+    homes = [home.link.name for home in town.devices["van"].router.role.homes.usable()]
+    assert now_for(town)
+    town.pause(homes[0])
+    town.run(1)
+    fault(town, "van")
+    town.run(GRACE_S)
+    town.resume(homes[0])
+    assert not any(one.outcome.now for one in town.load(town.all_boxes, [ROAD], 20, 5))
+
+
+def test_a_units_outlasts_its_home():
+    town = Town()
+    with_a_unit(town)
+    town.kill(town.devices["van"].router.role.homes.usable()[0].link.name)
+    town.run(GRACE_S)
+    assert all(one.outcome.now for one in town.load(town.keepers(), [ROAD], 5, 10))
 
 
 def test_nothing_is_sent_for_it_while_no_box_has_one():

@@ -6,6 +6,7 @@ import json
 import pytest
 
 from hivewise import Observation, embed
+from hivewise.node.config import ConfigError
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import eventually, http
 from tests.editions.publishing import hivewise
@@ -85,6 +86,24 @@ async def test_a_trip_that_leaves_now_meets_the_jam_and_tomorrows_does_not(stree
     for leg in today["legs"][2], tomorrow["legs"][0]:
         assert (leg["seconds"], leg["now_factor"]) == (pytest.approx(50, rel=0.05), 1)
     assert "times the typical time" in await trip(0, "")
+
+
+async def test_a_unit_that_only_dials_out_shows_three_slow_buses_and_a_rider_does_not(street):
+    settings = {"today": street.present.date(), "time_zone": "UTC", "live": True}
+    settings |= {"seeds": (street.node.device.peering.seeds[0],), "hide_ends": False}
+    with pytest.raises(ConfigError, match="vehicle"):
+        street.town.configure("van", vehicle=True, **settings | {"hide_ends": True})
+    times = [street.present - dt.timedelta(minutes=minutes) for minutes in (32, 18, 4)]
+    for road, name in (5, "rider"), (7, "van"):
+        _, phone = await street.town.start(name, vehicle=name == "van", **settings)
+        await phone.observe([Observation(road, t, "clear", 200.0, mode="bus") for t in times])
+
+    async def now_on(road):
+        time, date = f"{street.present:%H:%M}", street.present.date()
+        return (await street.cat.ask(road, time, "clear", mode="bus", date=date)).now
+
+    now = await eventually(lambda: now_on(7))
+    assert (now.seconds, now.vehicles, now.node[0]) == (200, 3, "~") and not await now_on(5)
 
 
 @pytest.mark.parametrize("words", ["erase --id 1-7", "erase --everything", "control --no-share"])

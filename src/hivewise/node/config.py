@@ -95,6 +95,9 @@ class Config(
     """How long keepers may answer for a phone that is asleep. With 0, it is asked live."""
     live: bool = False
     """Whether this phone is asked live all the same, and deposits nothing."""
+    vehicle: bool = False
+    """Whether this phone is a fleet vehicle's unit. Like a box, it then gives `now`, and holds no
+    trip back. That would show where a rider is, so it is off: see journal/now.md."""
     enrolment: str | tuple[str, ...] = ()
     """The URL of the enrolment service, or of each copy. It gives a map, time zone and seeds."""
     enrolment_trust: Path | None = None
@@ -109,6 +112,8 @@ class Config(
             raise ConfigError(str(error)) from None
         if self.made_up_trips and self.today is None:
             raise ConfigError("made_up_trips: only for a replay, which must also set today")
+        if self.vehicle and (self.kind == "fog" or self.hide_ends or not self.live):
+            raise ConfigError("vehicle: only for a phone with live = true and hide_ends = false")
         for seed in self.seeds:
             if split_address(seed, "seeds")[1] == 0:
                 raise ConfigError(f"seeds: {seed!r} needs a port other than 0")

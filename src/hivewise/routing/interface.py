@@ -83,6 +83,8 @@ class Settings:
     """Whether a phone's key is so new that keepers would still know of any earlier run under it."""
     fresh_from: int = 0
     """Of a box whose credentials show no earlier run: the first list that they can have had."""
+    vehicle: bool = False
+    """Whether this phone is a fleet vehicle's unit, and so gives `now`."""
 
     @property
     def rating(self) -> int:
@@ -226,7 +228,7 @@ class Host:
     signer: Callable[[], bytes] = bytes
     """Of its certificate. Keepers drop its deposits when that one is replaced."""
     timed: Callable[[], list[Timed]] = list
-    """The roads on which this device has just timed vehicles. Only a fog box is asked."""
+    """The roads on which this device has just timed vehicles. Only a box or a unit is asked."""
     rolled_back: Callable[[], None] = lambda: None
     """Keepers have a later record than its disk knows of, so it may have forgotten an erase."""
 

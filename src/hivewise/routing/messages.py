@@ -24,7 +24,7 @@ from hivewise.model.estimate import Consensus, Estimate, Paces
 from hivewise.model.notices import RoadNotice
 from hivewise.model.now import Now
 from hivewise.routing.greetings import Count, Dialable, Milliseconds, Range, Salt, Thousandths, Zone
-from hivewise.routing.interface import Answer, Step
+from hivewise.routing.interface import Answer, Step, Timed
 
 LEVEL: Final = 1
 
@@ -262,6 +262,14 @@ class Hearsay(Message, tag=80):
     """Between hubs: the volunteer's name."""
 
 
+class Timings(Message, tag=89):
+    """From a vehicle's unit to its homes, again and again while it has a `now` for any road."""
+
+    roads: list[Timed]
+    clock_ms: Reading
+    """By the hubs' clock, so that a home that was paused does not take it for new."""
+
+
 # Questions. These are cast, and the caller resends on the same link until it has the reply.
 
 
@@ -471,5 +479,5 @@ def read(body: bytes) -> Reply:
 
 FROZEN: Final[tuple[type[Message], ...]] = (
     CheckIn, View, Elsewhere, Deposit, Receipts, Carry, Question, Reply, Ask, Ping, Route, Replies,
-    Hearsay,
+    Hearsay, Timings,
 )  # fmt: skip

@@ -45,6 +45,7 @@ from hivewise.routing.interface import (
     Outcome,
     Status,
 )
+from hivewise.routing.now import UNIT_STANDS_S
 from hivewise.routing.params import ENOUGH_HUBS
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.role import QUIET_S, Phone
@@ -95,6 +96,15 @@ class Peer:
         host.hubs.on_change = self._list_changed
         self._take_listed_seat()
         self._part_with_tables()
+        if host.settings.vehicle:
+            self._tell_timings()
+
+    def _tell_timings(self) -> None:
+        agenda, roads = self._host.agenda, self._host.timed()
+        agenda.at(agenda.now + UNIT_STANDS_S / 3, self._tell_timings)
+        for home in self.role.homes.usable() if roads and isinstance(self.role, Phone) else ():
+            if home.view is not None and home.link.delivered:
+                home.link.send(m.Timings(roads, int(1000 * (agenda.now + home.ahead_s))))
 
     # Roles
 

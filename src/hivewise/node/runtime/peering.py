@@ -426,6 +426,7 @@ class Peering:
             live=controls.live,
             new_key=self._new_key,
             fresh_from=self._fresh_from,
+            vehicle=config.vehicle,
         )
         self._fresh_from = 0
         self._newcomer = self._new_key = self._was_elsewhere = self._has_withdrawn = False

@@ -69,7 +69,7 @@ class Archive:
     @classmethod
     async def load(cls, config: Config, ids: AppIds, calendar: Calendar, hooks: Hooks) -> Self:
         zone, freshness = calendar.clock, None
-        if config.kind == "phone" and not config.made_up_trips:
+        if config.kind == "phone" and not (config.made_up_trips or config.vehicle):
             freshness = Freshness(
                 zone, config.today, time_lapse=hooks.time_lapse, hide_ends=config.hide_ends
             )

@@ -99,7 +99,7 @@ class Hub:
         answering = Answering(host, visits, expert, parts.depositing)
         self._live = live = Live(host, members, hearing, tables, ways, calls, answering)
         consulting = Consulting(host, hearing, tables, live, expert)
-        self._timing = timing = Timing(host, members, keepers, ways)
+        self._timing = timing = Timing(host, members, keepers, ways, tables.clock)
         self.cache = cache = Cache(parts, members, hearing, tables, ways, consulting)
         self._forwarding = onward = Forwarding(
             parts, members, tables, ways, consulting, live, cache
@@ -161,6 +161,7 @@ class Hub:
             m.Carry: partial(self._timely, self._errands.on_carry),
             m.Hearsay: partial(self._put_off, self._riders.heeding.on_hearsay),
             m.Elsewhere: self._on_elsewhere,
+            m.Timings: self._timing.on_timings,
             h.Unheard: partial(from_hub, self._pleading.on_unheard),
             h.Speaks: self._on_speaks,
             h.TooSlow: partial(from_hub, lambda link, word: self.mesh.listening.doubt_all()),
