@@ -20,6 +20,24 @@ def test_a_question_does_not_wait_again_for_an_entry_that_owes_a_reply(seed):
     assert first.vouched and later.vouched and later.wait_s < first.wait_s - 0.07
 
 
+def test_a_phone_that_asks_often_tries_few_questions_twice(seed):
+    """Each question leaves while others await their replies. That is no silence."""
+    town = Town(12, seed=seed)
+    town.run(10)
+    for _ in range(600):
+        town.send("cat", ROAD)
+        town.run(town.random.expovariate(20))
+    assert town.status("cat").counters["second_tries"] <= 10
+
+
+def test_a_phone_that_is_behind_calls_no_spare(seed):
+    town, entry, _ = asking_town(seed)
+    town.devices["cat"].agenda.lag_s = 0.1
+    town.kill(entry)
+    town.ask("cat", town.road)
+    assert not town.status("cat").counters["pings"]
+
+
 def test_an_entry_turns_from_a_keeper_that_owes_a_reply_before_it_is_suspect(seed):
     town, _, keeper = asking_town(seed)
     town.kill(keeper)

@@ -265,8 +265,10 @@ class Questions:
         least_s = self._homes.search.patience_s(now > link.heard_at + RADIO_IDLE_S)
         if now < link.opened_at + _NEW_LINK_S and self._homes.is_entry(link):
             least_s = max(least_s, _NEW_LINK_PATIENCE_S)
-        # The silence is the link's, so what earlier questions have waited counts too.
-        return now + max(max(least_s, link.resend_s + _AT_HUBS_S) - link.unheard_s, 0.0)
+        # The silence is the link's, so what earlier questions have waited counts too. But a round
+        # trip of it is usual, and a second is what one lost packet adds.
+        silent_s = max(link.unheard_s - 2 * link.rtt_s, 0.0)
+        return now + max(max(least_s, link.resend_s + _AT_HUBS_S) - silent_s, 0.0)
 
     def sends_twice(self, link: Neighbour) -> bool:
         """A lost packet is most of the slowest waits. Only boxes with room are given copies."""

@@ -61,7 +61,8 @@ class Budget:
         self._closed_until = max(self._closed_until, self.agenda.now + seconds)
 
     def _is_open(self) -> bool:
-        return self._saved >= 1 and self.agenda.now >= self._closed_until
+        """An asker that is behind is itself why replies are late."""
+        return self._saved >= 1 and self.agenda.now >= self._closed_until and not self.agenda.behind
 
 
 class Tries:
