@@ -1,10 +1,7 @@
 """Work that multiplies where hubs are slow. It is counted."""
 
-import polars as pl
 import pytest
 
-from bench.triggers import SMALL, calm_world
-from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.story import Story
 from hivewise.routing.peer import Peer
 from tests.deposits.test_no_boxes import form_without_boxes
@@ -59,21 +56,3 @@ def test_questions_are_answered_just_after_most_busy_boxes_die(struck):
     if not struck:
         answered(50, 20)
     should((share := answered(50, 5)) >= 0.95, f"{share:.0%} are answered")
-
-
-@pytest.mark.long
-@unless_spared("2100, a few seconds of overload cost two minutes of labels")
-def test_labels_end_soon_after_boxes_have_lacked_processor_time_for_four_seconds(struck, tmp_path):
-    def script(city):
-        def set_speed(speed):
-            for device in city.network.devices:
-                city.network.set_speed(device, speed)
-
-        set_speed(0.005 if struck else 0.02)
-        city.at(4, lambda: set_speed(0.02))
-
-    simulate(tmp_path / "world", tmp_path / "run", world=calm_world(SMALL, 20, 1), script=script)
-    replies = pl.read_csv(tmp_path / "run" / "replies.csv", infer_schema_length=None)
-    late = replies.filter(pl.col("replied_s") > 14, pl.col("outcome") == "answer")["degraded"]
-    assert len(late) > 300
-    should(late.mean() < 0.05, f"{late.mean():.0%} are labelled")

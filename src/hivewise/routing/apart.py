@@ -13,6 +13,9 @@ A box may answer pings and yet be too slow or busy for a link. Phones then ask i
 A path may be too slow or lossy for any handshake. So a stranded phone also *pleads*: it names its
 zones in single sealed packets. A hub that keeps getting them has those zones' keepers label.
 
+A busy box turns callers away, but still reads their nudges. So its shut door is a doubt only if a
+stranded device is calling, or if it is shut for so long that a caller with no nudge would miss out.
+
 `spec/apart.py` checks this module. journal/sick-boxes.md has the reasons.
 """
 
@@ -36,6 +39,9 @@ MOST_ZONES: Final = 256
 PLEADING_S: Final = 2.75
 """Pleas count once they have come for so long. With less, a phone that gets in slowly would cost
 labels. With more, a path of 3 s would miss the grace."""
+SHUT_S: Final = 4.0
+"""In one grace, besides the two seconds in which a door is not yet taken for shut. With less, a
+brief overload would cost two minutes of labels."""
 
 # The tokens of nudges. An enquiry adds the number of the latest list that the phone knows of.
 STRANDED: Final = 1
@@ -100,6 +106,27 @@ class Harbour:
             if len(zones) > MOST_ZONES:
                 return None
         return None if now < self._since else (min(now - self._since, 2 * TRUST_S), sorted(zones))
+
+
+class Doorway:
+    """Whether a hub's shut door may be hiding an offer from it."""
+
+    def __init__(self, now: float) -> None:
+        self._seen_at, self._shut_at = now, -inf
+        self._closed: list[tuple[float, float]] = []
+        """From when to when it has lately been shut, or the hub has stalled."""
+
+    def hides(self, now: float, is_shut: bool, is_called: bool) -> bool:
+        """A stall is excused too, so the two must not fill a grace between them."""
+        since, self._seen_at = self._seen_at, now
+        if not (is_shut or now > since + EPOCH_S):
+            return False
+        if is_shut:
+            self._shut_at = now
+        start = now - GRACE_S
+        self._closed = [one for one in [*self._closed, (since, now)] if one[1] > start]
+        closed_s = sum([until - max(at, start) for at, until in self._closed])
+        return (is_shut and is_called) or (self._shut_at > start and closed_s > SHUT_S)
 
 
 class Pleas:

@@ -79,12 +79,16 @@ class Calm:
         """Whether this hub's own start may still be labelled for want of it."""
         return not self._hearing.is_calm and self._agenda.now < self._started_at + TRUST_S
 
+    @property
+    def was_found(self) -> bool:
+        """By `init`. Trouble that begins later is no older than the network, and has its grace."""
+        return self._hearing.is_calm and self._hearing.born_at > -inf
+
     def see(self, is_failing: bool, are_others_restless: bool) -> None:
         """A hub `is_failing` once it has kept some caller or record waiting for seconds."""
         now, hearing, turned_away = self._agenda.now, self._hearing, self._wire.turned_away
-        # A young hub cannot tell a brief refusal from a lasting one. But one that begins after
-        # `init` has found the hubs calm is no older than the network, and so has its grace.
-        if now < self._started_at + GRACE_S and not (hearing.is_calm and hearing.born_at > -inf):
+        # A young hub cannot tell a brief refusal from a lasting one.
+        if now < self._started_at + GRACE_S and not self.was_found:
             is_failing |= turned_away != self._turned_away
             is_failing |= self._agenda.dropped_at > max(self._restless_at, self._started_at)
         self._turned_away = turned_away

@@ -224,7 +224,8 @@ class Mesh:
         self.listening.hear(now, present, self.door_shut)
         linked_up = present == self.ring.present and now > self.hearing.spell.began_at + EPOCH_S
         self.age.advance(linked_up)
-        is_failing = self.door_shut or bool(self.owed or self.behind)
+        is_shut = self.listening.shut if self.calm.was_found else self.door_shut
+        is_failing = is_shut or bool(self.owed or self.behind)
         self.calm.see(is_failing, any(epoch.restless for epoch in epochs))
         if present != were:
             self._comings.see(were, present, now)

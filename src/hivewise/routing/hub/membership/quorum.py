@@ -4,7 +4,7 @@ from collections.abc import Callable
 from math import inf
 from typing import Final
 
-from hivewise.routing.apart import STRANDED_S, Harbour
+from hivewise.routing.apart import STRANDED_S, Doorway, Harbour
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.presence import Presence
 from hivewise.routing.params import EPOCH_S, GRACE_S, PRESENT_S, ROSTER_HUBS
@@ -21,7 +21,7 @@ class Listening:
         self._directory, self._presence = directory, presence
         self._seat = directory.own.seat
         self.hearing, self.shut = Hearing(now), False
-        self.harbour = Harbour(now)
+        self.harbour, self._doorway = Harbour(now), Doorway(now)
         self.on_backlog: Callable[[int, float, bool], None] = lambda zones, until, is_lost: None
         """Is given the marks of zones whose changes are overdue, until when they are awaited, and
         whether they may never come."""
@@ -44,7 +44,8 @@ class Listening:
                 self.hearing.leaned_at = now
                 self.hearing.leans_until = now + PRESENT_S
         most_at = presence.heard_at(lambda hubs: self.hearing.lists.has_most(hubs, seating))
-        self.most_at, self.shut = max(self.most_at, most_at), door_shut
+        self.most_at = max(self.most_at, most_at)
+        self.shut = self._doorway.hides(now, door_shut, self._is_called(now))
         if door_shut:
             self._keep_out(now)
         passed_over = presence.late_passed_over
