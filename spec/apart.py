@@ -146,3 +146,55 @@ class Pleadings:
     def broken(self, s: State) -> bool:
         marks = self.hub.ask(s.hub, "marks")
         return not marks if s.owed_s >= 0 else marks and not s.lasted
+
+
+class Doorkeeper:
+    """A busy hub, second by second."""
+
+    def __init__(self, rule: Rule) -> None:
+        self.now, self.doorway, self.hides = 0.0, rule.Doorway(0.0), False
+
+    def key(self) -> tuple:
+        return self.doorway, self.hides
+
+    def run(self, spell: str, is_called: bool) -> None:
+        for seconds in [len(spell)] if "-" in spell else [1] * len(spell):
+            self.now += seconds
+            self.hides = self.doorway.hides(self.now, "s" in spell, is_called)
+
+    def labels(self) -> bool:
+        return self.hides
+
+
+class Doors:
+    """A hub's door opens and shuts, it stalls, and a stranded phone may nudge it.
+
+    The claim: it labels at once if it is shut to such a phone. A caller whose nudges do not come
+    has had `OPEN_S` of each grace, unless the hub labels or has only stalled, which `Hearing`
+    judges. And it labels for nothing else.
+    """
+
+    modules = (RULE, APART)
+    OPEN_S = 6
+    """A door is seen to be shut 2 s late. That leaves the 4 s for which a caller may back off."""
+
+    class State(NamedTuple):
+        hub: int
+        past: str = "o" * GRACE_S
+        """Each second of the last grace: open, shut or stalled."""
+        is_owed: bool = False
+
+    def __init__(self, rule: Rule, spells: tuple[str, ...]) -> None:
+        self.hub, self.spells = Machine(Doorkeeper(rule), 2 * GRACE_S), spells
+        self.start = self.State(self.hub.start)
+
+    def after(self, s: State):
+        for spell, is_called in product(self.spells, (False, True)):
+            past = (s.past + spell)[-GRACE_S:]
+            is_scarce = "o" not in spell and "s" in past and past.count("o") < self.OPEN_S
+            hub = self.hub.do(s.hub, "run", spell, is_called)
+            is_owed = is_scarce or ("s" in spell and is_called)
+            yield f"{spell=}, {is_called=}", self.State(hub, past, is_owed)
+
+    def broken(self, s: State) -> bool:
+        return s.is_owed != self.hub.ask(s.hub, "labels")

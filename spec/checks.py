@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from spec.apart import Apart, Pleadings
+from spec.apart import Apart, Doors, Pleadings
 from spec.explore import Verdict, explore
 from spec.heirs import Heirs
 from spec.lists import Lists, Rosters, Successions
@@ -58,6 +58,7 @@ UNEVEN = {"boxes": 1, "changes": 2, "uneven": True}
 AGED = UNEVEN | {"ages": True}
 RESTORED = {"boxes": 4, "changes": 1, "restores": True}
 DEAF = {"deaf": True}
+IN_PAIRS = {"spells": ("oo", "ss", "----")}
 
 SIZES: dict[type, list[Size]] = {
     Lists: [
@@ -86,6 +87,7 @@ SIZES: dict[type, list[Size]] = {
     Witnesses: [RELAY, KEEPER, ASKER],
     Apart: [LINKED, NUDGED, IN_A_GROUP, apart("link", "restart"), apart("nudges", "restart")],
     Pleadings: [{}],
+    Doors: [IN_PAIRS, {"spells": ("o", "s", "----")}],
 }
 """The quick one comes first."""
 

@@ -1,6 +1,6 @@
 """Every clause of the rule, with the model and the size that are broken without it."""
 
-from spec.apart import Apart, Pleadings
+from spec.apart import Apart, Doors, Pleadings
 from spec.checks import (
     AGED,
     AND_BACK,
@@ -13,6 +13,7 @@ from spec.checks import (
     GROWN,
     HURRIED,
     IN_A_GROUP,
+    IN_PAIRS,
     IN_TOUCH,
     KEEPER,
     LEASE,
@@ -234,6 +235,9 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     "a warning is heeded": (Apart, Without("if is_quiet and ", "if "), NUDGED),
     "pleas count only if they last": (Pleadings, Without("now >= began_at + for_s", "True"), {}),
     "an epoch carries them": (Pleadings, Without("zones, now + 2 * EPOCH_S", "zones, now"), {}),
+    "a shut door heeds a nudge": (Doors, Without("(is_shut and is_called)", "0"), IN_PAIRS),
+    "one that stays shut needs none": (Doors, Without("closed_s > SHUT_S", "False"), IN_PAIRS),
+    "a stall adds": (Doors, Without("now > since + EPOCH_S)", "0)"), IN_PAIRS),
 }  # fmt: skip
 
 
