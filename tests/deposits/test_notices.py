@@ -7,9 +7,13 @@ from msgspec.structs import replace
 
 from hivewise.model.context import MODES, context_of, slot_of
 from hivewise.model.notices import LONGEST_NOTICE_S, PATIENCE_S, RoadNotice
-from hivewise.routing.messages import Deposit
+from hivewise.routing.greetings import encode
+from hivewise.routing.hub.storage.disk import read_row, row_without_figures
+from hivewise.routing.hub.storage.packing import pack
+from hivewise.routing.messages import Deposit, Record
 from hivewise.routing.params import GRACE_S, TRUST_S
 from hivewise.routing.records import notice_name
+from hivewise.routing.saved import filed
 from tests.deposits.town import REPEAT_S, ROAD, Town
 from tests.sim.test_copies import city, rush, volunteers
 
@@ -159,6 +163,16 @@ def test_an_old_disk_brings_back_none_that_was_cleared_or_replaced(is_cut_off, l
     if heal:
         heal()
     assert told(town, town.all_boxes, seconds=15) == {CLEAR}
+
+
+def test_one_that_cannot_be_saved_ends_the_last_and_is_fetched_again():
+    def row(number):
+        notice = RoadNotice(7, float(number), EVERY_MODE, 1, "f0")
+        record = Record(1, notice_name(7), b"", number, after_ms=1000, notice=notice)
+        return encode(filed(pack(record), HOUR_S, None))
+
+    left = read_row(row_without_figures(row(2), row(9)))[0].head
+    assert left.notice is None and 2 < left.number < 9
 
 
 @pytest.mark.parametrize("seed", range(4))
