@@ -1,6 +1,6 @@
 # 2100. A few seconds of overload cost two minutes of labels
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** [a run of 1,000 processes](../where-the-time-goes.md) with an abrupt start at 20,000 questions a second
 
@@ -14,8 +14,21 @@
 | 8 | 8 times | 100% | Both |
 
 **Cause.** It needs no stall, and so is not [bug 977](977-needless-labels-linger.md). A box that has turned callers away or dropped packets for 2 s has a *shut door*, and labels its zones for 130 s, since a caller may have had no other box.
+Just after `init`, as in that table, the same door also ended the hubs' calm.
 
-**Fix.** None has been built. The contract allows one, since an offer counts only after 10 s. A door that was shut for up to about 5 s could be excused once, as a stall is.
-That must share its allowance with the stall's, or the two together fill the grace. And a phone that was turned away may wait 4 s before it calls again, which leaves nothing to spare.
+**Fix.** The other keepers already relied on [a stranded phone's nudge](../sick-boxes.md), which no short buffer drops. Now the box itself does too.
+A shut door costs labels only while such a phone is calling, or once it has been seen shut for over 4 s of a grace. A stall counts towards those seconds. `Doors` in `spec/` checks that.
 
-**Test.** `tests/known/test_overload.py::test_labels_end_soon_after_boxes_have_lacked_processor_time_for_four_seconds` is expected to fail.
+| Four boxes, slowed for 4 s, on four seeds | Labelled from 14 s on, % |
+| --- | --- |
+| The door's new rule alone | 61, 64, 66, 80 |
+| And calm goes by it too | 0.4, 1.1, 0, 20 |
+
+In the last of those every box stayed steady, and its labels were not traced. On real processes it was measured only with [bug 2361's fix](2361-a-long-blackout-at-a-peak.md).
+
+**Cost.** A caller that sends no nudge, such as a restarted box, is sure of only about 4 s of open door in its grace, where it had 8.
+An overload of over 6 s still costs 130 s of labels, and so does one in which a box loses its quorum ([bug 977](977-needless-labels-linger.md)).
+
+**What failed.** Timing each caller by itself was rejected on paper. A full buffer drops callers unread, and phones that have a good box call spares too.
+
+**Test.** `tests/sim/test_shut_doors.py`.

@@ -836,7 +836,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2000](2000-slow-keepers-never-finish-comparing.md) | Slow keepers that have many new records to compare never finish | partly fixed |
 | [2080](2080-nobody-remembers-a-settled-list.md) | No device in reach remembers that a list was settled | open |
 | [2081](2081-a-rollback-with-no-witness.md) | A disk image is rolled back, and no box in reach has a trace of the erase | limit |
-| [2100](2100-brief-overload-labels.md) | A few seconds of overload cost two minutes of labels | open |
+| [2100](2100-brief-overload-labels.md) | A few seconds of overload cost two minutes of labels | fixed |
 | [2120](2120-bicycle-with-no-mode.md) | A ride by bicycle with no `mode` was stored as a car's | limit |
 | [2121](2121-first-dates-of-a-change.md) | The first days of a change get the earlier time with no label | limit |
 | [2122](2122-old-phone-on-a-market-day.md) | A phone of 0.8.0 gave the usual days' time on a market day | fixed |
