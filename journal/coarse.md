@@ -109,6 +109,31 @@ With no network (`bench.model.coarse`):
 | The same with deposits | 3% more, and then none |
 | A box with 24,000 cells | 0.3 s more to start, and 0.2 ms more for a trip. One trip in a hundred moves its hours, and so all its classes. |
 
+### On trips that chose nothing
+
+The variants above were chosen on the very folds that score them. So the code was frozen, and run once on two more parts of the same public set. **The gain was not confirmed.**
+
+- *Later hours* are rows 1,001 to 1,999 of its training file, nearly all from 09:00 to 14:00 local time on the same Monday. They are in five folds, as above.
+- *Other days* are its 320 test trips, of five dates in 2014. Those are cut short, and are asked of nodes that were given all 1,999 trips (`--asked`).
+
+Each cell has the mean error of routes and what their 80% intervals cover, on real nodes. Each release times the routes by its own matcher, so their numbers differ by a few.
+
+| | 0.8.0 | With coarse answers |
+| --- | --- | --- |
+| Later hours, five boxes, 927 routes | 17.4%, 90% | 16.9%, 87% |
+| Its five folds | 17.8, 16.8, 15.9, 19.6, 17.0 | 17.4, 15.8, 17.4, 18.6, 15.5 |
+| Other days, five boxes, 230 routes | 27.4%, 73% | 27.6%, 65% |
+| Other days, phones | 27.8%, 74% | 28.2%, 69% |
+
+With boxes the later hours gain half a point, which is within the folds' scatter, where the first trips gained over five. With phones, folds 0, 1, 3 and 4 of those hours err by 19.1, 19.6, 20.9 and 19.8%, and the map alone by 18.7, 19.7, 20.9 and 19.8%. Under 3% of their legs had more than the map.
+Fold 2 was not finished with phones. Three of the boxes' folds first timed out on an overloaded machine, before they gave any figure, and were run again.
+
+The likely cause is that the map and the rule of thumb already fit those hours, with 19.5%, against 25.9% on the first trips, which include a night. That was not traced. The other days are over a year later, and mostly of hours that no node had seen, so they are a hard test.
+The bars of 19% with boxes and 25% with phones hold on the later hours, but 0.8.0 meets the first too. The intervals miss their bar of 77 to 83% on both sets.
+
+Generated commutes on seeds 2441 and 2442 gain 0.2 to 0.4 points with 1 or 5% of the devices. With all of them they go from 10.2 to 10.2%, and from 10.6 to 10.7%. Aarhus chose one constant, so it is no clean test either.
+A harness with no network was also written for Porto's boxes. It erred three points more than real nodes on the first trips, for no known cause, so its figures were not used.
+
 ### The export
 
 Of OSRM's 167 routes, 44% of the legs are on known roads, both before the export and after it. With `--reweigh` it is 40%, where it was 27% while unknown roads kept OSRM's speeds.
