@@ -196,7 +196,7 @@ class Cache:
         if is_late or not (vouches and cached.is_sure):  # a keeper might do without the label
             if not may_repeat(cached.asked_at, True, now):
                 return None
-            if not (is_last_resort or self._has_full_keepers(zone)):
+            if not (is_last_resort or self._has_full_keepers(zone, cached.keeper)):
                 return None
         if vouches and cached.is_timeless and not is_late:
             self.judged.counts[cached.kind] += 1
@@ -218,11 +218,16 @@ class Cache:
             self._observer.repeated(app_id, zone, cached.query_id, cached.keeper)
         return body
 
-    def _has_full_keepers(self, zone: int) -> bool:
-        """By those that this hub has links to, since it knows no other's load."""
-        links = [self._ways.link_to(seat) for seat in self._ways.keepers_for(zone, [])]
-        loads = [load_of(link, self._agenda.now) for link in links if link is not None]
-        return bool(loads) and min(loads) >= _FULL
+    def _has_full_keepers(self, zone: int, last: str) -> bool:
+        """By those that this hub has links to, since it knows no other's load. The one that it
+        `last` asked mostly has room, which spares it going through the others.
+        """
+        now, ways = self._agenda.now, self._ways
+        link = ways.link_to(self._members.seating.seat_of.get(last, -1))
+        if link is None or load_of(link, now) < _FULL:
+            return False
+        links = [ways.link_to(seat) for seat in ways.keepers_for(zone, [])]
+        return all(one is None or load_of(one, now) >= _FULL for one in links)
 
     def _consult_too(
         self, body: bytes, basis: Basis, key: Key, zone: int,
