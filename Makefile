@@ -36,7 +36,7 @@ schedules: compiled
 
 # All that `.ci/run` does after `make test`.
 rest: compiled
-	$(GATE) long uncompiled redrawn installs spec mutations triggers schedules
+	$(GATE) long uncompiled redrawn installs spec mutations triggers failures schedules
 
 # Orders the queue by how long each job took when it last ran in this clone.
 durations: .venv/dev.stamp

@@ -19,7 +19,8 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, Final, NamedTuple
 
-from bench.ablations_variants import VARIANTS, Ablated
+from bench.ablations_variants import VARIANTS, Ablated, skew_homes
+from bench.ablations_worlds import world_of
 from hivewise.lab.check import check_run
 from hivewise.lab.cluster.options import Options
 from hivewise.lab.cluster.replay import replay
@@ -27,7 +28,6 @@ from hivewise.lab.sim.city import City
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import write_world
-from hivewise.lab.world.generate import generate
 
 SEED: Final = 5521
 """Nothing was tuned on it."""
@@ -40,13 +40,17 @@ class Run(NamedTuple):
     variant: str
     devices: int = 400
     seed: int = SEED
+    boxes: int | None = None
+    """One device in twenty by default."""
 
 
 def _runs(scenario: str, rate: int, seconds: int, variants: str, prefix: str = "") -> list[Run]:
     return [Run(scenario, rate, seconds, prefix + variant) for variant in variants.split()]
 
 
-_FEEDBACK: Final = "shipped no-silence no-loss no-delay no-feedback one-try one-try+no-feedback"
+_FEEDBACK: Final = (
+    "shipped no-confidence no-silence no-loss no-delay no-feedback one-try one-try+no-feedback"
+)
 STUDIES: Final = {
     "rows": _runs("storm", 500, 90, "shipped stale-summaries"),
     "dead-hubs": _runs("blackout", 500, 90, _FEEDBACK),
@@ -64,11 +68,11 @@ def measure(run: Run, processes: int | None) -> dict[str, Any]:
     lease_ms = leases[0] if leases else Options().lease_ms
     deposit_s = 0 if "live" in parts else Options().deposit_s
     router = Ablated(tuple(part for part in parts if part in VARIANTS))
-    if "sick-hubs" in parts and not processes:
-        raise ValueError(f"{run.variant} needs the simulator")
-    world = generate(
-        run.scenario, run.devices, run.rate, run.seconds, run.seed, fog=-(-run.devices // 20)
-    )
+    if ("sick-hubs" in parts or run.scenario == "skewed") and not processes:
+        raise ValueError(f"{run.variant} in {run.scenario} needs the simulator")
+    boxes = run.boxes or -(-run.devices // 20)
+    world = world_of(run.scenario, run.devices, boxes, run.rate, run.seconds, run.seed)
+    skew_homes(run.scenario == "skewed")
     counts: list[Any] = []
     with TemporaryDirectory(prefix="hivewise-ablations-") as scratch:
         world_dir, out = Path(scratch, "world"), Path(scratch, "run")
@@ -97,6 +101,9 @@ def _script(run: Run, city: City) -> Counter[str]:
             box.conditions = conditions
 
     city.network.drops = count
+    skew_homes(False)
+    for device in city.running():
+        device.router.parts.double_checks = False  # they would double the run's time
     if "sick-hubs" in run.variant:
         city.at(run.seconds / 3, partial(impair, Conditions(loss=0.2, delay_s=0.1)))
         city.at(run.seconds * 2 / 3, partial(impair, None))
@@ -112,6 +119,8 @@ def _figures(report: dict[str, Any]) -> dict[str, Any]:
         "p50_ms": round(report["p50_ms"]),
         "p99_ms": round(report["p99_ms"]),
         "hops": report["hops"]["mean"],
+        "labelled": report["labelled_share"],
+        "fullest": report["max_load_ratio"],
         "hub_visits": counters.get("served", 0) / report["asked"],
         "asks": asks / report["asked"],
         "straight": report["routing"]["direct_ask_share"],
@@ -126,11 +135,14 @@ def _figures(report: dict[str, Any]) -> dict[str, Any]:
     }
 
 
-def measure_all(runs: list[Run], jobs: int, processes: int | None) -> None:
-    os.environ["HIVEWISE_BUILD"] = "source"
+def measure_all(runs: list[Run], jobs: int, processes: int | None) -> dict[Run, dict[str, Any]]:
+    if any(run.variant != "shipped" or run.scenario == "skewed" for run in runs):
+        os.environ["HIVEWISE_BUILD"] = "source"
     with ProcessPoolExecutor(jobs, get_context("spawn"), max_tasks_per_child=1) as pool:
-        for done in as_completed([pool.submit(measure, run, processes) for run in runs]):
+        futures = {run: pool.submit(measure, run, processes) for run in runs}
+        for done in as_completed(futures.values()):
             print(json.dumps(done.result()), flush=True)
+    return {run: future.result() for run, future in futures.items()}
 
 
 def main() -> None:

@@ -4,23 +4,28 @@ A patch holds for its whole process, so every run needs a fresh one, on the buil
 """
 
 from dataclasses import dataclass
+from random import Random
 from typing import Final
 
 from hivewise.routing.copies.recruiting import Recruiting
 from hivewise.routing.hub.answer.cache import Cache
 from hivewise.routing.hub.entry.home_advice import Advice
+from hivewise.routing.hub.entry.shortcuts import Shortcuts
 from hivewise.routing.hub.membership.view import Membership
-from hivewise.routing.hub.placement.next_hop import Ways
+from hivewise.routing.hub.placement import next_hop
 from hivewise.routing.interface import Host
 from hivewise.routing.params import PRESENT_S
 from hivewise.routing.peer import Peer
+from hivewise.routing.phone import first_hop
+from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rpc import calls
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.tries import Budget
 
 Patch = tuple[object, str, object]
 
-_homes, _cost = Advice.homes, Ways._cost
+_homes = Advice.homes
+_SKEW: Final = 1.3
 
 
 def _nothing(*_):
@@ -31,12 +36,27 @@ def _homes_by_luck(advice, phone, known, *more):
     return _homes(advice, phone, [], *more)
 
 
-def _cost_at_usual_delay(ways, seat, zone):
-    if (link := ways.link_to(seat)) is None:
-        return _cost(ways, seat, zone)
-    learned_s, link.rtt_s = link.rtt_s, link.usual_rtt_s
-    cost, link.rtt_s = _cost(ways, seat, zone), learned_s
-    return cost
+def _overdue_s(link):
+    return max(link.unheard_s - 2 * link.rtt_s, 0.0)
+
+
+def _skewed_homes(advice, phone, known):
+    """A power law over the boxes, by which the top 1% of nodes hold over 30% of the links."""
+    boxes = sorted(item for item in advice._members.directory.items() if item[0] >= FIRST_LISTED)
+    odds = [(rank + 1) ** -_SKEW for rank in range(len(boxes))]
+    return [(seat, box.address) for seat, box in Random(phone).choices(boxes, odds)]
+
+
+_unskewed: list[object] = []
+
+
+def skew_homes(on: bool) -> None:
+    """While a city settles. Its own advice would never let it get so far."""
+    if on:
+        _unskewed.append(Advice.homes)
+        Advice.homes = _skewed_homes
+    elif _unskewed:
+        Advice.homes = _unskewed.pop()
 
 
 LESSONS: Final[dict[str, tuple[Patch, ...]]] = {
@@ -47,7 +67,8 @@ LESSONS: Final[dict[str, tuple[Patch, ...]]] = {
         (Membership, "is_late", lambda members, seat: False),
     ),
     "loss": ((calls, "_LEARNING", 0.0),),
-    "delay": ((Ways, "_cost", _cost_at_usual_delay),),
+    "delay": ((Neighbour, "delay_s", property(_overdue_s)),),
+    "confidence": ((next_hop, "learn", _nothing), (first_hop, "learn", _nothing)),
     "load": ((Neighbour, "told_load", _nothing),),
 }
 """What replies teach about the next hop, and how to take each out."""
@@ -59,6 +80,9 @@ VARIANTS: Final[dict[str, tuple[Patch, ...]]] = {
     **{f"no-{lesson}": patches for lesson, patches in LESSONS.items()},
     "no-feedback": tuple(patch for patches in LESSONS.values() for patch in patches),
     "one-try": ((Budget, "earn", _nothing),),
+    "no-shortcuts": ((Shortcuts, "on_relayed", _nothing),),
+    "no-handover": ((Advice, "is_due", _nothing),),
+    "no-volunteers": ((Recruiting, "_appoint", _nothing),),
     "no-copies": ((Cache, "keep_at_entry", _nothing), (Recruiting, "_appoint", _nothing)),
 }
 

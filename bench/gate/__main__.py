@@ -35,6 +35,7 @@ PARTS: Final = {
     "spec": "the models of the label rule",
     "mutations": "each regression story without its fix",
     "triggers": "a city that must come back from each trigger",
+    "failures": "hub meltdown, stale tables and herding, each beside its control",
     "schedules": "all of CI's fault schedules",
     "some-schedules": "the first hundred of those",
 }
@@ -63,6 +64,7 @@ def jobs_of(parts: Sequence[str], cases: Sequence[Case], cores: int) -> list[Job
         *(faults.schedules() if "schedules" in parts else ()),
         *(faults.schedules(faults.FOR_A_MERGE) if "some-schedules" in parts else ()),
         *(faults.triggers(small=usable_cores() < 8) if "triggers" in parts else ()),
+        *(faults.failures() if "failures" in parts else ()),
         *(faults.mutations() if "mutations" in parts else ()),
         *(faults.spec() if "spec" in parts else ()),
         *[Job(["pytest", "-q", "-n", "2", "tests/installs"], "install")] * ("installs" in parts),

@@ -1,4 +1,4 @@
-"""The checks outside pytest: fault schedules, triggers, mutations and the models of the rule."""
+"""The checks outside pytest: fault schedules, triggers, failures, mutations and the models."""
 
 import re
 from typing import Final
@@ -53,6 +53,10 @@ def triggers(small: bool) -> list[Job]:
     from hivewise.lab.sim.plots import TRIGGERS  # takes seconds, which `make test` can spare
 
     return [Job(["bench.triggers", name, *["--small"] * small, *_ONE_CORE]) for name in TRIGGERS]
+
+
+def failures() -> list[Job]:
+    return [Job(["bench.failures", name]) for name in ("meltdown", "stale", "herding")]
 
 
 def mutations() -> list[Job]:

@@ -9,8 +9,9 @@ import pytest
 
 from bench.ablations import STUDIES
 from bench.ablations_variants import VARIANTS
+from bench.failures import GATES
 from hivewise.lab.sim.story import Story
-from hivewise.routing.messages import Ask
+from hivewise.routing.messages import LEVEL, Ask, Question, Reply
 from hivewise.routing.peer import Peer
 
 ROAD = Story.context(7)
@@ -31,7 +32,9 @@ def test_every_variant_still_fits_the_routing_and_finds_an_expert(name, monkeypa
 
 
 def test_every_study_names_known_variants():
-    names = {name for runs in STUDIES.values() for run in runs for name in run.variant.split("+")}
+    runs = [run for runs in STUDIES.values() for run in runs]
+    runs += [gate.run for gates in GATES.values() for gate in gates]
+    names = {name for run in runs for name in run.variant.split("+")}
     assert names - {"live", "lease-0", "sick-hubs"} == VARIANTS.keys()
 
 
@@ -72,6 +75,9 @@ LESSONS = {
     "silence": lambda story, link: link.doubt(),
     "loss": lose_a_call,
     "delay": lambda story, link: [link.measured(1.0) for _ in range(20)],
+    "confidence": lambda story, link: story.devices["keeper"].router.role._ways.learn(
+        link, link.seat, 0, Question(1, 0, LEVEL, 0, 7, 0, 8, 0), Reply(1, keeper="f", best=900)
+    ),
     "load": lambda story, link: link.told_load(200),
 }
 
@@ -82,9 +88,10 @@ def test_each_kind_of_feedback_is_taken_out_by_its_own_variant_alone(out, lesson
     story = ablated(monkeypatch, f"no-{out}")
     router = story.devices["keeper"].router
     link, ways = router.parts.links.all["fellow"], router.role._ways
-    before = ways._cost(link.seat, 0)
+    before = ways._value(link.seat, 0, 1.0)
     LESSONS[lesson](story, link)
-    assert (ways._cost(link.seat, 0) == before) == (out in (lesson, "feedback"))
+    is_unmoved = ways._value(link.seat, 0, 1.0) == pytest.approx(before)
+    assert is_unmoved == (out in (lesson, "feedback"))
 
 
 @pytest.mark.real_clock

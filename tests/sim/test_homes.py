@@ -281,3 +281,63 @@ def test_after_many_boxes_die_live_phones_replace_their_homes(city):
     city.run(20)
     assert len(lost) > 30 and survey(city, ["f194"], phones) == 1
     assert min(len(set(city.status(phone).neighbours) - lost) for phone in phones) >= 2
+
+
+def crowd_of(story, count, knows, seeds):
+    for n in range(count):
+        story.phone(f"p{n}", knows(n), dialable=False, seeds=seeds)
+        story.run(0.02)
+    story.run(2 * GRACE_S)
+    return [entry_of(story, phone) for phone in named(story, "p")]
+
+
+@pytest.mark.long
+def test_a_box_s_share_of_the_phones_follows_its_capacity():
+    story = Story(Peer, links="none")
+    for n in range(8):
+        story.fog(f"f{n}", capacity=500 if n % 2 else 5000)
+    story.settle()
+    crowd_of(story, 240, lambda n: {road(f"p{n}"): 0.8}, None)
+    story.load(named(story, "p"), [MAIN_ROAD], 60, 40)
+    entries = [entry_of(story, phone) for phone in named(story, "p")]
+    assert sum(int(entry[1:]) % 2 for entry in entries) < 0.15 * len(entries)
+
+
+@pytest.mark.long
+def test_riders_of_one_route_share_a_home_though_each_knows_another_zone_best():
+    story = Story(Peer, links="none")
+    story.boxes(f"f{n}" for n in range(64))
+    story.settle()
+    route = [Story.context(segment) for segment in (0, 2, 32, 34, 4, 36)]
+
+    def knows(n):
+        best = {Story.context(37 * n % 256, hour): 0.8 for hour in range(3)}
+        return dict.fromkeys(route, 0.8) | best
+
+    entries = crowd_of(story, 12, knows, None)
+    assert all(sum(entry in keepers(story, one) for one in route) >= 3 for entry in entries)
+
+
+@pytest.mark.long
+def test_phones_that_know_nothing_and_rest_at_once_are_called_to_leave_the_seed():
+    story = Story(Peer, links="city")
+    story.boxes(f"f{n}" for n in range(20))
+    for n in range(100):
+        story.phone(f"p{n}", relay=False, seeds=["f0"])
+    story.settle()
+    story.run(GRACE_S)
+    assert max(Counter(entry_of(story, phone) for phone in named(story, "p")).values()) <= 25
+
+
+@pytest.mark.long
+def test_phones_that_joined_before_the_other_boxes_leave_the_seed():
+    """On a long list a phone is not told of all that are absent, so it cannot know to ask again."""
+    story = Story(Peer, links="none")
+    boxes = [story.fog(f"f{n}", start=False).name for n in range(130)]
+    story.start("f0")
+    story.init()
+    crowd_of(story, 150, lambda n: {road(f"p{n}"): 0.8}, ["f0"])
+    for name in boxes[1:]:
+        story.start(name)
+    story.run(3 * GRACE_S)
+    assert max(Counter(entry_of(story, phone) for phone in named(story, "p")).values()) <= 20

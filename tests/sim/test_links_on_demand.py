@@ -175,5 +175,5 @@ def test_a_keeper_that_has_labelled_is_left_for_a_dial_only_if_dials_are_quick(t
         town.devices[box].router.role._ways,
     )
     ways.far._slowest_s = dial_s
-    ways.was_unsure(seat)
+    ways.link_to(seat).unsure_at = town.devices[box].agenda.now
     assert (ways.keepers_for(town.network.city.zone_of[road >> SLOT_BITS], [])[0] == seat) == stays

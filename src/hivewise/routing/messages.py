@@ -139,6 +139,23 @@ class Elsewhere(Message, tag=73):
     roster: bytes
 
 
+MOST_RELAYED: Final = 48
+
+
+class Relayed(Message, tag=84):
+    """From a phone that keeps asking. With zones it draws `shortcuts`, and with none `bounds`."""
+
+    zones: list[Zone] = []
+    """One for each of its latest questions that had to be passed on."""
+
+
+class Summary(Message, tag=85):
+    bounds: list[Zone] = []
+    """Where each run of the box's zones begins and ends. Empty if it wants no more askers."""
+    shortcuts: list[tuple[Seat, Dialable, Count]] = []
+    """Boxes that have room, each with how many of those questions it would have answered."""
+
+
 # Deposits. These go on the stream, and never in a first packet.
 
 
@@ -479,5 +496,5 @@ def read(body: bytes) -> Reply:
 
 FROZEN: Final[tuple[type[Message], ...]] = (
     CheckIn, View, Elsewhere, Deposit, Receipts, Carry, Question, Reply, Ask, Ping, Route, Replies,
-    Hearsay, Timings,
+    Hearsay, Timings, Relayed, Summary,
 )  # fmt: skip

@@ -48,7 +48,8 @@ from hivewise.routing.interface import (
 from hivewise.routing.now import UNIT_STANDS_S
 from hivewise.routing.params import ENOUGH_HUBS
 from hivewise.routing.parts import Parts
-from hivewise.routing.phone.role import QUIET_S, Phone
+from hivewise.routing.phone.homes import QUIET_S
+from hivewise.routing.phone.role import Phone
 from hivewise.routing.ring import FIRST_LISTED, seating_of
 from hivewise.routing.rpc.claims import no_objection
 from hivewise.routing.rpc.neighbour import Neighbour

@@ -1,19 +1,15 @@
-"""A phone's part in copies: it asks the volunteers that its hub names, and may be one itself."""
+"""A phone's part in copies: it links to the volunteers that its hub names, and may be one."""
 
 from collections.abc import Callable
-from functools import partial
 from math import inf
 from typing import Any, Final
 
 from hivewise.links.wire import Address
-from hivewise.routing.asker.legs import Legs
 from hivewise.routing.copies.messages import Appoint, Copy, Refer, Referral
 from hivewise.routing.copies.volunteer import Volunteer
-from hivewise.routing.interface import Step
-from hivewise.routing.messages import Question, Reply
+from hivewise.routing.messages import Question
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.parts import Parts
-from hivewise.routing.rpc.calls import refusal
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rule import Whereabouts
 
@@ -70,35 +66,17 @@ class PhoneCopies:
         now = self._agenda.now
         return bool(self._choices) and any(now < one.until for one in self._choices.values())
 
-    def ask(self, legs: Legs, place: int, live: bool) -> bool:
-        """Returns whether that leg went to a volunteer. That is its only try."""
-        now, parts, zone = self._agenda.now, self._parts, legs.zones[place]
-        if self._where.witnesses(now):
-            return False
-        ways = [(one, self._link(one)) for one in self._by_zone.get(zone, ()) if now < one.until]
-        ways = [way for way in ways if way[1] is not None]
-        choice, link = parts.host.random.choice(ways) if ways else (None, None)
-        if choice is None or link is None:
-            return False
-        question = legs.question(place)
-        question.own = parts.expert.answer(legs.all[place][0]) if live else None
-        done = partial(self._replied, choice, link, zone, legs.ending(place))
-        parts.calls.make(link, question, legs.deadline, done)
-        return True
+    def links_for(self, zone: int) -> list[Neighbour]:
+        """To the volunteers that it may ask there. None can judge a witness."""
+        now = self._agenda.now
+        choices = () if self._where.witnesses(now) else self._by_zone.get(zone, ())
+        links = [self._link(one) for one in choices if now < one.until]
+        return [link for link in links if link is not None]
 
-    def _replied(
-        self, choice: _Choice, link: Neighbour, zone: int, done: Callable[[Reply], None],
-        reply: Reply | None,
-    ) -> None:  # fmt: skip
-        if reply is None:
-            done(refusal("busy"))  # the hubs were, and a retry is better than a poor answer
-            return
-        choice.until, name = self._agenda.now + GRACE_S, link.public(zone)
-        reply.reached = [name, *reply.reached]
-        if reply.steps is not None:
-            step = Step(self._parts.expert.name_in(zone), name, 1.0, "serves a copy of the zone")
-            reply.steps = [step, *reply.steps]
-        done(reply)
+    def was_served(self, link: Neighbour) -> None:
+        for choice in self._choices.values():
+            if choice.address == link.session.address:
+                choice.until = self._agenda.now + GRACE_S
 
     def _link(self, choice: _Choice) -> Neighbour | None:
         """If it has none, it sets about getting one."""

@@ -35,6 +35,7 @@ from hivewise.routing.hub.entry.old_callers import OldCallers
 from hivewise.routing.hub.entry.phones import Riders
 from hivewise.routing.hub.entry.pleas import Pleading
 from hivewise.routing.hub.entry.receipts import FEW_HUBS, Intake
+from hivewise.routing.hub.entry.shortcuts import Shortcuts
 from hivewise.routing.hub.forward.onward import Forwarding
 from hivewise.routing.hub.forward.question import Serving
 from hivewise.routing.hub.membership.directory import Directory
@@ -125,6 +126,7 @@ class Hub:
             answering,
         )  # fmt: skip
         self._riders.add_load, self._riders.recalled = visits.add_load, memory.roster
+        self._shortcuts = Shortcuts(host, members, keepers, ways)
         self._pleading = Pleading(host, links, members, keepers, mesh.listening.harbour)
         self._door, self._old_callers = Door(host.agenda, host.wire), OldCallers(host, links)
         ways.deliver, mesh.on_presence = self._deliver, self._presence_changed
@@ -157,6 +159,7 @@ class Hub:
             m.Question: partial(self._timely, self._serving.on_question),
             m.Route: self._on_route,
             m.CheckIn: partial(self._timely, self._riders.on_check_in),
+            m.Relayed: partial(self._timely, self._shortcuts.on_relayed),
             m.Deposit: self._on_deposit,
             m.Carry: partial(self._timely, self._errands.on_carry),
             m.Hearsay: partial(self._put_off, self._riders.heeding.on_hearsay),

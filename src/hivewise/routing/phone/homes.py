@@ -19,13 +19,16 @@ from hivewise.routing.parts import Parts
 from hivewise.routing.phone.pleas import Pleader
 from hivewise.routing.phone.search import ROUND_S, Search
 from hivewise.routing.records import MOST_HOMES
-from hivewise.routing.ring import FIRST_LISTED, holds
+from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rosters import better_roster, roster_of
-from hivewise.routing.rpc.load import FILLING, FULL, load_of
+from hivewise.routing.rpc.load import FILLING, FULL, ROOMY, load_of
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.pressure import STRAINED
 from hivewise.routing.saved import Memory
 
+QUIET_S: Final = 15.0
+"""A link that has been quiet for longer serves only the next check-in. A question goes in the first
+packet of a new one, which a hub that has restarted meanwhile can take too."""
 CALM_TOUCH_S: Final = 3.5
 """Between check-ins after a phone's only question, while its entry hears every hub. A cut is then
 seen later, so the phone makes up the time by believing sooner that a hub is on another side."""
@@ -83,6 +86,8 @@ class Home:
         """Whether the last check-in said that the phone was calm."""
         self.unreceipted, self.stranded = set[int](), set[int]()
         """The phone's zones that lacked a receipt at the last check-in, and those that it named."""
+        self.bounds: list[int] = []
+        """Of the zones that it keeps, if it has sent a `Summary`."""
 
     @property
     def is_sick(self) -> bool:
@@ -195,7 +200,7 @@ class Homes:
     def has_room(self) -> bool:
         """Whether the hubs seem to have time for what is not pressing."""
         loads = [home.view.load for home in self.usable() if home.view is not None]
-        return bool(loads) and loads[0] < FULL // 3 and not self._parts.calls.pace.overloaded
+        return bool(loads) and loads[0] < ROOMY and not self._parts.calls.pace.overloaded
 
     def are_strained(self) -> bool:
         loads = [home.view.load for home in self.usable() if home.view is not None]
@@ -251,16 +256,22 @@ class Homes:
     def _wanted(self, live: bool) -> list[Address]:
         return [address for _, address in self.advised[: MOST_HOMES if live else 1]]
 
-    def entry_for(self, zone: int) -> Home | None:
-        """The best home, or one that is as good and keeps the zone."""
+    def candidates(self, zones: Collection[int]) -> list[Home]:
+        """For a first try: the best home, those that stand as well, and the shortcuts. These only
+        the best home can place, so it must hear them, and two thirds, and have no other side.
+        """
         homes = self.usable()
-        for home in homes if len(homes) > 1 else ():
-            keeps = home.view is not None and holds(home.view.kept, zone)
-            # A detour through another phone would take too long, so a full one is tried anyway.
-            alike = 3 if home.link.session.role == "fog" else 2
-            if keeps and self._rank(home)[:alike] == self._rank(homes[0])[:alike]:
-                return home
-        return homes[0] if homes else None
+        if len(self.all) < 2 or not homes:
+            return homes
+        view, standing = homes[0].view, self._rank(homes[0])[:2]
+        homes = [home for home in homes if self._rank(home)[:2] == standing]
+        if view is None or view.most_ms is None or self.other_sides(homes[0], zones):
+            return homes
+        for link, home in self.all.items():
+            is_heard = link.usable and link.member and link.member.seat not in view.absent
+            if home.bounds and is_heard and link.session.address in self.search.aside:
+                homes.append(home)
+        return homes
 
     def is_moving(self) -> bool:
         """Whether it is about to have other homes. Deposits wait, or they would be sent twice."""
@@ -431,7 +442,7 @@ class Homes:
         load = loads[0] if loads else 0
         if load >= STRAINED or self._parts.calls.pace.overloaded:
             return True
-        return load >= FULL // 3 and self._parts.host.random.random() > _MOVERS
+        return load >= ROOMY and self._parts.host.random.random() > _MOVERS
 
     def _lacks_an_entry(self, home: Home) -> bool:
         """A volunteer retires when boxes are back. If the phone rested with that as its entry, its

@@ -15,6 +15,7 @@ from hivewise.links.link import RADIO_IDLE_S
 from hivewise.links.wire import Address
 from hivewise.routing.apart import Bearings
 from hivewise.routing.asker.legs import Legs, id_of, is_plain, question_of
+from hivewise.routing.copies.phone import PhoneCopies
 from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.interface import Answer, Step
 from hivewise.routing.messages import (
@@ -29,6 +30,7 @@ from hivewise.routing.messages import (
 )
 from hivewise.routing.params import PRESENT_S
 from hivewise.routing.parts import Parts
+from hivewise.routing.phone.first_hop import FirstHop
 from hivewise.routing.phone.first_packet import Calling
 from hivewise.routing.phone.homes import Home, Homes
 from hivewise.routing.phone.spares import Spares
@@ -146,7 +148,8 @@ class _Packet:
                 self._tries(place).ended(refusal(reason))
 
     def _replied(self, place: int, reply: Reply) -> None:
-        self._owner.add_entry(self._link, self._legs.zones[place], reply)
+        alone = self._question if self._route is None else None
+        self._owner.add_entry(self._link, self._legs.zones[place], alone, reply)
         if is_plain(reply.reason) and (self._late is None or place not in self._late):
             self._legs.end(place, reply)
         else:
@@ -154,17 +157,21 @@ class _Packet:
 
 
 class Questions:
-    def __init__(self, parts: Parts, homes: Homes, spares: Spares, where: Bearings) -> None:
+    def __init__(
+        self, parts: Parts, homes: Homes, spares: Spares, where: Bearings, copies: PhoneCopies
+    ) -> None:
         self.parts, self.agenda, self.calls = parts, parts.host.agenda, parts.calls
-        self._homes, self._spares, self._where = homes, spares, where
-        self.calling = Calling(parts)
+        self._homes, self._spares, self._where, self._copies = homes, spares, where, copies
+        self.calling, self.first_hop = Calling(parts), FirstHop(parts, homes)
         self._waiting: list[tuple[Legs, list[int]]] = []
         """Those that have no link to leave by yet."""
         self.is_live = self._stopped = False
 
     def ask(self, legs: Legs, places: list[int]) -> bool:
         """Returns whether they had a link to leave by."""
-        if self._send(legs, places):
+        if self._copies.is_referred():
+            places = [place for place in places if not self._ask_a_volunteer(legs, place)]
+        if not places or self._send(legs, places):
             return True
         if left := places[1:] if self._send_in_first_packet(legs, places[0]) else places:
             self._waiting.append((legs, left))
@@ -201,11 +208,29 @@ class Questions:
         for seat, (since, until) in self._where.witnesses_in(zones, now).items():
             question.witnesses.append((seat, in_ms(now - since), in_ms(now - until)))
 
-    def _send(self, legs: Legs, places: list[int]) -> bool:
-        home = self._homes.entry_for(legs.zones[places[0]])
-        if home is None:
+    def _ask_a_volunteer(self, legs: Legs, place: int) -> bool:
+        """Returns whether one was the best choice. That is then the leg's only try."""
+        zone = legs.zones[place]
+        volunteers = self._copies.links_for(zone)
+        link = self.first_hop.choose(zone, [zone], volunteers) if volunteers else None
+        if link is None or link not in volunteers:
             return False
+        question = self._question(legs, place)
+
+        def replied(reply: Reply | None) -> None:
+            if reply is not None:
+                self._copies.was_served(link)
+                self.add_entry(link, zone, question, reply)
+            legs.end(place, reply or refusal("busy"))  # the hubs were, so the app should try again
+
+        self.calls.make(link, question, legs.deadline, replied)
+        return True
+
+    def _send(self, legs: Legs, places: list[int]) -> bool:
         zones = legs.zones if len(places) > 1 else [legs.zones[places[0]]]
+        if (link := self.first_hop.choose(legs.zones[places[0]], zones, [])) is None:
+            return False
+        home = self._homes.all[link]
         others = self._homes.other_sides(home, zones)
         if len(places) > 1 and (others or self.is_live):
             every, places = places, []
@@ -254,12 +279,11 @@ class Questions:
 
     def _plan_second(self, question: Question, deadline: float, home: Home) -> float:
         """Returns when that try will be due, if ever."""
-        now, link, view = self.agenda.now, home.link, home.view
+        now, link = self.agenda.now, home.link
         if not self._may_try_twice() or self.calls.pace.is_crowded(link):
             return inf
-        number = (
-            view.list_number if view is not None and now < home.viewed_at + _LIST_KNOWN_S else 0
-        )
+        is_known = home.view is not None and now < home.viewed_at + _LIST_KNOWN_S
+        number = home.view.list_number if home.view and is_known else 0
         if not self.calls.budget.plan(question, deadline, number):
             return inf
         least_s = self._homes.search.patience_s(now > link.heard_at + RADIO_IDLE_S)
@@ -375,17 +399,20 @@ class Questions:
     def _replied(self, one: _Try, link: Neighbour | None, reply: Reply | None) -> None:
         if link is not None and reply is not None:
             self.calls.pace.heard(link, reply.gap_ms)
-            self.add_entry(link, one.zone, reply)
+            self.add_entry(link, one.zone, None, reply)
             one.tries.ended(reply)
         else:
             one.tries.ended(refusal(self.silence(link)))
 
-    def add_entry(self, link: Neighbour, zone: int, reply: Reply) -> None:
-        """To the reply's path."""
+    def add_entry(self, link: Neighbour, zone: int, first: Question | None, reply: Reply) -> None:
+        """To the reply's path. It learns from a `first` try whose entry was chosen for it alone."""
+        if first is not None:
+            self.first_hop.learn(link, zone, first, reply)
         reply.reached = [link.public(zone), *reply.reached]
         if reply.steps is not None:
             name = self.parts.expert.name_in(zone)
-            reply.steps = [Step(name, reply.reached[0], 1.0, "is its best home"), *reply.steps]
+            why = "is its best home" if link in self._homes.all else "serves a copy of the zone"
+            reply.steps = [Step(name, reply.reached[0], 1.0, why), *reply.steps]
 
     def silence(self, link: Neighbour | None) -> str:
         """Notes that a request has had no reply, and returns the likely reason."""

@@ -24,7 +24,7 @@ from hivewise.routing.depositor.send_queue import BATCH_BYTES, REFRESH_S
 from hivewise.routing.greetings import Members, Sync, encode
 from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.parts import Parts
-from hivewise.routing.phone.homes import CALM_TOUCH_S, Home, Homes
+from hivewise.routing.phone.homes import CALM_TOUCH_S, QUIET_S, Home, Homes
 from hivewise.routing.phone.questions import Questions
 from hivewise.routing.phone.search import TURN_S
 from hivewise.routing.phone.spares import Spares
@@ -45,9 +45,6 @@ _NEWS_S: Final = 240.0
 """The same for a phone that no hub can need. It only keeps its roster and edition up to date."""
 _TRYING_S: Final = 5.0
 """A check-in that finds no hub for this long is given up until the next."""
-QUIET_S: Final = 15.0
-"""A link that has been quiet for longer serves only the next check-in. A question goes in the first
-packet of a new one, which a hub that has restarted meanwhile can take too."""
 _TICK_S: Final = 0.5
 _DRAIN_S: Final = 0.03
 """Between looks at whether its links have room for the next batch."""
@@ -87,8 +84,8 @@ class Phone:
         self._lease_s = parts.depositing.longest_s
         self._spares = Spares(parts, self.homes)
         self._pressing = Pressing(parts, self.homes)
-        self._questions = Questions(parts, self.homes, self._spares, self._where)
         self.copies = PhoneCopies(parts, self._where)
+        self._questions = Questions(parts, self.homes, self._spares, self._where, self.copies)
         self._timer: Timer | None = self._agenda.at(now, self._tick)
         parts.depositing.on_change = self._soon
         parts.links.endpoint.on_nudge = self._nudged
@@ -102,6 +99,7 @@ class Phone:
             m.View: self._on_view,
             m.Elsewhere: self._on_elsewhere,
             m.Receipts: self._on_receipts,
+            m.Summary: self._questions.first_hop.on_summary,
             **self.copies.handlers(),
             m.Carry: self.homes.carrying.on_carry,
             m.Hearsay: self._parts.retelling.on_heeded,
@@ -123,10 +121,8 @@ class Phone:
         elif self._agenda.now > self._woke_at + _TOUCH_S:
             self._asked_again_at = self._agenda.now
         self._parts.calls.pace.asked()
-        self._questions.is_live = live = self._live
-        if self.copies.is_referred():
-            places = [place for place in places if not self.copies.ask(legs, place, live)]
-        sent = not places or self._questions.ask(legs, places)
+        self._questions.is_live = self._live
+        sent = self._questions.ask(legs, places)
         if not was_asking:
             self._tick()
         elif not sent or self.homes.is_calm:
@@ -339,6 +335,7 @@ class Phone:
         if link.session.dialled:
             self.homes.linked(link)
             self._questions.calling.linked(link)
+            self._questions.first_hop.linked(link)
         else:  # the caller can find no hub, and this phone may have to become one
             self._called_at = self._check_in_at = self._agenda.now
         self._soon()

@@ -4,6 +4,8 @@ from typing import Final
 
 from hivewise.routing.rpc.neighbour import Neighbour
 
+ROOMY: Final = 34
+"""Below this load a box has time for what is not pressing, such as a handshake."""
 FILLING: Final = 78
 """From this load a neighbour is passed over now and then, and from `FULL` always."""
 FULL: Final = 102

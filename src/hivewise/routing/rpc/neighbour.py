@@ -24,8 +24,9 @@ class Neighbour(Link):
     __slots__ = (
         "alias_key", "answered_at", "answers_since", "awaited_at", "beat_at", "burst_at", "calls",
         "compared", "far_seat", "fault", "flowed_at", "flowed_for", "foreign", "hello", "late",
-        "linked", "load", "load_at", "member", "on_demand", "phones", "retest_at", "revoked_at",
-        "same_protocol", "seat", "settled", "spares", "steady", "usual_rtt_s",
+        "lessons", "linked", "load", "load_at", "member", "on_demand", "phones", "retest_at",
+        "revoked_at", "same_protocol", "seat", "settled", "spares", "steady", "unsure_at",
+        "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -70,6 +71,10 @@ class Neighbour(Link):
         self.fault = 0.0
         """The share of recent calls to it that drew no reply."""
         self.usual_rtt_s, self.retest_at = self.rtt_s, -inf
+        self.lessons: dict[int, tuple[float, float]] = {}
+        """What its latest reply in each zone was worth, and when that came."""
+        self.unsure_at = -inf
+        """When it last replied with a label, or could find no keeper."""
 
     @property
     def usable(self) -> bool:
@@ -84,6 +89,12 @@ class Neighbour(Link):
         if self.awaited_at < self.heard_at or not self.calls:
             return 0.0
         return max(agenda.listened_s(self.awaited_at) - agenda.waited_s, 0.0)
+
+    @property
+    def delay_s(self) -> float:
+        """How much later than usual its next reply will probably be."""
+        overdue_s = max(self.unheard_s - 2 * self.rtt_s, 0.0)
+        return overdue_s + max(self.rtt_s - 1.5 * self.usual_rtt_s, 0.0)
 
     @property
     def is_fellow(self) -> bool:

@@ -1,14 +1,17 @@
-"""Which homes a phone should have: keepers of the zones that it knows best.
+"""Which homes a phone should have: hubs that keep many of the zones that it knows, and have room.
 
 So phones that drive the same roads gather at the same hubs, which can answer most of their
-questions, and ask them directly. Where the hubs are phones, each hop takes a quarter of the
-deadline. A phone then has enough homes to keep every zone between them.
+questions, and ask them directly. A box's share of them follows its capacity. Where the hubs are
+phones, each hop takes a quarter of the deadline. A phone then has enough homes to keep every zone
+between them. journal/value.md has the other rules that were tried.
 """
 
 from bisect import bisect_left
+from collections import Counter
 from functools import partial
 from itertools import groupby, product
-from math import inf
+from math import inf, log
+from statistics import median, median_low
 from typing import Final
 from zlib import crc32
 
@@ -18,17 +21,22 @@ from hivewise.routing.hub.membership.volunteers import is_relieved
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.interface import Host
-from hivewise.routing.params import HOMES, PRESENT_S
+from hivewise.routing.params import EPOCH_S, GRACE_S, HOMES, PRESENT_S
 from hivewise.routing.records import MOST_HOMES
-from hivewise.routing.rpc.load import FILLING, FULL, load_of
-from hivewise.routing.rpc.pressure import STRAINED
+from hivewise.routing.rpc.load import FILLING, FULL
+from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.pressure import STRAINED, Backoff
 
 _SPREAD: Final = 2654435761
 """Multiplying by this spreads checksums that are nearly alike."""
 _LIGHTER: Final = 15
+"""A box has more room if its load is so much lower."""
 _CROWD: Final = 10
-"""A box has more room if its load is so much lower. One with so many phones over the mean gets no
-more, and with a third more again it hands some over."""
+"""A box with so many phones over its share gets no more."""
+_KNOWN_ZONES: Final = 24
+_LIKENESS: Final = 10
+"""A hub's odds rise by this power of the phone's zones that it keeps. With less, similar phones
+part. With more, capacity would only break ties."""
 _UNASKED: Final = 1 / 16
 """The share of check-ins that are advised anyway. So hubs that return get phones back gradually."""
 
@@ -37,12 +45,17 @@ class Advice:
     def __init__(self, host: Host, members: Membership, keepers: Keepers, ways: Ways) -> None:
         self._host, self._members, self._keepers, self._ways = host, members, keepers, ways
         self._arcs_for, self._starts = (0, 0, 0), list[int]()
+        self._calls = Backoff(-inf, GRACE_S / 2)
+        self._surveyed_at, self._usual_load, self._density = -inf, 0, 0.0
+        """The last is in phones for each unit of capacity."""
 
     def is_due(self) -> bool:
         """Whether to advise a phone that has not asked. Each move costs a handshake."""
         members = self._members
         if self._host.agenda.listened_s(-inf) < PRESENT_S:  # what it knows of the others is stale
             return False
+        if (crowd := self._crowd()) and self._host.random.random() * members.phones < crowd:
+            return True
         if self._host.agenda.behind:
             return self._host.random.random() < 4 * _UNASKED and bool(self._lighter(members.seat))
         # It hands over its surplus in one round of check-ins, if others have plenty of room.
@@ -56,50 +69,96 @@ class Advice:
         )
         return due or is_relieved(members, members.seat)
 
+    def calls_phones(self) -> bool:
+        """Whether to have them all check in. Those that joined a seed before it knew the other
+        boxes may be at rest for minutes. Ever less often, since some may reach no other.
+        """
+        now = self._host.agenda.now
+        if not self._crowd():
+            self._calls = Backoff(now, GRACE_S / 2)
+            return False
+        return not self._members.is_strained and self._calls.allows(now, self._host.random, inf)
+
+    def _crowd(self) -> float:
+        """How many of its phones to hand over at once: those beyond twice its share."""
+        self._survey()
+        members = self._members
+        crowd = members.phones - _CROWD - 2 * self._share(members.seat)
+        return crowd if crowd > 0 and self._lighter(members.seat) else 0.0
+
     def homes(self, phone: str, known: list[int]) -> list[tuple[int, Address]]:
         """The best first. A live phone needs several, since a question may have visited one."""
+        self._survey()
         luck, zones = crc32(phone.encode()), self._host.city.zones
         most = 1 if self._members.forming else HOMES if self._members.has_boxes else MOST_HOMES
         wanted = (HOMES * known[:most])[:most] + [zones[luck * n % len(zones)] for n in (1, 7, 49)]
         seats = self._cover(wanted[0]) if most == MOST_HOMES else []
-        for choosy, zone in product((True, False), wanted):  # any steady hub beats a young keeper
-            fit = self._fit(zone, seats) if len(seats) < most else []
-            if fit := [seat for seat in fit if not (choosy and self._doubt(seat))]:
-                seats.append(max(fit, key=partial(self._draw, luck)))
+        choices = [known[:_KNOWN_ZONES]] * HOMES * (most == HOMES) + [[zone] for zone in wanted]
+        for choosy, some in product((True, False), choices):  # any steady hub beats a young keeper
+            if len(seats) >= most:
+                break
+            unkept = [zone for zone in some if set(seats).isdisjoint(self._keepers.of(zone))]
+            fit = self._fit(unkept or some, seats)
+            draws = [
+                (self._draw(luck, seat) / count**_LIKENESS, seat)
+                for seat, count in fit.items()
+                if not (choosy and self._doubt(seat))
+            ]
+            seats += [max(draws)[1]] if draws else []
         seats.sort(key=self._doubt)
         if seats and (lighter := self._lighter(seats[0])):
             own = self._members.seat
-            first = own if own in lighter else max(lighter, key=partial(self._draw, luck))
+            first = own if own in lighter else max(lighter, key=partial(self._draw_by_room, luck))
             seats = list(dict.fromkeys([first, *seats]))[:most]
         directory = self._members.directory
         return [
             (seat, directory[seat].address) for seat in seats[:MOST_HOMES] or [self._members.seat]
         ]
 
+    def _neighbours(self) -> list[Neighbour]:
+        directory = self._members.directory
+        return [link for link in self._members.peers if link.usable and link.seat in directory]
+
+    def _survey(self) -> None:
+        """What is usual among this hub and its neighbours. A median ignores a few crowds."""
+        members, now = self._members, self._host.agenda.now
+        if now >= self._surveyed_at + EPOCH_S:
+            hubs = [(link.seat, link.phones, link.load) for link in self._neighbours()]
+            hubs.append((members.seat, members.phones, members.load))
+            self._density = median([phones / self._capacity(seat) for seat, phones, _ in hubs])
+            self._usual_load, self._surveyed_at = median_low([hub[2] for hub in hubs]), now
+
+    def _capacity(self, seat: int) -> int:
+        return self._members.directory[seat].capacity + 1
+
+    def _share(self, seat: int) -> float:
+        """How many phones it should have."""
+        return self._density * self._capacity(seat)
+
     def _lighter(self, seat: int) -> list[int]:
         """The boxes with far more room than that one, if it is over half full or has a crowd of
         phones. Riders who all know the same roads would otherwise fill those roads' keepers.
         """
         members, load = self._members, self._load(seat)
-        phones = {
-            link.seat: link.phones for link in members.peers if link.usable and link.seat >= 0
-        }
-        phones[members.seat] = members.phones
-        mean = sum(phones.values()) / len(phones)
+        phones = {link.seat: link.phones for link in self._neighbours()}
+        phones[members.seat], slack = members.phones, 1.5 if seat == members.seat else 1.2
         if 2 * load >= FULL:
             most = max(min(load - _LIGHTER, STRAINED), min(load - 20, FILLING))
             seats = [one for one in phones if self._load(one) < most]
-        elif phones.get(seat, 0) > _CROWD + mean * (1.3 if seat == members.seat else 1.0):
-            seats = [one for one in phones if phones[one] < mean and 2 * self._load(one) < FULL]
+        elif phones.get(seat, 0) > _CROWD + slack * self._share(seat):
+            seats = [s for s in phones if phones[s] <= self._share(s) and 2 * self._load(s) < FULL]
         else:
             return []
         return [one for one in seats if members.has_boxes and self._doubt(one) <= self._doubt(seat)]
 
     def _load(self, seat: int) -> int:
+        """If a far hub were taken to be idle, a full one would hand it phones in any crowd."""
+        if seat == self._members.seat:
+            return self._members.load
         link, now = self._ways.link_to(seat), self._host.agenda.now
-        return (
-            self._members.load if seat == self._members.seat else load_of(link, now) if link else 0
-        )
+        if link is None or (link.on_demand and now > link.load_at + PRESENT_S):
+            return self._usual_load
+        return link.load
 
     def _cover(self, first: int) -> list[int]:
         """Few hubs that keep every zone between them, going round from the `first`."""
@@ -108,7 +167,7 @@ class Advice:
         zones = [first, *zones[start:], *zones[:start]]
         for place, zone in enumerate(zones):
             kept = any(seat in seats for seat in self._keepers.of(zone))
-            if not kept and (fit := self._fit(zone, seats)):
+            if not kept and (fit := self._fit([zone], seats)):
                 seats.append(max(fit, key=partial(self._reach, zones[place:])))
         return seats
 
@@ -123,16 +182,17 @@ class Advice:
     def _keepers_of(self, zone: int) -> set[int]:
         return set(self._keepers.of(zone))
 
-    def _fit(self, zone: int, taken: list[int]) -> list[int]:
-        """Its other keepers that are there. If some are neither young nor full, only those."""
-        members, choice = self._members, []
-        seats = [seat for seat in self._keepers.of(zone) if seat in members.directory]
-        seats = [seat for seat in seats if seat not in taken and members.is_present(seat)]
-        seats = [seat for seat in seats if not is_relieved(members, seat)]
-        for seat in seats:
-            if not self._doubt(seat) and self._load(seat) < FILLING:
-                choice.append(seat)
-        return choice or [seat for seat in seats if not members.is_late(seat)] or seats
+    def _fit(self, zones: list[int], taken: list[int]) -> Counter[int]:
+        """Their other keepers that are there, each with how many of them it keeps. If some are
+        neither young nor full, only those.
+        """
+        members = self._members
+        counts = Counter([seat for zone in zones for seat in self._keepers.of(zone)])
+        seats = [seat for seat in counts if seat in members.directory and seat not in taken]
+        seats = [s for s in seats if members.is_present(s) and not is_relieved(members, s)]
+        choice = [seat for seat in seats if not self._doubt(seat) and self._load(seat) < FILLING]
+        choice = choice or [seat for seat in seats if not members.is_late(seat)] or seats
+        return Counter({seat: counts[seat] for seat in choice})
 
     def _doubt(self, seat: int) -> int:
         shaky = self._members.is_flapping(seat) or self._members.is_late(seat)
@@ -148,4 +208,7 @@ class Advice:
     def _draw(self, luck: int, seat: int) -> float:
         """Rendezvous hashing: each hub wins phones in proportion to its capacity."""
         share = ((crc32(b"%d" % seat, luck) * _SPREAD >> 8) % 65521 + 1) / 65522
-        return float(share ** (1 / (self._members.directory[seat].capacity + 1)))
+        return log(share) / self._capacity(seat)
+
+    def _draw_by_room(self, luck: int, seat: int) -> float:
+        return self._draw(luck, seat) / (FULL - self._load(seat))

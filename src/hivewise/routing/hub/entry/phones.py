@@ -276,7 +276,7 @@ class Riders:
         for seat in sorted(seats_in(new)) if new.bit_count() <= FEW_HUBS else ():
             self.introducing.introduce(seat)
         behind.update(self._concerned(new))
-        if self._errands.gathering.has_news():
+        if self._errands.gathering.has_news() or self._advice.calls_phones():
             behind.update(self.zones)
         if members.seat >= FIRST_LISTED and not all(
             members.present & one for one in members.ring.seating.lists

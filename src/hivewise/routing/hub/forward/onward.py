@@ -218,9 +218,7 @@ class Forwarding:
             return
         name = link.public(query.zone)
         query.reached.append(name)
-        unsure = reply.reason == "catching_up" and not query.question.witnesses
-        if unsure or not (reply.keeper or reply.best):
-            self._ways.was_unsure(to)
+        self._ways.learn(link, to, query.zone, query.question, reply)
         went_nowhere = reply.reason in ("busy", "no_route") and not (reply.reached or reply.best)
         if went_nowhere and link.member is not None:
             query.path, query.seats = [*query.path, name], [*query.seats, link.member.seat]

@@ -24,14 +24,13 @@ from hivewise.routing.hub.messages import (
 )
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Claim
+from hivewise.routing.messages import Claim, Question, Reply
 from hivewise.routing.params import ALL_LINKED, EPOCH_S, FULL_MESH, PRESENT_S, RETRY_S, SOONEST_S
-from hivewise.routing.rpc.load import FILLING, FULL, load_of
+from hivewise.routing.rpc.load import ROOMY
 from hivewise.routing.rpc.neighbour import Neighbour
+from hivewise.routing.rpc.value import KEEPS, LABELS, learn, promptness, value
 from hivewise.routing.rule import Hearing
 
-_UNSURE_S: Final = 5.0
-"""A keeper that could not vouch is passed over for this long."""
 _QUEUE_S: Final = RETRY_S / 2
 """Records that would wait longer on their way through another hub are dropped."""
 
@@ -39,17 +38,17 @@ _BATCHES: Final[tuple[type, ...]] = (Store, Give)
 _ACKNOWLEDGEMENTS: Final[tuple[type, ...]] = (Stored, Given)
 """These go back by the detour that their batch took."""
 
-# What each doubt about a keeper costs, on a scale where a second's delay costs 1.
-_SILENT: Final = 2.0
-_STAND_IN: Final = 1.0
-_FULL: Final = 0.5
-_LABELS: Final = 0.3
-_DIAL: Final = 0.05
+# What each doubt leaves of a keeper's value.
+_SILENT: Final = 0.1
+_STAND_IN: Final = 0.35
+# These count as delays.
+_AFFINITY_S: Final = 0.01
+_DIAL_S: Final = 0.03
 _QUICK_DIAL_S: Final = 0.06
-_SLOW_DIAL: Final = 10.0
+_SLOW_DIAL: Final = 5.0
 """For each second that dials take beyond that. Boxes that are so slow would otherwise answer an
 overload's labels by dialling one keeper after another, which prolongs it (journal/givers.md)."""
-_AFFINITY: Final = 0.02
+_PINGS_A_DIAL: Final = 8
 
 
 class Ways:
@@ -59,7 +58,7 @@ class Ways:
         self._agenda, self._random, self.far = host.agenda, host.random, far
         self._members, self._keepers, self._hearing = members, keepers, hearing
         self.deliver: Callable[[int, Letter], None] = lambda origin, letter: None
-        self._unsure_until: dict[int, float] = {}
+        self._missed: dict[int, int] = {}
         self._way_back: dict[int, tuple[list[int], float]] = {}
         """To each hub whose batch has come by a detour, with when it did. Only replies take it, or
         two hubs' batches would keep each other there."""
@@ -183,33 +182,29 @@ class Ways:
         return (crc32(b"%d %d" % (seat, key)) * 2654435761 % 65521) / 65521
 
     def keepers_for(self, zone: int, visited: list[int]) -> list[int]:
-        """Those that are present, the most promising first. The list gives a first estimate, and
-        replies teach the rest: silence, delay, load and labels.
-        """
+        """Those that are present, by their value."""
         members, listed = self._members, self._keepers.listed(zone)
-        costs = [
-            (self._cost(seat, zone) + (0.0 if seat in listed else _STAND_IN), seat)
+        values = [
+            (-self._value(seat, zone, KEEPS if seat in listed else _STAND_IN), seat)
             for seat in self._keepers.of(zone)
             if seat not in visited and members.is_present(seat)
         ]
-        return [seat for _, seat in sorted(costs)]
+        return [seat for _, seat in sorted(values)]
 
-    def _cost(self, seat: int, zone: int) -> float:
-        now, link = self._agenda.now, self.link_to(seat)
-        cost = _AFFINITY * self._liking(zone, self._members.seat, seat)
-        unsure = now < self._unsure_until.get(seat, -inf)
-        cost += _LABELS * (unsure + self._members.is_young(seat) + self._members.is_flapping(seat))
-        if self._members.is_late(seat):
-            cost += _SILENT
-        if link is None:  # a link that has failed more often means a death than a block
-            failed = self.any_link_to(seat) is not None or self._members.is_far(seat)
-            if failed and not self.far.is_promising(seat):
-                return cost + _SILENT
-            return cost + _DIAL + _SLOW_DIAL * max(self.far.patience_s - _QUICK_DIAL_S, 0.0)
-        if self._random.random() * (FULL - FILLING) < load_of(link, now) - FILLING:
-            cost += _FULL
-        cost += max(link.unheard_s - 2 * link.rtt_s, 0.0)
-        return cost + 3 * link.fault + max(link.rtt_s - 1.5 * link.usual_rtt_s, 0.0)
+    def _value(self, seat: int, zone: int, prior: float) -> float:
+        """With what heartbeats say of that hub, and the dial that it may need."""
+        members, link = self._members, self.link_to(seat)
+        trust = promptness(_AFFINITY_S * self._liking(zone, members.seat, seat))
+        trust *= LABELS ** (members.is_young(seat) + members.is_flapping(seat))
+        trust *= _SILENT if members.is_late(seat) else 1.0
+        if link is not None:
+            return trust * value(link, zone, prior, self._agenda.now, self._random)
+        # A link that has failed more often means a death than a block.
+        failed = self.any_link_to(seat) is not None or members.is_far(seat)
+        if failed and not self.far.is_promising(seat):
+            return trust * prior * _SILENT
+        slow_s = max(self.far.patience_s - _QUICK_DIAL_S, 0.0)
+        return trust * prior * promptness(_DIAL_S + _SLOW_DIAL * slow_s)
 
     def may_vouch(self, seat: int) -> bool:
         """False for a hub that is young, or has been away."""
@@ -233,5 +228,20 @@ class Ways:
         entry = self._members.seating.seat_of.get(claim.attempt.first_entry, -1)
         return was_with(entry) and any(map(was_with, self.keepers_for(claim.zone, [])))
 
-    def was_unsure(self, seat: int) -> None:
-        self._unsure_until[seat] = self._agenda.now + _UNSURE_S
+    def learn(self, link: Neighbour, to: int, zone: int, question: Question, reply: Reply) -> None:
+        """From the reply to a question that went on that link, for that keeper."""
+        if link is self.any_link_to(to):
+            learn(link, zone, question, reply, self._agenda.now)
+        if question.attempt is not None and self._members.seating.count > ALL_LINKED:
+            self._miss(self.reserved(zone, self._members.seat))
+
+    def _miss(self, seat: int) -> None:
+        """Any other keeper than the reserved one costs a ping. So that one is dialled, with no
+        question waiting, once it would have saved what a dial costs.
+        """
+        if self.any_link_to(seat) is not None or self._members.load >= ROOMY:
+            return
+        self._missed[seat] = self._missed.get(seat, 0) + 1
+        if self._missed[seat] >= _PINGS_A_DIAL and self.far.patience_s < _QUICK_DIAL_S:
+            self._missed = {}
+            self.far.dial(seat, inf, lambda link: None)
