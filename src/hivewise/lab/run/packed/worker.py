@@ -22,7 +22,7 @@ from hivewise.lab.cluster.replay import READY_S
 from hivewise.lab.run.forming import hub_lacks
 from hivewise.lab.run.packed.apps import Apps
 from hivewise.lab.run.packed.dealing import deal
-from hivewise.lab.run.packed.devices import Devices, Packed
+from hivewise.lab.run.packed.devices import MANY_BOXES, Devices, Packed
 from hivewise.lab.run.packed.director import REPORT_S, SILENT_S, Order, Report, Stage
 from hivewise.lab.run.packed.journal import (
     JOURNAL_SUFFIX,
@@ -83,7 +83,8 @@ class Worker:
         self._journal = Journal(path, Opening(process, os.getpid(), names))
         self._devices = Devices(part, plan, job.authority, self._switch, self._journal, job.router)
         self._absent = {n for e in part.world.events if e.action == "absent" for n in e.devices}
-        self._sleepers = sleepers(part.world.events) if part.recipe else set()
+        is_large = part.recipe or part.is_fog.sum() > MANY_BOXES
+        self._sleepers = sleepers(part.world.events) if is_large else set()
         self._apps: Apps | None = None
         self._order, self._stage = Order(), Stage.PREPARING
         self._to_begin: deque[Packed] = deque()
@@ -114,12 +115,11 @@ class Worker:
         self._go_through(Stage.PREPARING)
         began, hubs = clock(), set(job.part.cast.hubs)
         present = [d for d in devices.by_row.values() if d.listed.name not in self._absent]
-        self._form([device for device in present if device.number in hubs])
         # Hubs label while they keep a crowd waiting after `init`. But no phone can rest before it,
         # and a city's hubs cannot carry all of theirs awake.
         boxes = int(job.part.is_fog.sum())
-        if early := self._sleepers or 0 < boxes * _PHONES_A_BOX < len(job.part.is_fog) - boxes:
-            self._init()
+        early = bool(self._sleepers) or 0 < boxes * _PHONES_A_BOX < len(job.part.is_fog) - boxes
+        self._form([device for device in present if device.number in hubs], early)
         phones = [device for device in present if device.number not in hubs]
         over_s = job.packing.phones_over_s
         self._go_through(Stage.STARTING_PHONES, phones, devices.start, self._has_joined, over_s)
@@ -132,8 +132,10 @@ class Worker:
         self._go_through(Stage.COUNTING_LINKS, present, devices.snapshot)
         self._play(self._apps, unsettled, began)
 
-    def _form(self, hubs: list[Packed]) -> None:
-        """Starts the hubs, and measures them while nobody else is there."""
+    def _form(self, hubs: list[Packed], init: bool) -> None:
+        """Starts the hubs, and measures them while nobody else is there. Before `init` they pull
+        four times as often.
+        """
         devices, founder = self._devices, self._devices.seeds[0]
         started_unix_s, formed_s = self._order.given_unix_s, [0.0]
 
@@ -148,6 +150,8 @@ class Worker:
         self._hubs.extend(hubs)
         self._go_through(Stage.STARTING_HUBS, hubs, start, has_formed)
         last_s = None if self._to_finish else round(formed_s[-1], 1)
+        if init:
+            self._init()
         self._go_through(Stage.QUIETING)
         began, cpu_s, sent = clock(), time.process_time(), [hub.sent for hub in hubs]
         self._go_through(Stage.IDLING)
