@@ -31,7 +31,7 @@ so it serves sleepers only for `SERVE_S` after that, and never on the word of it
 """
 
 from math import inf
-from typing import Final
+from typing import Final, TypeAlias
 
 from hivewise.routing.params import ACTIVE_S, EPOCH_S, GRACE_S, LAST_RESORT_S, PRESENT_S, TRUST_S
 from hivewise.routing.ring import Seating, seats_in
@@ -59,6 +59,9 @@ the stall, but an offer has then had the time for a search on one side of it."""
 LATE_S: Final = 0.6
 """A check-in that is answered so late ends a *silence*. The silences of one grace add up to a gap,
 since an expert beside the asker may have missed the moments between them."""
+_STAYS: Final = 8
+"""The most that are remembered of one hub. Forgetting one can only add a label."""
+_Stays: TypeAlias = tuple[tuple[float, float], ...]
 
 
 # A set of hubs is an integer with a bit for each seat. `lists` has the members of every list that
@@ -196,7 +199,7 @@ class Hearing:
         self._late: dict[int, float] = {}
         """When word of a hub last came too late to make it present."""
         self._most_since = self._shut_at = self._seen_at = now
-        self._stays: dict[int, tuple[tuple[float, float], ...]] = {}
+        self._stays: dict[int, _Stays] = {}
         """For each seat, from when to when it has lately been present. The latest is last."""
 
     def see(self, now: float, present: int, third_at: float, most_at: float, shut: bool) -> None:
@@ -251,11 +254,17 @@ class Hearing:
         self.spell = Spell(now, -inf)
 
     def _meet(self, present: int, now: float) -> None:
-        alike: dict[object, tuple[tuple[float, float], ...]] = {}  # thousands may come together
+        """Where hubs are slow, thousands come and go at each tick. This must not add to that."""
+        came, alike = (now, inf), dict[int, tuple[_Stays, _Stays]]()
         for seat in seats_in(present ^ self.present):
-            stays = [stay for stay in self._stays.get(seat, ()) if stay[1] > now - TRUST_S]
-            stays.append((now, inf) if present >> seat & 1 else (stays.pop()[0], now))
-            self._stays[seat] = alike.setdefault(tuple(stays), tuple(stays))
+            old = self._stays.get(seat, ())
+            if (both := alike.get(id(old))) is None:
+                if old and old[-1][1] == inf:
+                    new = (*old[:-1], (old[-1][0], now))
+                else:
+                    new = (*[stay for stay in old[1 - _STAYS :] if stay[1] > now - TRUST_S], came)
+                both = alike[id(old)] = old, new
+            self._stays[seat] = both[1]
         self.present = present
 
     def _is_excused(self, back_at: float) -> bool:
