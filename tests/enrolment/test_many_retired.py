@@ -13,6 +13,7 @@ from hivewise.pki.identity import DAY_S, key_mark
 from hivewise.pki.keys import new_key
 from hivewise.pki.revocations import KnownRevocations
 from hivewise.routing.hub.storage import revoked as seals
+from hivewise.routing.hub.storage.held import Held
 from tests.enrolment.machine import Install
 
 
@@ -85,3 +86,17 @@ async def test_a_keeper_matches_100_000_keys_in_bounded_memory_and_slices(city, 
         keeper.agenda.run(keeper.agenda.due())
     assert max(turns) < 2 * seals.SLICE and keeper.seals.checked_by == keeper.seals.checksum
     assert all(keeper.serves(rightful, z) and not keeper.serves(revoked, z) for z in zones)
+
+
+async def test_one_more_retired_key_unpacks_only_its_own_record(city, monkeypatch):
+    phones, keeper = [Install(f"van-{n}", new_key()) for n in range(20)], city.keeper
+    for phone in phones:
+        await city.enrol(phone)
+        assert keeper.deposit(phone.identity)
+    unpacked, packed = set(), Held.packed
+    noting = property(lambda held: unpacked.add(held.node) or packed.fget(held))
+    monkeypatch.setattr(Held, "packed", noting)
+    retire(city, [key_mark(phones[0].identity.alias_key)])
+    keeper.catch_up()
+    assert len(unpacked) == 1
+    assert [keeper.serves(phone.identity) for phone in phones] == [False] + [True] * 19

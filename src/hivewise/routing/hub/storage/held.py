@@ -107,6 +107,11 @@ class Held:
         """Whether it is still as that row, which has that record."""
         return self._kept is row or self.packed == packed
 
+    def may_bear(self, tags: list[bytes]) -> bool:
+        """Whether its seal may have any of these. This unpacks nothing."""
+        data = self._kept if isinstance(self._kept, bytes) else self._kept.head.seal
+        return any(tag in data for tag in tags)
+
     @property
     def is_live(self) -> bool:
         return not isinstance(self._kept, bytes)

@@ -35,6 +35,8 @@ _RECORDS: Final = SLICE // _RECORD
 """So many of a table's records are tried together."""
 _FEW_TAGS: Final = 4
 """Searching for one tag is about so many times faster than going through all the marks' tags."""
+_FEW_MARKS: Final = 16
+"""So many are sought in records as they lie. Each wipe anywhere in the city brings one."""
 _REST_S: Final = 0.005
 _CACHED_BYTES: Final = 8 << 20
 _BLOCK: Final = 16
@@ -88,7 +90,7 @@ class Seals:
         apart and go first, so that a new revocation does not wait behind a refill."""
         self._untried: dict[tuple[int, int], list[Held]] = {}
         """What is left of a job that has been begun, by its zone and first mark."""
-        self._is_resting = False
+        self._is_resting = self._seeks_signers = False
         self._as_of = self._revocations.digest()
         self._take_marks()
 
@@ -119,7 +121,7 @@ class Seals:
             self._as_of = digest
             self._take_marks()
         if gone := {signer for signer in self._signers if self._revocations.disowns(signer)}:
-            self._signers -= gone
+            self._signers, self._seeks_signers = self._signers - gone, True
             self._owe(self._filled(), len(self._in_order))
         if not self._is_resting:
             self._sweep()
@@ -222,6 +224,7 @@ class Seals:
             helds = self._untried.pop((zone, first), None) or (table.all_held() if table else [])
             steps += _ZONE + (0 if table is None else self._clear(table, first, helds))
         self._is_resting = any(self._owed)
+        self._seeks_signers &= self._is_resting
         if self._is_resting:
             self._agenda.at(self._agenda.now + 2 * _REST_S * steps / SLICE, self._sweep)
 
@@ -229,9 +232,14 @@ class Seals:
         """Tries the last of those, and owes the rest. Returns the steps that it took."""
         helds = [held for held in untried[-_RECORDS:] if held.logged]
         del untried[-_RECORDS:]
-        steps, is_shut_out = _RECORD * len(helds), self.is_shut_out
+        steps, is_shut_out = len(helds), self.is_shut_out
         if len(self._in_order) - first > AT_ONCE and not is_shut_out:
             helds = [held for held in helds if held.has_figures or held.is_cut or held.is_live]
+        elif len(self._in_order) - first <= _FEW_MARKS and not (is_shut_out or self._seeks_signers):
+            seals = self._seals(table.zone, first, False) + self._seals(table.zone, first, True)
+            few = [seals[at : at + _TAG] for at in range(0, len(seals), _BLOCK)]
+            helds, steps = [held for held in helds if held.may_bear(few)], steps * len(few)
+        steps += _RECORD * len(helds)
         heads = [held.packed.head for held in helds]
         tags = {head.seal: _tags(head) for head in heads}
         found: dict[bytes, int] = {}
