@@ -158,8 +158,10 @@ class News:
     def _met_another(self, hubs: Ints, from_s: Floats, to_s: Floats) -> Bools:
         """Whether each ran in reach of any other listed hub, for any part of its window."""
         run, met = self._run, np.zeros(len(hubs), bool)
-        for other in np.setdiff1d(run.keepers[1], [-1]):
-            rows = np.flatnonzero(~met & (hubs != other) & (from_s < to_s))
+        listed = np.concatenate([run.keepers[1].ravel(), *run.hub_lists.values()])
+        for other in np.setdiff1d(listed, [-1]):
+            if not len(rows := np.flatnonzero(~met & (hubs != other) & (from_s < to_s))):
+                continue
             others = np.full(len(rows), other)
             met[rows[run.timeline.together(hubs[rows], others, from_s[rows], to_s[rows])[0]]] = True
         return met

@@ -154,6 +154,7 @@ class Reach:
                 self._states.append(State(list(map(mask, cuts)), masked, is_fog, up))
                 starts_s.append(at_s)
                 before = now
+        self._masks = [is_fog, *masks.values()]
         self._from_s, self._to_s = np.array(starts_s), np.array([*starts_s[1:], inf])
         self.periods = list(zip(self._states, starts_s, self._to_s.tolist(), strict=True))
 
@@ -162,6 +163,15 @@ class Reach:
         for state, rows in self._during(from_s, to_s):
             joined[rows] &= state.joins(one[rows], other[rows])
         return joined
+
+    def has_cuts(self, from_s: Floats, to_s: Floats) -> Bools:
+        """Whether any partition or block stands in each window."""
+        cuts = np.append(0, np.cumsum([not state.is_whole for state in self._states]))
+        return np.asarray(cuts[self._state_at(to_s) + 1] > cuts[self._state_at(from_s)])
+
+    def kinds(self, *masks: Bools) -> Ints:
+        """Devices share a number if every cut, and each of these, treats them alike."""
+        return _alike([*self._masks, *masks], len(self._masks[0]))[0]
 
     def cut_throughout(self, one: Ints, other: Ints, from_s: Floats, to_s: Floats) -> Bools:
         """Whether one and the same partition lies between them for the whole time."""

@@ -1,8 +1,8 @@
 """Deposits and receipts, as each device recorded them, and the receipts that came late."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from math import inf
-from typing import Final
+from typing import Final, TypeAlias
 
 import numpy as np
 import polars as pl
@@ -15,6 +15,10 @@ from hivewise.lab.world import CUTS, Floats, Ints
 
 _LEFT_S: Final = 120.0
 """How long the receipt of a device that is asked live must still last."""
+_PAIRS: Final = 1 << 22
+"""Of a device and a hub, that are looked at together."""
+_Share: TypeAlias = Callable[[Ints, Ints, Floats], Floats]
+"""For rows of keepers.csv, devices and moments: the share of each row that is in reach."""
 
 
 class Receipts:
@@ -102,62 +106,107 @@ class Receipts:
             (self._shelf[changes], offers.at_s[changes].clip(min=0) + NEWS_S),
             (shelves[kept], woke_s + NEWS_S),
         ]
-        turns_s = [
-            at_s
-            for at_s, action, names in run.timeline.disturbances
-            if action in CUTS or (action in ("ready", "resume") and run.is_fog[list(names)].any())
-        ]
-        lists = run.keepers[0].filter(pl.col("zone").is_null(), pl.col("at_s") > 0)
-        for at_s in [*turns_s, *lists["at_s"], *(to_s for _, to_s in self._changing if to_s < inf)]:
-            before = self._is_due(first, np.full(size, at_s + NEWS_S - 2 * TICK_S))
-            parts.append((shelves[~before], np.full((~before).sum(), at_s + NEWS_S)))
+        for some, at_s in self._turns(run.zones(offers.context[first])):
+            before = self._is_due(first[some], at_s + NEWS_S - 2 * TICK_S)
+            parts.append((shelves[some[~before]], at_s[~before] + NEWS_S))
         keys, times_s = map(np.concatenate, zip(*parts, strict=True))
         moments = pl.DataFrame({"shelf": keys, "at_s": times_s + TICK_S})
         moments = moments.filter(pl.col("at_s").is_between(NEWS_S, run.end_s))
         moments = moments.unique().sort("at_s", "shelf")
         return moments["shelf"].to_numpy(), moments["at_s"].to_numpy()
 
+    def _turns(self, zones: Ints) -> Iterator[tuple[Ints, Floats]]:
+        """Shelves, by their place among these zones, each with a moment that may begin its 10 s.
+
+        Most boxes that return change that only in their own zones.
+        """
+        run, timeline = self._run, self._run.timeline
+        returns = [
+            (box, at_s)
+            for at_s, action, names in timeline.disturbances
+            for box in (names if action in ("ready", "resume") else ())
+            if run.is_fog[box]
+        ]
+        boxes, back_s = np.array(returns, float).reshape(-1, 2).T
+        is_wide = timeline.reach.has_cuts(back_s - 2 * TICK_S, back_s + NEWS_S + TICK_S)
+        for listed in run.hub_lists.values():
+            before, after = (
+                3 * timeline.count_running(listed, back_s + NEWS_S + ticks * TICK_S, NEWS_S)
+                for ticks in (-2, 1)
+            )
+            is_wide |= (before < 2 * len(listed)) & (2 * len(listed) <= after)
+        lists, keepers = run.keepers
+        for at_s in {
+            *back_s[is_wide],
+            *(event.at_s for event in timeline.disturbances if event.action in CUTS),
+            *lists.filter(pl.col("zone").is_null(), pl.col("at_s") > 0)["at_s"],
+            *(to_s for _, to_s in self._changing if to_s < inf),
+        }:
+            yield np.arange(len(zones)), np.full(len(zones), at_s)
+        kept = {"box": keepers.ravel(), "zone": lists["zone"].fill_null(-1).to_numpy()}
+        kept["zone"] = kept["zone"].repeat(keepers.shape[1])
+        turns = (
+            pl.DataFrame({"box": boxes[~is_wide].astype(np.int64), "at_s": back_s[~is_wide]})
+            .join(pl.DataFrame(kept).unique(), on="box")
+            .join(pl.DataFrame({"zone": zones, "shelf": np.arange(len(zones))}), on="zone")
+        )
+        yield turns["shelf"].to_numpy(), turns["at_s"].to_numpy()
+
     def _is_due(self, offered: Ints, at_s: Floats) -> Bools:
         """Whether each offer's device had run for 10 s in reach of enough hubs and keepers."""
         run, offers, timeline = self._run, self._offers, self._run.timeline
-        devices, from_s = offers.device[offered], at_s - NEWS_S
-        lists, hubs = run.keepers
-        since_s, zones = lists["at_s"].to_numpy(), lists["zone"]
-        first_s = from_s
+        devices = offers.device[offered]
+        due: Bools = timeline.running_since(devices, at_s - NEWS_S, at_s) < inf
+        due &= timeline.next_wipe(devices, offers.at_s[offered]) > at_s
+        due[due] = (
+            self._least(self._of_hubs, 0 * devices[due] - 1, devices[due], at_s[due]) >= 2 / 3
+        )
+        zones = run.zones(offers.context[offered[due]])
+        due[due] = self._least(self._of_keepers, zones, devices[due], at_s[due]) >= 1 / 2
+        return due
+
+    def _least(self, share_of: _Share, zones: Ints, devices: Ints, at_s: Floats) -> Floats:
+        """The least share, by any list that stood in those 10 s. Zone -1 has the list of hubs."""
+        lists, from_s = self._run.keepers[0], at_s - NEWS_S
+        since_s, first_s = lists["at_s"].to_numpy(), from_s
         for began_s, ended_s in self._changing:
             first_s = np.where((began_s <= from_s) & (from_s < ended_s), began_s - TICK_S, first_s)
+        history = History(lists["zone"].fill_null(-1).to_numpy(), since_s)
+        # Hubs record the first list only once they have met.
+        first = history.following(zones, np.full(len(at_s), -inf))
+        its = np.maximum(history.latest(zones, first_s), first)
+        last, least = np.maximum(history.latest(zones, at_s), first), share_of(its, devices, at_s)
+        while (its < last).any():
+            following = history.following(zones, take(since_s, its, inf))
+            its = np.where((its < last) & (following >= 0), following, last)
+            least = np.minimum(least, share_of(its, devices, at_s))
+        return least
 
-        def share_in_reach(rows: Ints, keys: Ints, wanted: Ints) -> Floats:
-            """The least, by any list that stood in those 10 s."""
-            history = History(keys, since_s[rows])
-            # Hubs record the first list only once they have met.
-            first = history.following(wanted, np.full(len(at_s), -inf))
-            its = np.maximum(history.latest(wanted, first_s), first)
-            last, least = (
-                np.maximum(history.latest(wanted, at_s), first),
-                share_of(take(rows, its, -1)),
-            )
-            while (its < last).any():
-                following = history.following(wanted, take(since_s[rows], its, inf))
-                its = np.where((its < last) & (following >= 0), following, last)
-                least = np.minimum(least, share_of(take(rows, its, -1)))
-            return least
+    def _of_keepers(self, lists: Ints, devices: Ints, at_s: Floats) -> Floats:
+        keepers = np.column_stack([take(column, lists, -1) for column in self._run.keepers[1].T])
+        listed: Ints = (keepers >= 0).sum(axis=1)
+        return self._in_reach(keepers, devices, at_s) / listed.clip(min=1)
 
-        def share_of(its: Ints) -> Floats:
-            listed, reached = np.zeros((2, len(at_s)))
-            for column in hubs.T:
-                hub = take(column, its, -1)
-                some = np.flatnonzero(hub >= 0)
-                window = from_s[some], at_s[some]
-                near = timeline.reach.throughout(devices[some], hub[some], *window)
-                reached[some] += near & (timeline.running_since(hub[some], *window) < inf)
-                listed[some] += 1
-            shares: Floats = reached / listed.clip(min=1)
-            return shares
+    def _of_hubs(self, lists: Ints, devices: Ints, at_s: Floats) -> Floats:
+        """With no cut, who asks makes no difference. With one, each kind of device asks once."""
+        run, timeline, shares = self._run, self._run.timeline, np.zeros(len(lists))
+        is_cut = timeline.reach.has_cuts(at_s - NEWS_S, at_s)
+        for row, listed in run.hub_lists.items():
+            whole, cut = (np.flatnonzero((lists == row) & mask) for mask in (~is_cut, is_cut))
+            shares[whole] = timeline.count_running(listed, at_s[whole], NEWS_S) / len(listed)
+            kinds = timeline.reach.kinds(np.isin(np.arange(len(run.names)), listed))[devices[cut]]
+            _, ones, alike = np.unique(kinds + 1j * at_s[cut], True, True)
+            counts = [
+                self._in_reach(np.tile(listed, (len(some), 1)), devices[some], at_s[some])
+                for some in np.array_split(cut[ones], len(ones) * len(listed) // _PAIRS + 1)
+            ]
+            shares[cut] = np.concatenate(counts)[alike] / len(listed)
+        return shares
 
-        whole, local = (np.flatnonzero(mask) for mask in (zones.is_null(), zones.is_not_null()))
-        due: Bools = timeline.running_since(devices, from_s, at_s) < inf
-        due &= timeline.next_wipe(devices, offers.at_s[offered]) > at_s
-        due &= share_in_reach(whole, 0 * whole, 0 * devices) >= 2 / 3
-        its_zones = run.zones(offers.context[offered])
-        return due & (share_in_reach(local, zones.drop_nulls().to_numpy(), its_zones) >= 1 / 2)
+    def _in_reach(self, hubs: Ints, devices: Ints, at_s: Floats) -> Ints:
+        """How many in each row had run for 10 s in reach of its device."""
+        timeline, (rows, places) = self._run.timeline, np.nonzero(hubs >= 0)
+        hub, window = hubs[rows, places], (at_s[rows] - NEWS_S, at_s[rows])
+        near = timeline.reach.throughout(devices[rows], hub, *window)
+        near &= timeline.running_since(hub, *window) < inf
+        return np.bincount(rows[near], minlength=len(devices))

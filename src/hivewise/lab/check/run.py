@@ -182,14 +182,26 @@ class Run:
 
     @cached_property
     def keepers(self) -> tuple[pl.DataFrame, Ints]:
-        """The rows of keepers.csv, and the devices in each, with -1 after the last."""
+        """The rows of keepers.csv, and each one's keepers, with -1 after the last. A row with no
+        zone has none: see `hub_lists`.
+        """
         rows = self.read("keepers.csv", {"at_s": float, "devices": str}, {"zone": int})
-        names = rows["devices"].str.split(" ")
-        sizes = names.list.len().to_numpy()
-        hubs = np.full((len(rows), sizes.max(initial=0)), -1)
+        names = rows.filter(pl.col("zone").is_not_null())["devices"].str.split(" ")
+        sizes = np.zeros(len(rows), np.int64)
+        sizes[rows["zone"].is_not_null().to_numpy()] = names.list.len().to_numpy()
+        hubs = np.full((len(rows), sizes.max(initial=1)), -1)
         listed = self.devices(names.explode().drop_nulls(), "keepers.csv")
         hubs[np.arange(hubs.shape[1]) < sizes[:, None]] = listed
         return rows, hubs
+
+    @cached_property
+    def hub_lists(self) -> dict[int, Ints]:
+        """The devices of each of those rows that has no zone."""
+        rows = self.keepers[0].with_row_index().filter(pl.col("zone").is_null())
+        return {
+            row: self.devices(pl.Series(names.split(" ")), "keepers.csv")
+            for row, names in rows.select("index", "devices").iter_rows()
+        }
 
     @cached_property
     def lost_records(self) -> Bools:

@@ -78,6 +78,13 @@ class Timeline:
             able[rows[spans.within(devices[rows], from_s[rows], to_s[rows])[0]]] = True
         return able
 
+    def count_running(self, devices: Ints, to_s: Floats, for_s: float) -> Ints:
+        """How many of these had run without a break for so long, at each moment."""
+        whose, starts_s, ends_s = self._running
+        spans = np.isin(whose, devices) & (starts_s + for_s < ends_s)
+        begun = np.searchsorted(np.sort(starts_s[spans]), to_s - for_s, side="right")
+        return begun - np.searchsorted(np.sort(ends_s[spans]), to_s, side="right")
+
     def _runs(self, devices: Ints, at_s: float) -> Bools:
         moment = np.full(len(devices), at_s)
         return self.running_since(devices, moment, moment) < inf

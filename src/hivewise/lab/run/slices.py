@@ -35,13 +35,10 @@ from hivewise.lab.run.lives import added, read_life
 from hivewise.lab.run.packed.journal import JOURNAL_SUFFIX
 from hivewise.lab.run.plan import Plan
 from hivewise.lab.world import Device, Ints, Observations, Questions, World, leases_s
-from hivewise.lab.world.parts import BOX_PREFIX, Part, Recipe
+from hivewise.lab.world.parts import Part, Recipe
 from hivewise.model.citymap import CityMap
 
 _NUMBER_BITS: Final = 32
-_MOST_LOOKS: Final = 100_000
-"""To time receipts, the checker looks at every box whenever one returns. With more looks that
-would take hours, and the report says that receipts were not checked."""
 _MACHINE_FILE: Final = "machine.json"
 _REPLY: Final = ["question", "replied_s"]
 _FOR_ALL: Final = ("events", "stalls", "keepers", "link_changes")
@@ -207,13 +204,8 @@ def _join(
         log.nodes(NodeRow(device.name, device.kind, deposit_s=s) for device, s in leases)
     for name in _OF_DEVICES:
         shutil.copy(folders[index] / name, run)
-    for name in ("apps", "stalls", "events", "receipts"):
+    for name in ("apps", "stalls", "events", "receipts", "keepers"):
         table(name).write_csv(run / f"{name}.csv")
-    returns = table("events").filter(
-        pl.col("action").is_in(["ready", "resume"]), pl.col("devices").str.starts_with(BOX_PREFIX)
-    )
-    if len(returns) * world.is_fog.sum() <= _MOST_LOOKS:
-        table("keepers").write_csv(run / "keepers.csv")
     number = pl.col("id") % (1 << _NUMBER_BITS)
     offers = table("offers")
     visits = among(scan("visits").with_columns(question=number), questions.select("question"))
