@@ -2,7 +2,7 @@
 
 import pytest
 
-from hivewise.routing.hub.membership.flapping import FLAPPING_S
+from hivewise.routing.hub.membership.mesh import FLAPPING_S
 from hivewise.routing.params import TRUST_S
 from tests.sim.town import any_seed, both_ways, keepers, mesh_of, named, road, town
 

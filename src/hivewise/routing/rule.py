@@ -259,13 +259,14 @@ class Hearing:
         for seat in seats_in(present ^ self.present):
             old = self._stays.get(seat, ())
             if (both := alike.get(id(old))) is None:
-                if old and old[-1][1] == inf:
-                    new = (*old[:-1], (old[-1][0], now))
-                else:
-                    new = (*[stay for stay in old[1 - _STAYS :] if stay[1] > now - TRUST_S], came)
+                leaves = bool(old) and old[-1][1] == inf
+                new = (*old[:-1], (old[-1][0], now)) if leaves else (*old[1 - _STAYS :], came)
                 both = alike[id(old)] = old, new
             self._stays[seat] = both[1]
         self.present = present
+
+    def stays(self, seat: int) -> _Stays:
+        return self._stays.get(seat, ())
 
     def _is_excused(self, back_at: float) -> bool:
         return self.stalled_at < back_at <= self._excused_until

@@ -8,7 +8,6 @@ from hivewise.links.link import DEAD_S
 from hivewise.links.wire import Address
 from hivewise.routing import greetings as m
 from hivewise.routing.hub.membership.directory import Directory
-from hivewise.routing.hub.membership.flapping import Comings
 from hivewise.routing.hub.membership.founding import Calm, NetworkAge
 from hivewise.routing.hub.membership.linking import Linking
 from hivewise.routing.hub.membership.pace import TICK_S, Pace
@@ -18,7 +17,7 @@ from hivewise.routing.hub.membership.remarks import Remarks
 from hivewise.routing.hub.membership.revocations import Pulling
 from hivewise.routing.hub.messages import TooSlow
 from hivewise.routing.interface import Host
-from hivewise.routing.params import EPOCH_S, FULL_MESH, HEARTBEAT_S, PRESENT_S
+from hivewise.routing.params import EPOCH_S, FULL_MESH, HEARTBEAT_S, PRESENT_S, TRUST_S
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, Ring
 from hivewise.routing.rpc.neighbour import Neighbour
@@ -28,6 +27,8 @@ from hivewise.routing.saved import Memory
 
 _PRESUMED_S: Final = 7.0
 """A hub that is behind moves no zone from one that it has heard this lately."""
+FLAPPING_S: Final = 300.0
+"""A hub that has left twice in this time is likely to leave again."""
 
 
 class Mesh:
@@ -43,7 +44,7 @@ class Mesh:
         self._pulling = Pulling(host, links)
         self.presence = Presence(self.seat, self._enter)
         self.listening = Listening(directory, self.presence, now)
-        self.hearing, self._comings = self.listening.hearing, Comings()
+        self.hearing = self.listening.hearing
         self.age = NetworkAge(host.agenda, self.hearing, memory.initialised, memory.founding)
         self.calm = Calm(host.agenda, host.wire, self.hearing)
         self.present = self.lately = 1 << self.seat
@@ -88,14 +89,17 @@ class Mesh:
         if seat == self.seat:
             return not self.hearing.is_steady(now)
         says_so = link is not None and not link.steady
-        return says_so or self._comings.came_back(seat, self._watching_since(), now)
+        stays = self.hearing.stays(seat)
+        return says_so or (bool(stays) and stays[-1][0] > self._watching_since(TRUST_S))
 
     def is_flapping(self, seat: int) -> bool:
-        return self._comings.is_flapping(seat, self._watching_since(), self._agenda.now)
+        left = [at for _, at in self.hearing.stays(seat)[-3:] if at < inf]
+        return len(left) > 1 and left[-2] > self._watching_since(FLAPPING_S)
 
-    def _watching_since(self) -> float:
+    def _watching_since(self, most_s: float) -> float:
         """To a hub that was itself away, every other seems to have left and come back."""
-        return max(self.hearing.spell.began_at + PRESENT_S, self.hearing.born_at + EPOCH_S)
+        hearing, now = self.hearing, self._agenda.now
+        return max(hearing.spell.began_at + PRESENT_S, hearing.born_at + EPOCH_S, now - most_s)
 
     @property
     def is_strained(self) -> bool:
@@ -228,7 +232,6 @@ class Mesh:
         is_failing = is_shut or bool(self.owed or self.behind)
         self.calm.see(is_failing, any(epoch.restless for epoch in epochs))
         if present != were:
-            self._comings.see(were, present, now)
             self.on_presence(were & ~present)
 
     def _presumed(self, present: int) -> int:
