@@ -184,8 +184,8 @@ class Receipts:
 
     def _of_keepers(self, lists: Ints, devices: Ints, at_s: Floats) -> Floats:
         keepers = np.column_stack([take(column, lists, -1) for column in self._run.keepers[1].T])
-        listed: Ints = (keepers >= 0).sum(axis=1)
-        return self._in_reach(keepers, devices, at_s) / listed.clip(min=1)
+        listed = (keepers >= 0).sum(axis=1).clip(min=1)
+        return np.asarray(self._in_reach(keepers, devices, at_s) / listed)
 
     def _of_hubs(self, lists: Ints, devices: Ints, at_s: Floats) -> Floats:
         """With no cut, who asks makes no difference. With one, each kind of device asks once."""
