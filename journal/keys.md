@@ -8,7 +8,7 @@ A context is a segment and a slot of ten bits. Four modes take slots 0 to 767. T
 - a road's at any hour, since on Porto's taxis no phone drove a road three times in one hour;
 - a class of road's in a zone, which has no segment.
 
-Keepers are about to store packed keys, so these must be settled first. `tests/model/test_keys.py` pins today's keys. [Coarse answers](coarse.md) have since been built.
+Keepers are about to store packed keys, so these must be settled first. `tests/model/test_keys.py` pins today's keys. [Coarse answers](coarse.md) and [trams](transit.md) have since been built.
 
 ## What 0.8.0 does with a key that it does not know
 

@@ -86,13 +86,13 @@ async def test_an_unknown_mode_is_refused_with_the_known_ones(box):
     node, client = box
     known = "car, bus, bike, walk"
     for call in (
-        client.ask(1, "08:10", "rain", mode="tram"),
-        client.trip([1], "08:10", "rain", mode="tram"),
-        client.observe([rows_of("car")[0] | {"mode": "tram"}]),
+        client.ask(1, "08:10", "rain", mode="boat"),
+        client.trip([1], "08:10", "rain", mode="boat"),
+        client.observe([rows_of("car")[0] | {"mode": "boat"}]),
     ):
         with pytest.raises(BadRequest, match=known):
             await call
-    status, said = await http(f"{node.api}{ASK}&mode=tram", token=node.token)
+    status, said = await http(f"{node.api}{ASK}&mode=boat", token=node.token)
     assert status == 400 and known in said["error"]
-    result = await hivewise_command("ask 1 08:10 rain --mode tram --config box/node.toml")
+    result = await hivewise_command("ask 1 08:10 rain --mode boat --config box/node.toml")
     assert result.exit_code == 2 and known in result.stderr

@@ -17,7 +17,7 @@ def test_an_embedded_node_has_all_the_source_but_the_commands_the_authority_and_
     left_out = {name.removeprefix("hivewise/") for name in left_out}
     assert left_out - {"__pycache__", "_compiled"} - split == {
         "links/authority.py",
-        *("__main__.py", "_packets.c", "cli", "enrolment", "lab", "maps/overlaying.py"),
+        *("__main__.py", "_packets.c", "cli", "enrolment", "lab", "transit", "maps/overlaying.py"),
         *(f"pki/{name}.py" for name in ("delegation", "ledger", "seating", "series")),
         *(f"maps/{name}.py" for name in ("building", "geojson", "publishing", "review")),
     }

@@ -17,11 +17,11 @@ from hivewise.maps.mapfile import write_map
 from hivewise.maps.osm import read_extract
 from hivewise.maps.sources import import_map
 from hivewise.model.citymap import project
-from hivewise.model.context import MODES
+from hivewise.model.context import MODES, ROAD_MODES
 from tests.maps.extracts import grid, way, write_extract, xml_of
 
 ROW = {1: (0, 0), 2: (1000, 0)}
-ALL, SLOW = " ".join(MODES), "bike walk"
+ALL, SLOW = " ".join(ROAD_MODES), "bike walk"
 LIGHTS = {"highway": "traffic_signals"}
 
 

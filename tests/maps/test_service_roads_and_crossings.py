@@ -73,7 +73,8 @@ def test_a_drive_is_read_only_as_the_ramp_of_a_car_ferry(built, ferry, ramps):
 def test_only_trains_make_a_crossing(built, tracks, holds):
     nodes = STREET | SIDES | {2: (500, 0, {"railway": "level_crossing"})}
     ways = {7: way(1, 2, 3)} | {n: ((4, 2, 5), tags) for n, tags in enumerate(tracks, 8)}
-    assert [road.crossing for road in built(nodes, ways).values()] == [holds] * 2
+    streets = [road for road in built(nodes, ways).values() if road.modes != ("tram",)]
+    assert [road.crossing for road in streets] == [holds] * 2
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@ from random import Random
 
 from hivewise import Fix
 from hivewise.model.citymap import CityMap, Segment, project
-from hivewise.model.context import MODES
+from hivewise.model.context import ROAD_MODES
 from hivewise.model.lines import DEGREE_M, STEPS, Line
 
 BLOCK_M = 200
@@ -53,7 +53,7 @@ def grid(columns=8, rows=5, home=HOME, without=(), on_foot=()):
             if (id := segment(start, end)) not in without:
                 ends, modes = (
                     (junction(start), junction(end)),
-                    ("walk",) if id in on_foot else MODES,
+                    ("walk",) if id in on_foot else ROAD_MODES,
                 )
                 roads.append(Segment(id, *ends, x, y, BLOCK_M, 15, modes=modes))
                 lines[id] = Line(line.packed, start == b)

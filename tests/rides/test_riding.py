@@ -116,7 +116,7 @@ async def test_a_wrong_ride_is_refused_with_its_cause(box):
         ({"fixes": [fix, fix | {"time": "08:10"}]}, "fix 1: time '08:10'"),
         ({"fixes": [fix, fix | {"time": "0001-01-01T00:00Z"}]}, "in the year 1"),
         ({"fixes": [fix, {"lat": 1, "lon": 1}]}, "fix 1: Object missing required field `time`"),
-        ({"fixes": fixes, "mode": "tram"}, "mode 'tram'"),
+        ({"fixes": fixes, "mode": "boat"}, "mode 'boat'"),
         ({"fixes": fixes, "wether": "rain"}, "unknown field `wether`"),
         ({"fixes": fixes, "id": "x" * 129}, "at most 128 bytes"),
         ({"fixes": [f | {"lat": f["lon"], "lon": f["lat"]} for f in fixes]}, "be swapped"),

@@ -1,7 +1,7 @@
 // What an app sends and gets. docs/api.md explains each field, and a box may send further ones.
 
 export type Weather = "clear" | "rain" | "snow" | "fog";
-export type Mode = "car" | "bus" | "bike" | "walk";
+export type Mode = "car" | "bus" | "tram" | "bike" | "walk";
 /** Ids from 2^53 on are strings, since JavaScript would round them. */
 export type Segment = number | string;
 

@@ -19,6 +19,7 @@ from hivewise.cli import (
     ride,
     rider,
     status,
+    transit,
 )
 
 app = typer.Typer(
@@ -53,7 +54,7 @@ def node(config: Annotated[Path, typer.Option(help="The node's TOML file.")]) ->
 
 _PANELS: dict[str, list[Any]] = {
     "Try it": [demo.demo],
-    "Use a node": [ask.ask, ask.trip, ride.ride, observe.observe],
+    "Use a node": [ask.ask, ask.trip, transit.arrivals, ride.ride, observe.observe],
     "The rider's controls": [rider.shared, rider.private, rider.erase, rider.control],
     "Operate": [
         node,
@@ -61,6 +62,7 @@ _PANELS: dict[str, list[Any]] = {
         status.status,
         fleet.fleet,
         notice.notice,
+        transit.feed,
         status.wait,
         status.reload,
         export.export,

@@ -31,7 +31,7 @@ _MAX_ROUTE_CHARS: Final = 4 << 20
 
 Time = Annotated[str, typer.Argument(help="HH:MM on the city's clock.")]
 Weather = Annotated[str, typer.Argument(help="clear, rain, snow or fog.")]
-Mode = Annotated[str, typer.Option(help="car, bus, bike or walk.")]
+Mode = Annotated[str, typer.Option(help="car, bus, tram, bike or walk.")]
 Date = Annotated[
     dt.datetime | None, typer.Option(formats=["%Y-%m-%d"], help="Default: the city's today.")
 ]

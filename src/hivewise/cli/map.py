@@ -16,6 +16,7 @@ from hivewise.cli.ca import MapDecimal, Ragged, errors_reported
 from hivewise.cli.progress import progress_shown
 from hivewise.files.maps import SegmentTable, read_map
 from hivewise.files.table import FileError
+from hivewise.files.words import parse_mode
 from hivewise.maps.building import build_after, match_roads
 from hivewise.maps.geojson import geojson_lines
 from hivewise.maps.mapfile import is_built, write_map
@@ -24,6 +25,8 @@ from hivewise.maps.sources import extract_format, import_map, open_map
 from hivewise.model.citymap import MAX_ROADS, CityMap
 from hivewise.model.comparing import Comparison, Same
 from hivewise.model.context import MODES
+from hivewise.transit.gtfs import is_gtfs, read_gtfs
+from hivewise.transit.hops import map_of_stops
 
 _MOST_LOST: Final = 0.05
 """Of the roads. More is likelier a bad export than a changed city."""
@@ -33,7 +36,9 @@ app = typer.Typer(help="Build a city's map, and export it.")
 
 @app.command()
 def build(
-    source: Annotated[Path, typer.Argument(help="An OpenStreetMap extract, or a segments CSV.")],
+    source: Annotated[
+        Path, typer.Argument(help="An OpenStreetMap extract, GTFS or a segments CSV.")
+    ],
     out: Annotated[Path, typer.Option(help="The map to write.")],
     after: Annotated[
         Path | None, typer.Option(help="The last map or edition, whose roads keep their ids.")
@@ -49,14 +54,14 @@ def build(
     ] = False,
     mode: Annotated[
         list[str] | None,
-        typer.Option(help="Keep only an extract's roads for car, bus, bike or walk. Repeatable."),
+        typer.Option(help="Keep only an extract's roads for this mode. Repeatable."),
     ] = None,
     decimal: MapDecimal = None,
     ragged: Ragged = False,
 ) -> None:
     """Build the indexed map that nodes read, and that `ca publish` signs."""
     with errors_reported(), progress_shown(f"reading {source}") as progress:
-        if is_built(source):
+        if not (is_timetable := is_gtfs(source)) and is_built(source):
             raise BadRequest(f"{source} is built already; give the extract or the CSV")
         if out.exists() and out.stat().st_size and not is_built(out):
             raise BadRequest(f"{out} exists and is no built map, so it is not overwritten")
@@ -64,7 +69,9 @@ def build(
             raise BadRequest("--same and --review compare two maps, so give --after too")
         out.parent.mkdir(parents=True, exist_ok=True)
         old, new = open_map(after, decimal, ragged) if after else None, None
-        if extract_format(source):
+        if is_timetable:
+            _describe(new := map_of_stops(read_gtfs(source), [*map(parse_mode, mode or MODES)]))
+        elif extract_format(source):
             new = read_extract(source, mode or MODES, progress)
             _describe(new)
         elif mode:

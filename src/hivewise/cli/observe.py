@@ -131,7 +131,7 @@ def observe(
         typer.Option(help="Names the log that these files come from. Sources share no trip or id."),
     ] = None,
     mode: Annotated[
-        str | None, typer.Option(help="car, bus, bike or walk, for the rows that name none.")
+        str | None, typer.Option(help="car, bus, tram, bike or walk, for the rows that name none.")
     ] = None,
     logs_map: Annotated[
         Path | None, typer.Option("--map", help="The map whose ids the files use.")

@@ -39,7 +39,8 @@ def ride(
     client: Client,
     traces: Annotated[list[Path], typer.Argument(help=f"One ride each. {_TRACE}")],
     mode: Annotated[
-        str | None, typer.Option(help="car, bus, bike or walk. Default: the device's, or car.")
+        str | None,
+        typer.Option(help="car, bus, tram, bike or walk. Default: the device's, or car."),
     ] = None,
     weather: Annotated[str, typer.Option(help="clear, rain, snow or fog.")] = "clear",
     with_erased: WithErasedOption = False,
@@ -89,7 +90,7 @@ def _sent(
 def match(
     map: Annotated[Path, typer.Argument(help="A map that was built from OpenStreetMap.")],
     trace: Annotated[Path, typer.Argument(help=_TRACE)],
-    mode: Annotated[str, typer.Option(help="car, bus, bike or walk.")] = "car",
+    mode: Annotated[str, typer.Option(help="car, bus, tram, bike or walk.")] = "car",
     ids: Annotated[bool, typer.Option("--ids", help="Print the ids alone, for `trip`.")] = False,
     as_json: JsonOption = False,
 ) -> None:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from hivewise.files.numbers import DecimalMark, integer, number
 from hivewise.files.table import FileError, open_lines, read_header, read_table
 from hivewise.model.citymap import MAX_ROADS, CityMap, Segment, project
-from hivewise.model.context import MODES, Mode
+from hivewise.model.context import MODES, ROAD_MODES, Mode
 
 _IDS: Final = ("segment", "from_node", "to_node")
 _SIZES: Final = ("length_m", "free_flow_s")
@@ -132,7 +132,7 @@ class SegmentTable:
 
 @lru_cache(maxsize=256)
 def _modes(cell: str) -> tuple[Mode, ...] | None:
-    words = set(re.findall(r"\w+", cell)) or set(MODES)
+    words = set(re.findall(r"\w+", cell)) or set(ROAD_MODES)
     return tuple(mode for mode in MODES if mode in words) if words.issubset(MODES) else None
 
 

@@ -14,7 +14,7 @@ from typing import Final, NamedTuple
 from msgspec.structs import replace
 
 from hivewise.model.carrying import RESURVEY_M, as_long
-from hivewise.model.citymap import TOUCHING_M, CityMap, Segment, Successor
+from hivewise.model.citymap import TOUCHING_M, CityMap, Segment, Successor, is_track
 from hivewise.model.comparing import Comparison
 from hivewise.model.lines import DEGREE_M, Point, between_m, offset_m
 
@@ -71,12 +71,20 @@ class _Stretch(NamedTuple):
 
 
 def overlay(old: CityMap, new: CityMap) -> Comparison:
-    """It leaves no road in doubt."""
-    with_line = {line.fields()[:2]: id for id, line in new.lines.items()}
-    lines = ((road, line.fields()[:2]) for zone in old.zones for road, line in old.lines_in(zone))
-    kept = {road.segment: with_line.pop(line) for road, line in lines if line in with_line}
-    before = _roads(old, set(old.segments) - kept.keys())
-    after = _roads(new, set(new.segments) - set(kept.values()))
+    """It leaves no road in doubt. Tracks are compared apart, since one may lie along a street."""
+    roads, tracks = _overlay(old, new, False), _overlay(old, new, True)
+    return Comparison(roads.kept | tracks.kept, roads.successors | tracks.successors, {})
+
+
+def _overlay(old: CityMap, new: CityMap, of_tracks: bool) -> Comparison:
+    def lines_of(city: CityMap) -> dict[int, object]:
+        found = (one for zone in city.zones for one in city.lines_in(zone))
+        return {r.segment: line.fields()[:2] for r, line in found if is_track(r) == of_tracks}
+
+    were, are = lines_of(old), lines_of(new)
+    with_line = {line: id for id, line in are.items()}
+    kept = {id: with_line.pop(line) for id, line in were.items() if line in with_line}
+    before, after = _roads(old, were.keys() - kept), _roads(new, are.keys() - kept.values())
     between = {road.ends: road for road in after.values()}
     before = {id: _slid(road, between.get(road.ends)) for id, road in before.items()}
     forth, back = _lying_on(before, after), _lying_on(after, before)

@@ -16,7 +16,7 @@ from hivewise.matching.lateness import Span, Stamp, lateness
 from hivewise.model.context import Mode
 
 _AT_ONCE_S: Final = 0.8
-_HURRIED_M_S: Final = {"car": 30.0, "bus": 30.0, "bike": 12.0, "walk": 4.0}
+_HURRIED_M_S: Final = {"car": 30.0, "bus": 30.0, "bike": 12.0, "walk": 4.0, "tram": 30.0}
 _HURRIED_S: Final = 3.0
 """Two fixes may be of one burst if they come at once, or within this at a hurried speed."""
 _APART: Final = 2.0

@@ -14,7 +14,7 @@ from typing import Final
 from hivewise.matching.course import Run, Steps
 from hivewise.matching.paths import SPACING_M
 from hivewise.matching.roads import Road
-from hivewise.model.context import Mode
+from hivewise.model.context import TRANSIT, Mode
 
 _SERVICE_M_S: Final = 20.5 / 3.6  # a map's lengths and times are rounded
 _CRAWL: Final = 0.5
@@ -64,7 +64,7 @@ def stopped_on(run: Run, times: list[float], passed_s: list[float], mode: Mode) 
     `passed_s` is when the rider entered each pass, and left the last. A bus's stops are its time.
     """
     places = [place for place, one in enumerate(run.passes) if _is_service(one.road)]
-    if mode == "bus" or not places:
+    if mode in TRANSIT or not places:
         return set()
     ends_m = run.ends_m()
     seen = [(times[fix], along) for fix, along in run.anchors]

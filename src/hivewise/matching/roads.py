@@ -84,6 +84,9 @@ class Roads:
     def y_of(self, lat: float) -> float:
         return (lat - self._lat) * DEGREE_M
 
+    def place_of(self, x: float, y: float) -> tuple[float, float]:
+        return self._lon + x / self._east_m, self._lat + y / DEGREE_M
+
     def after(self, road: Road) -> list[Road]:
         onward = road.onward
         if onward is None:

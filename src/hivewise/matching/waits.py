@@ -24,7 +24,7 @@ _CROSSING_S: Final = 1200.0
 _AT_IT_M: Final = 150.0
 """A stop that is further back is a queue only for a ferry, and if the fixes show it creep on."""
 _CLEAR_M: Final = 100.0
-_QUEUE_M_S: Final = {"car": 6.0, "bus": 6.0, "bike": 2.0, "walk": 0.6}
+_QUEUE_M_S: Final = {"car": 6.0, "bus": 6.0, "bike": 2.0, "walk": 0.6, "tram": 6.0}
 """No queue moves off faster. A rider who went so far at a greater pace had none ahead."""
 
 

@@ -21,7 +21,7 @@ from typing import Final, NamedTuple, Self
 import msgspec
 
 from hivewise.model.boxes import Box, BoxIndex
-from hivewise.model.context import MODES, Mode
+from hivewise.model.context import MODES, ROAD_MODES, Mode
 from hivewise.model.lines import Line
 
 ZONE_M: Final = 500
@@ -56,7 +56,7 @@ class Segment(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     crossing: bool = False
     """Whether a railway crosses it, or a bridge on it opens."""
     ferry: bool = False
-    modes: tuple[Mode, ...] = MODES
+    modes: tuple[Mode, ...] = ROAD_MODES
     """Who may use it, in the order of `MODES`."""
 
 
@@ -384,21 +384,26 @@ def outline_of(roads: Iterable[Segment]) -> list[Segment]:
     return outline
 
 
+def is_track(road: Segment) -> bool:
+    return road.modes == ("tram",)
+
+
 def junctions(road: Segment) -> tuple[int, int]:
     return road.from_node, road.to_node
 
 
 def traits_of(road: Segment) -> int:
-    """Its signal, crossing and ferry, and the modes that it bars, as the bits of one byte."""
+    """Its signal, crossing and ferry, and its unusual modes, as the bits of one byte."""
     marks = road.signal | road.crossing << 1 | road.ferry << 2
-    if road.modes == MODES:
+    if road.modes == ROAD_MODES:
         return marks
-    return marks | sum(8 << bit for bit, mode in enumerate(MODES) if mode not in road.modes)
+    unusual = set(road.modes).symmetric_difference(ROAD_MODES)
+    return marks | sum(8 << bit for bit, mode in enumerate(MODES) if mode in unusual)
 
 
-@lru_cache(maxsize=128)
+@lru_cache(maxsize=256)
 def traits_in(bits: int) -> tuple[bool, bool, bool, tuple[Mode, ...]]:
-    modes = tuple(mode for bit, mode in enumerate(MODES) if not bits & 8 << bit)
+    modes = tuple(one for n, one in enumerate(MODES) if bool(bits & 8 << n) != (one in ROAD_MODES))
     return bool(bits & 1), bool(bits & 2), bool(bits & 4), modes
 
 
@@ -414,5 +419,5 @@ def spelling(s: Segment) -> bytes:
     plain = _ROAD.pack(  # the sums turn -0.0 into 0.0
         s.segment, s.from_node, s.to_node, s.x + 0.0, s.y + 0.0, abs(s.length_m), abs(s.free_flow_s)
     )
-    has_traits = s.signal or s.crossing or s.ferry or s.modes != MODES
+    has_traits = s.signal or s.crossing or s.ferry or s.modes != ROAD_MODES
     return plain + bytes([traits_of(s)]) if has_traits else plain

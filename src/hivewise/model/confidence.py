@@ -9,7 +9,7 @@ from functools import lru_cache
 from math import e, erf, exp, fsum, log, pi, sqrt
 from typing import Final, TypeAlias
 
-from hivewise.model.context import MODES, SLOT_MASK, SLOTS_A_MODE, Context
+from hivewise.model.context import ROAD_MODES, SLOT_MASK, SLOTS_A_MODE, Context
 from hivewise.model.estimate import Estimate, Figures, Stops
 from hivewise.model.posterior import PRIOR_WEIGHT, STEP, USUAL_SPREAD, Evidence
 from hivewise.model.rounding import COUNTS, PERIOD_DAYS, TIME_GRID, rounded_prior
@@ -32,6 +32,7 @@ OTHER_RIDERS: Final = 1.12
 Prior: TypeAlias = tuple[float, float, float, float]
 """A device's usual variance in each mode. It is 0 if it published none when the day began."""
 NO_PRIOR: Final[Prior] = (0.0, 0.0, 0.0, 0.0)
+_PRIORS: Final = 0, 1, 2, 3, 1
 
 _USUAL_WEIGHT: Final = 12  # in observations. It gives way wholly to twice as many of the device's
 _MOST_SAY: Final = 30  # observations' worth that one context has in its device's prior
@@ -51,7 +52,7 @@ _KINDS: Final = {1 / 512: 0.0003, 1 / 64: 0.003, 1 / 8: 0.02, 1: 0.92, 4: 0.06}
 
 
 def prior_of(contexts: Iterable[tuple[Context, Evidence]]) -> Prior:
-    by_mode: list[list[Evidence]] = [[] for _ in MODES]
+    by_mode: list[list[Evidence]] = [[] for _ in ROAD_MODES]
     for context, evidence in contexts:
         by_mode[mode_number(context)].append(evidence)
     car, bus, bike, walk = map(_usual_variance, by_mode)
@@ -59,7 +60,8 @@ def prior_of(contexts: Iterable[tuple[Context, Evidence]]) -> Prior:
 
 
 def mode_number(context: Context) -> int:
-    return (context & SLOT_MASK) // SLOTS_A_MODE
+    """Its place in a `Prior`. Trams vary as buses do, and share theirs."""
+    return _PRIORS[(context & SLOT_MASK) // SLOTS_A_MODE]
 
 
 def _usual_variance(contexts: Iterable[Evidence]) -> float:

@@ -14,12 +14,15 @@ from typing import Final, Literal, TypeAlias
 
 Weather: TypeAlias = Literal["clear", "rain", "snow", "fog"]
 Days: TypeAlias = Literal["weekday", "weekend"]
-Mode: TypeAlias = Literal["car", "bus", "bike", "walk"]
+Mode: TypeAlias = Literal["car", "bus", "bike", "walk", "tram"]
 Context: TypeAlias = int
 
 WEATHERS: Final[tuple[Weather, ...]] = ("clear", "rain", "snow", "fog")
 DAYS: Final[tuple[Days, ...]] = ("weekday", "weekend")
-MODES: Final[tuple[Mode, ...]] = ("car", "bus", "bike", "walk")
+ROAD_MODES: Final[tuple[Mode, ...]] = ("car", "bus", "bike", "walk")
+"""Who may use a road of which the map says nothing."""
+MODES: Final[tuple[Mode, ...]] = (*ROAD_MODES, "tram")
+TRANSIT: Final[tuple[Mode, ...]] = ("bus", "tram")
 SLOTS_A_MODE: Final = len(DAYS) * 24 * len(WEATHERS)
 SLOTS: Final = len(MODES) * SLOTS_A_MODE
 SLOT_BITS: Final = 10

@@ -15,7 +15,7 @@ from typing import Annotated, Final
 
 import msgspec
 
-from hivewise.model.context import MODES
+from hivewise.model.context import MODES, TRANSIT
 from hivewise.model.estimate import Consensus, Estimate
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 from hivewise.model.posterior import STEP
@@ -84,7 +84,7 @@ Levels = dict[int | None, Level]
 
 
 def lasts_s_of(mode: int) -> float:
-    return BUS_LASTS_S if MODES[mode] == "bus" else LASTS_S
+    return BUS_LASTS_S if MODES[mode] in TRANSIT else LASTS_S
 
 
 def with_vehicles(

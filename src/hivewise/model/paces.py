@@ -4,14 +4,21 @@ from functools import cache
 from typing import Final
 
 from hivewise.model.citymap import Segment
-from hivewise.model.context import SLOTS_A_MODE, Weather, describe_slot, mode_of, usual_pace
+from hivewise.model.context import (
+    SLOTS_A_MODE,
+    TRANSIT,
+    Weather,
+    describe_slot,
+    mode_of,
+    usual_pace,
+)
 
 SLOWER_IN: Final[dict[Weather, float]] = {"clear": 1.0, "rain": 1.15, "snow": 1.3, "fog": 1.1}
 """Rules of thumb, used only where nobody knows a leg in the trip's weather."""
 OWN_KMH: Final = {"bike": 16.0, "walk": 4.8}
 """Likewise, for the modes that go at their own pace whatever the traffic and the weather."""
 BUS_PACE: Final = 1.4
-"""Times a car's, for the bus stops."""
+"""Times a car's, for the stops of a bus or tram."""
 
 
 def unhindered_s(road: Segment, slot: int) -> float:
@@ -19,7 +26,7 @@ def unhindered_s(road: Segment, slot: int) -> float:
     if slot < SLOTS_A_MODE or road.ferry:  # cars have the first slots
         return road.free_flow_s
     mode = mode_of(slot)
-    if mode == "bus":
+    if mode in TRANSIT:
         return BUS_PACE * road.free_flow_s
     return max(3.6 * road.length_m / OWN_KMH[mode], road.free_flow_s)
 

@@ -9,7 +9,7 @@ from collections.abc import Container, Iterable, Mapping
 from itertools import product
 
 from hivewise.model.carrying import Carry, in_its_place, reach_of
-from hivewise.model.citymap import CityMap, Segment, junctions
+from hivewise.model.citymap import CityMap, Segment, is_track, junctions
 from hivewise.model.comparing import Comparison, shape_of
 
 
@@ -63,5 +63,7 @@ def _likeness(was: Segment, now: Segment, junction_of: Mapping[int, int], contes
     is_turned = not any(agree) and not set(ends).isdisjoint(junctions(now))
     if is_turned or any(is_known and not fits for is_known, fits in zip(known, agree, strict=True)):
         return -1
-    is_of_its_kind = (was.ferry, "car" in was.modes) == (now.ferry, "car" in now.modes)
+    is_of_its_kind = (
+        len({(one.ferry, "car" in one.modes, is_track(one)) for one in (was, now)}) == 1
+    )
     return sum(agree) if is_of_its_kind and not contested else 0

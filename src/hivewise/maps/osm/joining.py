@@ -11,6 +11,7 @@ from hivewise.model.context import Mode
 
 SHORT_M: Final = 30
 """With a fix every 10 s, a shorter road is often timed a third wrong."""
+_TRACK_M: Final = 150
 
 
 class Edge(NamedTuple):
@@ -46,25 +47,35 @@ def streets_of(extract: Extract) -> Iterator[Street]:
     """In the order of their ranks."""
     nodes, ends = extract.nodes, set[int]()
     for rank in Rank:
-        met = _met(extract, max(rank, Rank.PATH))
+        is_track = rank == Rank.TRACK
+        met = _met(extract, rank if is_track else Rank.STREET, max(rank, Rank.PATH))
         leaving: dict[int, list[Edge]] = {}
         for way in extract.ways:
             if way.use.rank == rank:
                 inner = [at for at in range(way.first + 1, way.last) if nodes[at] in met]
+                if is_track:
+                    inner = sorted({*inner, *_every_block(extract, way)})
                 for start, end in pairwise((way.first, *inner, way.last)):
                     length_m = extract.along_m[end] - extract.along_m[start]
                     leaving.setdefault(nodes[start], []).append(Edge(way, start, end, length_m))
                     leaving.setdefault(nodes[end], []).append(Edge(way, end, start, length_m))
-        for chain in _chains(extract, leaving, ends):
+        for chain in _chains(extract, leaving, set() if is_track else ends):
             yield from _grouped(chain)
         ends.update(leaving)
 
 
-def _met(extract: Extract, last: Rank) -> set[int]:
-    """Where ways up to that rank meet. The parts of one way share the places of their ends."""
+def _every_block(extract: Extract, way: Way) -> Iterator[int]:
+    """Tracks seldom meet, and a ride that begins or ends within a segment does not time it."""
+    for at in range(way.first + 1, way.last):
+        if extract.along_m[at] // _TRACK_M > extract.along_m[at - 1] // _TRACK_M:
+            yield at
+
+
+def _met(extract: Extract, first: Rank, last: Rank) -> set[int]:
+    """Where ways of those ranks meet. The parts of one way share the places of their ends."""
     counted = bytearray(len(extract.nodes))
     for way in extract.ways:
-        if way.use.rank <= last:
+        if first <= way.use.rank <= last:
             counted[way.first : way.last + 1] = b"\1" * (way.last + 1 - way.first)
     return {node for node, count in Counter(compress(extract.nodes, counted)).items() if count > 1}
 

@@ -23,6 +23,7 @@ from hivewise.maps.osm.tags import (
     ramp_of,
     rule_for_cars,
     stopped_by,
+    track_of,
     use_of,
     without,
 )
@@ -221,6 +222,8 @@ def _read(
             add(way, use)
         else:
             unread.add(id)
+        if "tram" in modes and "railway" in way.tags and (use := track_of(dict(way.tags))):
+            add(way, use)
     if quays := _quays(extract):
         service = osmium.filter.TagFilter(("highway", "service"))
         for way in _objects(file, osmium.osm.WAY, service, *[places] * by_nodes):

@@ -26,6 +26,8 @@ def roads_of(extract: Extract) -> Iterator[tuple[Segment, Line]]:
         points, along_m = _points(extract, street)
         nodes = [extract.nodes[at] for at in points]
         lons, lats = [extract.lons[at] for at in points], [extract.lats[at] for at in points]
+        if street[0].way.use.rank == Rank.TRACK:
+            junction_of = {}  # tracks come last, and meet no street
         length_m, ends = along_m[-1], [junction_of.get(end, end) for end in (nodes[0], nodes[-1])]
         if len(street) > 1:  # a path that meets it between two edges leads to the nearer end
             for edge in street[:-1]:

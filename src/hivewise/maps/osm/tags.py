@@ -6,26 +6,26 @@ from enum import IntEnum
 from functools import lru_cache
 from typing import Final, NamedTuple
 
-from hivewise.model.context import MODES, Mode
+from hivewise.model.context import ROAD_MODES, Mode
 
 _MOTORS: Final[tuple[Mode, ...]] = ("car", "bus")
 _SLOW: Final = ("bike", "walk")
 _KINDS: Final[dict[str, tuple[float, tuple[str, ...]]]] = {
     "motorway": (100, _MOTORS),
     "motorway_link": (40, _MOTORS),
-    "trunk": (80, MODES),
-    "primary": (60, MODES),
-    "secondary": (50, MODES),
-    "tertiary": (40, MODES),
-    **{f"{kind}_link": (40, MODES) for kind in ("trunk", "primary", "secondary", "tertiary")},
-    **dict.fromkeys(("unclassified", "residential", "road"), (30, MODES)),
-    "living_street": (10, MODES),
+    "trunk": (80, ROAD_MODES),
+    "primary": (60, ROAD_MODES),
+    "secondary": (50, ROAD_MODES),
+    "tertiary": (40, ROAD_MODES),
+    **{f"{kind}_link": (40, ROAD_MODES) for kind in ("trunk", "primary", "secondary", "tertiary")},
+    **dict.fromkeys(("unclassified", "residential", "road"), (30, ROAD_MODES)),
+    "living_street": (10, ROAD_MODES),
     **dict.fromkeys(("busway", "bus_guideway"), (50, ("bus",))),
     **dict.fromkeys(("service", "track", "cycleway", "path"), (20, _SLOW)),
     **dict.fromkeys(("footway", "pedestrian"), (20, ("walk",))),
     "bridleway": (20, ()),
     "steps": (3, ("walk",)),
-    "ferry": (10, MODES),
+    "ferry": (10, ROAD_MODES),
 }
 """The km/h of each kind of way, and who may use it, unless its other tags say otherwise."""
 _ACCESS: Final[dict[Mode, tuple[str, ...]]] = {
@@ -58,6 +58,8 @@ TRACK_KEYS: Final = (
     "railway",
     *(f"{state}:railway" for state in ("disused", "abandoned", "razed", "removed", "demolished")),
 )
+_TRAM_KMH: Final = {"tram": 40, "light_rail": 60}
+_USUAL_DIRECTION: Final = "railway:preferred_direction"
 _UNITS: Final = {None: 1, "mph": 1.609344, "knots": 1.852}
 
 
@@ -69,6 +71,8 @@ class Rank(IntEnum):
     """With the service roads that a cyclist or a walker may use."""
     SERVICE = 2
     """The other service roads. They cut no street or path, so those keep their ids."""
+    TRACK = 3
+    """Of trams. They meet only each other."""
 
 
 class Use(NamedTuple):
@@ -91,7 +95,8 @@ def kinds_for(wanted: frozenset[Mode]) -> list[tuple[str, str]]:
     """The tags of which a usable way has one."""
     driven = [kind for kind, (_, modes) in _KINDS.items() if "car" in modes] + ["service", "track"]
     kinds = driven if wanted == {"car"} else _KINDS
-    return [("route" if kind == "ferry" else "highway", kind) for kind in kinds]
+    tracks = [("railway", kind) for kind in _TRAM_KMH if "tram" in wanted]
+    return [("route" if kind == "ferry" else "highway", kind) for kind in kinds] + tracks
 
 
 def keys_read() -> frozenset[str]:
@@ -172,9 +177,9 @@ def use_of(pairs: tuple[tuple[str, str], ...], wanted: frozenset[Mode]) -> Use |
     ):
         is_road = "car" in _KINDS.get(tags.get("ferry", ""), (0, ()))[1]
         takes_cars = is_road or _OPEN.intersection(map(tags.get, _ACCESS["car"]))
-        usual_modes = MODES if takes_cars else _SLOW
+        usual_modes = ROAD_MODES if takes_cars else _SLOW
     forward, backward = (
-        tuple(m for m in MODES if m in wanted and _may_go(m, side, tags, m in usual_modes))
+        tuple(m for m in ROAD_MODES if m in wanted and _may_go(m, side, tags, m in usual_modes))
         for side in _SIDES
     )
     guests = [m for m in _MOTORS if m in wanted and kind == "service" and not is_yard]
@@ -195,6 +200,18 @@ def use_of(pairs: tuple[tuple[str, str], ...], wanted: frozenset[Mode]) -> Use |
         tags.get("bridge") == "movable",
         _seconds(tags.get("duration", "")) if kind == "ferry" else 0,
     )
+
+
+def track_of(tags: Mapping[str, str]) -> Use | None:
+    """A way may be a street too. Of two parallel tracks, each is kept to its usual direction."""
+    usual_kmh = _TRAM_KMH.get(tags.get("railway", ""))
+    if usual_kmh is None or is_out_of_use(tags) or tags.get("service") == "yard":
+        return None
+    oneway, usual = tags.get("oneway:tram", tags.get("oneway")), tags.get(_USUAL_DIRECTION)
+    shut = [oneway in _AGAINST[side] or usual in {*_SIDES} - {side} for side in _SIDES]
+    modes: list[tuple[Mode, ...]] = [() if is_shut else ("tram",) for is_shut in shut]
+    kmh = _kmh(tags.get("maxspeed", "")) or usual_kmh
+    return Use((modes[0], modes[1]), ((), ()), (kmh, kmh), Rank.TRACK, False, False, False, 0)
 
 
 def ramp_of(pairs: tuple[tuple[str, str], ...], wanted: frozenset[Mode]) -> Use | None:

@@ -1,0 +1,1 @@
+"""From an agency's GTFS and its vehicles' positions to observations, and on to arrivals."""

@@ -1,0 +1,65 @@
+"""A line through the city, and how far along it a place is."""
+
+from bisect import bisect_right
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
+from math import cos, inf, radians, remainder
+from typing import Final
+
+from hivewise.model.lines import DEGREE_M
+from hivewise.transit.gtfs import Place
+
+_OTHER_PASS_M: Final = 100.0
+"""A stop may belong to a part of the line that is so much further from it than the nearest."""
+
+
+def between(at: float, marks: Sequence[float], values: Sequence[float]) -> float:
+    """The value at that point, in proportion. Beyond the marks it is the first or the last."""
+    after = bisect_right(marks, at)
+    if not 0 < after < len(marks):
+        return values[0 if not after else -1]
+    share = (at - marks[after - 1]) / (marks[after] - marks[after - 1])
+    return values[after - 1] + share * (values[after] - values[after - 1])
+
+
+class Trace:
+    def __init__(self, places: Sequence[Place]) -> None:
+        self.places = places
+        self._east_m = DEGREE_M * cos(radians(places[0][1]))
+        self._points = [self._flat(place) for place in places]
+        lengths = [abs(end - start) for start, end in pairwise(self._points)]
+        self.along_m = [0.0, *accumulate(lengths)]
+
+    def _flat(self, place: Place) -> complex:
+        lon, lat = self.places[0]
+        return complex(remainder(place[0] - lon, 360) * self._east_m, (place[1] - lat) * DEGREE_M)
+
+    def place_at(self, along_m: float) -> Place:
+        lons, lats = zip(*self.places, strict=True)
+        return between(along_m, self.along_m, lons), between(along_m, self.along_m, lats)
+
+    def passes(self, place: Place) -> list[tuple[float, float]]:
+        """Each time that the line comes closest: how far from the place, and how far along."""
+        point, nearest = self._flat(place), [(inf, 0.0)]
+        for (start, end), along_m in zip(pairwise(self._points), self.along_m, strict=False):
+            if way := end - start:
+                share = min(max(((point - start) / way).real, 0.0), 1.0)
+                nearest.append((abs(start + share * way - point), along_m + share * abs(way)))
+        nearest.append((inf, 0.0))
+        threes = zip(nearest, nearest[1:], nearest[2:], strict=False)
+        return [one for last, one, next in threes if last[0] >= one[0] <= next[0]] or [(inf, 0.0)]
+
+    def in_order(self, places: Sequence[Place]) -> list[float]:
+        """How far along each is. A loop or a spur passes some twice."""
+        ways: list[tuple[float, list[float]]] = [(0.0, [0.0])]
+        for place in places:
+            least_m = min(passes := self.passes(place))[0]
+            ways = [
+                min(  # to be out of order costs as much as to be off the line
+                    (cost + off_m + max(way[-1] - along_m, 0.0), [*way, max(along_m, way[-1])])
+                    for cost, way in ways
+                )
+                for off_m, along_m in passes
+                if off_m <= least_m + _OTHER_PASS_M
+            ]
+        return min(ways)[1][1:]

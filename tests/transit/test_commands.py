@@ -1,0 +1,178 @@
+"""`map build`, `feed` and `arrivals` against a real box."""
+
+import asyncio
+import datetime as dt
+import json
+import re
+import shlex
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from aiohttp import web
+from typer.testing import CliRunner
+
+from bench.rides.buses import encoded
+from hivewise.cli import transit
+from hivewise.cli.app import app
+from hivewise.transit.positions import Snapshot
+from tests.client.conftest import town  # noqa: F401
+from tests.client.town import OWN_HOST, eventually
+from tests.editions.publishing import hivewise
+from tests.transit.agency import MORNING, journey, write_feed, write_gtfs
+
+pytestmark = pytest.mark.long
+STARTS = range(8 * 3600, 9 * 3600, 300)
+DAY = dt.timedelta(1)
+PAGE = (Path(__file__).parents[2] / "docs/transit.md").read_text(encoding="utf-8")
+
+
+def morning(start=MORNING):
+    """Each vehicle takes 90 s for a hop, where the timetable allows 60."""
+    return [
+        snapshot
+        for n in range(8)
+        for snapshot in journey(
+            start=start + dt.timedelta(0, 300 * n + n), trip=f"t{n}", vehicle=f"v{n}"
+        )
+    ]
+
+
+@pytest.fixture
+async def agency(town):  # noqa: F811
+    write_gtfs(town.folder / "gtfs.zip", starts=STARTS, kind=0)
+    await hivewise("map", "build", "gtfs.zip", "--out", "stops.map")
+    town.settings = {"map": town.folder / "stops.map", "today": (MORNING + DAY).date()}
+    town.config = town.configure("box", **town.settings)
+    town.process, town.box = await town.spawn(town.config)
+    await town.box.wait_until_ready()
+    await town.box.init()
+    town.options = "--gtfs", "gtfs.zip", "--config", str(town.config)
+    return town
+
+
+async def failing(*words):
+    done = await asyncio.to_thread(CliRunner().invoke, app, list(map(str, words)))
+    assert done.exit_code
+    return done.output
+
+
+async def test_the_manuals_three_commands_say_when_a_tram_comes(agency):
+    write_feed(agency.folder / "positions", morning())
+    now = journey(start=MORNING + DAY)[9]  # it is at the third stop, a minute late
+    (agency.folder / "latest.pb").write_bytes(encoded(*now))
+    agency.config.with_name("box.toml").symlink_to(agency.config)
+    commands = re.findall(r"^hivewise (.*)$", PAGE.partition("\n## ")[0], flags=re.M)
+    build, feed, ask = [shlex.split(one.replace("box.toml", "box/box.toml")) for one in commands]
+    assert "10 segments" in await hivewise(*build)
+    assert "Stored 64 observations" in await hivewise(*feed)
+
+    async def learned():
+        [found] = json.loads(await hivewise(*ask, "--json"))
+        return found["learned_share"] > 0.7 and found
+
+    found = await eventually(learned)
+    left_s = dt.datetime.fromisoformat(found["time"]).timestamp() - now.at_s
+    assert left_s == pytest.approx(6 * 81 - 30, abs=15)  # it makes up half a minute
+    assert found["scheduled"] == "2027-01-05T08:08:00+01:00"
+    assert re.match(r"08:1\d:\d\d \(.*\)  12 Harbour, due 08:08, vehicle v", await hivewise(*ask))
+    assert "No bus or tram" in await hivewise("arrivals", "s1", "latest.pb", *agency.options)
+    assert "no stop" in await failing("arrivals", "s99", "latest.pb", *agency.options)
+
+
+async def test_files_give_each_row_once_whether_they_come_in_parts_or_again(agency):
+    snapshots = sorted(morning())
+    for number in range(3):
+        part = write_feed(agency.folder / f"part{number}", snapshots[number * 130 :][:130])
+        await hivewise("feed", part, *agency.options)
+    assert (await agency.box.status()).observations == 64
+    (agency.folder / "part1/broken.pb").write_bytes(b"<html>")
+    said = await failing("feed", "part2", "part0", "part1", *agency.options)
+    assert "broken.pb" in said and "Stored 0 observations" in said
+    assert (await agency.box.status()).observations == 64
+
+
+async def test_a_feed_of_other_trips_is_an_error(agency):
+    write_feed(agency.folder / "positions", journey(trip="new"))
+    assert "is it out of date?" in await failing("feed", "positions", *agency.options)
+
+
+async def serving(town, reply):  # noqa: F811
+    async def handle(request):
+        return reply(request)
+
+    await (runner := web.ServerRunner(web.Server(handle))).setup()
+    town.closing.push_async_callback(runner.cleanup)
+    await web.TCPSite(runner, OWN_HOST, 0).start()
+    return "http://{}:{}/positions?key=secret".format(*runner.addresses[0])
+
+
+@pytest.mark.real_clock
+async def test_no_row_is_lost_or_doubled_when_the_feeder_or_the_box_is_killed(agency):
+    start = dt.datetime.now(dt.UTC) - dt.timedelta(seconds=280)
+    snapshots, served, shown = journey(block_s=14, every_s=14, start=start), [], [0]
+
+    def reply(request):
+        served.append(shown[0])
+        return web.Response(body=encoded(*snapshots[shown[0]]))
+
+    words = [sys.executable, "-m", "hivewise", "feed", await serving(agency, reply), "--every=0.1"]
+
+    def feeder():
+        process = subprocess.Popen([*words, *agency.options])
+        agency.closing.callback(process.wait)
+        agency.closing.callback(process.kill)
+        return process
+
+    async def is_taken():
+        return served.count(shown[0]) > 1
+
+    async def has_all():
+        return (await agency.box.status()).observations == 8
+
+    process = feeder()
+    for shown[0] in range(len(snapshots)):
+        await eventually(is_taken, 60)
+        if shown[0] == 9:
+            agency.process.kill()
+        if shown[0] in (5, 13):
+            process.kill()
+            process.wait()
+            process = feeder()
+        if shown[0] == 16:
+            _, agency.box = await agency.spawn(agency.config)
+    await eventually(has_all, 60)
+    assert "another `hivewise feed`" in await failing("feed", words[4], *agency.options)
+    assert await has_all()
+
+
+async def test_it_backs_off_from_a_feed_that_is_down_stale_or_broken(agency, monkeypatch):
+    def at(age_s):
+        return encoded(*Snapshot(int(time.time()) - age_s, journey()[0].positions))
+
+    replies = [
+        *[web.Response(status=503) for _ in range(3)], web.Response(text="<html>"),
+        web.Response(body=at(3600)), web.Response(body=at(0)), web.Response(status=404),
+    ]  # fmt: skip
+    keys, waits_s = [], []
+
+    def reply(request):
+        keys.append(request.headers["x-key"])
+        return replies.pop(0)
+
+    class Time:
+        time = time.time
+
+        def sleep(self, seconds):
+            waits_s.append(seconds)
+            if not replies:
+                raise KeyboardInterrupt
+
+    monkeypatch.setattr(transit, "time", Time())
+    url = await serving(agency, reply)
+    said = await failing("feed", url, "--header", "x-key: 12", *agency.options)
+    assert waits_s == [30, 60, 120, 240, 240, 15, 30] and set(keys) == {"12"}
+    assert all(cause in said for cause in ("503", "a web page", "60 minutes old"))
+    assert "secret" not in said

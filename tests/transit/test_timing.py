@@ -1,0 +1,162 @@
+"""From a timetable and positions to observations, with real feeds' habits."""
+
+import datetime as dt
+import re
+
+import msgspec
+import pytest
+from google.transit.gtfs_realtime_pb2 import FeedMessage
+
+from bench.rides.buses import encoded
+from hivewise.model.context import MODES
+from hivewise.transit.courses import Courses
+from hivewise.transit.gtfs import read_gtfs
+from hivewise.transit.hops import map_of_stops
+from hivewise.transit.positions import Snapshot, snapshot_of
+from hivewise.transit.timing import Seen, Timing
+from tests.rides.grid import grid, place, segments
+from tests.transit.agency import MORNING, STOPS, WAY, files, journey, write_gtfs
+
+
+@pytest.fixture
+def courses(tmp_path):
+    def make(city=None, **named):
+        timetable = read_gtfs(write_gtfs(tmp_path / "gtfs.zip", **named))
+        return Courses(timetable, city or map_of_stops(timetable, MODES))
+
+    return make
+
+
+def timed(courses, snapshots):
+    timing = Timing(courses, {}, "clear")
+    return [row for snapshot in snapshots for row in timing.take(snapshot)]
+
+
+def seconds(rows):
+    return [row.seconds for row in rows]
+
+
+@pytest.mark.parametrize("shape", [True, False])
+@pytest.mark.parametrize(("every_s", "least"), [(5, 8), (120, 6)])
+def test_each_hop_but_those_at_the_ends_is_timed(courses, shape, every_s, least):
+    rows = timed(courses(shape=shape, kind=0), journey(every_s=every_s))
+    assert least <= len(rows) <= len(STOPS) - 3 and {row.mode for row in rows} == {"tram"}
+    assert seconds(rows) == pytest.approx([90] * len(rows), abs=5)
+
+
+@pytest.mark.parametrize("shape", [True, False])
+def test_on_a_map_of_roads_each_road_is_timed(courses, shape):
+    rows = timed(courses(grid(9, 5), shape=shape), journey())
+    assert [row.segment for row in rows] == segments(WAY)[1:-1]
+    assert seconds(rows) == pytest.approx([45] * len(rows), abs=4)
+
+
+def test_a_rest_at_the_first_stop_is_in_no_leg(courses):
+    rows = timed(courses(), journey(every_s=120, waits={WAY[0]: 590}))
+    assert seconds(rows) == pytest.approx([90] * len(rows), abs=5) and len(rows) >= 6
+
+
+def test_a_wait_on_the_way_is_in_its_own_hop(courses):
+    rows = timed(courses(), journey(every_s=5, waits={WAY[5]: 200}))
+    assert seconds(rows) == pytest.approx([90, 290, *[90] * 6], abs=5)
+
+
+def test_a_trip_past_midnight_is_not_a_day_late(courses):
+    night = MORNING.replace(hour=0, minute=55)
+    run = courses(starts=[24 * 3600 + 55 * 60]).run_of("t0")
+    assert run.late_s(0.0, night.timestamp() + 30) == 30
+    spring = dt.datetime(2027, 3, 28, 8, tzinfo=MORNING.tzinfo)  # its day has 23 hours
+    assert courses().run_of("t0").late_s(0.0, spring.timestamp()) == 0
+
+
+def test_a_street_that_is_driven_there_and_back_is_timed_both_ways(courses):
+    way = [*WAY[:9], *WAY[7::-1]]
+    made = courses(way=way)
+    rows = timed(made, journey(block_s=33, every_s=10, way=way))
+    legs = made.run_of("t0").course.legs
+    assert [row.segment for row in rows] == [leg.road.segment for leg in legs[1:-1]]
+    assert seconds(rows) == pytest.approx([66] * 6, abs=8)
+
+
+def test_positions_that_come_again_or_late_change_nothing(courses):
+    plain, made = journey(), courses()
+    again = [one for n, new in enumerate(plain) for one in (new, new, plain[max(n - 2, 0)])]
+    assert timed(made, again) == timed(made, plain)
+
+
+def test_an_undated_position_that_is_repeated_is_no_wait(courses):
+    plain, undated = journey(every_s=120), list[Snapshot]()
+    for at_s, [fix] in plain:
+        later = range(at_s, at_s + 120, 15)
+        undated += [Snapshot(t, [fix._replace(at_s=t, is_dated=False)]) for t in later]
+    assert timed(courses(), undated) == timed(courses(), plain)
+
+
+def test_a_detour_and_a_long_silence_time_nothing_wrongly(courses):
+    snapshots = journey(every_s=10)
+    for number in range(20, 65):
+        snapshots[number].positions[0] = (
+            snapshots[number].positions[0]._replace(place=place((4, 2)))
+        )
+    rows = timed(courses(), snapshots)
+    assert seconds(rows) == pytest.approx([90] * len(rows), abs=5) and 1 <= len(rows) <= 3
+
+
+def test_a_restart_at_any_message_gives_the_same_rows(courses):
+    made, seen, rows = courses(), b"{}", []
+    for snapshot in journey():
+        timing = Timing(made, msgspec.json.decode(seen, type=dict[str, Seen]), "clear")
+        rows += timing.take(snapshot)
+        seen = msgspec.json.encode(timing.seen)
+    assert rows == timed(made, journey()) and len({row.id for row in rows}) == 8
+
+
+def test_stops_with_no_time_or_the_same_minute_share_the_time_by_distance(courses):
+    texts = files()
+    times = re.sub(r"8:0[12]:00", "", texts["stop_times.txt"]).replace("8:05:00", "8:04:00")
+    run = courses(texts=texts | {"stop_times.txt": times}).run_of("t0")
+    due_s = [run.due_s(along_m) - 8 * 3600 for along_m in run.course.stops_m]
+    assert due_s == pytest.approx(list(range(0, 660, 60)), abs=1)
+
+
+def test_a_timetable_reads_the_same_however_it_was_saved(tmp_path):
+    plain = read_gtfs(write_gtfs(tmp_path / "plain.zip"))
+    saved = {
+        f"feed/{name}": "\ufeff" + text.replace("\n", "\r\n") for name, text in files().items()
+    }
+    assert read_gtfs(write_gtfs(tmp_path / "saved.zip", saved | {"__MACOSX/._a.txt": "x"})) == plain
+    for name, text in files().items():
+        header, *rows = text.splitlines()
+        (tmp_path / name).write_text("\n".join([header, *rows[::-1]]).replace(",", ", "))
+    assert read_gtfs(tmp_path) == plain and plain.others == {"express"}
+
+
+@pytest.mark.parametrize(
+    ("name", "old", "new", "cause"),
+    [
+        ("stop_times.txt", "8:03:00", "8h03", r"gtfs.zip/stop_times.txt.*5.*'8h03' is no time"),
+        ("stop_times.txt", "s4", "s44", "stop 's44' has no place"),
+        ("stops.txt", "stop_lon", "x", "stop_lon"),
+        ("routes.txt", "12,3", "12,1", "no trip of a bus or tram"),
+        ("agency.txt", "Europe", "Europa", "not a zone name"),
+    ],
+)
+def test_a_broken_timetable_names_the_cause(courses, name, old, new, cause):
+    with pytest.raises(ValueError, match=cause):
+        courses(texts=files() | {name: files()[name].replace(old, new)})
+
+
+def test_a_broken_feed_names_the_cause():
+    at_s, positions = journey()[3]
+    updates = FeedMessage(header={"gtfs_realtime_version": "2.0"})
+    updates.entity.add(id="1").trip_update.trip.trip_id = "t0"
+    for content, cause in (
+        (b"", "empty"),
+        (b"<html>Forbidden</html>", "a web page"),
+        (encoded(at_s, positions)[:-5], "cut short"),
+        (encoded(1000 * at_s, positions), "not in seconds"),
+        (updates.SerializeToString(), "trip updates"),
+    ):
+        with pytest.raises(ValueError, match=cause):
+            snapshot_of(content)
+    assert snapshot_of(encoded(at_s, [])) == Snapshot(at_s, [])
