@@ -79,7 +79,7 @@ class Tables:
         self._go_over_at, self._maps_agreed_at = -inf, host.agenda.now
         self._calm_in: Spell | None = None
         self._list_number = members.seating.number
-        self._city, self.mapped_at = host.city, -inf
+        self._map, self.mapped_at = host.city.digest, -inf
 
     def _pull_anew(self) -> None:
         self.on_gain()
@@ -88,8 +88,8 @@ class Tables:
 
     def place(self) -> None:
         """After a change in the list, the map, or who is present."""
-        if self._host.city is not self._city:
-            self._city, self.mapped_at = self._host.city, self._agenda.now
+        if self._host.city.digest != self._map:
+            self._map, self.mapped_at = self._host.city.digest, self._agenda.now
         keepers, zones = self._keepers, self._keepers.own_zones()
         number, own = self._members.seating.number, set(zones)
         for zone, table in self.all.items():
