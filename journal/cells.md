@@ -1,6 +1,6 @@
 # The rule for several cells, checked before it is built
 
-**Nothing here is shipped yet.** The proposal is `spec/cells/rule.py`, and its models are beside it.
+**Several cells are not shipped.** The proposal is `spec/cells/rule.py`, and its models are beside it. It was [built and measured](cells-built.md), and is kept in the history.
 
 ## The problem
 
