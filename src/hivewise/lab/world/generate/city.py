@@ -21,6 +21,10 @@ CLEAR: Final = WEATHERS.index("clear")
 RAIN: Final = WEATHERS.index("rain")
 MAX_HISTORY_ROWS: Final = 400_000_000
 """Past this, from about 280,000 devices, every habit is thinned alike to fit 40 GiB."""
+_WHOLE_PARTS: Final = 8
+_FEW_PLACES: Final = 100
+"""Each place costs a search of the map. So among more parts than that, each one's riders choose
+from a random draw of the places, though of at least so many."""
 
 _DAYS_AGO: Final = np.arange(7 * HISTORY_WEEKS + 1)
 _IS_WEEKEND: Final = ~np.is_busday(TODAY - _DAYS_AGO.astype("timedelta64[D]"))
@@ -67,7 +71,10 @@ class City:
 
         self.places = habits.draw_places(roads, len(self.phones) * parts, common)
         self.homes = habits.draw_junctions(roads, len(self.phones), 0.5, rng)
-        self.commutes, other = habits.commuters(roads, self.phones, self.homes, self.places, rng)
+        some = self.places
+        if parts > _WHOLE_PARTS:
+            some = rng.choice(some, max(_WHOLE_PARTS * len(np.unique(some)) // parts, _FEW_PLACES))
+        self.commutes, other = habits.commuters(roads, self.phones, self.homes, some, rng)
         regular = habits.landmark_commuter(roads, fog, self.places, rng)
         box_xy, self.watches = habits.transit_stops(roads, self.boxes, self.places, rng)
         self.xy = np.concatenate([box_xy, roads.junction_xy[self.homes]])
