@@ -24,7 +24,9 @@ def asking_town(seed, boxes=12, **more):
     town.publish("ann", {town.road: 0.8})
     town.publish("bob", {town.road: 0.5})
     town.run(2)
-    return town, entry, town.ask("cat", town.road).path[2]
+    keeper = town.ask("cat", town.road).path[2]
+    town.devices[entry].router.role.cache._passed_back.clear()  # or no keeper would be needed
+    return town, entry, keeper
 
 
 @pytest.mark.parametrize("asleep_s", [0, 200])

@@ -88,7 +88,7 @@ def merge(
     parts = run / records.PARTS
     tapes = read_tapes(run) if tapes is None else tapes
     resolver = None if world is None else Resolver(world, names or read_keys(run))
-    out, loads, placed, keepers = _Output(run), [], [], []
+    out, loads, placed, keepers, repeats = _Output(run), [], [], [], []
     at_start: dict[str, list[str]] = {}
     for batch in _batches(tapes):
         visits = _decode({d: t.visits for d, t in batch.items()}, _VISIT, zero_s)
@@ -103,8 +103,11 @@ def merge(
             resolver.expect(statements.filter(pl.col("mark") == records.PUBLISHED), loads[-1])
         noted = _read_notes(out, batch, zero_s, resolver, at_start)
         keepers.append(noted.pop("keepers.csv"))
+        repeats.append(noted.pop("repeats.csv"))
         for name, rows in noted.items():
             out.add(name, rows)
+    for name in "served.csv", "served_coarse.csv":
+        out.add(name, _pools_of(pl.concat(repeats), run / name))
     lists, devices = pl.concat(keepers).sort("at_s", "zone", "devices"), pl.col("devices")
     is_new = devices.ne_missing(devices.shift().over("zone"))
     out.add("keepers.csv", lists.filter(is_new).drop("device"))
@@ -128,6 +131,14 @@ def merge(
         out.add("shown.csv", resolver.shown())
     if parts.exists():
         shutil.rmtree(parts)
+
+
+def _pools_of(repeats: pl.DataFrame, served: Path) -> pl.DataFrame:
+    """A repeat pools what its keeper had pooled, whose records may have been in another batch."""
+    rows = pl.scan_csv(served, infer_schema=False)
+    made = rows.select("pooled", earlier=pl.col("id").cast(int), keeper="device")
+    again = repeats.lazy().join(made, on=["earlier", "keeper"], maintain_order="left_right")
+    return again.select(rows.collect_schema().names()).collect()
 
 
 def _batches(tapes: Mapping[str, Tapes]) -> Iterator[dict[str, Tapes]]:
@@ -275,11 +286,6 @@ def _read_notes(
         for name, columns in _NOTED.items()
     }
     acks = _spell_slots(noted["acks.csv"]).select("at_s", "device", "id", *_CONTEXT, "trip")
-    repeats = noted.pop("repeats.csv")
-    for name in "served.csv", "served_coarse.csv":  # a repeat pools what its keeper had pooled
-        made = noted[name].select("pooled", earlier="id", keeper="device")
-        again = repeats.join(made, on=["earlier", "keeper"], maintain_order="left_right")
-        noted[name] = pl.concat([noted[name], again.select(noted[name].columns)])
     served = noted["served.csv"].select("id", "device", "pooled")
     return noted | {"acks.csv": acks, "served.csv": served}
 
