@@ -13,6 +13,8 @@ A copy is the keeper's *ready replies*, not its records. [Overload](../docs/over
 - Ranking, pooling and labels stay in one place.
 - It is only in memory and lapses in 3 s, so an erase needs no receipt from its holder.
 
+Hubs borrowed copies too, until [repeats](repeats.md) replaced that.
+
 ## Figures
 
 Simulated, with 400 devices, on the same five worlds for both. Each cell is the median, then the worst.

@@ -46,7 +46,7 @@ For hubs we tried the plain way, in which phones send every question as a `Route
 | As a `Route` of one leg | 510 | 466 | 557 |
 
 The apps' times show that the machine was 2 to 16% slower in the second row, so the loss is 8 to 12%. And little could be deleted, since detours, claims and old phones need the single path.
-The other way round, every leg would pay for a `Query`. So hubs keep both. It is worth another try once replies are cached as bytes.
+The other way round, every leg would pay for a `Query`. So hubs keep both. [A later try](repeats.md#one-path) did make it one.
 
 ## Sending twice
 

@@ -1,5 +1,7 @@
 # Ready replies
 
+[One cache of replies](repeats.md) has since taken their place.
+
 **The problem.** A keeper gathered, ranked and labelled the same answers again for every question.
 A hub was over ten times slower than the same packets in C, and its profile was flat.
 

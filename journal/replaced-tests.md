@@ -325,3 +325,14 @@ No second reader has checked these.
 | `store/test_rows_like_erased_ones.py`, the two expected failures of 2282 | They pass, with the erase's clock set to noon, and also require that a later trip is stored. The store of 0.8.0 now lacks `erased-map` too, which that release does not write. |
 | The same file, what an erase leaves | It reads every file of that date, since a name now has the time too. |
 | `model/test_same_days.py`, 653 | The expected failure passes, and now asks it of all 60 roads. A narrower one takes its place. |
+
+## Repeats at entries
+
+No second reader has checked these. An entry may now repeat a reply for a second, so a story must ask a keeper, or wait, to see a change.
+
+| Test | What changed |
+| --- | --- |
+| `deposits/test_live.py`, a box and a sleeper; `deposits/test_withdrawals.py`, an erase leaves answers | A keeper must show the change at once, and the phone's entry after 1 s. The entry had to at once. |
+| `deposits/test_routes.py`, a keeper that stalls, and each leg alone | They wait 1 s between their two askings, so that the second reaches the keepers. |
+| `sim/test_second_tries.py`, `asking_town` | It empties the entry's repeats, so that the question meets the fault. |
+| `sim/test_copies.py`, a hot zone at 350 questions a second | Nothing, but with deposits its first seed now takes the expected failure of bug 1083, with 94.3% vouched for. |
