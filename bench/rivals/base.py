@@ -1,11 +1,12 @@
 """What every rival's router has, whatever carries its queries."""
 
 from contextlib import AbstractContextManager, nullcontext
+from functools import partial
 from typing import Any, Final, NamedTuple
 
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context
-from hivewise.routing.interface import Answer, Event, Host, Observer, ask_each
+from hivewise.routing.interface import Answer, Event, Host, Observer
 
 BURST_S: Final = 0.1
 """A node may serve this much of a second's capacity ahead of time."""
@@ -48,7 +49,10 @@ class Rival:
 
     def ask_many(self, *route: Any) -> None:
         """They are asked in one turn, so they share packets."""
-        ask_each(self, *route)
+        first_id, legs, deadline_s, hop_limit, done = route
+        for place, (context, exit, day) in enumerate(legs):
+            end = partial(done, place)
+            self.ask(first_id + place, context, deadline_s, hop_limit, end, False, exit, day)
 
     def notify(self, event: Event) -> None:
         pass

@@ -1,7 +1,7 @@
 """The privacy check sees only what the recorder reads, so no field may slip past it unread.
 
-A new field fails here. If it can say anything of what a device knows, report it in its message's
-`disclosures`. Only then, or if it cannot, add it to FIELDS.
+A new field fails here. If it can say anything of what a device knows, report it in
+`lab/disclosures.py`. Only then, or if it cannot, add it to FIELDS.
 """
 
 import pytest

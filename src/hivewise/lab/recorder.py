@@ -14,6 +14,7 @@ import msgspec
 from mypy_extensions import mypyc_attr
 
 from hivewise.lab import records
+from hivewise.lab.disclosures import can_read, disclosures
 from hivewise.lab.records import ANSWER, HEARSAY, OFFER, PUBLISHED, STATEMENT, VISIT, Tapes, Write
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.context import Context, context_of, split
@@ -154,8 +155,7 @@ class Recorder(Observer):
     def sent(self, to: str, message: msgspec.Struct) -> None:
         """Records, once each, what this device says of its own knowledge and of others'.
 
-        Each message needs a method `disclosures()`, which yields pairs of a
-        context and either an `Answer` or the sender's own confidence. Any other fails the check.
+        A message that `disclosures` cannot read fails the check.
         """
         self._messages += 1
         kind = type(message)
@@ -190,17 +190,17 @@ class Recorder(Observer):
             return []
         record = unpack(sent) if isinstance(sent, Packed) else sent
         claims, is_own = [], record.node == self._device and record.zone in self._sent_at
-        for context, what in messages.Deposit(0, [(record, 0)]).disclosures():
+        for context, what in disclosures(messages.Deposit(0, [(record, 0)])):
             confidence = what.estimate.confidence if isinstance(what, Answer) else what
             claims.append(self._confidence(context, confidence, is_own))
         return claims
 
     def _disclosures(self, message: Any) -> Iterable[tuple[Context, Answer | float]]:
-        if not hasattr(message, "disclosures"):
+        if not can_read(message):
             if self._is_new(type(message)):
                 self._write(records.Opaque(self._clock(), type(message).__qualname__))
             return ()
-        return list(message.disclosures())
+        return list(disclosures(message))
 
     def _answer(self, answer: Answer) -> bytes:
         """One that is surely another's tells nothing new: it was recorded as it left that node."""

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from functools import partial
 from random import Random
 from typing import Final, Literal, Protocol, TypeAlias
 
@@ -280,7 +279,6 @@ class Router(Protocol):
         done: Callable[[int, Outcome], None],
     ) -> None:  # fmt: skip
         """As `ask` for each leg. `done` is given its place, and its id is `first_id` plus that."""
-        ask_each(self, first_id, legs, deadline_s, hop_limit, done)
 
     def set_city(self, city: CityMap) -> None:
         """Go on with a map that was built after the present one. Any other needs a new router."""
@@ -320,16 +318,6 @@ class Router(Protocol):
 
     def entries(self) -> dict[Context, str]:
         """For each context in the zones that it keeps, the expert that it ranks first."""
-
-
-def ask_each(
-    router: Router, first_id: int, legs: Sequence[Leg], deadline_s: float, hop_limit: int,
-    done: Callable[[int, Outcome], None],
-) -> None:  # fmt: skip
-    """`Router.ask_many` by single questions."""
-    for place, (context, exit, day) in enumerate(legs):
-        end = partial(done, place)
-        router.ask(first_id + place, context, deadline_s, hop_limit, end, False, exit, day)
 
 
 RouterFactory: TypeAlias = Callable[[Host], Router]

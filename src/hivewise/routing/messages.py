@@ -11,15 +11,12 @@ durations, since no two clocks agree. No message can carry an observation.
 """
 
 import zlib
-from collections.abc import Iterator
 from typing import Annotated, Final, TypeAlias
 
 import msgspec
 from msgspec import Meta
 
 from hivewise.links.stream import UNREADABLE
-from hivewise.model.aliases import ALIAS_MARK
-from hivewise.model.context import Context, context_of
 from hivewise.model.estimate import Consensus, Estimate, Paces
 from hivewise.model.notices import RoadNotice
 from hivewise.model.now import Now
@@ -38,9 +35,7 @@ class Part(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults
 
 
 class Message(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
-    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
-        """For the lab: the answers that it carries, and the sender's own confidences."""
-        return iter(())
+    """A field that can tell what a device knows must be read in `lab/disclosures.py`."""
 
 
 # Keeping in touch. These go on the link's stream.
@@ -229,14 +224,6 @@ class Deposit(Message, tag=66):
     waited_ms: Milliseconds | None = None
     """How long the backlog has been on its way, to any hub. None from 0.8.0, or with no backlog."""
 
-    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
-        for record, _ in self.records:
-            for one in record.items:
-                answer = Answer(record.node, one.version, one.estimate)
-                yield context_of(one.segment, one.slot), answer
-            for offer in record.offers:
-                yield context_of(offer.segment, offer.slot), offer.confidence / 1000
-
 
 class Receipt(Part, frozen=True):
     """Unless it has a `reason`, every keeper in the hub's reach has that record."""
@@ -363,10 +350,6 @@ class Question(Request, tag=68):
     attempt: Attempt | None = None
     """None if there will be no other try."""
 
-    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
-        if self.own is not None:
-            yield -1, self.own
-
 
 class Reply(Response, tag=69):
     answer: Answer | None = None
@@ -401,15 +384,6 @@ class Reply(Response, tag=69):
     repeated_from: str = ""
     """The keeper that made it, if `keeper` is an entry that is repeating it."""
 
-    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
-        if self.answer is not None:
-            yield -1, self.answer
-        if self.nearby is not None:
-            yield -1, self.nearby[1]
-        node = ALIAS_MARK if self.answer is None else self.answer.node
-        for one in self.items:
-            yield context_of(one.segment, one.slot), Answer(node, one.version, one.estimate)
-
 
 class Ask(Request, tag=70):
     """A keeper wants one answer from a device that is asked live. That sends a `Reply`."""
@@ -443,9 +417,6 @@ class Route(Request, tag=74):
     packs: bool = False
     """Whether its `Replies` may be `packed`."""
 
-    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
-        return self.common.disclosures()
-
 
 class Replies(Response, tag=75):
     """To some of a route's legs. They come as their keepers answer."""
@@ -460,10 +431,6 @@ class Replies(Response, tag=75):
     gap_ms: Milliseconds = 0
     packed: bytes = b""
     """In place of `bodies`: that list, encoded and then deflated (RFC 1951)."""
-
-    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
-        bodies = self.bodies or unpack(self.packed)
-        return (told for body in bodies for told in read(body).disclosures())
 
 
 MOST_UNPACKED: Final = 8192

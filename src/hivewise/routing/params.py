@@ -48,8 +48,6 @@ HEARTBEATS_A_SECOND: Final = 8
 """From each of 100 to 600 hubs. With fewer, word of a hub would often come too late to count."""
 OVERDUE_S: Final = 3.0
 """The most that a hub waits before it repeats what another has not acknowledged."""
-USUAL_KEEP_ALIVE_S: Final = 28.0
-"""The longest silence that is safe behind the many NATs which forget after 30 s."""
 PING_S: Final = 2.0
 """A node that looks for hubs pings each one that it knows of this often."""
 SEARCH_S: Final = 2 * PING_S

@@ -143,7 +143,6 @@ class Seating:
             self.holders, key=lambda seat: crc32(b"%d seat" % seat) * _GOLDEN % LINE
         )
         """For drawing rosters."""
-        self.places = [place_of(seat) for seat in self.order]
         turns = range(NEIGHBOURS // 2 if self.count > ALL_LINKED else 0)
         self._shuffles = [sorted([_shuffled(turn, seat) for seat in self.names]) for turn in turns]
         """The hubs round several circles. A hub's neighbours are next to it on each, so word
@@ -233,5 +232,4 @@ class Ring:
     """The list, the map and the hubs that are present, as one hub places zones by them."""
 
     def __init__(self, city: CityMap, seating: Seating, present: int) -> None:
-        self.seating, self.present = seating, present
-        self.zones, self.place_of = city.zones, city.place_of
+        self.seating, self.present, self.place_of = seating, present, city.place_of

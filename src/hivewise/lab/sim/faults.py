@@ -20,8 +20,10 @@ from hivewise.lab.world import Action, Device, Event, World
 from hivewise.lab.world.blocks import ARROW
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.revising import revise
-from hivewise.routing.params import TRUST_S, USUAL_KEEP_ALIVE_S
+from hivewise.routing.params import TRUST_S
 
+USUAL_KEEP_ALIVE_S: Final = 28.0
+"""The longest silence that is safe behind the many NATs which forget after 30 s."""
 WEIGHTS: Final = {
     "crash": 5,
     "leave": 2,

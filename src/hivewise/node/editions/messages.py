@@ -1,6 +1,5 @@
 """What neighbours tell each other about editions. Tags 100 to 109 are kept for this."""
 
-from collections.abc import Iterable
 from typing import Annotated, Final, TypeAlias
 
 import msgspec
@@ -16,9 +15,7 @@ Disputed: TypeAlias = Annotated[frozenset[Count], Meta(max_length=MAX_DISPUTED)]
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
-    def disclosures(self) -> Iterable[object]:
-        """For the lab's check of privacy: an edition is public, and says nothing of any trip."""
-        return ()
+    """It says nothing of any trip, so the check of privacy does not read it."""
 
 
 class Notice(Message, frozen=True, tag=100):

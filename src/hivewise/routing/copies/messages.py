@@ -1,10 +1,8 @@
 """What is said about copies. Phones take part, so these only grow, as `routing.messages` says."""
 # ruff: noqa: RUF012  # msgspec copies an empty list that is a default
 
-from collections.abc import Iterator
 from typing import Final
 
-from hivewise.model.context import Context
 from hivewise.routing.greetings import Count, Dialable, Milliseconds, Zone
 from hivewise.routing.interface import Answer, Timed
 from hivewise.routing.messages import Message, Part, Question, Reading, Reply, Request, Seat
@@ -54,12 +52,6 @@ class Copy(Message, tag=76):
     lease_ms: Milliseconds = 0
     """How long a live expert's answer may be repeated."""
 
-    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
-        for zone in self.zones:
-            for one in zone.changes:
-                if one.reply is not None:
-                    yield from one.reply.disclosures()
-
 
 class Appoint(Message, tag=78):
     """Asks a willing phone to serve copies, or ends that."""
@@ -87,9 +79,6 @@ class Unheld(Request, tag=90):
     asker: str
     known: list[Answer] = []
     """Their own answers, if they are asked live, since nobody may ask them again."""
-
-    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
-        return ((-1, answer) for answer in self.known)
 
 
 OF_COPIES: Final[tuple[type[Message], ...]] = Copy, WantCopy, Appoint, Refer, Unheld

@@ -1,13 +1,11 @@
 """What hubs say to each other. The operator upgrades them, so any change just raises `PROTOCOL`."""
 # ruff: noqa: RUF012  # msgspec copies an empty list that is a default
 
-from collections.abc import Iterator
 from typing import Annotated, Final, TypeAlias
 
 from msgspec import Meta
 
 from hivewise.model.citymap import ZONES
-from hivewise.model.context import Context
 from hivewise.routing.greetings import PLEA_ZONES, Count, Dialable, Milliseconds, Seat, Zone
 from hivewise.routing.interface import Answer, Timed
 from hivewise.routing.messages import (
@@ -81,9 +79,6 @@ class Passed(Request, tag=97):
     """The hubs among those."""
     known: list[Answer] = []
     """Their own answers, since no keeper may ask them again."""
-
-    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
-        return ((-1, answer) for answer in self.known)
 
 
 class Carried(Request, tag=98):

@@ -194,7 +194,7 @@ class Hub:
     def follow_map(self) -> None:
         ring, city = self.mesh.ring, self._parts.host.city
         new = [zone for zone in city.zones if zone not in ring.place_of]
-        ring.zones, ring.place_of = city.zones, city.place_of
+        ring.place_of = city.place_of
         self.tables.place()
         for zone in new:
             if (table := self.tables.kept(zone)) is not None:

@@ -20,8 +20,6 @@ _SMOOTHING: Final = 0.15
 _BUSY_OVER_S: Final = 3.0
 _FLOODED: Final = 120
 _NO_LIMIT: Final = 1 << 40
-_WINDOW_S: Final = 0.5
-"""A window times its round trip. With more, a crowd's repair fills every queue."""
 _REVIEW_S: Final = 0.1
 _LASTING_S: Final = 0.35
 """A surplus that ends sooner was a burst or a stall, and paces nobody."""
@@ -72,18 +70,13 @@ class Backoff:
 
 
 class RoundTrip:
-    """How long other hubs have lately taken to answer, and so how much to send them."""
+    """How long other hubs have lately taken to answer, and so how long to wait for them."""
 
     def __init__(self, random: Random) -> None:
         self._random, self._mean_s = random.random, 0.0
 
     def measured(self, seconds: float) -> None:
         self._mean_s += (seconds - self._mean_s) / 8
-
-    @property
-    def window(self) -> int:
-        """How many requests may be unanswered. Queues lengthen round trips, and so narrow it."""
-        return int(min(max(_WINDOW_S / max(self._mean_s, 1e-3), 2), 64))
 
     @property
     def counts_s(self) -> float:

@@ -62,7 +62,7 @@ class Riders:
     ) -> None:  # fmt: skip
         self._host, self._agenda, self._links, self._members = host, host.agenda, links, members
         self._keepers, self._hearing, self._tables = keepers, hearing, tables
-        self._ways, self._errands, self._live = ways, errands, live
+        self._errands, self._live = errands, live
         self._rosters, self._advice = rosters, Advice(host, members, keepers, ways)
         self._harbour, self._outspoken = harbour, set[Neighbour]()
         """The phones that say so when they are stranded."""

@@ -206,15 +206,8 @@ class Ways:
         slow_s = max(self.far.patience_s - _QUICK_DIAL_S, 0.0)
         return trust * prior * promptness(_DIAL_S + _SLOW_DIAL * slow_s)
 
-    def may_vouch(self, seat: int) -> bool:
-        """False for a hub that is young, or has been away."""
-        now, hearing = self._agenda.now, self._hearing
-        if seat == self._members.seat:
-            return hearing.is_steady(now)
-        return hearing.has_been_with(seat, now)
-
     def was_just_with(self, seat: int) -> bool:
-        """As `may_vouch`, but it may have gone too lately for a new offer on its side to count."""
+        """Whether it has stayed with this hub, or left too lately for a new offer to count."""
         now = self._agenda.now
         return self._hearing.was_with(seat, -inf, now - PRESENT_S, now)
 
