@@ -44,7 +44,7 @@ Simulated, with 400 devices on city links, before next hops were chosen by one v
 | Stadium | Not run | 100% | 0.2% |
 
 **The hot road misses its bar of 95%.** In the run that was traced (81%), 2 of 2,307 refusals as `busy` came from beyond the entry. The rest were full entries and the phones that they paced.
-So what is left lies in which entries phones use. When busy boxes die, repeats serve only 7 to 9% of the questions, and gain little.
+So what is left lies in which entries phones use: with next hops chosen by one value, the same seed as in the table is 92.8% good. When busy boxes die, repeats serve only 7 to 9% of the questions, and gain little.
 
 A zone that is hot over many contexts is where borrowing was better. With 48 contexts at 350 questions a second, on two seeds, 97.3 and 90.7% were vouched for, and now 94.3 and 89.7% are.
 With labelled answers it is 96.1 and 95.6%. That story is now expected to fail on its first seed too ([bug 1083](bugs/1083-stories-that-fail-on-some-seeds.md)).
