@@ -9,6 +9,7 @@ by `+`.
 """
 
 import argparse
+import csv
 import json
 import os
 from collections import Counter
@@ -27,7 +28,7 @@ from hivewise.lab.cluster.replay import replay
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.simulate import simulate
-from hivewise.lab.world import write_world
+from hivewise.lab.world import World, write_world
 
 SEED: Final = 5521
 """Nothing was tuned on it."""
@@ -51,11 +52,16 @@ def _runs(scenario: str, rate: int, seconds: int, variants: str, prefix: str = "
 _FEEDBACK: Final = (
     "shipped no-confidence no-silence no-loss no-delay no-feedback one-try one-try+no-feedback"
 )
+_TERMS: Final = "shipped no-confidence no-load no-loss no-delay no-silence"
 STUDIES: Final = {
     "rows": _runs("storm", 500, 90, "shipped stale-summaries"),
     "dead-hubs": _runs("blackout", 500, 90, _FEEDBACK),
     "sick-hubs": _runs("rush-hour", 1000, 30, _FEEDBACK, "sick-hubs+"),
     "full-hubs": _runs("weak-hubs", 2000, 30, "shipped no-load no-copies"),
+    "busy-hubs": _runs("busy-losses", 1000, 12, _TERMS),
+    "restarts": _runs("restarts", 600, 30, "shipped no-confidence"),
+    "shortcuts": _runs("rush-hour", 2000, 10, "shipped no-shortcuts"),
+    "sizes": _runs("mixed-sizes", 1000, 5, "shipped"),
     "homes": _runs("rush-hour", 2000, 15, "shipped random-homes live live+random-homes"),
     "asking": _runs("rush-hour", 2000, 15, "shipped live live+lease-0"),
 }
@@ -83,9 +89,9 @@ def measure(run: Run, processes: int | None) -> dict[str, Any]:
             counts = simulate(world_dir, out, script=partial(_script, run), **how)
         else:
             replay(world_dir, out, Options(**how))
-        report = check_run(out)
+        report, degrees = check_run(out), _degrees(world, out)
     packets = {f"{kind}_packets": n / report["asked"] for kind, n in sum(counts, Counter()).items()}
-    return run._asdict() | {"simulated": bool(processes)} | _figures(report) | packets
+    return run._asdict() | {"simulated": bool(processes)} | _figures(report) | packets | degrees
 
 
 def _script(run: Run, city: City) -> Counter[str]:
@@ -108,6 +114,19 @@ def _script(run: Run, city: City) -> Counter[str]:
         city.at(run.seconds / 3, partial(impair, Conditions(loss=0.2, delay_s=0.1)))
         city.at(run.seconds * 2 / 3, partial(impair, None))
     return packets
+
+
+def _degrees(world: World, out: Path) -> dict[str, Any]:
+    """For each capacity of box, how many phones each has when play begins."""
+    is_box = {device.name: device.kind == "fog" for device in world.devices}
+    with (out / "links.csv").open(newline="") as file:
+        links = [(row["a"], row["b"]) for row in csv.DictReader(file)]
+    phones = Counter(end for a, b in links if is_box[a] != is_box[b] for end in (a, b))
+    by_size: dict[int | None, list[int]] = {}
+    for device in world.devices:
+        if is_box[device.name]:
+            by_size.setdefault(device.capacity, []).append(phones[device.name])
+    return {"box_phones": {size: sorted(counts) for size, counts in by_size.items()}}
 
 
 def _figures(report: dict[str, Any]) -> dict[str, Any]:

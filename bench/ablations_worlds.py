@@ -1,6 +1,7 @@
 """Small cities that put routing under one strain each. Boxes' capacities go with the rate."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import Final
 
 import numpy as np
@@ -21,9 +22,10 @@ def _limit(draft: Draft, share: float, sizes: tuple[int, ...] = (1,)) -> None:
         draft.devices[box] = draft.devices[box]._replace(capacity=capacity)
 
 
-def _hot_road(draft: Draft) -> None:
+def _hot_road(crowd: str, draft: Draft) -> None:
     """Half of all questions are about one road. Its eight keepers can take two thirds of those."""
-    SCENARIOS["stadium-shared"].alter(draft)
+    SCENARIOS[crowd].alter(draft)
+    draft.events.clear()  # its expert stays
     roads, counts = np.unique(draft.topics.road, return_counts=True)
     hot = roads[np.argsort(-counts)[:5]]
     draft.topics.road[np.isin(draft.topics.road, hot)] = hot[0]
@@ -45,7 +47,8 @@ def _busy_losses(draft: Draft) -> None:
 
 WORLDS: Final[dict[str, Callable[[Draft], None]]] = {
     "skewed": lambda draft: _limit(draft, 1 / 4),  # `ablations.py` skews the homes
-    "hot-road": _hot_road,
+    "hot-road": partial(_hot_road, "stadium"),
+    "hot-road-shared": partial(_hot_road, "stadium-shared"),
     "restarts": _restarts,
     "busy-losses": _busy_losses,
     "mixed-sizes": lambda draft: _limit(draft, 1 / 10, SIZES),
