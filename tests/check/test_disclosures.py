@@ -41,6 +41,8 @@ FIELDS = {
     "needy homes roster gap_ms missing load wait_ms loss voided_ms held account settled "
     "signed_list",
     "Elsewhere": "roster",
+    "Relayed": "zones",
+    "Summary": "bounds shortcuts",
     "Deposit": "level records backlog news more waited_ms",
     "Record": "zone node seal number items offers homes digest coming day calendar outdated "
     "after_ms blind notice",

@@ -11,7 +11,6 @@ from random import Random
 from typing import Final
 
 from hivewise.routing.messages import Question, Reply
-from hivewise.routing.records import confidence_of
 from hivewise.routing.rpc.load import FILLING, FULL, load_of
 from hivewise.routing.rpc.neighbour import Neighbour
 
@@ -54,7 +53,9 @@ def learn(link: Neighbour, zone: int, question: Question, reply: Reply, now: flo
     if is_labelled(question, reply) or not (reply.keeper or reply.best):
         link.unsure_at = now  # that seldom depends on the zone
     else:
-        worth = min(confidence_of(reply.answer) / reply.best, KEEPS) if reply.best else KEEPS
+        confidence = 0.0 if reply.answer is None else reply.answer.estimate.confidence
+        share = 1000 * confidence / reply.best if reply.best else KEEPS
+        worth = min(share, KEEPS) if share > 0 else 0.0  # unchecked, it may not be a number
         link.lessons[zone] = worth * (relays(link) if was_relayed(link, zone, reply) else 1), now
 
 
