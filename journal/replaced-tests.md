@@ -316,23 +316,34 @@ Every change since `6b7bccaa` was read, by a model that wrote none.
 It now allows a class's pace if the rider shares three other roads of that zone. A second reader found the product right, and asked for the three.
 The test would not see the withheld road's trips enter a pace that other roads already give.
 
-## Erases of everything, and imported jams
+## Repeats, heirs, pleas and notices
 
-No second reader has checked these.
+Every change since `c507911b` to an existing test, model, mutation, judge or the gate was read, by a model that wrote none. The old form was played only where a row says so.
 
-| Test | What changed |
+| Test | What changed | As strict? |
+| --- | --- | --- |
+| `deposits/test_heirs.py`, an erase in a zone that is given up (2342) | One heir started late | **Weaker without need, and restored.** The old story still passes, and now both are told. |
+| `sim/test_copies.py`, a hot zone at 350 questions a second | Nothing, but with deposits its first seed now takes the expected failure of bug 1083 | **The product is worse there:** 94.3% are vouched for, where 97.3% were. The test excuses anything over 80%. |
+| `deposits/test_live.py`, a box and a sleeper; `deposits/test_withdrawals.py`, an erase leaves answers | A keeper must show the change at once, and the phone's entry after 1 s | Forced. The entry had to at once, but the promise allows 10 s. No story added that second to a rule that needs the whole grace: [bug 2580](bugs/2580-a-repeat-outlasts-the-grace.md). |
+| `deposits/test_routes.py`, a keeper that stalls, and each leg alone; `sim/test_second_tries.py`, `asking_town` | They wait out the entry's repeats, or empty them | Yes. Otherwise no keeper would be asked. |
+| `known/test_moving_zones.py`, 2340 | One heir starts late | Yes. The old story is a passing test in `deposits/test_heirs.py`. |
+| `known/test_sick_boxes.py`, two cases of 1920 | The phone's delay is 8 s, and was 4.5 and 2.5 s | Yes. Both old cases were played and pass, and 5.5 and 4.5 s are now passing tests. The README's case of unmet boxes among many has no expected failure. |
+| `model/test_same_days.py`, 653 | It passes, for all 60 roads. A narrower expected failure takes its place. | Stricter |
+| Expected failures of 967, 1210, 1404, 2100 and 2240, and schedule 20169 | They pass, with the same stories, seeds and limits | Yes |
+| `store/test_rows_like_erased_ones.py`, 2282 | They pass, with the erase's clock at noon. The store of 0.8.0 lacks `erased-map` too. What an erase leaves is read from every file of that date. | Yes. An erase's time now matters, and a later trip must be stored. |
+| `sim/test_pleas.py`, the end of a cut | Its name says "no lasting label" | The body is the same. An urgent plea may now cost a few seconds of labels, which it does not count. |
+| `links/test_radios.py`; `maps/test_commands.py` and `test_mapfile.py`; `store/test_former_releases.py` | They read deleted code, and now read suspicion, a revision's turnover or a whole scan | Yes, for what is left |
+| `ablations/test_ablations.py` | A value is compared to a millionth, and a cost was exactly | Yes. A lesson must now move it by more than that. |
+| Tests of an unknown mode, and of roads' modes | `boat` for `tram`, and tram tracks left out | Forced |
+| `deposits/test_ready_replies.py`, `sim/test_askers.py`, `sim/test_links_on_demand.py`, `fleet/test_judged.py`, `files/test_importing.py`, `client/test_packaging.py` | New names or arguments | Yes |
+| Mutations | They quote new lines. "A ready deposit hides the keeper's new answer" went with its code. | Yes, by reading. Another names the same story. |
+| `spec/pasts.py`, the gate | A field, sizes and a part were added | Stricter |
+| `lab/check/receipts.py` | A box's return begins a receipt's 10 s only in its own zones, unless there is a cut or it completes two thirds | Yes, by reading. No other return can make a receipt due. |
+
+Three of the notices' tests were changed before they first landed.
+
+| Test | Verdict |
 | --- | --- |
-| `store/test_rows_like_erased_ones.py`, the two expected failures of 2282 | They pass, with the erase's clock set to noon, and also require that a later trip is stored. The store of 0.8.0 now lacks `erased-map` too, which that release does not write. |
-| The same file, what an erase leaves | It reads every file of that date, since a name now has the time too. |
-| `model/test_same_days.py`, 653 | The expected failure passes, and now asks it of all 60 roads. A narrower one takes its place. |
-
-## Repeats at entries
-
-No second reader has checked these. An entry may now repeat a reply for a second, so a story must ask a keeper, or wait, to see a change.
-
-| Test | What changed |
-| --- | --- |
-| `deposits/test_live.py`, a box and a sleeper; `deposits/test_withdrawals.py`, an erase leaves answers | A keeper must show the change at once, and the phone's entry after 1 s. The entry had to at once. |
-| `deposits/test_routes.py`, a keeper that stalls, and each leg alone | They wait 1 s between their two askings, so that the second reaches the keepers. |
-| `sim/test_second_tries.py`, `asking_town` | It empties the entry's repeats, so that the question meets the fault. |
-| `sim/test_copies.py`, a hot zone at 350 questions a second | Nothing, but with deposits its first seed now takes the expected failure of bug 1083, with 94.3% vouched for. |
+| A power cut waits for the founding to end | No notice was lost. In six simulated cuts within 0.5 s of `init`, with one box wiped, it was on all four disks. Replies were labelled and lacked it until `ca lost`, and then had it. In six cuts 1 s or 3 s later it was served with no such step. |
+| Keepers are replaced one for one | It also passed with all four retired at once, and with a 15th box that moves the whole zone. |
+| Among 70 boxes, it reads disks | Sound. It also asks every box. |

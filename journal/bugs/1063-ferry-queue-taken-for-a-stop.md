@@ -23,4 +23,7 @@ The second only asked that the rider had not turned round. Then 45 minutes parke
 
 With a fix a minute, the narrower rule took a queue 200 m back for parking, and timed the ferry without it. Such a ferry is now left untimed, so days with long queues are missed.
 
+**A second reader's verdict.** The proof holds for one ride whose fixes stand on the road. It leaves out parking beside the road, which the rule counts too and good fixes could tell apart. It says nothing of the stop not being hidden.
+It also takes for granted that a map has no timetable, and that a phone does not use its own other rides. The bug stays open.
+
 **Test.** `tests/rides/test_matching.py`. Parking at the quay is expected to fail in `tests/known/test_wrong_matches.py`.

@@ -35,4 +35,7 @@ So the first half's `now` is the same in both, and is wrong in one. This does no
 
 The box cannot know which days the riders know. The second row is better on the whole, but makes a right time wrong and calls it `now`, so it is not shipped.
 
+**A second reader's verdict.** The proof holds for one piece, with no usual time and an untimed fellow. It leaves out a route over all the pieces, which takes 100 s in both cities, and pieces that riders have all timed.
+It also leaves out an hour with one timed day, days of the week, and older volunteers. Nor does it show that the reply could not have a label. The bug stays open.
+
 **Test.** `tests/now/test_levels.py::test_it_follows_roads_that_are_split_or_joined`. What is left is expected to fail in the test after it.

@@ -18,4 +18,7 @@
 Promise 3 lets no answer show which road a rider withholds, so the answers are the same in both. A route into L truly takes 200 s in the first and 40 s in the second. No time is within a factor of two of both, so only a label can serve, and it has one.
 This does not cover a road where other riders have named every exit but one. A keeper could then guess the withheld one, but its reply would tell every reader where those riders go.
 
+**A second reader's verdict.** The two cities do give the same answers, and no one time suits both. The premise comes from the promise to keep a trip's ends, and not from promise 3's bound of twice chance, which naming one exit of two would not pass.
+It leaves out a road whose other exits are all named. There, any reader can make the keeper's guess from the same published answers, so privacy does not forbid it. The bug stays open.
+
 **Test.** `tests/model/test_turns.py::test_a_queue_for_a_withheld_road_is_not_taken_for_another_turns`, which also compares the two cities' answers. That route is expected to fail in `tests/known/test_model_limits.py`.

@@ -71,9 +71,12 @@ N may be any set of boxes that the authority lets stand as a list, even one box.
 3. It never lets the operator take over a third of the boxes off the list unheard. After such a loss no erase gets a receipt again.
 
 **No proof can show more.** The promises allow a label on every answer, and never require a sleeper's. So the second design keeps them all, and they do not contradict each other.
-This is a limit only in the sense of [limit 85](85-labels-assumed-away.md), whose cure is also to label everything. The construction above has had no second reader.
+This is a limit only in the sense of [limit 85](85-labels-assumed-away.md), whose cure is also to label everything.
 One sentence would end it: "The operator's word that a box is switched off is taken as true."
 
 One more design was weighed on paper. A phone could go without a receipt until its deposits under the old list have lapsed. Every true word would then cost three days of receipts, and the struck boxes would still leave off labels.
+
+**A later reader's verdict.** The three choices hold as a trade-off, for a side F that hears nothing from N. They leave out a list of over 100 boxes at which a phone that knows of the strike calls F: its inputs then differ from run 2, and it still serves.
+The second design keeps every promise, and costs nothing until boxes die. That of limit 85 would label a sound network for ever. So this is a choice, and stays open.
 
 **Test.** `tests/deposits/test_remembered_lists.py::test_a_phone_tells_a_box_that_is_cut_off_only_that_it_was_struck`. `tests/known/test_keepers_limits.py::test_an_erase_holds_though_a_box_that_is_said_to_be_off_is_only_cut_off` is expected to fail.

@@ -27,7 +27,10 @@ Let F be all the other boxes of that list. They are over a third of it, or the r
 - In run 3, N and the phone die at the moment of that cut. F has the same inputs as in run 2.
 
 F must drop the erased answer in run 2, and so drops every sleeper in run 3, which is a mere outage. So a design has this bug, or loses its sleepers whenever the boxes that a later list might keep are dead.
-As for bug 1600, the promises allow the second, so no proof can show more. This form has had no second reader.
+As for bug 1600, the promises allow the second, so no proof can show more.
 One sentence would end it: "No receipt is due while no device in reach knows that an earlier list has ended."
+
+**A fourth reader's verdict.** It holds as a trade-off where every box of N has lost its disk, and every phone there slept through the change. It does not hold for any run 1.
+A device that ran through the change and kept its files may have heard F after the signing, which it cannot in run 2. Today it keeps no record of that, but another design could. The bug stays open.
 
 **Test.** `tests/known/test_keepers_limits.py::test_receipts_come_after_a_loss_of_every_disk_though_old_boxes_were_merely_retired` is expected to fail.

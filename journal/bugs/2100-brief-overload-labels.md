@@ -31,4 +31,8 @@ An overload of over 6 s still costs 130 s of labels, and so does one in which a 
 
 **What failed.** Timing each caller by itself was rejected on paper. A full buffer drops callers unread, and phones that have a good box call spares too.
 
+**A second reader's verdict.** `Doors` shows that `Doorway` counts its seconds as stated. It does not show that no label is missing, since its claim is the rule's own threshold and it has no caller and no offer.
+It also takes the door's state as known. A door counts as shut only for a second after each refusal, so one caller that is refused every 4 s never adds up to 4 s, and rests on its nudges alone.
+Six stories of a restarted box behind such doors missed no label, but it was refused only a few times in each. No counterexample was found.
+
 **Test.** `tests/sim/test_shut_doors.py`.

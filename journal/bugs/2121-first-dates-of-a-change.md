@@ -24,4 +24,7 @@ A change of under a quarter, or within two deviations of the road's days, or aft
 **A second reader's verdict.** Steps 1 and 2 hold, so the first two dates are a limit. Step 3 does not follow from promise 3. That forbids giving away a trip's time, and a bit that says only that two dates stood out gives less than a step does.
 It follows from the checker's rule of three trips, which is our own way of keeping the promise. The manual also listed small changes and few experts under this limit, though the proof leaves them out. All three are now [bug 2160](2160-later-dates-of-a-change.md).
 
+**Two other lines of the manual's limits** were read later. One says that a slow week looks like a lasting change for six usual days, and one that a day of the week needs three to seven dates.
+Neither has a proof. Steps 1 and 2 cover only the first two dates, of the return or of that day. The rest is the model's choice of odds, which is measured [for weeks](501-an-odd-week.md) and [for days](../weekdays.md). Where those dates have no label, that is bug 2160.
+
 **Test.** `tests/model/test_unsettled.py` asserts the very days of the proof.

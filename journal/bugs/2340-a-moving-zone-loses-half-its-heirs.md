@@ -33,4 +33,10 @@ No design mends that if the former keepers were out of reach too. Let all keeper
 In one run a phone erases then, and its receipt is due. In the other it sleeps. That half then loses its disks, and the others return. Every disk is the same in both runs, and the first forbids the answer.
 That does not cover former keepers that ran throughout. Receipts could wait for them for as long as they are heard, which was not built.
 
+**A second reader's verdict.** The two runs do not leave every disk the same in every design. Two thirds of the list ran, and some of those hubs could note that the zone had a receipt while half of its keepers were away.
+The argument holds only if they lose their disks too. The expected failure, whose former keepers run throughout, is outside it. The bug stays open.
+
+`spec/heirs.py` runs the shipped `succeed`, `bequest` and `serves`, and reading found no way to break them. It has one former keeper, one heir and one change of list.
+So it does not check `has_kept` over several lists, a loss during the move, or how `sync.py` turns ages into times. Keepers that are passed over are left to `Races`.
+
 **Test.** `tests/deposits/test_heirs.py`. What is left is expected to fail in `tests/known/test_moving_zones.py`.

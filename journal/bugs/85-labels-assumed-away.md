@@ -55,6 +55,9 @@ something be heard every 10 s, and label the city for two minutes whenever one o
 
 Killing an expert's homes in turn, four or six of 20, showed no missing label: with six the answers were labelled. It takes blocks.
 
+**A second reader's verdict, on 0.9.0.** The argument holds for loss that takes every packet of the expert's within the grace, and pleas do not change that. Lighter loss is a matter of odds, and is [bug 967](967-late-receipts.md).
+It never covered the busy box, which does get the expert's packets. A plea now names its zones under a seal, which answers both objections to the attempt below. That case is now [bug 2583](2583-a-busy-box-among-many.md).
+
 **Test.** `tests/known/test_missing_labels.py`, expected to fail. Each story passes with its trigger left out.
 A rolled-back image also shares erased trips again: `tests/store/test_known_limits.py::test_erased_trips_are_not_shared_after_the_disk_image_is_rolled_back`.
 

@@ -29,8 +29,11 @@ labels after each restart of two boxes in three.
 In run Q nobody erases. The power fails everywhere, and S alone returns, with the disks and clocks that it has in R. Both can be true there: each image is of the moment of the failure, and the clocks are right.
 S has the same inputs in both. R forbids the answer, so Q does not get it.
 
-So a design has this bug, or withholds every sleeper after any power cut until the last keeper is back. The promises allow the second, since they never require a sleeper's answer. No proof can show more, and this form has had no second reader.
+So a design has this bug, or withholds every sleeper after any power cut until the last keeper is back. The promises allow the second, since they never require a sleeper's answer. No proof can show more.
 One sentence would end it: "A keeper that is out of reach counts as down."
+
+**A second reader's verdict.** It holds as a trade-off if no phone in reach knows better either. The construction counts only hubs. A phone that had heard the keeper since its image, or had the erase's receipt, gives S other inputs than in Q, and could tell it.
+So it does not cover every run in which the bug shows, and another design keeps the promises. The bug stays open.
 
 **Test.** Three tests in `tests/deposits/test_forgetting.py`.
 `tests/known/test_assumptions.py::test_an_erase_outlasts_one_keepers_rollback_while_another_runs_on` and

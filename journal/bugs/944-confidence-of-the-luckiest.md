@@ -20,4 +20,7 @@ The first day also shows in `test_known_truth.py`. On three of five fresh sets o
 It was right in 0.69, 0.54 and 0.42 of them. One rider's trips look the same in all three cities, so whatever a device claims is over 0.13 out in one of them.
 Only a keeper sees the riders differ. It says so in `pace_spread` and the consensus, but may not change the tag.
 
+**A second reader's verdict.** The argument holds for a formula that has only the device's own trips. But a device can learn `pace_spread` from any reply and lower its own tag, which no promise forbids. That has not been tried.
+The figure of 0.13 is measured for today's winners, and is no bound for every formula. Nothing is proved of the first day. The bug stays open.
+
 **Test.** Both are expected to fail in `tests/known/test_model_limits.py`.

@@ -88,10 +88,11 @@ def test_no_former_keeper_revives_an_erase_that_an_heir_missed():
     assert "ann" not in {node for node, _ in town.said_for(20, "cat", MOVING)}
 
 
+@pytest.mark.parametrize("late", [[], ["f1"]])
 @pytest.mark.parametrize("struck", [True, False])
-def test_an_erase_holds_though_a_moving_zone_is_given_up(struck):
+def test_an_erase_holds_though_a_moving_zone_is_given_up(struck, late):
     town = town_of_14()
-    move_with_heirs_down(town, late=["f1"])
+    move_with_heirs_down(town, late)
     town.publish("ann", {MOVING: 0})
     town.run(0.05)
     town.until_receipt("ann")

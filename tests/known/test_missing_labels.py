@@ -9,7 +9,7 @@ from tests.known.issues import known_issue, should, unless_spared
 from tests.sim.poor_answers import ROAD, ask_for, hubs, town
 from tests.sim.town import named
 
-_BUSY = known_issue("among over 100 boxes, one that is too busy for calls labels no other's zones")
+_BUSY = known_issue("2583, among over 100 boxes, one that is too busy labels no other's zones")
 
 
 def should_label_poor_answers(asked):

@@ -1,0 +1,13 @@
+# 2582. A labelled repeat can outlast a short lease
+
+**Status:** open
+
+**Found by:** a second reader of the repeats at entries
+
+**How it showed.** With a lease of 10 s, an entry that was cut off served a deposit, with a label, 10.6 s after its phone had sent it.
+
+**Cause.** A keeper stops a twentieth of the lease early, and an entry may repeat its reply for 3 s. That is longer if the lease is under a minute.
+
+**Fix.** None. A deposit's repeat could end with that twentieth.
+
+**Test.** Expected to fail in `tests/known/test_repeats.py`.
