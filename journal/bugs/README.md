@@ -859,7 +859,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2342](2342-a-former-keeper-proves-a-deposit.md) | `ca lost` in a moving zone can bring an erased answer back | fixed |
 | [2350](2350-copies-bypass-the-short-buffer.md) | Questions that were sent twice bypassed the short buffer | fixed |
 | [2360](2360-a-busy-log-put-off-a-loss.md) | A busy log put off `ca lost` for ever | fixed |
-| [2361](2361-a-long-blackout-at-a-peak.md) | A long blackout at a peak goes worse than in 0.8.0 | open |
+| [2361](2361-a-long-blackout-at-a-peak.md) | A long blackout at a peak goes worse than in 0.8.0 | partly fixed |
+| [2400](2400-a-false-pool-in-a-blackout.md) | A reply in an overloaded blackout was judged to pool what nobody offered | open |
 | [2580](2580-a-repeat-outlasts-the-grace.md) | An entry vouches for a second after its keeper has stopped | open |
 | [2581](2581-an-earlier-phone-takes-the-entry-for-the-keeper.md) | A phone of 0.8.0 takes an entry's repeats for one keeper's word | open |
 | [2582](2582-a-repeat-outlasts-a-short-lease.md) | A labelled repeat can outlast a short lease | open |
