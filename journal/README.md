@@ -166,6 +166,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [rivals](rivals.md) | Giving other designs a fair try | |
 | [runs](runs.md) | Every run on 1,000 processes | |
 | [gate](gate.md) | A gate for merges, and compiling only what changed | |
+| [trimming](trimming.md) | How little of the product can go unseen, and the price of the rest | |
 | [retold-stories](retold-stories.md) | Are the fault stories as strict through the new router? | |
 | [audit-of-deposits](audit-of-deposits.md) | An audit of deposits | |
 | [full-boxes](full-boxes.md) | Full boxes that die, and volunteers that are dismissed | |
