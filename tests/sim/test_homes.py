@@ -16,6 +16,7 @@ from tests.sim.town import (
     entry_of,
     keepers,
     listen,
+    members_of,
     mesh_of,
     named,
     road,
@@ -327,6 +328,16 @@ def test_phones_that_know_nothing_and_rest_at_once_are_called_to_leave_the_seed(
     story.settle()
     story.run(GRACE_S)
     assert max(Counter(entry_of(story, phone) for phone in named(story, "p")).values()) <= 25
+
+
+@pytest.mark.long
+def test_before_init_a_box_that_its_adviser_has_no_link_to_seems_no_better():
+    story = Story(Peer, links="none")
+    story.boxes(f"f{n}" for n in range(44))
+    story.run(8)
+    advice, members = story.devices["f1"].router.role._riders._advice, members_of(story, "f1")
+    seats = [advice.homes(f"p{zone}", [zone])[0][0] for zone in story.network.city.zones]
+    assert sum(members.link_to(seat) is not None for seat in seats) > len(seats) / 5
 
 
 @pytest.mark.long

@@ -195,8 +195,10 @@ class Advice:
         return Counter({seat: counts[seat] for seat in choice})
 
     def _doubt(self, seat: int) -> int:
-        shaky = self._members.is_flapping(seat) or self._members.is_late(seat)
-        return 2 if shaky else int(self._members.is_young(seat))
+        """Before `init` all are young, but only linked ones say so. The rest would seem better."""
+        members = self._members
+        shaky = members.is_flapping(seat) or members.is_late(seat)
+        return 2 if shaky else int(members.initialised and members.is_young(seat))
 
     def _reach(self, zones: list[int], seat: int) -> int:
         """How many of these it keeps, from the first on."""
