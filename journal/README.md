@@ -28,6 +28,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [idle-radios](idle-radios.md) | Waiting for an idle radio, and the stale last resort | By deposits |
 | [leases](leases.md) | A lease of one second, for a zone at a time | |
 | [learning](learning.md) | What each way of learning is for | In part, by repair |
+| [value](value.md) | One value for every next hop, shortcuts, and homes by likeness and capacity | |
 | [second-copy](second-copy.md) | No second copy of a query | By the second try |
 | [overlay](overlay.md) | Keepers along a line, and homes chosen by knowledge | In part, by list |
 | [keepers](keepers.md) | How many keepers and experts, and where | In part, by list |
@@ -70,6 +71,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [few-heartbeats](few-heartbeats.md) | Presence among 10,000 boxes, with eight heartbeats a second | |
 | [links-on-demand](links-on-demand.md) | Links between boxes, made when needed | |
 | [cells](cells.md) | A proposed rule for several cells, checked before it is built | |
+| [cells-built](cells-built.md) | Several cells, built and not shipped | |
 | [pacing](pacing.md) | Pacing a device's records | |
 | **Links and certificates** | | |
 | [transport](transport.md) | UDP, a TLS handshake, then bare AES-GCM | In part, by resumption |
@@ -111,6 +113,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [coarse](coarse.md) | A road at any hour, a class of road, and a box's pace by the hour | |
 | [news](news.md) | Three newer riders against a road's veterans | |
 | [now](now.md) | A road's present time, from fog boxes, buses and vehicles' units | |
+| [transit](transit.md) | Buses and trams | |
 | [notices](notices.md) | Closed and slow roads, as one record for each | |
 | [recency](recency.md) | Who is newer, and one judge of it | |
 | **Privacy** | | |
@@ -172,6 +175,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [full-boxes](full-boxes.md) | Full boxes that die, and volunteers that are dismissed | |
 | [outside-scripts](outside-scripts.md) | The scripts of earlier faults | |
 | [ready-replies](ready-replies.md) | Ready replies | |
+| [repeats](repeats.md) | One cache of replies, at keepers and at entries | |
 | [repeated-rides](repeated-rides.md) | One ride, exported twice | |
 | [routes-as-one-request](routes-as-one-request.md) | A route as one request | |
 | [fleet](fleet.md) | One view of the fleet, and one token for every box | |

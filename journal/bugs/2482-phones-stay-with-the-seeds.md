@@ -20,4 +20,4 @@ with the first two remedies, and 19 with all three. The mean is 5.7.
 **What is left.** Among 10,000 devices the first two remedies were not enough: 22 s in, each seed had over 1,000 phones, and a third of the phones had no hub yet.
 That run was not played to its end, nor repeated with the third remedy. A box may also keep ten phones over twice its share, which is over three times a small mean.
 
-**Test.** `tests/sim/test_homes.py` has the first two. `tests/known/test_herding.py` shows what the rest of the crowd costs.
+**Test.** `tests/sim/test_homes.py` has all three. `tests/known/test_herding.py` shows what the rest of the crowd costs.

@@ -861,6 +861,9 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2360](2360-a-busy-log-put-off-a-loss.md) | A busy log put off `ca lost` for ever | fixed |
 | [2361](2361-a-long-blackout-at-a-peak.md) | A long blackout at a peak goes worse than in 0.8.0 | partly fixed |
 | [2400](2400-a-false-pool-in-a-blackout.md) | A reply in an overloaded blackout was judged to pool what nobody offered | open |
+| [2480](2480-volunteers-that-lack-the-hot-road.md) | Volunteers can lack the hot road that they were appointed for | open |
+| [2481](2481-full-entries-at-the-start-of-a-crowd.md) | An entry that begins full refuses questions until its phones have moved | open |
+| [2482](2482-phones-stay-with-the-seeds.md) | Phones that join with the boxes stay with the seeds | partly fixed |
 | [2580](2580-a-repeat-outlasts-the-grace.md) | An entry vouches for a second after its keeper has stopped | open |
 | [2581](2581-an-earlier-phone-takes-the-entry-for-the-keeper.md) | A phone of 0.8.0 takes an entry's repeats for one keeper's word | open |
 | [2582](2582-a-repeat-outlasts-a-short-lease.md) | A labelled repeat can outlast a short lease | open |
