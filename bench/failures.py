@@ -35,10 +35,11 @@ def _with_control(gate: Gate, control: str) -> list[Gate]:
     ]
 
 
+_SKEWED: Final = Run("skewed", 500, 20, "shipped")
 _HOT: Final = Run("hot-road", 1000, 12, "shipped", boxes=60)
 GATES: Final = {
     "meltdown": _with_control(
-        Gate(Run("skewed", 500, 20, "shipped"), {"good": 0.999, "top1_links": 0.3}, {"fullest": 1}),
+        Gate(_SKEWED, {"good": 0.999, "top1_links": 0.3}, {"fullest": 1}, known=(2481, 0.995)),
         "no-handover+no-shortcuts+no-load+no-copies",
     ),
     "stale": _with_control(

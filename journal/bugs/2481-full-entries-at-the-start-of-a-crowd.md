@@ -12,4 +12,4 @@ about 3 s. A refusal as busy draws no second try, since that would add work. Box
 
 **What may mend it.** Advice allows each box ten phones over its share, which is twice the mean in this world. That slack could follow the box's capacity.
 
-**Test.** `tests/known/test_herding.py`. The herding gate reports the miss, and fails below 94%, or 89% with no volunteers.
+**Test.** `tests/known/test_herding.py`. The gates report the miss. Meltdown's fails below 99.5%, and herding's below 94%, or 89% with no volunteers.
