@@ -49,9 +49,8 @@ _EDGES_KMH: Final = (15, 25, 35, 45, 55, 70, 90)
 _FEWEST_ROADS: Final = 3
 """For a class's answer. So those add at most a third to a deposit."""
 _MOST_SAY: Final = 12  # trips' worth that one answer has in a mean
-_ONE_TRIP: Final = (
-    0.96  # over a road's count, its grid. One of its trips is in an hour's answer later
-)
+_ONE_TRIP: Final = 0.96
+"""Over a road's count, its grid. One of its trips is in an hour's answer later."""
 _GRID: Final = 0.04  # in log time. A finer one would have records sent more often
 
 

@@ -156,7 +156,8 @@ def _whole(row: list[Piece]) -> Piece:
 
 
 def _pace_m_s(leg: Driven, later: Driven, city: Streets) -> float:
-    return max(min(city.segments[one[1]].length_m / one[2] for one in (leg, later)), _CRAWL_M_S)
+    road, next_road = city.segments[leg[1]], city.segments[later[1]]
+    return max(min(road.length_m / leg[2], next_road.length_m / later[2]), _CRAWL_M_S)
 
 
 def _gap_s(leg: Driven, later: Driven) -> float:
