@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hivewise.model.context import SLOT_BITS
 from hivewise.routing.greetings import encode
 from hivewise.routing.interface import Observer
-from hivewise.routing.messages import Reply, read
+from hivewise.routing.messages import read
 from hivewise.routing.params import LEASE_S, PRESENT_S
 from tests.deposits.test_routes import ROUTE, ask, said, town_with_route
 from tests.deposits.town import ROAD, Town
@@ -177,15 +177,21 @@ def test_repeats_are_counted_as_held_and_stay_few_beside_what_the_entry_keeps():
     assert 0 < sum(sizes) <= kept / 16 < (len(ROUTE) - kept) / 2
 
 
+@pytest.mark.parametrize("gap_ms", [0, 250])
 @pytest.mark.parametrize("long", [False, True])
-def test_a_reply_that_goes_out_as_bytes_is_the_one_that_would_have_been_encoded(long):
+def test_a_reply_that_goes_out_as_bytes_is_the_one_that_would_have_been_encoded(long, gap_ms):
     town = Town(1, links="none")
     town.load(["cat"], [ROAD], 20, 1)  # so that it no longer sends each question twice
-    table = town.devices["f0"].router.role.tables.kept(town.network.city.zone_of[7])
-    town.devices["f0"].router.parts.double_checks = False
+    router = town.devices["f0"].router
+    table, visits = router.role.tables.kept(town.network.city.zone_of[7]), router.parts.visits
+    router.parts.double_checks = False
+    if gap_ms:  # as in a crowd, until the next review
+        visits.spacing._gap_s = gap_ms / 1000
+        visits.spacing._last_at = visits.spacing._reviewed_at = visits.agenda.now
     (cached,) = table.replies.values()
     reply = replace(read(cached.body), repeated_from="f9" * long)
     cached.body, sent = encode(reply), listen(town)
     assert town.ask("cat", ROAD).vouched
     question, given = [one for *_, one in sent if hasattr(one, "id")]
-    assert isinstance(given, Reply) and given == replace(reply, id=question.id, load=given.load)
+    wanted = replace(reply, id=question.id, load=given.load, gap_ms=gap_ms)
+    assert given == wanted and visits._recent.get(question.id).sent == encode(wanted)

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import Final
 
+from msgspec import Raw, msgpack
+
 from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.interface import MAX_DEADLINE_S, Host
 from hivewise.routing.messages import Ping, Replies, Reply, Request, View, read
@@ -22,6 +24,8 @@ _PING_BURST_S: Final = 6.0
 and so many seconds' worth may come at once."""
 _LONG: Final = 0xDC
 """MessagePack's mark for an array of over 15 fields, whose length then takes two more bytes."""
+_GAP: Final = 1 + Reply.__struct_fields__.index("gap_ms")
+_fields_of: Final = msgpack.Decoder(list[Raw]).decode
 
 
 class Visit:
@@ -37,22 +41,29 @@ class Visit:
         """By its sender."""
         return self._visits.agenda.now >= self.deadline + self.link.rtt_s
 
+    def _stamp(self) -> tuple[int, int, int]:
+        """The load, the time held and the gap."""
+        visits, is_phone = self._visits, self.link.member is None
+        held_ms = max(int((visits.agenda.now - self._began_at) * 1000), 0)
+        return visits.load.percent, held_ms, visits.spacing.gap_ms if is_phone else 0
+
     def reply(self, reply: Reply | Replies) -> None:
-        reply.id, reply.load = self._id, self._visits.load.percent
-        reply.held_ms = in_ms(self._visits.agenda.now - self._began_at)
-        reply.gap_ms = self._visits.spacing.gap_ms if self.link.member is None else 0
+        reply.id, (reply.load, reply.held_ms, reply.gap_ms) = self._id, self._stamp()
         if self.link.open:
             twice = self._came_twice and isinstance(reply, Reply) and reply.load < STRAINED
             self.sent = self.link.cast(reply, twice)
 
     def repeat(self, body: bytes) -> None:
         """As `reply`, from one that is encoded with no id, load or time held. Those come first."""
-        visits = self._visits
-        if self._came_twice or visits.spacing.gap_ms or not self.link.open:
+        visits, (load, held_ms, gap_ms) = self._visits, self._stamp()
+        if body[0] != _LONG or not self.link.open or (self._came_twice and load < STRAINED):
             return self.reply(read(body))
-        held_ms, tag_at = in_ms(visits.agenda.now - self._began_at), 3 if body[0] == _LONG else 1
-        stamp = encode((self._id, visits.load.percent, held_ms))[1:]
-        self.sent = body[: tag_at + 1] + stamp + body[tag_at + 4 :]
+        if gap_ms:  # the hub is crowded, and can least afford to decode the answer
+            fields: list[object] = [*_fields_of(body)]
+            fields[1], fields[2], fields[3], fields[_GAP] = self._id, load, held_ms, gap_ms
+            self.sent = encode(fields)
+        else:
+            self.sent = body[:4] + encode((self._id, load, held_ms))[1:] + body[7:]
         if visits.observer is not None:
             visits.observer.sent(self.link.name, read(self.sent))
         self.link.recast(self.sent)

@@ -9,7 +9,7 @@ from functools import partial
 from itertools import islice
 from typing import Final
 
-from hivewise.model.context import SLOTS, context_of
+from hivewise.model.context import SLOT_BITS, SLOTS
 from hivewise.routing.asker.legs import id_of
 from hivewise.routing.asker.questions import label
 from hivewise.routing.hub.answer.cache import Cache
@@ -97,7 +97,7 @@ class Serving:
         if own is not None and own.node == link.public(zone):
             taken.known = [own]
         taken.is_doubtful = self._may_have_strayed(question, zone)
-        self.serve_one(taken)
+        self.serve_one(taken, zone=zone)
 
     def on_passed(self, link: Neighbour, passed: Passed) -> None:
         question = passed.question
@@ -132,19 +132,18 @@ class Serving:
         self._serve(taken, by_zone, self._members.seat)
 
     def _remember(self, taken: TakenRoute) -> TakenRoute:
-        by_age = self._by_age
-        while by_age and by_age[0].visit.is_given_up():
-            self._routes.pop(by_age.popleft().id, None)
-        by_age.append(taken)
+        while self._by_age and self._by_age[0].visit.is_given_up():
+            self._routes.pop(self._by_age.popleft().id, None)
+        self._by_age.append(taken)
         self._routes[taken.id] = taken
         return taken
 
     # The path
 
-    def serve_one(self, taken: Taken, to: int = -1) -> None:
+    def serve_one(self, taken: Taken, to: int = -1, zone: int | None = None) -> None:
         """`to` is the keeper that the sender has chosen, if any."""
         question = taken.common
-        zone = self._host.city.zone_of.get(question.segment)
+        zone = self._host.city.zone_of.get(question.segment) if zone is None else zone
         if zone is None:
             return taken.reply(0, refusal("no_route"))
         leg: PlacedLeg = 0, question.segment, question.slot, question.exit
@@ -173,12 +172,13 @@ class Serving:
         is_usual = not (taken.known or common.explain) and self._agenda.now < taken.deadline
         replies = cache.of_zone(zone, table, taken.relays) if is_usual else None
         vouches = bool(replies) and cache.vouches(table, taken.relays, common.witnesses)
+        is_ours, app_id = common.register == self._register, common.id ^ common.salt
         for leg in legs:
             place, segment, slot, exit = leg
-            if common.register != self._register or slot >= SLOTS:
+            if not is_ours or slot >= SLOTS:
                 taken.reply(place, refusal("no_route"))
                 continue
-            key, app_id = (context_of(segment, slot), exit, common.day), common.id ^ common.salt
+            key = segment << SLOT_BITS | slot, exit, common.day
             body = cache.repeat(replies, key, zone, vouches, id_of(app_id, place))
             if body is None:
                 left.append(leg)
