@@ -24,7 +24,8 @@ ITEMIZE_HEADER: Final = "Hivewise-Itemize"
 _ROWS_A_TURN: Final = 1000
 _REST_S: Final = 0.001
 """A loop that never sleeps takes Python's lock back before other threads have woken to it."""
-_MAY_BE_LONG: Final = re.compile(rb"[:,\[]-?(?:\d{17}|9\d{15})")
+_COLONS: Final = bytes.maketrans(b",[-", b":::")  # a search is far quicker from one known byte
+_MAY_BE_LONG: Final = re.compile(rb":(?:\d{17}|9\d{15})")
 _UP_TO_LONG: Final = re.compile(
     rb'((?:[^"\d-]++|"(?:[^"\\]++|\\.)*+"|(?!-?(?:\d{17}|9\d{15})\d*+(?![.eE]))[-+.\deE]++)*+)'
     rb"(-?\d*+)"
@@ -61,7 +62,7 @@ _ENCODER: Final = msgspec.json.Encoder(enc_hook=plain)
 def encode(value: object) -> bytes:
     """An integer that JavaScript would round is written as a string."""
     text = _ENCODER.encode(value)
-    return _UP_TO_LONG.sub(_quoted, text) if _MAY_BE_LONG.search(text) else text
+    return _UP_TO_LONG.sub(_quoted, text) if _MAY_BE_LONG.search(text.translate(_COLONS)) else text
 
 
 async def encode_rows(rows: Iterable[object]) -> bytes:

@@ -549,7 +549,7 @@ class Device:
 
     def _doubt(self, days: frozenset[int]) -> None:
         """Also called once a calendar is adopted. Records say by which one they were dated."""
-        self.desk.doubt(days)
+        self.desk.doubted = days
         if (dating := (days, self.desk.calendar, self.editions.may_misfile())) != self._dating:
             self._dating = dating
             asyncio.get_running_loop().call_soon(self._tell_router, ())

@@ -188,8 +188,7 @@ class Desk:
     @property
     def replies(self) -> Counter[tuple[bool, str | None]]:
         """By whether there was an answer, and by reason."""
-        vouched: Counter[tuple[bool, str | None]] = Counter({(True, None): self._vouched})
-        return vouched + self._others
+        return Counter[tuple[bool, str | None]]({(True, None): self._vouched}) + self._others
 
     def is_open(self, segment: int) -> bool:
         """By its permanent id."""
@@ -218,9 +217,6 @@ class Desk:
         if afresh or now != self._admitted_at:
             self._admitted_at = now if self.admitted() else -1.0
         return now == self._admitted_at
-
-    def doubt(self, days: frozenset[int]) -> None:
-        self.doubted = days
 
     def doubts(self, date: dt.date | None = None) -> bool:
         if not (days := self.doubted):
@@ -405,16 +401,13 @@ class Batch:
                 self._replies[context] = Reply(query_id, "refusal", [], "invalid")
 
         def end(reply: Reply) -> None:
-            self._collect(named[reply.id - first_id], reply)
+            self._replies[named[reply.id - first_id]] = reply
+            if len(self._replies) == len(self._ids):
+                self._done.set()
 
         with desk.driver:
             how = left_s, self._hop_limit, self._explain, end, self._by_rider
             desk.ask_many(first_id, legs, *how)
-
-    def _collect(self, context: Context, reply: Reply) -> None:
-        self._replies[context] = reply
-        if len(self._replies) == len(self._ids):
-            self._done.set()
 
     async def replies(self) -> dict[Context, Reply]:
         if len(self._replies) < len(self._ids):

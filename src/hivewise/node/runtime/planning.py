@@ -36,16 +36,13 @@ _ARRIVAL_TRIES: Final = 3
 """The departures that are usually tried, to find the one that arrives in time."""
 
 
-async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgspec.Raw:
+async def plan(
+    desk: Desk, route: Route, arrived: float, by_rider: bool,
+    heard: dict[Context, Reply] | None = None,
+) -> msgspec.Raw:  # fmt: skip
     """A `Trip`. `arrived` is a reading of `time.monotonic()`, from which the deadline counts."""
-    return await _plan(desk, route, arrived, by_rider, {})
-
-
-async def _plan(
-    desk: Desk, route: Route, arrived: float, by_rider: bool, heard: dict[Context, Reply]
-) -> msgspec.Raw:
     check_question(route.weather, route.allowed_ms, route.hop_limit)
-    ids, calendar = desk.ids, desk.calendar
+    ids, calendar, heard = desk.ids, desk.calendar, heard or {}
     when = When.of(route, desk.today, calendar.clock)
     ends = arrived + inside(route.allowed_ms, SENDING_S)
     passage = await _passage(desk, route, ends)
@@ -74,7 +71,7 @@ async def _plan(
     # A new edition has come, by which the route is on other contexts. Replies that it dates
     # otherwise were refused, but the day before or after may need those contexts.
     kept = {context: reply for context, reply in heard.items() if reply.reason != "no_route"}
-    return await _plan(desk, route, arrived, by_rider, kept if same_ids and same_date else {})
+    return await plan(desk, route, arrived, by_rider, kept if same_ids and same_date else {})
 
 
 async def _passage(desk: Desk, route: Route, ends: float) -> Passage:

@@ -113,9 +113,8 @@ class Asking:
             elif not is_near(confidence, earlier):
                 reply.best = max(reply.best, earlier)
                 label(reply, "expert_lost")
-        if not (
-            may_be_older and source in given
-        ):  # or an app that keeps asking would stay labelled
+        # Or an app that keeps asking would stay labelled.
+        if not (may_be_older and source in given):
             given[source] = max(confidence, given.get(source, (0, now))[0]), now
 
     def _outcome(self, reply: Reply, alias: str) -> Outcome:

@@ -5,7 +5,7 @@ a silent peer may have passed it on.
 from collections.abc import Callable
 from functools import partial
 from math import inf
-from typing import Final
+from typing import Any, Final
 
 from hivewise.links.agenda import Timer, cancel
 from hivewise.routing.greetings import in_ms
@@ -199,8 +199,9 @@ class Calls:
             return
         route, places = call.request, set(replies.places)
         assert isinstance(route, Route)
-        left = [leg for leg in route.legs if leg[0] not in places]
-        repeats = len(route.legs) - len(left) < len(replies.places)
+        legs: list[Any] = route.legs  # or compiled code would build each tuple anew
+        left = [leg for leg in legs if leg[0] not in places]
+        repeats = len(legs) - len(left) < len(replies.places)
         if replies.packed:
             replies.bodies, replies.packed = unpack(replies.packed), b""
         if len(replies.places) != len(replies.bodies):

@@ -344,10 +344,8 @@ class Consulting:
             fetching = live.fetching.get(offer)
             if fetching is None and all(one.node != offer.node for one in query.asked):
                 fetching = live.fetch(offer, query.target, query)
-                if fetching is None:
-                    self._fetch_aside(
-                        query, offer
-                    )  # its way is through a hub that this has visited
+                if fetching is None:  # its way is through a hub that this has visited
+                    self._fetch_aside(query, offer)
                 else:
                     query.note(offer.node, offer.confidence / 1000, "is the best left")
             if fetching is not None:
