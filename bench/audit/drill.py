@@ -15,7 +15,7 @@ from signal import SIGTERM
 import msgspec
 import uvloop
 
-from bench.audit import keeping, load, moving, ordeals, power, takebacks
+from bench.audit import keeping, load, moving, notices, ordeals, power, takebacks
 from bench.audit.__main__ import attempt, say
 from bench.audit.fleet import by_phase
 from bench.audit.judge import judge
@@ -87,7 +87,9 @@ def save(network: Network) -> None:
 async def drill(network: Network, options: argparse.Namespace) -> None:
     record, over = network.record, asyncio.Event()
     await network.found()
-    riders = asyncio.gather(keep_asking(network, options.rate, over), keep_waking(network, over))
+    operator = [notices.keep_noticing(network, over)] if options.notices else []
+    asking = keep_asking(network, options.rate, over)
+    riders = asyncio.gather(asking, keep_waking(network, over), *operator)
     for name in options.ordeals:
         say(name)
         record.phases.append((time.monotonic(), "calm" if name.isdigit() else name))
@@ -123,6 +125,7 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=5000, help="the first of 3 for each device")
     parser.add_argument("--links", choices=["city", "mobile", "none"], default="city")
     parser.add_argument("--service", action="store_true", help="with the enrolment service")
+    parser.add_argument("--notices", action="store_true", help="give and clear them throughout")
     parser.add_argument("--faketime", help="libfaketime's path: nodes get clocks hours apart")
     old = "an earlier one's source, installed in its .venv: all begins on it, for `upgrade`"
     parser.add_argument("--release", type=Path, help=old)

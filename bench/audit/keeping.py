@@ -179,6 +179,20 @@ async def troubled_growth(network: Network) -> None:
     await asyncio.gather(trouble(list(network.boxes)), growth(network))
 
 
+async def wiped_heirs(network: Network) -> None:
+    """A third of the boxes lose their disks within a second of a new list."""
+
+    async def wipe(box: Device) -> None:
+        async with network.holding([box]):
+            await asyncio.sleep(network.random.random())
+            await come_back(network, box, network.random.choice(["old", "empty", "empty"]), 2)
+
+    async with erases_under_way(network):
+        boxes = network.random.sample(network.boxes, len(network.boxes) // 3)
+        await late_box(network)
+        await asyncio.gather(*map(wipe, boxes))
+
+
 def _standing(network: Network) -> dict[Context, list[Version]]:
     """The sleepers' present answers that have had a receipt for long enough."""
     before_s, sleepers = time.monotonic() - NEWS_S, network.record.sleepers
@@ -221,6 +235,6 @@ ALL = {
     ordeal.__name__: ordeal
     for ordeal in (
         *(switch_off, killed_upgrade, killed_merges, full_disks, make_room),
-        *(erases, growth, troubled_growth, count_deposits),
+        *(erases, growth, troubled_growth, wiped_heirs, count_deposits),
     )
 }
