@@ -26,7 +26,7 @@ from bench.audit.record import (
 from hivewise import Reply
 
 WORST_S = 5
-REASONS = {"unknown", "hop_limit", "busy", "timeout", "no_route"}
+REASONS = {"unknown", "hop_limit", "busy", "timeout", "no_route", "notice"}
 REASONS |= {"expert_lost", "catching_up", "unavailable", "disputed", "stale", "not_admitted"}
 Spans = list[tuple[float, float]]
 
