@@ -1,5 +1,6 @@
 """An import leaves out the rows that were erased, and stores those that only look like them."""
 
+from contextlib import closing
 from datetime import date, timedelta
 from itertools import product
 from pathlib import Path
@@ -20,6 +21,7 @@ from hivewise.node.store.rows import erased as erased_rows
 from hivewise.node.store.rows.ride_legs import leg_id
 from hivewise.node.store.sqlite.database import Database
 from hivewise.node.store.store import Receipt
+from hivewise.node.store.upgrade.conversion import load_state
 from tests.store.trips import MORNING, add, erase, files_of, settled, shown, trip
 
 UTC, BERLIN = ZoneInfo("UTC"), ZoneInfo("Europe/Berlin")
@@ -375,6 +377,15 @@ def at_noon(monkeypatch):
     monkeypatch.setattr(controls.time, "time_ns", lambda: noon_ns)
 
 
+def as_0_8_0_leaves(data):
+    for name in "erased-sends", "erased-map", "erased-on-*":
+        for path in data.glob(name):
+            path.unlink()
+    with closing(database := Database(data)):
+        database.open()
+        replace(load_state(database), revision=10).save(database)
+
+
 AFTERNOON = Observation(3, MORNING.replace(hour=12), "rain", 50.0, "trip-2")
 
 
@@ -387,12 +398,15 @@ def test_a_clock_that_leaps_a_week_and_back_keeps_out_a_trip_of_the_erases_own_d
 @pytest.mark.usefixtures("at_noon")
 @pytest.mark.parametrize("days_later", [None, 0, 1, 9])
 @pytest.mark.parametrize("erases_again", [False, True])
-def test_an_erase_of_everything_remembers_what_0_8_0_erased(start, data, days_later, erases_again):
+@pytest.mark.parametrize("first", [{"segments": [3]}, {}], ids=["a road", "everything"])
+def test_an_erase_of_everything_remembers_what_0_8_0_erased(
+    start, stop, data, days_later, erases_again, first
+):
     trip = Observation(3, MORNING, "rain", 40.0, "trip-1")
     start().add([[trip, replace(trip, segment=4, id="other")]])
-    erase(start(), segments=[3])
-    for name in "erased-sends", "erased-map":  # which that release does not write
-        (data / name).unlink()
+    erase(start(), **first)
+    stop()
+    as_0_8_0_leaves(data)
     if erases_again:
         erase(start(), segments=[4])
     erase(store := start())

@@ -56,6 +56,7 @@ _SPOT: Final = 20
 """A road that has all new ids must lie within one or two of these, or it is another."""
 _APPS_ONLY: Final = 1
 """Flipped in the marks of a source that was erased whole. Its files may then be imported anew."""
+_REVISION_OF_0_8_0: Final = 10
 _RETRY_DAYS: Final = 7
 _MOMENT_US: Final = 4_000_000
 _HEAD_BYTES: Final = 4
@@ -95,10 +96,14 @@ class ErasedRows:
 
     def note_map(self, city: CityMap, frame: Frame) -> None:
         """At each start, in case that is the first since 0.8.0. Raises StoreError."""
-        if self._rows.exists() and not self._former.path.exists():
-            with explained(self._unhashed):
-                self._unhashed.touch(0o600)  # that release kept no hash of a send
+        if self._rows.exists():
             self._former.keep(city, frame)
+
+    def note_erases(self, revision: int) -> None:
+        """For a store that has had some, and was last open under that revision of the model."""
+        if revision <= _REVISION_OF_0_8_0:  # which kept no hash of a send
+            with suppress(OSError):
+                self._unhashed.touch(0o600)
 
     def keep(
         self, trips: list[Trip], roads: Roads, is_gone: Callable[[str], bool], apps_only: bool
