@@ -12,16 +12,18 @@ from pathlib import Path
 
 import pytest
 from aiohttp import web
+from google.transit.gtfs_realtime_pb2 import FeedMessage
 from typer.testing import CliRunner
 
 from bench.rides.buses import encoded
 from hivewise.cli import transit
 from hivewise.cli.app import app
-from hivewise.transit.positions import Snapshot
+from hivewise.transit.positions import Position, Snapshot
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import OWN_HOST, eventually
 from tests.editions.publishing import hivewise
-from tests.transit.agency import MORNING, journey, write_feed, write_gtfs
+from tests.rides.grid import place
+from tests.transit.agency import MORNING, WAY, files, journey, write_feed, write_gtfs
 
 pytestmark = pytest.mark.long
 STARTS = range(8 * 3600, 9 * 3600, 300)
@@ -92,6 +94,42 @@ async def test_files_give_each_row_once_whether_they_come_in_parts_or_again(agen
     said = await failing("feed", "part2", "part0", "part1", *agency.options)
     assert "broken.pb" in said and "Stored 0 observations" in said
     assert (await agency.box.status()).observations == 64
+
+
+async def test_files_given_again_with_another_weather_hold_up_no_later_ones(agency):
+    await hivewise("feed", write_feed(agency.folder / "first", morning()), *agency.options)
+    said = await hivewise("feed", "first", "--weather", "rain", "--json", *agency.options)
+    assert '"refused":64' in said.replace(" ", "")
+    later = write_feed(agency.folder / "later", morning(MORNING + DAY))
+    assert "Stored 64 observations" in await hivewise("feed", later, *agency.options)
+
+
+async def due_at_s5(agency, texts, at, start=""):
+    """Of a vehicle that waits at the first stop: the times of the timetable and the network."""
+    write_gtfs(agency.folder / "gtfs.zip", texts)
+    at_s = int(at.timestamp())
+    message = FeedMessage.FromString(
+        encoded(at_s, [Position("v", "t0", at_s, place(WAY[0]), True)])
+    )
+    message.entity[0].vehicle.trip.start_time = start
+    (agency.folder / "latest.pb").write_bytes(message.SerializeToString())
+    found = json.loads(await hivewise("arrivals", "s5", "latest.pb", "--json", *agency.options))
+    return [(one["scheduled"][5:16], one["time"][5:16]) for one in found]
+
+
+async def test_a_vehicle_that_rests_at_its_first_stop_leaves_at_the_departure_time(agency):
+    texts = files(kind=0)
+    texts["stop_times.txt"] = texts["stop_times.txt"].replace("t0,8:00:00,", "t0,7:45:00,")
+    [(due, time)] = await due_at_s5(agency, texts, MORNING - dt.timedelta(minutes=2))
+    assert due == "01-04T08:05" and "01-04T08:04" <= time <= due
+
+
+async def test_a_trip_that_repeats_goes_by_the_start_of_its_run(agency):
+    repeats = "trip_id,start_time,end_time,headway_secs\nt0,08:00:00,23:00:00,600\n"
+    texts, at = files(kind=0) | {"frequencies.txt": repeats}, MORNING.replace(hour=20, minute=58)
+    [(due, time)] = await due_at_s5(agency, texts, at, "21:00:00")
+    assert due == "01-04T21:05" and "01-04T21:04" <= time <= due
+    assert await due_at_s5(agency, texts, at) == await due_at_s5(agency, texts, at, "soon") == []
 
 
 async def test_a_feed_of_other_trips_is_an_error(agency):

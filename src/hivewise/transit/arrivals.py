@@ -58,8 +58,14 @@ class Board:
 
     def _of(self, fix: Position, stop: str) -> Iterator[Arrival]:
         trip = self._courses.timetable.trips.get(fix.trip)
-        run = self._courses.run_of(fix.trip) if trip and stop in trip.pattern.stops else None
-        if run is not None and (along_m := run.locate(fix.place, fix.at_s)) is not None:
+        if trip is None or stop not in trip.pattern.stops:
+            return
+        run = self._courses.run_of(fix.trip, fix.start)
+        if (
+            run
+            and not run.trip.repeats
+            and (along_m := run.locate(fix.place, fix.at_s)) is not None
+        ):
             calls = zip(run.trip.pattern.stops, run.course.stops_m, strict=True)
             if ahead := [stop_m for id, stop_m in calls if id == stop and stop_m >= along_m]:
                 yield self.predict(fix, run, along_m, ahead[0])

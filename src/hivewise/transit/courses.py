@@ -1,6 +1,7 @@
 """A trip's way over the node's map, and where on it a vehicle is."""
 
 import datetime as dt
+from contextlib import suppress
 from functools import cache
 from itertools import pairwise
 from typing import Final, NamedTuple
@@ -8,7 +9,7 @@ from typing import Final, NamedTuple
 from hivewise.matching.course import finished, follow, spaced
 from hivewise.matching.roads import Roads
 from hivewise.model.citymap import CityMap, Segment
-from hivewise.transit.gtfs import Pattern, Place, Timetable, Trip
+from hivewise.transit.gtfs import Pattern, Place, Timetable, Trip, seconds_of
 from hivewise.transit.hops import due_at_each, id_of, trace_of
 from hivewise.transit.tracing import Trace, between
 
@@ -67,8 +68,14 @@ class Courses:
         self._roads = cache(lambda mode: Roads(city, mode))
         self._course = cache(self._by_roads if city.lines else self._by_hops)
 
-    def run_of(self, trip_id: str) -> Run | None:
+    def run_of(self, trip_id: str, start: str = "") -> Run | None:
+        """A trip that repeats is moved to its `start`. With none, it still `repeats`."""
         trip = self.timetable.trips.get(trip_id)
+        with suppress(ValueError):
+            if trip and trip.repeats and (start_s := seconds_of(start)) is not None:
+                later_s = start_s - (trip.due_s[0] or 0)
+                due_s = tuple(None if at_s is None else at_s + later_s for at_s in trip.due_s)
+                trip = trip._replace(due_s=due_s, repeats=False)
         return trip and Run(trip, self._course(trip.pattern), self.timetable.zone)
 
     def _by_hops(self, pattern: Pattern) -> Course:

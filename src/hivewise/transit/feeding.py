@@ -12,7 +12,8 @@ from typing import Final
 
 import msgspec
 
-from hivewise.api.errors import Unavailable
+from hivewise.api.device import Itemized
+from hivewise.api.errors import Conflict, Unavailable
 from hivewise.blocking import BlockingClient
 from hivewise.model.context import Weather
 from hivewise.model.observation import Observation
@@ -23,6 +24,7 @@ from hivewise.transit.positions import Snapshot
 from hivewise.transit.timing import Seen, Timing
 
 BATCH: Final = 2000
+_TAKEN: Final = "it has them already, with another weather or by another timetable"
 
 
 class Progress(msgspec.Struct):
@@ -52,7 +54,12 @@ class Feeding:
         """If the node is down it raises `Unavailable`, and keeps the rest for the next call."""
         self.save()
         while batch := self.progress.unsent[:BATCH]:
-            done = client._observe_itemized(batch)
+            try:
+                done = client._observe_itemized(batch)
+            except Conflict as error:  # or they would stay unsent, and hold up all the rest
+                done = Itemized(
+                    0, 0, bad=dict.fromkeys(error.positions or range(len(batch)), _TAKEN)
+                )
             self.rows.update(stored=done.stored, duplicates=done.duplicates, refused=len(done.bad))
             self.refusal = next(iter(done.bad.values()), self.refusal)
             rest = [row for place, row in enumerate(batch) if done.bad and place not in done.bad]

@@ -21,7 +21,8 @@ Place: TypeAlias = tuple[float, float]
 """A longitude and a latitude."""
 _Row = TypeVar("_Row")
 
-_FILES: Final = {f"{name}.txt" for name in "agency routes trips stops stop_times shapes".split()}  # noqa: SIM905
+_TABLES: Final = "agency", "routes", "trips", "stops", "stop_times", "shapes", "frequencies"
+_FILES: Final = {f"{name}.txt" for name in _TABLES}
 _MOST_BYTES: Final = 2 << 30
 _MODES: Final[dict[int, Mode]] = {
     **dict.fromkeys((0, 5, *range(900, 907)), "tram"),
@@ -45,6 +46,8 @@ class Trip(NamedTuple):
     pattern: Pattern
     due_s: tuple[int | None, ...]
     """At each stop that has a time. They count from the start of its day, and may pass 24:00."""
+    repeats: bool
+    """Whether it runs at a frequency, so that its times are only a pattern for each run."""
 
 
 class Timetable(NamedTuple):
@@ -99,7 +102,7 @@ def _place(lon: str, lat: str) -> Place:
     return place
 
 
-def _seconds(time: str) -> int | None:
+def seconds_of(time: str) -> int | None:
     if time and not (found := _TIME.fullmatch(time)):
         raise ValueError(f"{time[:20]!r} is no time such as 08:10:00 or 25:10:00")
     return (
@@ -118,7 +121,8 @@ def _read(folder: Path) -> Timetable:
         if stop and stop not in stops:
             raise ValueError(f"stop {stop[:40]!r} has no place in stops.txt")
         if stop:  # or it is an area in which the bus comes when called
-            calls[trip].append((integer(place, "stop_sequence"), stop, _seconds(arrives or leaves)))
+            times = seconds_of(arrives or leaves), seconds_of(leaves or arrives)
+            calls[trip].append((integer(place, "stop_sequence"), stop, *times))
 
     def point(shape: str, place: str, lon: str, lat: str) -> None:
         points[shape].append((integer(place, "shape_pt_sequence"), _place(lon, lat)))
@@ -128,13 +132,16 @@ def _read(folder: Path) -> Timetable:
     stops = {id: place for id, place in placed if place}
     names = "route_short_name route_long_name"
     routes = dict(_rows(folder / "routes.txt", route, "route_id route_type", names))
-    calls = defaultdict[str, list[tuple[int, str, int | None]]](list)
+    calls = defaultdict[str, list[tuple[int, str, int | None, int | None]]](list)
     columns = "trip_id stop_sequence stop_id arrival_time"
     any(_rows(folder / "stop_times.txt", call, columns, "departure_time"))
     points = defaultdict[str, list[tuple[int, Place]]](list)
     if (path := folder / "shapes.txt").exists() and path.stat().st_size:
         any(_rows(path, point, "shape_id shape_pt_sequence shape_pt_lon shape_pt_lat"))
     shapes = {id: [place for _, place in sorted(its)] for id, its in points.items() if its[1:]}
+    repeated = set[str]()
+    if (path := folder / "frequencies.txt").exists() and path.stat().st_size:
+        repeated.update(_rows(path, str, "trip_id"))
 
     trips, others, patterns = dict[str, Trip](), set[str](), dict[Pattern, Pattern]()
     rows = _rows(
@@ -147,8 +154,9 @@ def _read(folder: Path) -> Timetable:
             others.add(id)
             continue
         pattern = Pattern(mode, tuple(one[1] for one in its), shape if shape in shapes else "")
-        due_s = tuple(one[2] for one in its)
-        trips[id] = Trip(name, headsign, patterns.setdefault(pattern, pattern), due_s)
+        due_s = its[0][3], *(one[2] for one in its[1:])  # it may rest before it leaves
+        pattern = patterns.setdefault(pattern, pattern)
+        trips[id] = Trip(name, headsign, pattern, due_s, id in repeated)
     if zone is None or not trips:
         raise FileError(folder, None, "it has no agency, or no trip of a bus or tram")
     return Timetable(zone, stops, shapes, trips, others)

@@ -23,6 +23,8 @@ class Position(NamedTuple):
     place: Place
     is_dated: bool
     """If not, it has the message's time, and may be an old one again."""
+    start: str = ""
+    """When its run was due to begin, which tells the runs of a trip that repeats apart."""
 
 
 class Snapshot(NamedTuple):
@@ -69,6 +71,7 @@ def snapshot_of(content: bytes) -> Snapshot:
         Position(
             one.vehicle.id or one.vehicle.label or id, one.trip.trip_id, one.timestamp or at_s,
             (one.position.longitude, one.position.latitude), bool(one.timestamp),
+            one.trip.start_time,
         )
         for id, one in vehicles
         if (one.timestamp or at_s) in _YEARS_S and one.trip.trip_id

@@ -56,7 +56,7 @@ class Timing:
             last = None
         if last and (fix.at_s <= last.at_s or (fix.place == last.place and not fix.is_dated)):
             return
-        if (run := self._courses.run_of(fix.trip)) is None:
+        if (run := self._courses.run_of(fix.trip, fix.start)) is None:
             self.fixes["unknown_trip"] += fix.trip not in self._courses.timetable.others
             return
         was_late_s = run.late_s(last.along_m, last.at_s) if last else 0.0
