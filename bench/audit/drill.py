@@ -23,7 +23,7 @@ from bench.audit.network import CONTEXTS, HOURS, ROADS, Network
 from bench.audit.record import Context, Question, Record
 from bench.audit.service import Served
 
-ALL = ordeals.ALL | takebacks.ALL | keeping.ALL
+ALL = ordeals.ALL | takebacks.ALL | keeping.ALL | notices.ALL
 ALL |= {"upgrade": moving.upgrade, "power_cut": power.power_cut}
 USUAL = "60 withdrawals 20 old_disks 140 cut 20 changed_road edition blackout 150 lost_disks 30"
 """The longest calms let the labels end, so that the next ordeal can find them missing."""

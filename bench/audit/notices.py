@@ -11,13 +11,15 @@ from datetime import UTC, datetime, timedelta
 from itertools import count
 from math import inf
 
+from bench.audit import ordeals
 from bench.audit.city import Device
 from bench.audit.network import HOURS, ROADS, Network
 from bench.audit.record import NEWS_S, STALE_MS, Context
 from hivewise import Reply, Unavailable
 
 NOTICED = list(ROADS)[:8]
-REPEATED_S = 1.0
+REPEATED_S, LABELLED_S = 1.0, 3.0
+"""For so long an entry may repeat a reply, without a label and with one."""
 PATIENCE_S = 20.0
 """A box goes on sending for so long."""
 SLACK_S = 2.0
@@ -40,10 +42,12 @@ def could_show(one: Given, all_given: list[Given], by_s: float) -> bool:
     return not any(one.over_s < later.sent_s and later.receipt_s < by_s for later in all_given)
 
 
-def judge(network: Network, given: list[Given], reply: Reply, from_s: float, detail: object) -> None:
+def judge(
+    network: Network, given: list[Given], reply: Reply, from_s: float, detail: object
+) -> None:
     factor, expect = reply.notice and reply.notice.factor, network.record.expect
     if reply.reason in (None, "notice", "unknown"):
-        by_s, to_s = from_s - REPEATED_S, time.monotonic()
+        by_s, to_s = from_s - (LABELLED_S if reply.degraded else REPEATED_S), time.monotonic()
         held = any(
             (one.factor == factor and by_s < one.ends_s + SLACK_S)
             or (factor is None and to_s > one.ends_s - SLACK_S)
@@ -101,3 +105,39 @@ def clock_of(box: Device) -> datetime:
     offset = box.config.with_name("clock")
     hours = int(offset.read_text().rstrip("h")) if offset.exists() else 0
     return datetime.now(UTC) + timedelta(hours=hours)
+
+
+STANDING, CLEARED = list(ROADS)[8:16], list(ROADS)[16:]
+
+
+async def leave_notices(network: Network) -> None:
+    """Backups hold some that are then cleared. Their box is revoked as the last receipt comes."""
+    box = network.boxes[-1]
+    until = (clock_of(box) + timedelta(hours=12)).isoformat()
+    await box.client.notice(STANDING + CLEARED, until, factor=2)
+    await ordeals.back_up(network)
+    await network.boxes[0].client.notice(CLEARED, clear=True)
+    async with network.holding([box]):
+        await box.client.notice(STANDING, until, closed=True)
+        await ordeals.come_back(network, box, "new", 0.5)
+
+
+async def count_notices(network: Network) -> None:
+    """A label excuses a lost notice to `judge`. Here each must be served, and listed."""
+    expect, due_s = network.record.expect, time.monotonic() + 45
+    for road in STANDING + CLEARED:
+        while True:
+            reply = await network.ask(
+                network.random.choice(network.askers), Context(road, 8, "rain")
+            )
+            if reply.notice or road in CLEARED or time.monotonic() > due_s:
+                break
+            await asyncio.sleep(0.3)
+        closed = reply.notice and reply.notice.closed
+        expect("notices: the last word stands", closed is (road in STANDING or None), reply)
+    listed = (await network.boxes[0].client.notices()).notices
+    roads = [one.segment for one in listed if one.segment not in NOTICED]
+    expect("notices: all in force are listed", roads == STANDING, roads)
+
+
+ALL = {ordeal.__name__: ordeal for ordeal in (leave_notices, count_notices)}

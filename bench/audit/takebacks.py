@@ -7,15 +7,15 @@ import time
 from contextlib import suppress
 from datetime import timedelta
 from itertools import chain, product
-from signal import SIGKILL
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from msgspec.structs import replace
 
 from bench.audit.city import Device
 from bench.audit.fleet import Fleet
-from bench.audit.network import CONTEXTS, ROADS, Network
+from bench.audit.network import CONTEXTS, ROADS, SEEDS, Network
 from bench.audit.ordeals import back_up, come_back
-from bench.audit.record import NEWS_S, Ban, Context, Survey
+from bench.audit.record import NEWS_S, Ban, Context, Spell, Survey
 from hivewise import Area
 
 CONTROLS = "erase", "private", "suspend", "unshare"
@@ -162,6 +162,41 @@ async def withdrawals_in_a_cut(network: Network) -> None:
     await asyncio.gather(*(come_back(network, box, "own", 1) for box in boxes[1::2]), cut)
 
 
+async def behind_a_busy_box(network: Network) -> None:
+    """A new expert starts, and reaches one box alone, which is short of processor time.
+
+    Each spell is longer than the last, since the first label would hide a later lack of one.
+    """
+
+    async def starve(box: Device, seconds: float) -> None:
+        end_s = time.monotonic() + seconds
+        while time.monotonic() < end_s:
+            for number, wait_s in (SIGSTOP, 0.25), (SIGCONT, 0.005):
+                box.process.send_signal(number)
+                await asyncio.sleep(wait_s)
+
+    async def start_and_lead(phone: Device) -> None:
+        await asyncio.to_thread(phone.launch)
+        await asyncio.sleep(2)
+        network.record.spells[phone.name].append(Spell(time.monotonic()))
+        network.record.starts_s.setdefault(phone.name, []).append(time.monotonic() - 2)
+        phone.spread = 0.02
+        for context in network.random.sample(sorted(set(CONTEXTS) - phone.contexts), 5):
+            await phone.learn(context, 60, 60)
+
+    for seconds, phone in zip((4, 7, 10, 20), take(network, 4), strict=True):
+        box = network.random.choice(network.boxes[:SEEDS])
+        async with network.locking([phone]):
+            phone.process.kill()
+            phone.asleep = SIGKILL
+            lost = [(phone.name, other.name) for other in network.boxes if other is not box]
+            await asyncio.gather(
+                network.block(lost, seconds + 12), starve(box, seconds), start_and_lead(phone)
+            )
+            await network.expect_receipt(phone)
+            phone.sleep(SIGKILL)
+
+
 async def changed_road(network: Network) -> None:
     """A sure sleeper knows a road as it was weeks ago. Three riders have since found it slower."""
 
@@ -254,6 +289,6 @@ ALL = {
     ordeal.__name__: ordeal
     for ordeal in (
         *(withdrawals, revocations, offline_withdrawals, withdrawals_in_a_cut),
-        *(changed_road, deposits_off, read_disks),
+        *(behind_a_busy_box, changed_road, deposits_off, read_disks),
     )
 }
