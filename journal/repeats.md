@@ -11,7 +11,7 @@ A keeper also had two caches, of verdicts and of [ready replies](ready-replies.m
 
 - **A repeat goes out in the entry's name,** and `repeated_from` names its keeper. An asker lets only the keeper that gave an answer say that it has fallen.
   With the entry's name alone, a second keeper's word would pass for the first's. With the keeper's alone, a repeat could undo a later answer.
-  Phones of 0.8.0 ignore the field, so they have the first hole, as they did with copies.
+  Phones of 0.8.0 ignore the field, so they are given no repeats.
 - **The entry judges witnesses by its own past.** The keeper vouched only if the entry had been with it. This is argued, and `spec/` checks only the two time limits.
 - **An entry that started in the last 190 s repeats nothing labelled.** Only a hub that has run since an erase may still show what it erased.
 - **When a keeper's reply names another device than the repeat did,** the entry drops that device's other repeats in the zone. Without that, an erase took the full 3 s while keepers were full.

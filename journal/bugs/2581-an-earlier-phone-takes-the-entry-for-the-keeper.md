@@ -1,6 +1,6 @@
 # 2581. A phone of 0.8.0 takes an entry's repeats for one keeper's word
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** a second reader of the repeats at entries
 
@@ -9,6 +9,6 @@ The story blanks that field. It was not played with a real phone of 0.8.0, whose
 
 **Cause.** An asker labels an answer that is worse than one it has just had, unless the same keeper gives both. A repeat goes out in the entry's name, and 0.8.0 knows of no other. [Copies had that hole too](../repeats.md), but only under overload.
 
-**Fix.** None. An entry could repeat only to askers that say that they read the field.
+**Fix.** Phones are now of level 2, and an entry repeats nothing to one of level 1. So such a phone loads the keepers as it did under 0.8.0.
 
-**Test.** Expected to fail in `tests/known/test_repeats.py`.
+**Test.** `tests/deposits/test_repeated_labels.py`

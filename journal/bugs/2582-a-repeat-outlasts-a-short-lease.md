@@ -1,6 +1,6 @@
 # 2582. A labelled repeat can outlast a short lease
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** a second reader of the repeats at entries
 
@@ -8,6 +8,6 @@
 
 **Cause.** A keeper stops a twentieth of the lease early, and an entry may repeat its reply for 3 s. That is longer if the lease is under a minute.
 
-**Fix.** None. A deposit's repeat could end with that twentieth.
+**Fix.** A deposit's repeat ends a twentieth of the keeper's lease after the entry asked. A phone's own lease is not in the reply, so one that is shorter than the boxes' does not shorten it.
 
-**Test.** Expected to fail in `tests/known/test_repeats.py`.
+**Test.** `tests/deposits/test_repeated_labels.py`

@@ -864,7 +864,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2480](2480-volunteers-that-lack-the-hot-road.md) | Volunteers can lack the hot road that they were appointed for | open |
 | [2481](2481-full-entries-at-the-start-of-a-crowd.md) | An entry that begins full refuses questions until its phones have moved | open |
 | [2482](2482-phones-stay-with-the-seeds.md) | Phones that join with the boxes stay with the seeds | partly fixed |
-| [2580](2580-a-repeat-outlasts-the-grace.md) | An entry vouches for a second after its keeper has stopped | open |
-| [2581](2581-an-earlier-phone-takes-the-entry-for-the-keeper.md) | A phone of 0.8.0 takes an entry's repeats for one keeper's word | open |
-| [2582](2582-a-repeat-outlasts-a-short-lease.md) | A labelled repeat can outlast a short lease | open |
+| [2580](2580-a-repeat-outlasts-the-grace.md) | An entry vouches for a second after its keeper has stopped | fixed |
+| [2581](2581-an-earlier-phone-takes-the-entry-for-the-keeper.md) | A phone of 0.8.0 takes an entry's repeats for one keeper's word | fixed |
+| [2582](2582-a-repeat-outlasts-a-short-lease.md) | A labelled repeat can outlast a short lease | fixed |
 | [2583](2583-a-busy-box-among-many.md) | Among over 100 boxes, an expert's only box is too busy for its call | open |

@@ -23,7 +23,8 @@ from hivewise.model.now import Now
 from hivewise.routing.greetings import Count, Dialable, Milliseconds, Range, Salt, Thousandths, Zone
 from hivewise.routing.interface import Answer, Step, Timed
 
-LEVEL: Final = 1
+LEVEL: Final = 2
+"""From 2 on, an asker reads `Reply.repeated_from`."""
 
 Seat: TypeAlias = Annotated[int, Meta(ge=0, lt=1 << 20)]
 Reading: TypeAlias = Annotated[int, Meta(ge=-(1 << 50), le=1 << 50)]

@@ -5,6 +5,7 @@
 | records, revocations, the date,   | a generation ends it            | `may_repeat` ends it       |
 | the calendar and the edition      |                                 |                            |
 | the asker's witnesses             | the label is judged anew        | the same, by its own past  |
+| word that the keeper must label   | the same                        | the same, as it hears too  |
 | the hub's own model               | it is compared with the `Basis` | the same                   |
 | live experts                      | the same                        | their lease ends it        |
 
@@ -28,6 +29,7 @@ from hivewise.routing.hub.answer.query import Judged, Query, kind_of
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Passed
 from hivewise.routing.hub.placement.next_hop import Ways
+from hivewise.routing.hub.replica.changes import SERVED_SHARE
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.hub.storage.cached_reply import Basis, Cached, CachedReplies, Key
 from hivewise.routing.hub.storage.table import Table
@@ -47,6 +49,8 @@ _OWN_A_REPEAT: Final = 16
 """An entry repeats one context for each so many that it keeps. So repeats add little to its share
 of the city's offers, which is capped among enough hubs. The cap leaves its largest zone aside."""
 _MOST_REPEATS: Final = 20_000
+_LEAST_LEVEL: Final = 2
+"""An earlier phone would take an entry's repeats of several keepers for one keeper's word."""
 _FULL: Final = 95
 """Once a zone's keepers all have this load, a labelled repeat is better than asking them."""
 _UNSURE: Final = frozenset({"catching_up", "expert_lost"})
@@ -110,6 +114,8 @@ class Cache:
         cached.asked_at, cached.query_id, cached.keeper = asked_at, query.app_id, reply.keeper
         cached.node, cached.is_sure = node, reply.reason not in _UNSURE
         cached.is_timeless = reply.now is None and not _is_live(reply)
+        if reply.deposited:  # its age is the whole lease, of which a keeper leaves the end unused
+            cached.lapses_at = asked_at + (1 - SERVED_SHARE) * reply.age_ms / 1000
 
     def sweep(self) -> None:
         """Withdrawn figures must leave an entry's memory, whether or not anybody asks."""
@@ -132,10 +138,12 @@ class Cache:
 
     # Repeating
 
-    def of_zone(self, zone: int, table: Table | None, relays: list[int]) -> CachedReplies | None:
+    def of_zone(
+        self, zone: int, table: Table | None, relays: list[int], level: int
+    ) -> CachedReplies | None:
         """Those that a request may have, which has come through these hubs."""
         if table is None:
-            return None if relays else self._passed_back.get(zone)
+            return None if relays or level < _LEAST_LEVEL else self._passed_back.get(zone)
         table.go_by(self._host.calendar())
         table.serve_by(self._host.city)
         return table.replies if table.standing.is_whole(self._agenda.now) else None
@@ -147,7 +155,8 @@ class Cache:
 
     def last_resort(self, query: Query) -> bytes | None:
         """For a question that no keeper will take."""
-        replies = None if query.known else self.of_zone(query.zone, None, query.relays)
+        level = query.question.level
+        replies = None if query.known else self.of_zone(query.zone, None, query.relays, level)
         return self.repeat(replies, query.key, query.zone, False, query.app_id, True)
 
     def repeat(
@@ -192,7 +201,10 @@ class Cache:
         self, cached: Cached, zone: int, vouches: bool, app_id: int, is_last_resort: bool
     ) -> bytes | None:
         now, body = self._agenda.now, cached.body
+        if now >= cached.lapses_at:
+            return None
         is_late = not may_repeat(cached.asked_at, False, now)
+        vouches = vouches and not self._members.is_told_to_label(cached.keeper, zone)
         if is_late or not (vouches and cached.is_sure):  # a keeper might do without the label
             if not may_repeat(cached.asked_at, True, now):
                 return None

@@ -170,7 +170,7 @@ class Serving:
         """Returns the legs that are left."""
         common, cache, left = taken.common, self._cache, list[PlacedLeg]()
         is_usual = not (taken.known or common.explain) and self._agenda.now < taken.deadline
-        replies = cache.of_zone(zone, table, taken.relays) if is_usual else None
+        replies = cache.of_zone(zone, table, taken.relays, common.level) if is_usual else None
         vouches = bool(replies) and cache.vouches(table, taken.relays, common.witnesses)
         is_ours, app_id = common.register == self._register, common.id ^ common.salt
         for leg in legs:

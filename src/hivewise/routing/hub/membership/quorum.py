@@ -7,6 +7,7 @@ from typing import Final
 from hivewise.routing.apart import STRANDED_S, Doorway, Harbour
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.presence import Presence
+from hivewise.routing.hub.membership.remarks import zone_marks
 from hivewise.routing.params import EPOCH_S, GRACE_S, PRESENT_S, ROSTER_HUBS
 from hivewise.routing.rule import Hearing, has_a_third, is_a_quorum
 
@@ -28,6 +29,8 @@ class Listening:
         self._shut_since = self._shut_at = self._awaited_until = -inf
         self._called_since = now
         self._awaited = 0
+        self._owed = self._behind = self._behind_in = 0
+        """What the latest epochs say of all keepers, and the marks of their backlogs' zones."""
         self.most_at = now
         """When it last heard two thirds, whatever their lists. Without that it searches for the
         missing hubs, so a new hub is given a moment."""
@@ -51,11 +54,15 @@ class Listening:
         passed_over = presence.late_passed_over
         self.hearing.heard_late(presence.late_hubs & ~present, now)
         presence.late_hubs = presence.late_passed_over = 0
+        self._owed = self._behind = self._behind_in = 0
         for epoch in presence.since(now - PRESENT_S):
-            self.shut |= bool(epoch.owed >> self._seat & 1)
+            self._owed |= epoch.owed
+            self._behind |= epoch.behind
+            self._behind_in |= epoch.zones
             passed_over |= epoch.passed_over
             if epoch.newest_list > seating.number:
                 third_at = most_at = -inf
+        self.shut |= bool(self._owed >> self._seat & 1)
         if passed_over >> self._seat & 1:
             self.hearing.was_passed_over(now)
         listened_at = most_at
@@ -68,6 +75,13 @@ class Listening:
         self.hearing.listen(listened_at)
         is_alone = present == 1 << self._directory.own.seat
         self.harbour.see(now, now <= self.hearing.most_at + PRESENT_S, is_alone)
+
+    def is_told_to_label(self, keeper: str, zone: int) -> bool:
+        """Such word may take all that is left of the grace, but it reaches every hub in time."""
+        seat = self._directory.seating.seat_of.get(keeper, self._seat)
+        if self._behind >> seat & 1 and not zone_marks(zone) & ~self._behind_in:
+            return True
+        return bool(self._owed >> seat & 1)
 
     def _follow_backlogs(self, now: float, present: int) -> None:
         """One that has come hides nothing. But its entry must stay, to say so if it has not."""

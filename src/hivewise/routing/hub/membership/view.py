@@ -67,6 +67,9 @@ class Membership:
         """By which zones are placed. It is slower than `present` to give a hub up."""
         return self._mesh.ring
 
+    def is_told_to_label(self, keeper: str, zone: int) -> bool:
+        return self._mesh.listening.is_told_to_label(keeper, zone)
+
     def is_present(self, seat: int) -> bool:
         return seat >= 0 and bool(self._mesh.present >> seat & 1)
 

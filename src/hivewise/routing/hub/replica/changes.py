@@ -22,7 +22,7 @@ from hivewise.routing.messages import Record
 from hivewise.routing.records import is_notice
 from hivewise.routing.saved import Packed
 
-_SERVED_SHARE: Final = 0.95
+SERVED_SHARE: Final = 0.95
 """Of its own lease, for which it serves a longer deposit. The rest is for the time on the way."""
 _SPREAD_S: Final = 3.0
 """A revocation has reached every hub by then."""
@@ -137,7 +137,7 @@ class Filing:
         lasts_s = left_s - after_s
         if lease_s is None:
             lease_s = self._lease_of(lasts_s)
-            serve_s = lasts_s if lasts_s <= own_s else _SERVED_SHARE * own_s
+            serve_s = lasts_s if lasts_s <= own_s else SERVED_SHARE * own_s
         else:
             if doubt_s:  # a record that seems to last too long shows that the clock is behind
                 needless_s = self._disk.clock.needless_s(doubt_s)

@@ -36,6 +36,8 @@ class Cached:
         """The reply has no id, load or path. `kind` is what it is counted as."""
         self.asked_at, self.query_id, self.keeper = inf, 0, ""
         """At an entry: when it asked, for which of an app's questions, and whom."""
+        self.lapses_at = inf
+        """When the lease of a deposit in it may end."""
         self.node = ""
         """Whose answer it is."""
         self.is_sure = self.is_timeless = True
