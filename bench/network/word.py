@@ -138,7 +138,7 @@ def watch(story: Story, sides: list[list[str]], seconds: float) -> Seen:
                     if (name, epoch.number) in seen or age_s > story.now - began_at:
                         break
                     worst_s = max(worst_s, age_s)
-                    if not everyone & ~hubs:
+                    if not everyone & meshes[name].presence.scope & ~hubs:
                         seen.add((name, epoch.number))
                         full_s.append(age_s)
     story.network.on_send = None

@@ -84,6 +84,8 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
     """
     settled: int = 0
     """A list that boxes have reported as settled. See `Succession` in routing/rule.py."""
+    cell_size: int = 512
+    """A longer list is divided into cells of at least half as many. Only the lab changes it."""
 
     @property
     def oldest_held(self) -> int:

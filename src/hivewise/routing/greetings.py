@@ -133,6 +133,28 @@ class Epoch(Part, frozen=True):
     marks: Marks | None = None
 
 
+Depth: TypeAlias = Annotated[int, Meta(ge=0, le=12)]
+
+
+class Rumour(Part, frozen=True):
+    """Who was present in one cell. It may be stale, and only steers."""
+
+    cell: Count
+    epoch: Count
+    hubs: Seats
+
+
+class Beyond(Part, frozen=True):
+    """What a heartbeat adds among several cells. Each set has a bit for each seat that it could
+    have, and so have the epochs' hubs.
+    """
+
+    depth: Depth
+    beacons: Annotated[list[Some], Meta(max_length=MAX_EPOCHS)]
+    """For each epoch, those in which it differs from the next older one."""
+    rumours: list[Rumour] = []
+
+
 PLEA_ZONES: Final = 80
 """So many fit in a packet beside a ticket. A phone with more names them in turns."""
 
@@ -222,6 +244,7 @@ class Heartbeat(Message, tag=15):
     """A checksum of the sender's. A hub fetches these and the list, and is not told of them."""
     asks: bool = False
     """Whether the sender wants a heartbeat in return."""
+    beyond: Beyond | None = None
 
 
 class Sync(Message, tag=17):

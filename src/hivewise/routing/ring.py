@@ -4,11 +4,14 @@ Zones and hubs lie on one ring. A zone falls to the nearest listed hubs, present
 moves nothing. They are of different sectors where that can be done nearby. Among few hubs the city
 is wound round the ring several times, so that no hub keeps all of a busy district.
 
+A long list halves the ring into *cells*, as often as its *depth* says. A zone's keepers are all of
+one cell. Every so many seats is a *beacon*, so that the beacons are about as many as one cell.
+
 A set of hubs is an integer with a bit for each *seat*. The first seats are for volunteers.
 """
 
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from itertools import islice
 from math import inf
@@ -58,6 +61,52 @@ def place_of(seat: int) -> int:
     So boxes that were enrolled together, and may fail together, are not fellow keepers.
     """
     return (seat - FIRST_LISTED if seat >= FIRST_LISTED else seat) * _GOLDEN % LINE
+
+
+def cell_of(seat: int, depth: int) -> int:
+    return place_of(seat) * (1 << depth) // LINE
+
+
+@lru_cache(maxsize=16)
+def cell_seats(depth: int) -> list[list[int]]:
+    """All the seats that each cell could have, whatever the list."""
+    cells: list[list[int]] = [[] for _ in range(1 << depth)]
+    for seat in range(FIRST_LISTED, SEATS):
+        cells[cell_of(seat, depth)].append(seat)
+    return cells
+
+
+def as_hubs(seats: Iterable[int]) -> int:
+    bits = bytearray(SEATS // 8)
+    for seat in seats:
+        bits[seat >> 3] |= 1 << (seat & 7)
+    return int.from_bytes(bits, "little")
+
+
+@lru_cache(maxsize=16)
+def cells_at(depth: int) -> list[int]:
+    return [as_hubs(seats) for seats in cell_seats(depth)] if depth else [-1]
+
+
+@lru_cache(maxsize=16)
+def beacon_seats(depth: int) -> list[int]:
+    """Boxes that were enrolled together may fail together, and each such run has its share."""
+    return list(range(FIRST_LISTED, SEATS, 1 << depth))
+
+
+@lru_cache(maxsize=16)
+def beacons_at(depth: int) -> int:
+    return as_hubs(beacon_seats(depth)) if depth else -1
+
+
+@lru_cache(maxsize=256)
+def depth_of(members: int, size: int) -> int:
+    depth = 0
+    while members.bit_count() > size << depth:
+        if any(2 * (cell & members).bit_count() < size for cell in cells_at(depth + 1)):
+            break
+        depth += 1
+    return depth
 
 
 def _shuffled(turn: int, seat: int) -> int:
@@ -126,6 +175,10 @@ class Seating:
         self._hubs = hubs
         self.lists = self.lists_since(self.oldest)
         self._wide_from = hubs.contents.wide_from
+        self.depth = self.depth_by(self.listed)
+        self.span = min([self.depth, *map(self.depth_by, self.lists)])
+        """The least depth of any list in use. Heartbeats span the cells of that."""
+        self.beacons = self.listed & beacons_at(self.depth)
         self.keepers_a_zone = keepers_among(self.count, self._is_wide(self.number))
         self.wound = wound_share(self.count) if self._is_wide(self.number) else 0.0
         self.turns = _TURNS if self.wound > 0.5 else 1
@@ -145,13 +198,48 @@ class Seating:
         """For drawing rosters."""
         self.places = [place_of(seat) for seat in self.order]
         turns = range(NEIGHBOURS // 2 if self.count > ALL_LINKED else 0)
-        self._shuffles = [sorted([_shuffled(turn, seat) for seat in self.names]) for turn in turns]
+        self._shuffles = [self._circles(turn) for turn in turns]
         """The hubs round several circles. A hub's neighbours are next to it on each, so word
         spreads as in a random graph, and a new box changes few links."""
         self._formers: dict[int, list[Former]] = {}
         for one in hubs.contents.formers:
             self._formers.setdefault(one.seat + FIRST_LISTED, []).append(one)
         self._circle = sorted({*self.holders, *self._formers}, key=place_of)
+
+    def _circles(self, turn: int) -> list[list[int]]:
+        """Most stay within a cell. One spans two cells, and one the city."""
+        depth = 0 if turn == 0 else max(self.span - 1, 0) if turn == 1 else self.span
+        circles: list[list[int]] = [[] for _ in range(1 << depth)]
+        for seat in self.names:
+            circles[cell_of(seat, depth)].append(_shuffled(turn, seat))
+        return [sorted(circle) for circle in circles]
+
+    def depth_by(self, members: int) -> int:
+        return depth_of(members, self._hubs.contents.cell_size) if self._wide_from else 0
+
+    def depth_at(self, number: int) -> int:
+        lists = self.lists_since(number)
+        return self.depth_by(lists[-1]) if lists else 0
+
+    def cell_at(self, spot: int, members: int) -> int:
+        """The members of that list whose cell has this place on the ring."""
+        depth = self.depth_by(members)
+        return members & cells_at(depth)[spot * (1 << depth) // LINE] if depth else members
+
+    def share_a_cell(self, seat: int, other: int) -> bool:
+        is_listed = min(seat, other) >= FIRST_LISTED
+        return not is_listed or cell_of(seat, self.depth) == cell_of(other, self.depth)
+
+    def around(self, seat: int, lists: list[int]) -> list[int]:
+        """By each of these lists, the members of each cell that overlaps that hub's present one."""
+        found = list[int]()
+        for members in lists:
+            depth = self.depth_by(members)
+            shared = min(depth, self.depth)
+            first = cell_of(seat, shared) << depth - shared
+            cells = cells_at(depth)[first : first + (1 << depth - shared)]
+            found += [members & cell for cell in cells]
+        return found
 
     def _is_wide(self, number: int) -> bool:
         return 0 < self._wide_from <= number
@@ -176,13 +264,17 @@ class Seating:
         circle = self._circle
         after = bisect_left(circle, place, key=place_of)
         before = after - 1
+        left_over = len(circle) if members < 0 else members.bit_count()
         for _ in circle:
+            if not left_over:
+                return
             left, right = circle[before % len(circle)], circle[after % len(circle)]
             if (place - place_of(left)) % LINE <= (place_of(right) - place) % LINE:
                 seat, before = left, before - 1
             else:
                 seat, after = right, after + 1
             if members >> seat & 1:
+                left_over -= 1
                 yield seat
 
     def keepers(self, place: int, members: int, number: int | None = None) -> list[int]:
@@ -196,6 +288,8 @@ class Seating:
         """The same for a place on the ring."""
         hubs, ranked, sectors = members.bit_count(), [], list[str]()
         count = keepers_among(hubs, self._is_wide(self.number if number is None else number))
+        if self._is_wide(self.number if number is None else number):
+            members = self.cell_at(spot, members)
         for rank, seat in enumerate(islice(self.nearest(spot, members), candidates_among(hubs))):
             sector = self.sector_of[seat] if number is None else self.sector_at(seat, number)
             ranked.append((sectors.count(sector) if sector else 0, rank, seat))
@@ -217,7 +311,8 @@ class Seating:
         if seat < FIRST_LISTED:
             return VOLUNTEERS & ~(1 << seat)
         hubs = 0
-        for turn, circle in enumerate(self._shuffles):
+        for turn, circles in enumerate(self._shuffles):
+            circle = circles[cell_of(seat, len(circles).bit_length() - 1)]
             here = bisect_left(circle, _shuffled(turn, seat))
             after = here + (circle[here % len(circle)] % SEATS == seat)
             hubs |= 1 << circle[here - 1] % SEATS | 1 << circle[after % len(circle)] % SEATS

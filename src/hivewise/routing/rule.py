@@ -24,6 +24,9 @@ relied on. An asker that was in touch with two thirds of the hubs needs no witne
 **An erase** is a change like any other. A keeper cannot hear of one after its table's *watermark*,
 so it serves sleepers only for `SERVE_S` after that, and never on the word of its disk alone.
 
+**Among several cells,** all of that is counted within a hub's own. The city has thirds too, counted
+on its beacons. Those say that phones can find this side, and that an asker was on it.
+
 `spec/` runs this module through every order of faults. journal/receipts.md has the reasons.
 """
 
@@ -31,7 +34,7 @@ from math import inf
 from typing import Final
 
 from hivewise.routing.params import ACTIVE_S, EPOCH_S, GRACE_S, LAST_RESORT_S, PRESENT_S, TRUST_S
-from hivewise.routing.ring import Seating, seats_in
+from hivewise.routing.ring import Seating, beacons_at, seats_in
 
 WORD_S: Final = 3 * EPOCH_S
 """The longest that word takes to reach every hub in contact. The next four periods rest on it."""
@@ -56,6 +59,10 @@ the stall, but an offer has then had the time for a search on one side of it."""
 LATE_S: Final = 0.6
 """A check-in that is answered so late ends a *silence*. The silences of one grace add up to a gap,
 since an expert beside the asker may have missed the moments between them."""
+BEACON_S: Final = 4 * EPOCH_S
+"""A beacon's word counts for so long. Longer hides a beacon that goes from side to side."""
+TOLD_S: Final = EPOCH_S
+"""For how long a hub in another cell is judged by the beacons that it has told of."""
 
 
 # A set of hubs is an integer with a bit for each seat. `lists` has the members of every list that
@@ -95,8 +102,11 @@ class Succession:
     with it, which shows that no later list is settled.
     """
 
-    def __init__(self) -> None:
-        self.settled = 0
+    def __init__(self, seat: int = 0) -> None:
+        self.seat, self.settled = seat, 0
+        """A list is settled cell by cell."""
+        self.whole_lists = list[int]()
+        """All the members of each list on whose cells it counts, the newest first."""
         self.outlived = 0
         """The oldest list that phones used when this side last had a quorum."""
         self._left: dict[int, int] = {}
@@ -106,13 +116,22 @@ class Succession:
 
     def _follow(self, seating: Seating) -> None:
         if seating is not self._seating:
-            lists = seating.lists_since(self.settled)
-            bare = seating.lists_since(self.settled, until=seating.oldest)
-            self._seating, self._lists = seating, list({*lists[:1], *bare, *lists[-1:]})
+            settled = self._settled_throughout(seating)
+            lists = seating.lists_since(settled)
+            bare = seating.lists_since(settled, until=seating.oldest)
+            counted = list({*lists[:1], *bare, *lists[-1:]})
+            if len({*map(seating.depth_by, lists)}) > 1:  # a cell between may have had a quorum
+                counted = lists
+            self._seating, self._lists = seating, seating.around(self.seat, counted)
             ended = min(seating.oldest, max(seating.known_from, self.outlived))
-            self._held = max(seating.lists_since(ended), lists, key=len)
+            self.whole_lists = max(seating.lists_since(ended), lists, key=len)
+            self._held = seating.around(self.seat, self.whole_lists)
             retired = seating.retired.items()
             self._gone = sum([1 << s for s, number in retired if self._left.get(s, 0) >= number])
+
+    def _settled_throughout(self, seating: Seating) -> int:
+        """After two cells are rejoined, what was settled in one says nothing of the other."""
+        return self.settled if seating.depth_at(self.settled) <= seating.depth else 0
 
     def held(self, seating: Seating) -> list[int]:
         """The lists of a quorum. One that phones have left counts until the next is settled."""
@@ -126,7 +145,8 @@ class Succession:
 
     def is_held_up_by(self, hubs: int, seating: Seating) -> bool:
         """Whether no later list can be settled without these hubs, nor yet with them."""
-        last = seating.lists_since(self.settled)[-1:]
+        settled = self._settled_throughout(seating)
+        last = seating.around(self.seat, seating.lists_since(settled)[-1:])
         are_enough = has_two_thirds(hubs | ~seating.listed, last)
         return has_a_third(hubs & seating.listed, last) and not are_enough
 
@@ -166,6 +186,51 @@ class Spell:
         return now <= self.heard_at + PRESENT_S
 
 
+class Horizon:
+    """A hub's contact with the city's beacons, by any chain of hubs."""
+
+    def __init__(self, now: float, broken_at: float, heard: int) -> None:
+        """At a first split, `heard` has the hubs that it has been with throughout."""
+        self.most_at, self.broken_at, self._seen_at = -inf, broken_at, now
+        self.heard, self.beacons, self.mask = heard, 0, 0
+        """The last has the beacons that it has heard with no gap that still matters."""
+        self.scope = -1
+        """The hubs that it hears one by one."""
+        self._back_at: dict[int, float] = {}
+        self._told_at: dict[int, float] = {}
+
+    def see(
+        self, now: float, born_at: float, epochs: list[tuple[float, int]], seating: Seating,
+        whole_lists: list[int],
+    ) -> None:  # fmt: skip
+        """Each epoch has its start and the beacons heard in it, the newest first."""
+        heard, lists = 0, [one & beacons_at(seating.depth_by(one)) for one in whole_lists]
+        for at, beacons in epochs:
+            if now < at + BEACON_S and beacons & ~heard:
+                heard |= beacons
+                if at > self.most_at and has_two_thirds(heard, lists):
+                    self.most_at = at
+        was_paused = now > self._seen_at + BEACON_S
+        if was_paused or not has_a_third(heard, lists):
+            self.broken_at = now
+        heard &= seating.beacons
+        self._back_at.update(dict.fromkeys(seats_in(heard & ~(self.heard * (not was_paused))), now))
+        self._back_at = {s: at for s, at in self._back_at.items() if _matters(at, born_at, now)}
+        self.mask = heard & ~sum([1 << seat for seat in self._back_at])
+        self.heard, self.beacons, self._seen_at = heard, seating.beacons, now
+        self._told_at = {seat: at for seat, at in self._told_at.items() if now < at + TOLD_S}
+
+    def hear_mask(self, seat: int, mask: int, at: float) -> None:
+        """One shared beacon is not enough, since one box may go from side to side unnoticed."""
+        if 10 * (mask & self.mask).bit_count() > self.beacons.bit_count():
+            self._told_at[seat] = at
+        else:
+            self._told_at.pop(seat, None)
+
+    def has_been_with(self, seat: int, now: float) -> bool:
+        return now < self._told_at.get(seat, -inf) + TOLD_S
+
+
 class Hearing:
     """A hub's contact with the others, by any chain of hubs."""
 
@@ -187,6 +252,8 @@ class Hearing:
         """Whether it is a quorum alone, so that no receipt is given while it stalls."""
         self._held_up_at = self.stalled_at = self._excused_until = -inf
         self.present, self.lists = 0, Succession()
+        self.horizon: Horizon | None = None
+        """Set while any list that counts has several cells."""
         self._passed: dict[int, tuple[float, float]] = {}
         """For each keeper that this hub has lately passed over, from when to when."""
         self._listened_at = -inf
@@ -261,11 +328,15 @@ class Hearing:
     def is_steady(self, now: float) -> bool:
         began_at = -inf if self._is_excused(self.spell.began_at) else self.spell.began_at
         mended_at = max(began_at, self._shut_at)
+        if self.horizon is not None:
+            mended_at = max(mended_at, self.horizon.broken_at)
         born_at = self.born_at if self.is_calm else -inf
         return self.spell.lasts(now) and not _matters(mended_at, born_at, now)
 
     def was_with(self, seat: int, since: float, until: float, now: float) -> bool:
         """Whether that hub was on this side between those times, as far as they still matter."""
+        if self.horizon is not None and seat >= 0 and not self.horizon.scope >> seat & 1:
+            return self.horizon.has_been_with(seat, now)
         stayed = False
         for back_at, lost_at in self._stays.get(seat, ()):
             came = back_at <= since or not _matters(back_at, self.born_at, now)
@@ -299,6 +370,12 @@ class Hearing:
     def has_most(self, now: float) -> bool:
         return now <= self.most_at + WORD_S
 
+    def with_city_at(self, now: float) -> float | None:
+        """When it heard two thirds of the whole city, if that was lately."""
+        if self.horizon is None:
+            return self.most_at if now <= self.most_at + PRESENT_S else None
+        return self.horizon.most_at if now < self.horizon.most_at + BEACON_S else None
+
     def has_listened(self, now: float) -> bool:
         return self.has_most(now) and now >= self._most_since + LISTEN_S
 
@@ -324,11 +401,12 @@ class Standing:
 
     __slots__ = (
         "_blanks", "_disks", "_disks_since", "_formers", "_lease_s", "_whole_in", "awaits_until",
-        "kept_at", "missed_at", "sound", "sound_until",
+        "is_aside", "kept_at", "missed_at", "sound", "sound_until",
     )  # fmt: skip
 
     def __init__(self, now: float, sound: bool) -> None:
-        self.kept_at = now
+        self.kept_at, self.is_aside = now, False
+        """A stand-in among several cells is never whole, since other cells cannot mark it."""
         self.missed_at = -inf
         """When some entry last dropped this zone's records."""
         self.awaits_until = -inf
@@ -353,7 +431,7 @@ class Standing:
         return self._whole_in.heard_at
 
     def is_whole(self, now: float) -> bool:
-        return self._whole_in.lasts(now)
+        return self._whole_in.lasts(now) and not self.is_aside
 
     def merged(
         self, hearing: Hearing, asked_at: float, watermark: float, disk: int, keepers: int
@@ -441,6 +519,8 @@ class Standing:
         return since
 
     def make_whole(self, hearing: Hearing) -> None:
+        if self.is_aside:
+            return
         self._whole_in, self.sound = hearing.spell, True
         self._blanks, self._formers = {}, {}
 

@@ -1,5 +1,6 @@
 """The simulator's authority. It issues lists of hubs, and skips the signatures."""
 
+import os
 from collections.abc import Iterable
 from typing import Final
 
@@ -15,7 +16,7 @@ class Authority:
     """Nodes share its `HubList` objects, or thousands of boxes would each hold a copy."""
 
     def __init__(self) -> None:
-        self.current = NO_HUBS
+        self.current, self.cell_size = NO_HUBS, int(os.environ.get("HIVEWISE_CELL_SIZE", 512))
         self.sectors: dict[str, str] = {}
         """For the boxes that have one, from the next list on."""
         self._issued: dict[bytes, HubList] = {}
@@ -31,7 +32,7 @@ class Authority:
     def found(self, names: Iterable[str]) -> None:
         """Issue a list that has no past."""
         number = self.current.number + 1
-        self._issue(Contents(oldest=number).adding(names, number))
+        self._issue(Contents(oldest=number, cell_size=self.cell_size).adding(names, number))
 
     def add(self, name: str) -> None:
         self._issue(self.current.contents.adding([name], self.current.number + 1))

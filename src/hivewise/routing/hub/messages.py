@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from hivewise.model.citymap import ZONES
 from hivewise.model.context import Context
-from hivewise.routing.greetings import PLEA_ZONES, Count, Dialable, Milliseconds, Seat, Zone
+from hivewise.routing.greetings import PLEA_ZONES, Count, Depth, Dialable, Milliseconds, Seat, Zone
 from hivewise.routing.interface import Answer, Timed
 from hivewise.routing.messages import (
     Account,
@@ -68,6 +68,13 @@ class Unheard(Message, tag=109):
     """A phone's plea, from a hub that hears no other and so has no epoch to put it in."""
 
     zones: Annotated[list[Zone], Meta(max_length=PLEA_ZONES)]
+
+
+class Mask(Message, tag=123):
+    """Ahead of whatever goes to another cell: the beacons that the sender has heard throughout."""
+
+    depth: Depth
+    beacons: bytes
 
 
 class Passed(Request, tag=97):
@@ -172,6 +179,8 @@ class Pull(Message, tag=101):
     digests: list[tuple[Zone, Count, bytes]] = []
     """Of its tables from that zone to before `until`, in order, each after its origin's time."""
     origins_version: Count = 0
+    depth: Depth = 0
+    """Of the list that `succession` calls settled."""
 
 
 class Changes(Message, tag=102):
@@ -209,6 +218,7 @@ class Changes(Message, tag=102):
     origins_version: Count = 0
     position: tuple[Count, Count] = (COMPARED, 0)
     """For the next pull."""
+    depth: Depth = 0
 
 
 class Fetch(Message, tag=103):
@@ -347,4 +357,4 @@ class Annals(Message):
     """The rest of `succession`. Release 0.8.0 wrote none, and went by the calendar."""
 
 
-ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, TooSlow, Unheard, Passed, Carried, Post
+ON_LINKS: Final[tuple[type[Message], ...]] = Speaks, TooSlow, Unheard, Mask, Passed, Carried, Post

@@ -52,7 +52,7 @@ from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.sync import Merging
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.interface import Host
-from hivewise.routing.params import EPOCH_S, GRACE_S, PRESENT_S, ROSTER_HUBS
+from hivewise.routing.params import EPOCH_S, GRACE_S, ROSTER_HUBS
 from hivewise.routing.parts import Parts
 from hivewise.routing.ring import FIRST_LISTED, seating_of, seats_in
 from hivewise.routing.rosters import better_roster, roster_of
@@ -174,6 +174,7 @@ class Hub:
             h.Unheard: partial(from_hub, self._pleading.on_unheard),
             h.Speaks: self._on_speaks,
             h.TooSlow: partial(from_hub, lambda link, word: self.mesh.listening.doubt_all()),
+            h.Mask: partial(from_hub, self.mesh.on_mask),
             h.Passed: partial(from_hub, self._serving.on_passed),
             h.Carried: partial(from_hub, self._live.on_carried),
             h.Post: partial(from_hub, self._ways.on_post),
@@ -192,6 +193,8 @@ class Hub:
         directory = self.mesh.directory
         was_unseated = directory.unseated
         self.mesh.adopt_list()
+        for link in self._parts.links.all.values():
+            self._mask(link)
         if retired_seat(self._parts.host) == self.mesh.seat:
             directory.unseated = was_unseated
         if not directory.unseated:
@@ -212,6 +215,8 @@ class Hub:
 
     def stop(self) -> None:
         cancel(self._timer)
+        for link in self._parts.links.all.values():
+            link.mask = None
         self.copies.stop()
         self.tables.filing.slices.stop()
         self._parts.depositing.on_change = lambda: None
@@ -282,7 +287,7 @@ class Hub:
             link.send(h.Speaks(self._parts.protocol, link.on_demand, account, has_most))
 
     def _has_most(self) -> bool:
-        return self._agenda.now <= self.hearing.most_at + PRESENT_S
+        return self.hearing.with_city_at(self._agenda.now) is not None
 
     def _lone_account(self) -> m.Account | None:
         return self._riders.account() if self.mesh.present == 1 << self.mesh.seat else None
@@ -299,6 +304,12 @@ class Hub:
             self.mesh.greeted(link)
         if link.is_fellow:
             self._far.greeted(link)
+        self._mask(link)
+
+    def _mask(self, link: Neighbour) -> None:
+        seating, member = self.mesh.directory.seating, link.member
+        is_near = member is None or seating.share_a_cell(member.seat, self.mesh.seat)
+        link.mask = None if is_near or not link.is_fellow else self.mesh.mask
 
     def parted(self, link: Neighbour) -> None:
         self._far.parted(link)
@@ -431,6 +442,9 @@ class Hub:
         mesh.load, mesh.phones = load.percent, len(self._riders.zones)
         mesh.owed = self._intake.kept_waiting()
         mesh.behind, mesh.given_up, mesh.zones = self._errands.overdue()
+        for zone, unheard in self._intake.unheard():
+            mesh.behind, mesh.given_up = mesh.behind | unheard, mesh.given_up | unheard
+            mesh.zones |= zone_marks(zone)
         pleaded, keepers = self._pleading.overdue()
         if self._hidden is None or pleaded is None:
             mesh.owed = self._members.everyone
@@ -497,8 +511,7 @@ class Hub:
             self._errands.admit(self._parts.depositing.batch(records), None)
 
     def _on_receipts(self, receipts: list[m.Receipt]) -> None:
-        with_most = self._agenda.now <= self.hearing.most_at + PRESENT_S
-        self._parts.depositing.on_receipts(receipts, with_most)
+        self._parts.depositing.on_receipts(receipts, self._has_most())
 
     def _remember(self) -> None:
         age = self.mesh.age

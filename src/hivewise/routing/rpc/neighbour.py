@@ -1,7 +1,10 @@
 """A link, with what routing has learned of the node at its other end."""
 
+from collections.abc import Callable
 from math import inf
 from typing import Final
+
+from msgspec import Struct
 
 from hivewise.links.link import Link
 from hivewise.links.shared import Shared
@@ -9,6 +12,7 @@ from hivewise.links.wire import Session
 from hivewise.model.aliases import alias
 from hivewise.routing.greetings import Hello, Member
 
+_MASK_S: Final = 0.02
 _RETEST_S: Final = 2.0
 _JITTER_S: Final = 0.02
 _FORGIVING: Final = 0.7
@@ -23,9 +27,10 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 class Neighbour(Link):
     __slots__ = (
         "alias_key", "answered_at", "answers_since", "awaited_at", "beat_at", "burst_at", "calls",
-        "compared", "far_seat", "fault", "flowed_at", "flowed_for", "foreign", "hello", "late",
-        "linked", "load", "load_at", "member", "on_demand", "phones", "retest_at", "revoked_at",
-        "same_protocol", "seat", "settled", "spares", "steady", "usual_rtt_s",
+        "compared", "depth", "far_seat", "fault", "flowed_at", "flowed_for", "foreign", "hello",
+        "late", "linked", "load", "load_at", "mask", "masked_at", "member", "on_demand", "phones",
+        "retest_at", "revoked_at", "same_protocol", "seat", "settled", "spares", "steady",
+        "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -51,7 +56,10 @@ class Neighbour(Link):
         """The hubs to which it says that it has links."""
         self.settled = 0
         """As in its last `CheckIn`."""
-        self.phones = 0
+        self.phones = self.depth = 0
+        self.mask: Callable[[], Struct] | None = None
+        """Set between hubs of different cells."""
+        self.masked_at = -inf
         self.late = False
         """Whether other hubs have lately not heard it either."""
         self.steady, self.spares, self.beat_at = False, False, -inf
@@ -89,6 +97,17 @@ class Neighbour(Link):
     def is_fellow(self) -> bool:
         """Whether both ends are hubs, and can work together."""
         return self.same_protocol and self.member is not None
+
+    def recast(self, body: bytes, sheddable: bool = False) -> None:
+        now = self._endpoint.agenda.now
+        if self.mask is not None and not self.is_beating and now >= self.masked_at + _MASK_S:
+            self.masked_at = now
+            self.cast(self.mask())
+        super().recast(body, sheddable)
+
+    @property
+    def is_beating(self) -> bool:
+        return self.beat_at == self._endpoint.agenda.now
 
     def may_reach(self, seat: int) -> bool:
         linked, byte, bit = self.linked, seat // 8, seat % 8

@@ -187,10 +187,11 @@ class Errands:
         # started, may only seem to be on one, and would make that worse by dialling every keeper.
         is_apart, is_new = not self._hearing.spell.lasts(now), now < self._started_at + PRESENT_S
         is_far &= not is_apart or is_new or members.is_strained
-        zones = [one.record.zone for one in errands if is_far]
+        abroad = {one for one in errands if not self._keepers.is_in_cell(one.record.zone)}
+        zones = [one.record.zone for one in errands if is_far or one in abroad]
         kept = Counter([seat for zone in zones for seat in self._keepers.listed(zone)])
         for one in errands:
-            if one.giver < 0 and is_far:
+            if one.giver < 0 and (is_far or one in abroad):
                 one.giver = self._giver_for(one, kept)
             may_wait = is_far and (is_apart or is_new) and now < one.stuck_since + HELD_S
             one.handed_at, one.held_at, one.is_wanted = now, -inf, True
@@ -206,11 +207,14 @@ class Errands:
     def _giver_for(self, one: Errand, kept: Counter[int]) -> int:
         """-1 if no keeper will do. `kept` has how many of the zones in hand each hub keeps."""
         members, now, listed = self._members, self._agenda.now, self._keepers.listed(one.key[0])
-        if members.seat in listed or one.key in self._intake.pending:
+        is_in_cell = self._keepers.is_in_cell(one.key[0])
+        if members.seat in listed or (is_in_cell and one.key in self._intake.pending):
             return members.seat
         seats = [seat for seat in listed if members.is_present(seat)]
         fresh = [seat for seat in seats if now >= self._shunned_until.get(seat, -inf)]
-        if not members.is_strained:  # or its own slowness may be why they seemed silent
+        if not is_in_cell:  # it could give no receipt itself
+            seats = fresh or (seats if self._hearing.spell.lasts(now) else [])
+        elif not members.is_strained:  # or its own slowness may be why they seemed silent
             seats = fresh if one.moves < _SILENT_GIVERS else []
 
         def merit(seat: int) -> tuple[bool, bool, bool, bool, int]:

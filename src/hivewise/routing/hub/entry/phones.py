@@ -101,7 +101,7 @@ class Riders:
         clock_ms, zones = int((now + self._tables.clock.ahead_s) * 1000), self.zones.get(link, [])
         number, kept = members.seating.number, self._tables.range
         view = View(LEVEL, check_in.stamp, members.seat, in_ms(lease_s), clock_ms, number, kept)
-        view.most_ms = in_ms(now - hearing.most_at) if now <= hearing.most_at + PRESENT_S else None
+        view.most_ms = None if (at := hearing.with_city_at(now)) is None else in_ms(now - at)
         view.settled = hearing.lists.settled
         link.settled, own = check_in.settled, self._errands.own
         own.settled = max(own.settled, link.settled)
@@ -179,6 +179,8 @@ class Riders:
         absent = (members.seating.listed | members.known) & ~members.present
         if not members.seating.count:  # a volunteer has no list, so any box may be missing
             absent |= ((1 << FULL_MESH) - 1 << FIRST_LISTED) & ~members.present
+        # Rumours may be stale, so a phone looks for itself whether such a home is on another side.
+        absent |= sum([1 << seat for seat in set(former) if members.is_afar(seat)])
         if not absent or members.seating.count <= FULL_MESH:
             return list(seats_in(absent))
         known = {*[seat for seat, _ in roster_of(roster).hubs], *former}

@@ -177,6 +177,18 @@ class Intake:
                 seats |= 1 << seat
         return seats
 
+    def unheard(self) -> list[tuple[int, int]]:
+        """Each zone with an overdue record, and the keepers that lack it and that this hub misses.
+        Among several cells those may yet share beacons with it, and would vouch.
+        """
+        found, since = list[tuple[int, int]](), self._agenda.now - OVERDUE_S
+        for one in self.pending.values() if self._hearing.horizon is not None else ():
+            if one.stuck_since < since:
+                seats = [seat for seat in self._keepers.listed(one.key[0]) if one.lacks(seat)]
+                if seats := [seat for seat in seats if not self._members.is_present(seat)]:
+                    found.append((one.key[0], sum([1 << seat for seat in seats])))
+        return found
+
     def has_backlog(self, seat: int) -> bool:
         return seat in self._outboxes and self._outboxes[seat].has_more
 
@@ -213,7 +225,7 @@ class Intake:
         now, hearing, owed = self._agenda.now, self._hearing, self.owe(one)
         listed = self._keepers.listed(zone)
         is_saved = are_half(one.saved, listed)
-        if is_saved or one.earlier:
+        if (is_saved or one.earlier) and self._keepers.is_in_cell(zone):
             lacking = self.awaited(one)
             # The two thirds that it has just heard may have been of the list before.
             settled = hearing.lists.settled >= self._members.seating.number

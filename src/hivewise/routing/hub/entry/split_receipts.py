@@ -65,7 +65,7 @@ class Gathering:
         spared = self._members.is_strained or not self._members.has_boxes
         for one in () if spared or self._members.seat < FIRST_LISTED else pending:
             sender, link, listed = one.sender, one.sender.link, self._keepers.listed(one.key[0])
-            if now <= one.stuck_since + _STUCK_S:
+            if now <= one.stuck_since + _STUCK_S or not self._keepers.is_in_cell(one.key[0]):
                 continue
             self._recall(one, sender.settled if link is None else link.settled)
             if not sender.is_phone or (link is not None and not link.usable):
@@ -92,7 +92,7 @@ class Gathering:
     def list_for(self, settled: int) -> bytes:
         """A phone has named the last settled list that it knows. Returns any for it to keep."""
         own, hubs = self._hearing.lists.settled, self._host.hubs
-        if settled >= own or not self._has_changed_since(0):
+        if settled >= own or self._hearing.horizon is not None or not self._has_changed_since(0):
             return b""
         if self._word is None or self._word.number != own:
             self._word = hubs.attest(own)
@@ -117,9 +117,9 @@ class Gathering:
         """
         seating, zone = self._members.seating, one.record.zone
         is_news = self._hearing.lists.settled < settled <= seating.number
-        if not (is_news and self._list_number()) or self._waits(one):
+        if not (is_news and self._list_number()) or seating.depth_at(settled) or self._waits(one):
             return
-        lists = Succession()
+        lists = Succession(self._members.seat)
         lists.hear((settled, self._hearing.lists.told()[1]))
         heard, company = self._side()
         if lists.has_most(heard, seating):
@@ -211,7 +211,7 @@ class Gathering:
         word = Word(poll.number, pack_seats(heard), pack_seats(company), [])
         for place, (zone, number) in enumerate(poll.records):
             one = self._intake.pending.get((zone, sender.aliases.get(zone, "")))
-            if one is not None and one.record.number == number:
+            if one is not None and one.record.number == number and self._keepers.is_in_cell(zone):
                 word.held.append(
                     (place, sorted(one.have), sorted(one.saved), one.whole, self._waits(one))
                 )

@@ -90,7 +90,7 @@ class Linking:
     def spares_bridges(self) -> bool:
         return not self.unreached and bool(self._linked & self.wanted)
 
-    def tick(self, present: int, with_most: bool) -> None:
+    def tick(self, present: int, with_most: bool, depth: int) -> None:
         now = self._agenda.now
         self._present = present
         reached = sum([1 << seat for seat, link in self.by_seat.items() if link.usable])
@@ -103,6 +103,7 @@ class Linking:
                     self._links.close(link)
         self._dial_answered()
         self._dial_next()
+        self._pinging.depth = depth
         self._pinging.tick(present, with_most, self.wanted, self.by_seat)
 
     def _list_dials(self) -> None:

@@ -12,15 +12,16 @@ from hivewise.routing.hub.membership.flapping import Comings
 from hivewise.routing.hub.membership.founding import Calm, NetworkAge
 from hivewise.routing.hub.membership.linking import Linking
 from hivewise.routing.hub.membership.pace import TICK_S, Pace
-from hivewise.routing.hub.membership.presence import Epoch, Presence
+from hivewise.routing.hub.membership.presence import Epoch, Presence, spread, squeezed
 from hivewise.routing.hub.membership.quorum import Listening
 from hivewise.routing.hub.membership.remarks import Remarks
 from hivewise.routing.hub.membership.revocations import Pulling
-from hivewise.routing.hub.messages import TooSlow
+from hivewise.routing.hub.membership.rumours import Rumours
+from hivewise.routing.hub.messages import Mask, TooSlow
 from hivewise.routing.interface import Host
 from hivewise.routing.params import EPOCH_S, FULL_MESH, HEARTBEAT_S, PRESENT_S
 from hivewise.routing.revisions import revision_of
-from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, Ring
+from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, Ring, beacon_seats, cell_of
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.neighbours import Links
 from hivewise.routing.rpc.pressure import STRAINED
@@ -42,6 +43,8 @@ class Mesh:
         self.linking = Linking(host, links, directory, strangers)
         self._pulling = Pulling(host, links)
         self.presence = Presence(self.seat, self._enter)
+        self.rumours, self._afar = Rumours(self.seat), 0
+        self._rumoured_at = -inf
         self.listening = Listening(directory, self.presence, now)
         self.hearing, self._comings = self.listening.hearing, Comings()
         self.age = NetworkAge(host.agenda, self.hearing, memory.initialised, memory.founding)
@@ -168,7 +171,10 @@ class Mesh:
             link.answers_since = sent_at
         if heard_s <= overdue_s:
             link.answered_at = self._told_at = sent_at
-            self.presence.merge(link, beat.epochs, sent_at, link.answers_since, sent_at - heard_s)
+            self.presence.merge(link, beat, sent_at, link.answers_since, sent_at - heard_s)
+            link.depth = 0 if beat.beyond is None else beat.beyond.depth
+            if beat.beyond is not None:
+                self.rumours.hear(link, beat.beyond)
         elif heard_s > overdue_s + EPOCH_S and not self._agenda.behind:
             link.probe()  # it is heard, but may not hear
         self.directory.compare(link, beat.digest, beat.list_number)
@@ -179,13 +185,43 @@ class Mesh:
         elif not self._is_due(link) and now >= link.beat_at + 0.8 * EPOCH_S:
             self._beat(link)
 
+    def mask(self) -> Mask:
+        depth, horizon = self.directory.seating.depth, self.hearing.horizon
+        self.catch_up_with_clock()
+        mask = 0 if horizon is None else horizon.mask
+        return Mask(depth, m.pack_seats(squeezed(mask, beacon_seats(depth))))
+
+    def on_mask(self, link: Neighbour, mask: Mask) -> None:
+        if link.member is not None and (horizon := self.hearing.horizon) is not None:
+            beacons = spread(m.unpack_seats(mask.beacons), beacon_seats(mask.depth))
+            horizon.hear_mask(link.member.seat, beacons, self._agenda.now - self._agenda.waited_s)
+
     # The tick
 
     def tick(self) -> None:
         self._judge()
         self._pulling.tick()
         self._send_heartbeats()
-        self.linking.tick(self.present, self._agenda.now <= self.listening.most_at + PRESENT_S)
+        now, hearing = self._agenda.now, self.hearing
+        with_most = now <= self.listening.most_at + PRESENT_S
+        if hearing.horizon is not None and now > self._started_at + PRESENT_S:
+            with_most &= hearing.with_city_at(now) is not None
+        self.linking.tick(self.present, with_most, self.presence.depth)
+
+    def _present_afar(self, near: int) -> int:
+        """Beyond the hubs that it hears one by one."""
+        now, presence, horizon = self._agenda.now, self.presence, self.hearing.horizon
+        self.rumours.see(presence.depth, presence.epochs[0].number, near)
+        if horizon is None or not presence.depth:
+            return 0
+        if now >= self._rumoured_at + HEARTBEAT_S / 2:
+            seating, links = self.directory.seating, self.linking.by_seat.items()
+            linked = sum([1 << s for s, link in links if now < link.answered_at + PRESENT_S])
+            hubs = self.rumours.present(seating.counted, seating.beacons, horizon.heard)
+            is_cut_off = not (horizon.heard | linked) & ~presence.scope
+            self._rumoured_at = now
+            self._afar = 0 if is_cut_off else (hubs | linked) & ~presence.scope
+        return self._afar
 
     def _enter(self, epoch: Epoch) -> None:
         remarks = self.remarks
@@ -202,7 +238,10 @@ class Mesh:
         now, presence, were = self._agenda.now, self.presence, self.present
         self._judged_at = now
         presence.advance(now)
-        present = self.present = presence.heard_since(now - PRESENT_S)
+        self.listening.follow_cells(now)
+        near = presence.heard_since(now - PRESENT_S)
+        afar = self._present_afar(near)
+        present = self.present = near | afar
         lately_s = EPOCH_S + self._pace.spread_s
         lately = presence.heard_since(now - lately_s)
         expected = presence.heard_since(now - m.MAX_EPOCHS * EPOCH_S)
@@ -210,6 +249,7 @@ class Mesh:
         epochs = presence.since(now - PRESENT_S)
         lists_differ = not all(one.oldest_list == number == one.newest_list for one in epochs)
         self._pace.see(expected, lately, self.linking.unreached, lists_differ)
+        lately |= afar
         if present != were or lately != self.lately:
             self.changes, self.lately = self.changes + 1, lately
             self._count_neighbours()
@@ -221,13 +261,13 @@ class Mesh:
         self._too_slow = self.listening.is_too_slow(now)
         if self._too_slow:
             self.listening.doubt_all()
-        self.listening.hear(now, present, self.door_shut)
+        self.listening.hear(now, near, present == 1 << self.seat, self.door_shut)
         linked_up = present == self.ring.present and now > self.hearing.spell.began_at + EPOCH_S
         self.age.advance(linked_up)
         is_failing = self.door_shut or bool(self.owed or self.behind)
         self.calm.see(is_failing, any(epoch.restless for epoch in epochs))
         if present != were:
-            self._comings.see(were, present, now)
+            self._comings.see(were & presence.scope, near, now)
             self.on_presence(were & ~present)
 
     def _presumed(self, present: int) -> int:
@@ -252,7 +292,9 @@ class Mesh:
 
     def _count_neighbours(self) -> None:
         neighbours = self.linking.wanted & (self.present | ~VOLUNTEERS)
-        self._pace.count(neighbours.bit_count(), self.directory.seating.count)
+        scope = self.presence.scope
+        listed, near = self.directory.seating.listed & scope, neighbours & scope
+        self._pace.count(neighbours.bit_count(), listed.bit_count(), near.bit_count())
 
     def _is_due(self, link: Neighbour) -> bool:
         """The other end of a bridge only answers, so a seed's budget goes to its neighbours."""
@@ -279,7 +321,7 @@ class Mesh:
                 (well if is_heard and is_near else doubtful).append(link)
         asked, asks = pace.to_ask(doubtful), pace.asks(self._told_at)
         due = [*pace.choose(well, self.load >= STRAINED), *asked]
-        epochs = self.presence.message(now) if due else []
+        epochs = self.presence.message(now) if due and not self.presence.depth else []
         for link in due:
             self._beat(link, epochs, asks or link in asked)
             if now >= self._retest_at and not self._agenda.behind and link.retest():
@@ -290,12 +332,18 @@ class Mesh:
     ) -> None:
         now = link.beat_at = self._agenda.now
         heard_ms, steady = int((now - link.heard_at) * 1000), self.hearing.is_steady(now)
-        told = epochs or self.presence.message(now)
+        depth, seat = min(self.presence.depth, link.depth), link.member.seat if link.member else 0
+        is_near = seat < FIRST_LISTED or cell_of(seat, depth) == cell_of(self.seat, depth)
+        told = epochs or self.presence.message(now, is_near)
         beat = m.Heartbeat(heard_ms, self.load, steady, self.directory.digest, told)
         beat.phones, beat.revocations = self.phones, self._pulling.checksum
         beat.list_number, beat.asks = self.directory.seating.number, asks
         beat.linked, beat.spares_bridges = self._linked, self._spares
         self.age.tell(beat)
+        if self.presence.depth:
+            beat.beyond = m.Beyond(
+                self.presence.depth, self.presence.beacons(), self.rumours.tell()
+            )
         if not link.begun and now > link.opened_at + EPOCH_S and not self._agenda.behind:
             link.press()  # without this hub's greeting, the other ignores it and says nothing
         link.cast_now(beat)

@@ -33,18 +33,19 @@ class Pace:
     def __init__(self, agenda: Agenda) -> None:
         self._agenda, self._paid_at, self._credit = agenda, agenda.now, 0.0
         self.is_hurried = False
-        self.count(0, 0)
+        self.count(0, 0, 0)
 
-    def count(self, neighbours: int, listed: int) -> None:
-        hubs = max(listed, neighbours + 1)
+    def count(self, neighbours: int, listed: int, near: int) -> None:
+        """Only the `near` neighbours, which are in its cell, spread word of the `listed` hubs."""
+        hubs = max(listed, near + 1)
         rounds = log(hubs) + _SPARE_ROUNDS
         enough = max(HEARTBEATS_A_SECOND, min(_IN_ALL / hubs, _MOST), rounds / _LATEST_S)
-        self.turn_s = max(neighbours / enough, HEARTBEAT_S)
+        self.turn_s = max(near / enough, HEARTBEAT_S)
         """The longest between two heartbeats to one neighbour."""
         self.rate = max(neighbours, 1) / self.turn_s
         self.overdue_s = 1.5 * max(self.turn_s, EPOCH_S) + TICK_S
         """How long a neighbour that is well may go unheard."""
-        self.spread_s = max(min(rounds / self.rate, self.turn_s), _SOONEST_S)
+        self.spread_s = max(min(rounds * self.turn_s / max(near, 1), self.turn_s), _SOONEST_S)
         """How long an epoch takes to reach all hubs, if all is well."""
 
     def see(self, expected: int, lately: int, unreached: int, lists_differ: bool) -> None:

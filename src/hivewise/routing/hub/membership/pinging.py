@@ -6,6 +6,7 @@ of the list does it. On a long list it searches its own 512 seats in that way, a
 hubs at random.
 """
 
+from bisect import bisect_left
 from collections import deque
 from math import inf
 from typing import Final
@@ -14,7 +15,7 @@ from hivewise.links.wire import PAIR, Address, halves
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.interface import Host
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PING_S, SWEEP_S, SWEPT_SEATS, TRUST_S
-from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, seats_in
+from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, cell_of, cell_seats, seats_in
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.neighbours import Links
 from hivewise.routing.rule import has_two_thirds
@@ -36,7 +37,7 @@ class Pinging:
         self._pings: deque[Address] = deque()
         self._round_at = self._pinged_at = self._most_at = -inf
         self.answered_at = self._lonely_at = self._swept_at = host.agenda.now
-        self._next_seat = 0
+        self._next_seat = self.depth = 0
         self._no_hub_until: dict[Address, float] = {}
         self._seat_at: dict[Address, int] = {}
         self._looked_up: tuple[int, set[Address]] = -1, set()
@@ -83,10 +84,14 @@ class Pinging:
         directory, now, own = self._directory, self._agenda.now, self._directory.own.seat
         first = FIRST_LISTED + max(own - FIRST_LISTED, 0) // SWEPT_SEATS * SWEPT_SEATS
         seats = max(min(directory.known.bit_length() - first, SWEPT_SEATS), 1)
+        swept = list(range(first, first + seats))
+        if self.depth:
+            swept = cell_seats(self.depth)[cell_of(own, self.depth)]
+            seats = max(bisect_left(swept, directory.known.bit_length()), 1)
         count = int(min(now - self._swept_at, HEARTBEAT_S) / SWEEP_S * seats) + 1
         for _ in range(count if hubs else 0):
             self._next_seat = (self._next_seat + 1) % seats
-            if hubs >> (seat := first + (self._next_seat + own) % seats) & 1:
+            if hubs >> (seat := swept[(self._next_seat + own) % seats]) & 1:
                 self._links.ping(directory.members[seat].address)
 
     def _missing(

@@ -8,12 +8,23 @@ hub says of its troubles travels with its bit, so nobody hears of the one withou
 
 from bisect import bisect_left
 from collections.abc import Callable
+from functools import lru_cache
 from math import inf
 from typing import Final
 
 from hivewise.routing import greetings as m
 from hivewise.routing.params import EPOCH_S, PRESENT_S
-from hivewise.routing.ring import seats_in
+from hivewise.routing.ring import (
+    FIRST_LISTED,
+    VOLUNTEERS,
+    as_hubs,
+    beacon_seats,
+    beacons_at,
+    cell_of,
+    cell_seats,
+    cells_at,
+    seats_in,
+)
 from hivewise.routing.rpc.neighbour import Neighbour
 
 _LEAP: Final = 1 << 40
@@ -32,9 +43,29 @@ def unpacked(hubs: bytes | list[int]) -> int:
     return sum([1 << seat for seat in set(hubs)])
 
 
+def squeezed(hubs: int, seats: list[int]) -> int:
+    """With one bit for each of these seats."""
+    bits, end, ranks = m.pack_seats(hubs), hubs.bit_length(), list[int]()
+    for rank, seat in enumerate(seats):
+        if seat >= end:
+            break
+        if bits[seat >> 3] >> (seat & 7) & 1:
+            ranks.append(rank)
+    return as_hubs(ranks)
+
+
+def spread(ranks: int, seats: list[int]) -> int:
+    return as_hubs([seats[rank] for rank in seats_in(ranks) if rank < len(seats)])
+
+
+@lru_cache(maxsize=256)
+def scope_seats(depth: int, cell: int) -> list[int]:
+    return [*range(FIRST_LISTED), *cell_seats(depth)[cell]]
+
+
 class Epoch:
     __slots__ = (
-        "began_at", "behind", "echoed_at", "forgetful", "given_up", "has_start", "hubs",
+        "beacons", "began_at", "behind", "echoed_at", "forgetful", "given_up", "has_start", "hubs",
         "lacks_past", "newest_list", "number", "oldest_list", "oldest_map", "owed", "passed_over",
         "restless", "sources", "told_at", "troubled", "zones",
     )  # fmt: skip
@@ -44,20 +75,20 @@ class Epoch:
         self.told_at = self.echoed_at = inf
         """When this hub first told of it, and when its own bit first came back."""
         self.oldest_list = self.newest_list = list_number
-        self.hubs = self.owed = self.passed_over = self.troubled = 0
+        self.hubs = self.beacons = self.owed = self.passed_over = self.troubled = 0
         self.has_start = self.lacks_past = self.restless = False
         self.oldest_map = self.forgetful = self.behind = self.given_up = self.zones = 0
         self.sources: list[tuple[Neighbour, int]] = []
         """Each neighbour that told of new hubs, with all that were known after that. Followed from
         hub to hub, these lead to each."""
 
-    def told(self, now: float, older: int) -> m.Epoch:
+    def told(self, now: float, hubs: int, older: int) -> m.Epoch:
         """`older` has the hubs of the epoch before. Once both are full they hardly differ."""
-        self.told_at, change = min(self.told_at, now), self.hubs ^ older
-        is_change = change.bit_count() < self.hubs.bit_count()
+        self.told_at, change = min(self.told_at, now), hubs ^ older
+        is_change = change.bit_count() < hubs.bit_count()
         return m.Epoch(
             self.number, m.in_ms(now - self.began_at), self.oldest_list, self.newest_list,
-            packed(change if is_change else self.hubs), is_change, self.oldest_map, self._marks(),
+            packed(change if is_change else hubs), is_change, self.oldest_map, self._marks(),
         )  # fmt: skip
 
     def _marks(self) -> m.Marks | None:
@@ -86,12 +117,22 @@ class Epoch:
 class Presence:
     def __init__(self, seat: int, enter: Callable[[Epoch], None]) -> None:
         """`enter` adds what this hub has to say of itself to a new epoch."""
-        self._bit, self._enter = 1 << seat, enter
+        self._seat, self._bit, self._enter = seat, 1 << seat, enter
+        self.depth, self.scope = 0, -1
+        """It hears the hubs of one cell of that depth, and beyond them only the beacons."""
         self.list_number = 0
         self.epochs: list[Epoch] = []
         """The newest first."""
         self.late_hubs = self.late_passed_over = 0
         """What has come too late to count as presence. Receipts must still heed it."""
+
+    def narrow(self, depth: int) -> None:
+        if depth != self.depth:
+            self.depth, cell = depth, cells_at(depth)[cell_of(self._seat, depth)]
+            self.scope = cell | VOLUNTEERS if depth else -1
+            for epoch in self.epochs:
+                epoch.beacons = (epoch.beacons | epoch.hubs) & beacons_at(depth)
+                epoch.hubs &= self.scope
 
     def advance(self, now: float) -> None:
         epochs = self.epochs
@@ -99,24 +140,29 @@ class Presence:
             self._begin(epochs[0].number + 1 if epochs else 0, now)
 
     def merge(
-        self, link: Neighbour, told: list[m.Epoch], sent_at: float, since: float, heard_at: float
+        self, link: Neighbour, beat: m.Heartbeat, sent_at: float, since: float, heard_at: float
     ) -> None:
         """Contact must go both ways. So an epoch counts only if it was under way `since` the link
         last began to work, and the sender has heard this hub about as lately: on the link itself,
         at `heard_at`, or through others.
         """
-        echoed, hubs = False, 0
-        for theirs in reversed(told):
-            hubs = unpacked(theirs.hubs) ^ (hubs if theirs.is_change else 0)
+        echoed, ranks, beacon_ranks, beyond = False, 0, 0, beat.beyond
+        for place, theirs in reversed(list(enumerate(beat.epochs))):
+            beacons = hubs = ranks = unpacked(theirs.hubs) ^ (ranks if theirs.is_change else 0)
+            if beyond is not None and link.member is not None and place < len(beyond.beacons):
+                cell = cell_of(link.member.seat, beyond.depth)
+                hubs = spread(ranks, scope_seats(beyond.depth, cell))
+                beacon_ranks ^= unpacked(beyond.beacons[place])
+                beacons = spread(beacon_ranks, beacon_seats(beyond.depth))
             echoed, echoed_before = bool(hubs & self._bit), echoed
             began_at = sent_at - theirs.age_ms / 1000
             direct = since - EPOCH_S <= began_at <= heard_at + 1.5 * EPOCH_S
             if direct or echoed or echoed_before:
-                self._add(link, theirs, hubs, began_at, sent_at, echoed)
+                self._add(link, theirs, hubs & self.scope, beacons, began_at, sent_at, echoed)
 
     def _add(
-        self, link: Neighbour, theirs: m.Epoch, hubs: int, began_at: float, sent_at: float,
-        echoed: bool,
+        self, link: Neighbour, theirs: m.Epoch, hubs: int, beacons: int, began_at: float,
+        sent_at: float, echoed: bool,
     ) -> None:  # fmt: skip
         if 0 < theirs.number - self.epochs[0].number < _LEAP:
             self._begin(theirs.number, began_at)
@@ -127,6 +173,7 @@ class Presence:
                 epoch.oldest_list = min(epoch.oldest_list, theirs.oldest_list)
                 epoch.newest_list = max(epoch.newest_list, theirs.newest_list)
                 epoch.oldest_map = min(epoch.oldest_map, theirs.oldest_map)
+                epoch.beacons |= beacons & beacons_at(self.depth)
                 heard, passed_over = epoch.hubs, epoch.passed_over
                 if theirs.marks is not None:
                     epoch.mark(theirs.marks)
@@ -140,7 +187,7 @@ class Presence:
 
     def _begin(self, number: int, began_at: float) -> None:
         epoch = Epoch(number, began_at, self.list_number)
-        epoch.hubs = self._bit
+        epoch.hubs, epoch.beacons = self._bit, self._bit & beacons_at(self.depth)
         self._enter(epoch)
         self.epochs = [epoch, *self.epochs[: 2 * m.MAX_EPOCHS]]
 
@@ -177,7 +224,15 @@ class Presence:
                 return epoch.sources[first][0]
         return None
 
-    def message(self, now: float) -> list[m.Epoch]:
+    def message(self, now: float, has_hubs: bool = True) -> list[m.Epoch]:
         epochs = self.epochs[: m.MAX_EPOCHS]
-        older = [*[epoch.hubs for epoch in epochs[1:]], 0]
-        return [epoch.told(now, hubs) for epoch, hubs in zip(epochs, older, strict=True)]
+        hubs = [*[epoch.hubs * has_hubs for epoch in epochs], 0]
+        if self.depth:
+            seats = scope_seats(self.depth, cell_of(self._seat, self.depth))
+            hubs = [squeezed(one, seats) for one in hubs]
+        return [epoch.told(now, hubs[n], hubs[n + 1]) for n, epoch in enumerate(epochs)]
+
+    def beacons(self) -> list[bytes | list[int]]:
+        seats = beacon_seats(self.depth)
+        each = [*[squeezed(epoch.beacons, seats) for epoch in self.epochs[: m.MAX_EPOCHS]], 0]
+        return [packed(each[n] ^ each[n + 1]) for n in range(len(each) - 1)]

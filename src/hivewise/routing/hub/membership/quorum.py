@@ -8,7 +8,8 @@ from hivewise.routing.apart import STRANDED_S, Harbour
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.presence import Presence
 from hivewise.routing.params import EPOCH_S, GRACE_S, PRESENT_S, ROSTER_HUBS
-from hivewise.routing.rule import Hearing, has_a_third, is_a_quorum
+from hivewise.routing.ring import FIRST_LISTED, seats_in
+from hivewise.routing.rule import Hearing, Horizon, has_a_third, is_a_quorum
 
 _ARRIVED_S: Final = 4.0
 """After the last word of a backlog, its end has arrived, or the entry has said that it is owed."""
@@ -21,6 +22,7 @@ class Listening:
         self._directory, self._presence = directory, presence
         self._seat = directory.own.seat
         self.hearing, self.shut = Hearing(now), False
+        self.hearing.lists.seat = self._seat
         self.harbour = Harbour(now)
         self.on_backlog: Callable[[int, float, bool], None] = lambda zones, until, is_lost: None
         """Is given the marks of zones whose changes are overdue, until when they are awaited, and
@@ -32,7 +34,23 @@ class Listening:
         """When it last heard two thirds, whatever their lists. Without that it searches for the
         missing hubs, so a new hub is given a moment."""
 
-    def hear(self, now: float, present: int, door_shut: bool) -> None:
+    def follow_cells(self, now: float) -> None:
+        seating, hearing = self._directory.seating, self.hearing
+        hearing.lists.held(seating)
+        depths = [seating.depth, *map(seating.depth_by, hearing.lists.whole_lists)]
+        if not max(depths) or self._seat < FIRST_LISTED:
+            hearing.horizon = None
+        elif hearing.horizon is None:
+            kept = [seat for seat in seats_in(hearing.present) if hearing.has_been_with(seat, now)]
+            began_at = hearing.spell.began_at if hearing.spell.lasts(now) else now
+            hearing.horizon = Horizon(now, began_at, sum([1 << seat for seat in kept]))
+        self._presence.narrow(0 if hearing.horizon is None else min(seating.span, *depths))
+        if hearing.horizon is not None:
+            epochs = [(one.began_at, one.beacons) for one in self._presence.epochs]
+            hearing.horizon.scope = self._presence.scope
+            hearing.horizon.see(now, hearing.born_at, epochs, seating, hearing.lists.whole_lists)
+
+    def hear(self, now: float, present: int, is_alone: bool, door_shut: bool) -> None:
         seating, presence = self._directory.seating, self._presence
         forgetful, lists = 0, self.hearing.lists.held(seating)
         for epoch in presence.since(now - PRESENT_S):
@@ -65,8 +83,7 @@ class Listening:
         self._follow_backlogs(now, present)
         self.hearing.see(now, present, third_at, most_at, self.shut)
         self.hearing.listen(listened_at)
-        is_alone = present == 1 << self._directory.own.seat
-        self.harbour.see(now, now <= self.hearing.most_at + PRESENT_S, is_alone)
+        self.harbour.see(now, self.hearing.with_city_at(now) is not None, is_alone)
 
     def _follow_backlogs(self, now: float, present: int) -> None:
         """One that has come hides nothing. But its entry must stay, to say so if it has not."""
@@ -77,7 +94,8 @@ class Listening:
         if now >= self._awaited_until:
             self._awaited = 0
             return
-        is_lost = bool(self.hearing.present & ~present) or any(
+        # An entry in another cell may leave unseen.
+        is_lost = bool(self.hearing.present & ~present or self._presence.depth) or any(
             epoch.has_start or epoch.given_up >> seat & 1 for epoch in epochs
         )
         self.on_backlog(self._awaited, self._awaited_until, is_lost)

@@ -6,7 +6,7 @@ from hivewise.links.wire import Address
 from hivewise.routing.greetings import MAX_STANDBYS, Roster, encode
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.params import ROSTER_HUBS
-from hivewise.routing.ring import VOLUNTEERS, draw, seats_in
+from hivewise.routing.ring import VOLUNTEERS, beacons_at, draw, seats_in
 from hivewise.routing.rosters import STANDBYS
 from hivewise.routing.rule import has_two_thirds
 
@@ -32,7 +32,9 @@ class Rostering:
         if part not in self._rosters:
             start = part * ROSTER_HUBS
             known = [seat for seat in seats[start:] + seats[:start] if seat in members]
-            drawn = draw(known, directory.seating.lists)
+            seating = directory.seating
+            lists = [one & beacons_at(seating.depth_by(one)) for one in seating.lists]
+            drawn = draw(known, lists)
             drawn += seats_in(directory.known & VOLUNTEERS)  # absent ones may be serving a cut
             standbys = sorted({one for seat in drawn for one in members[seat].standbys})
             self._rosters[part] = encode(

@@ -113,7 +113,13 @@ class Membership:
 
     def source(self, seat: int, since: float) -> Neighbour | None:
         """The link by which word of that hub came."""
+        if self.is_afar(seat):
+            return self._mesh.rumours.source(seat)
         return self._mesh.presence.source(seat, since)
+
+    def is_afar(self, seat: int) -> bool:
+        """Whether it has only rumours of that hub."""
+        return seat >= 0 and not self._mesh.presence.scope >> seat & 1
 
     def is_neighbour(self, seat: int) -> bool:
         return self._mesh.is_neighbour(seat)

@@ -40,6 +40,11 @@ class Keepers:
             self._listed[zone] = found
         return found
 
+    def is_in_cell(self, zone: int) -> bool:
+        """Only a member of the zone's cell may give its receipts."""
+        seating = self._members.ring.seating
+        return not seating.depth or seating.share_a_cell(self.listed(zone)[0], self._members.seat)
+
     def of(self, zone: int) -> list[int]:
         """With the volunteers, which serve where there is no box, and the stand-ins."""
         ring, listed = self._members.ring, self.listed(zone)
@@ -78,6 +83,10 @@ class Keepers:
         if ring.seating.wound or self._is_small_side():
             return True  # its zones lie in several runs
         nearest = ring.seating.nearest(ring.place_of[zone], ring.seating.listed)
+        if ring.seating.depth:  # at a cell's edge, all the keepers lie to one side
+            return own in self.of(zone) or own in islice(
+                nearest, 3 * candidates_among(ring.seating.count)
+            )
         return own in self.of(zone) or own in islice(nearest, candidates_among(ring.seating.count))
 
     def _around(self, holds: Callable[[int], bool]) -> list[int]:

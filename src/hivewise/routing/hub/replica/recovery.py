@@ -135,7 +135,8 @@ class Past:
         now, hearing, seating = self._agenda.now, self._hearing, self._members.seating
         if seating.number > self._seating.number:
             hearing.take_list(self._members.present, self._seating, seating, now)
-        if (settled := self._host.hubs.current.contents.settled) > hearing.lists.settled:
+        settled = self._host.hubs.current.contents.settled
+        if settled > hearing.lists.settled and not seating.depth_at(settled):
             hearing.lists.hear((settled, {}))
         if self.has_quorum():
             hearing.lists.outlive(seating.oldest)

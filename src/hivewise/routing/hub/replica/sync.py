@@ -10,7 +10,15 @@ from hivewise.model.citymap import LINE
 from hivewise.routing.clock import OWN
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.membership.view import Membership
-from hivewise.routing.hub.messages import COMPARED, Changes, ClockReading, Fetch, Fetched, Pull
+from hivewise.routing.hub.messages import (
+    COMPARED,
+    Changes,
+    ClockReading,
+    Fetch,
+    Fetched,
+    Pull,
+    Settled,
+)
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.pages import START, add_digests, fill
@@ -20,7 +28,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.origin import Origin
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.revisions import revision_of
-from hivewise.routing.ring import FIRST_LISTED, NOTHING, place_of
+from hivewise.routing.ring import FIRST_LISTED, NOTHING, cell_of, place_of
 from hivewise.routing.rpc.neighbours import FOG_WINDOW
 from hivewise.routing.rule import SETTLE_S, Hearing
 
@@ -91,7 +99,7 @@ class Merging:
         self._hearing, self._tables, self._ways = hearing, tables, ways
         self._run = host.random.getrandbits(48) + 1
         self._fellows: dict[int, Fellow] = {}
-        self._started_at = self._gained_at = self._fetch_at = host.agenda.now
+        self._started_at = self._swap_at = self._gained_at = self._fetch_at = host.agenda.now
         self._succession, self._gains = hearing.lists.told(), 0
         self._fetch_s, self._needed_at = _UNSURE_PULL_S, inf
         tables.on_gain = self._start_over
@@ -113,6 +121,7 @@ class Merging:
         now, tables = self._agenda.now, self._tables
         if not tables.clock.known:
             self._find_clock()
+        self._swap_clocks()
         hopeful = bool(tables.unsure) and self._hearing.spell.lasts(now)
         gap_s = _UNSURE_PULL_S if hopeful or not tables.clock.known else _PULL_S
         if (succession := self._hearing.lists.told()) != self._succession:
@@ -145,8 +154,7 @@ class Merging:
         steady = [link for link in peers if link.steady]
         has_say = tables.range != NOTHING or bool(tables.fellows)  # or it would be a majority alone
         for link in [one for one in (steady if has_say else peers) if one.seat >= FIRST_LISTED][:2]:
-            pull = Pull(0, 0, 0, [], self._clock(), self._succession, False, True)
-            self._ways.post(link.seat, pull)
+            self._ask_clock(link.seat)
         if has_say and now >= self._started_at + (GRACE_S / 2 if steady else _GUESS_AFTER_S):
             voices, everyone = tables.clock.voices, len(tables.fellows) + 1
             keepers = self._most_keepers()
@@ -167,7 +175,7 @@ class Merging:
         stamp = int(now * 1000)
         pull = Pull(stamp, fellow.run, fellow.cursor, unsure, self._clock(), self._succession)
         pull.handing_over, pull.met = seat in tables.heirs, tables.past.met(seat)
-        pull.origins_version = fellow.origins_version
+        pull.origins_version, pull.depth = fellow.origins_version, self._depth
         fellow.tries += 1
         pull.position = fellow.position
         add_digests(pull, tables)
@@ -192,12 +200,34 @@ class Merging:
             ahead_s = (reading_ms + vote_ms) / 1000 - self._agenda.now
             tables.clock.count_vote(seat, doubt_s, ahead_s, self._most_keepers())
 
+    @property
+    def _depth(self) -> int:
+        return self._members.seating.depth_at(self._succession[0])
+
+    def _hear_lists(self, seat: int, told: Settled, depth: int) -> None:
+        """A list is settled cell by cell."""
+        if cell_of(seat, depth) == cell_of(self._members.seat, depth):
+            self._hearing.lists.hear(told)
+
+    def _swap_clocks(self) -> None:
+        """Phones date things by one cell's clock, and then move to another."""
+        afar = [one.seat for one in self._members.peers if self._members.is_afar(one.seat)]
+        if afar and self._agenda.now >= self._swap_at:
+            self._swap_at = self._agenda.now + 4 * _PULL_S
+            self._ask_clock(self._host.random.choice(afar))
+
+    def _ask_clock(self, seat: int) -> None:
+        pull = Pull(0, 0, 0, [], self._clock(), self._succession, False, True, depth=self._depth)
+        self._ways.post(seat, pull)
+
     def on_pull(self, seat: int, pull: Pull) -> None:
         now, tables = self._agenda.now, self._tables
         self._hear_clock(seat, pull.clock)
-        self._hearing.lists.hear(pull.succession)
+        self._hear_lists(seat, pull.succession, pull.depth)
         if pull.only_clock:
-            self._ways.post(seat, Changes(0, 0, 0, self._clock(), self._succession))
+            reply = Changes(0, 0, 0, self._clock(), self._succession, depth=self._depth)
+            reply.voided_at = tables.past.annals.voided_at
+            self._ways.post(seat, reply)
             return
         fellow = self._fellow(seat)
         if (pull.cursor, pull.position) == fellow.asked_for:
@@ -216,7 +246,7 @@ class Merging:
         changes = Changes(pull.stamp, self._run, 0, self._clock(), self._succession)
         changes.loss, changes.lapsed_by = tables.past.come_through, annals.lapsed_by or 0
         changes.is_reading, changes.disk = is_reading, annals.disk
-        changes.voided_at = annals.voided_at
+        changes.voided_at, changes.depth = annals.voided_at, self._depth
         changes.writes, changes.met = tables.writing.count, tables.past.met(seat)
         if merged := fill(changes, pull, tables, is_anew):
             self._say_how_tables_stand(changes, merged)
@@ -258,7 +288,9 @@ class Merging:
     def on_changes(self, seat: int, changes: Changes) -> None:
         tables = self._tables
         self._hear_clock(seat, changes.clock)
-        self._hearing.lists.hear(changes.succession)
+        self._hear_lists(seat, changes.succession, changes.depth)
+        if self._members.is_afar(seat) and tables.clock.known:
+            tables.past.hear_of_deposits(0, changes.voided_at)
         if not changes.run or changes.stamp / 1000 < self._gained_at - 0.001:
             return
         tables.past.hear_of_deposits(changes.lapsed_by, changes.voided_at)

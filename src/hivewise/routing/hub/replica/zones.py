@@ -136,6 +136,8 @@ class Tables:
             self.handover.end(zone)
         table.keepers = max(table.keepers, len(listed))
         table.owed |= self._members.seat in listed
+        is_divided = bool(self._members.seating.depth)
+        table.standing.is_aside = is_divided and self._members.seat not in listed
 
     def _announce(self) -> None:
         """For the lab. A hub with no quorum may have a list that was replaced long ago."""
@@ -254,7 +256,7 @@ class Tables:
             elif standing.is_whole(now):
                 table.keepers, table.whole_list = len(self._keepers.listed(zone)), self._list_number
                 past.note_whole(zone)
-            else:
+            elif not standing.is_aside:
                 self.unsure.append(table)
                 if self.is_loaded and zone not in self._disk.standings and past.is_new_zone(zone):
                     table.revision = revision_of(self._host.city)
@@ -272,12 +274,13 @@ class Tables:
         if not self.is_loaded:
             return
         busy_at = max(self.compared_at, self.drained_at)
-        lost = past.giving_up([*self.unsure, *self.leaving], busy_at)
+        aside = [one for one in self.all.values() if one.standing.is_aside and one.left_at == inf]
+        lost = past.giving_up([*self.unsure, *self.leaving, *aside], busy_at)
         if self.gave_up_at < inf and lost is not None:
             self.gave_up_at = inf
             number = self._host.hubs.current.contents.losses[-1].number
             self.filing.slices.start(self._give_up(lost, number))
-        has_whole = len(self.unsure) + len(self.leaving) < len(self.all)
+        has_whole = len(self.unsure) + len(self.leaving) + len(aside) < len(self.all)
         self.others |= past.review(self.unsure, has_whole)
         for table in self.leaving:
             if table not in self._dropping and self.handover.is_done(table, lease_s):
@@ -348,7 +351,8 @@ class Tables:
         """From now on its disk counts as one that was wiped."""
         self.past.note_damage()
         for table in self.all.values():
-            table.standing = Standing(self._agenda.now, False)
+            is_aside, table.standing = table.standing.is_aside, Standing(self._agenda.now, False)
+            table.standing.is_aside = is_aside
         self._disk.spoil_all()
         self._calm_in = None
 
