@@ -6,7 +6,9 @@ import sys
 
 import pytest
 
+from hivewise.lab import merge as merging
 from hivewise.lab.check import check_run
+from hivewise.lab.names import Names
 from hivewise.lab.sim import city as cities
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import write_world
@@ -108,3 +110,21 @@ def test_a_large_citys_phones_join_through_any_box_and_its_sleepers_are_frozen(
     assert min(starts_s) > 2 and max(starts_s) - min(starts_s) > 15
     report = check_run(tmp_path / "run")
     assert report["from_stopped_share"] > 0 and not any(report["violations"].values())
+
+
+@pytest.mark.long
+def test_merging_in_many_batches_tries_no_more_aliases_than_in_one(tmp_path, monkeypatch):
+    world = generate("rush-hour", devices=40, rate=100, seconds=2, fog=3, segments=2000)
+    write_world(world, tmp_path / "world")
+    tried, expect = [], Names.expect
+
+    def counted(names, name, zone):
+        tried[-1] += 1
+        expect(names, name, zone)
+
+    monkeypatch.setattr(Names, "expect", counted)
+    for size in merging.BATCH_BYTES, 1:
+        monkeypatch.setattr(merging, "BATCH_BYTES", size)
+        tried.append(0)
+        simulate(tmp_path / "world", tmp_path / str(size))
+    assert 0 < tried[1] <= tried[0]

@@ -88,6 +88,9 @@ def merge(
     parts = run / records.PARTS
     tapes = read_tapes(run) if tapes is None else tapes
     resolver = None if world is None else Resolver(world, names or read_keys(run))
+    # Boxes' records name aliases, which take a search of all devices until their offers are read.
+    boxes = {device.name for device in world.devices if device.kind == "fog"} if world else set()
+    tapes = dict(sorted(tapes.items(), key=lambda its: its[0] in boxes))
     out, loads, placed, keepers, repeats = _Output(run), [], [], [], []
     at_start: dict[str, list[str]] = {}
     for batch in _batches(tapes):
