@@ -188,6 +188,8 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [flapping-blocks](flapping-blocks.md) | Changes must get wherever heartbeats do | |
 | [two-boxes-backlog](two-boxes-backlog.md) | A thousand phones' first deposits at two boxes | |
 | [second-city](second-city.md) | 32,768 seats, and 10,000 boxes with sleeping phones | |
+| [what-grows](what-grows.md) | What grew among 2,000 to 10,000 boxes in one cell, and a collapse on one machine | |
+| [large-run](large-run.md) | The rehearsal, size and steps of a run of 10,000 boxes | |
 | [second-reading](second-reading.md) | Whether changed tests and checkers are as strict as before | |
 | [interface-speed](interface-speed.md) | Every interface beside 0.5.0 | |
 | [fair-rivals](fair-rivals.md) | Rivals with deposits, and this release beside 0.6.0 | |

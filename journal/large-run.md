@@ -1,0 +1,90 @@
+# The large run: its rehearsal, its size and its steps
+
+**The question.** Do 10,000 boxes on real clocks and sockets carry 100,000 legs a second for 500,000 phones, through `metropolis`'s faults and a loss of power?
+It has not been played on this code. This entry says how to play it, and on how many machines.
+
+## The rehearsal
+
+160 boxes, 8,000 phones, 8,000 segments and 1,600 legs a second are the city's density. They played 120 s of `metropolis-no-surge`, seed 9201, by the steps below.
+Five network namespaces stood for machines, with 4 processes for boxes and 2 for phones each. One was killed at 108 s. It is one run, on 16 cores of an AMD EPYC whose other 16 were full.
+
+The fleet share was 94.9%, and 69% in the worst 5 s, with 15% labelled. 229 replies were late, all during the apps' stalls. No other promise broke, and none of 15,867 receipts was late.
+Most misses came with the five wipes, each of which [had every keeper unpack all its records](what-grows.md). That is mended, but **the rehearsal was not played again.**
+The rest came in the first seconds, while the boxes dialled each other.
+
+| Cost | Measured | Taken for the large run | Why it differs |
+| --- | ---: | ---: | --- |
+| An idle box | 9 ms a second at 8 to a process. In another run, 3 ms among 1,200 at 80 to a process. | 12 | Heartbeats grow. The simulator's price for a box doubles from 2,000 to 10,000. |
+| A leg, at the boxes | 0.95 ms | 0.95 | |
+| A leg, at the phones, with their wakings | 0.7 ms | 0.7 | |
+| A dial between boxes, both ends | Under 5 ms | 5 | About 3 a second for each box, until links cover the zones |
+| Training a phone | 21 ms | 56, measured on the whole map | There a phone offers 259 contexts in 41 zones, not 114 in 15. |
+| A join, at the boxes | 79 ms | 175 | The same. 30% is handshakes, which do not grow. |
+| A join, at the phone | 62 ms | 100 | The same. 60% is handshakes. |
+| A phone's memory, frozen | 0.14 MB | 0.35 | The same |
+| What it leaves at the boxes | 0.2 MB | 0.5 | The same |
+| A box's memory, after playing | 4 MB | 15 | The directory, and up to 2,000 links |
+| An empty process | 0.03 cores, 0.11 GB | | A part of the whole map peaks at 2.2 GB, which its processes share. |
+
+The third column is an estimate unless it says otherwise.
+
+## How many machines
+
+| While playing | Cores |
+| --- | ---: |
+| 9,000 running boxes, idle | 110 |
+| Their dials | 135 |
+| 100,000 legs a second | 165 |
+| **In all** | **410** |
+
+So the aim of 160 busy cores will be missed. Memory is about 600 GB, which 20 machines would hold: processors set the size.
+A machine of 8 cores gives its processes about 6.3, so 65 would be full. The count must divide both 10,000 and 500,000.
+**80 is the least, and would be 81% busy. 100 would be 65% busy,** and leave room for slower machines, for those that lose power, and for forming. Take 100.
+[Forming](what-grows.md#real-sockets) succeeded with 12 ms a second for each of 1,200 boxes, and failed with 7.5 for each of 2,000. 100 machines give each box about 55.
+
+The machines are needed for about 40 minutes, or 530 core-hours: 3 to prepare, 2 to form, 10 for the phones, 15 to play, and perhaps 10 to cut and score.
+Scoring was timed only at the rehearsal's size. By its files, each machine will fetch about 1 GB. Adding up 7.5 million questions took 13 s and 1.7 GB, so machine 0 will need about 17 GB for 90 million.
+
+## The steps
+
+**1. At home, before any machine is paid for.** The census takes 24 s and 1.1 GB a part. Both folders are ignored by git.
+
+```sh
+make compiled
+.venv/bin/pip install --target vendor .
+.venv/bin/hivewise lab generate metropolis-no-surge runs/world --parts 100 --processes 16 \
+    --devices 510000 --fog 10000 --segments 500000 --rate 100000 --seconds 900 --seed 9401
+PYTHONPATH=vendor python3 -c "import hivewise._build as b; assert b.compiled"
+```
+
+The surge is left out, since ninefold would need thousands of cores. Judge it with `metropolis` on fewer boxes.
+
+**2. Start the machines, and plan at home,** with their IPv4 addresses in order. Machine N is the Nth of them, from 0. The plan uses ports 10,000 to 11,000.
+
+```sh
+.venv/bin/hivewise lab plan runs/world --out runs/plan --hosts "$HOSTS" --first-port 10000 \
+    --processes 10 --hub-processes 8 --phones-over 500
+```
+
+**3. Copy the clone, `vendor` and `runs` to each machine, and run this there.** It needs only the same Python. `$RECORDS` must be outside the clone, and on storage that a loss of power spares.
+
+```sh
+sysctl -q net.core.rmem_max=4194304; mkdir -p "$RESULTS"
+PYTHONPATH=vendor python3 -m bench.network.machines runs/world runs/plan --machine "$N" \
+    --records "$RECORDS" --results "$RESULTS" >> "$RESULTS/log" 2>&1 &
+```
+
+It refuses to start without the compiled build. Look at every machine's log within the first minute.
+
+**4. Follow machine 0's log,** which has a line every 5 s. Give the run up if hubs still `miss hubs` five minutes after they started, or if their processes stay over 300 ms behind while phones join.
+
+**5. When it says `played 810 s` or just after, cut the power of five machines,** but not machine 0. Then run step 3's command on those again. They do not rejoin, but score what they had.
+
+**6. Machine 0 ends with `report.txt` and `report.json`** among its results, and the others then end too. Those and the logs are all that need be brought home.
+
+## What may still go wrong
+
+- A machine that vanishes with its disk stops the scoring: the others wait 30 minutes for its files, and then name it.
+- Every box begins with no link to the keepers that its questions need, so the first seconds will be the worst. In the rehearsal they took three times the usual processor time.
+- Forming 10,000 boxes through four seeds has not been seen on this code, and it is the likeliest thing to fail. That shows in the first five minutes.
+- The whole census has not been taken. One part was, and the steps were run whole only on small worlds.
