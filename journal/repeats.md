@@ -47,7 +47,9 @@ Simulated, with 400 devices on city links, before next hops were chosen by one v
 So what is left lies in which entries phones use: with next hops chosen by one value, the same seed as in the table is 92.8% good. When busy boxes die, repeats serve only 7 to 9% of the questions, and gain little.
 
 A zone that is hot over many contexts is where borrowing was better. With 48 contexts at 350 questions a second, on two seeds, 97.3 and 90.7% were vouched for, and now 94.3 and 89.7% are.
-With labelled answers it is 96.1 and 95.6%. That story is now expected to fail on its first seed too ([bug 1083](bugs/1083-stories-that-fail-on-some-seeds.md)).
+With labelled answers it is 96.1 and 95.6%.
+With learned next hops and today's advice, those seeds give 98.1 and 96.4%. Of 14 seeds, 8 are at 91.6 to 94.7% ([bug 1083](bugs/1083-stories-that-fail-on-some-seeds.md)), and at 275 a second all are over 95%.
+In the runs that were traced, the keepers hand their askers to entries, and those that get a third fill up. Weighing each box's room by its fourth power did no better: 93.8% against 94.4% on 12 seeds.
 
 ### One hub
 
