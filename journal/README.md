@@ -199,6 +199,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [last-checks-of-0-8-0](last-checks-of-0-8-0.md) | Two audits of 0.8.0, and 5,000 fresh schedules | |
 | [audit-of-accounts](audit-of-accounts.md) | An audit of accounts, named disks and eight keepers | |
 | [audit-of-stage-2](audit-of-stage-2.md) | An audit of givers, packed tables, links on demand and moving zones | |
+| [audit-of-stage-3](audit-of-stage-3.md) | An audit of repeats, notices, heirs, shortcuts and transit | |
 | [givers](givers.md) | A keeper gives the receipt, and the entry keeps each record until then | |
 | [no-added-work](no-added-work.md) | Eight keepers, admission by processor time, and overloads that fed themselves | |
 | [labels-before-play](labels-before-play.md) | Hubs that label before a world begins | |

@@ -324,6 +324,7 @@ Every change since `c507911b` to an existing test, model, mutation, judge or the
 | --- | --- | --- |
 | `deposits/test_heirs.py`, an erase in a zone that is given up (2342) | One heir started late | **Weaker without need, and restored.** The old story still passes, and now both are told. |
 | `sim/test_copies.py`, a hot zone at 350 questions a second | Nothing, but with deposits its first seed now takes the expected failure of bug 1083 | **The product is worse there:** 94.3% are vouched for, where 97.3% were. The test excuses anything over 80%. That seed has since come back to 98.1%, but [8 of 14 are under 95%](repeats.md#figures). |
+| `store/test_rows_like_erased_ones.py`, what 0.8.0 erased (2560) | Its imitation of 0.8.0 also sets that release's revision, and a case is added | Not yet read by another. The assertions are the same, and both kinds of erase hold on a store of the real 0.8.0. |
 | `deposits/test_live.py`, a box and a sleeper; `deposits/test_withdrawals.py`, an erase leaves answers | A keeper must show the change at once, and the phone's entry after 1 s | Forced. The entry had to at once, but the promise allows 10 s. No story added that second to a rule that needs the whole grace: [bug 2580](bugs/2580-a-repeat-outlasts-the-grace.md). |
 | `deposits/test_routes.py`, a keeper that stalls, and each leg alone; `sim/test_second_tries.py`, `asking_town` | They wait out the entry's repeats, or empty them | Yes. Otherwise no keeper would be asked. |
 | `known/test_moving_zones.py`, 2340 | One heir starts late | Yes. The old story is a passing test in `deposits/test_heirs.py`. |

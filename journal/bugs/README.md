@@ -864,6 +864,10 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2480](2480-volunteers-that-lack-the-hot-road.md) | Volunteers can lack the hot road that they were appointed for | open |
 | [2481](2481-full-entries-at-the-start-of-a-crowd.md) | An entry that begins full refuses questions until its phones have moved | open |
 | [2482](2482-phones-stay-with-the-seeds.md) | Phones that join with the boxes stay with the seeds | partly fixed |
+| [2560](2560-resent-after-an-earlier-erase-of-everything.md) | Trips were stored again if 0.8.0 had erased everything | fixed |
+| [2561](2561-a-rest-at-the-first-stop.md) | A bus that rested at its first stop was announced ten minutes late | fixed |
+| [2562](2562-trips-that-run-at-a-frequency.md) | A trip that runs at a frequency was announced hours wrong | fixed |
+| [2563](2563-a-conflict-stops-every-later-feed.md) | Files that were fed again with another weather held up all later ones | fixed |
 | [2580](2580-a-repeat-outlasts-the-grace.md) | An entry vouches for a second after its keeper has stopped | fixed |
 | [2581](2581-an-earlier-phone-takes-the-entry-for-the-keeper.md) | A phone of 0.8.0 takes an entry's repeats for one keeper's word | fixed |
 | [2582](2582-a-repeat-outlasts-a-short-lease.md) | A labelled repeat can outlast a short lease | fixed |
