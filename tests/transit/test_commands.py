@@ -84,6 +84,21 @@ async def test_the_manuals_three_commands_say_when_a_tram_comes(agency):
     assert "no stop" in await failing("arrivals", "s99", "latest.pb", *agency.options)
 
 
+async def test_a_tram_waits_out_a_rest_that_earlier_ones_did_not_have(agency):
+    await hivewise("feed", write_feed(agency.folder / "positions", morning()), *agency.options)
+    texts = files(kind=0)
+    times = re.sub(r"8:0([5-9]):00", r"8:2\1:00", texts["stop_times.txt"])
+    times = times.replace("8:04:00,8:04:00", "8:04:00,8:24:00").replace("8:10:00", "8:30:00")
+    write_gtfs(agency.folder / "gtfs.zip", texts | {"stop_times.txt": times})
+    (agency.folder / "latest.pb").write_bytes(encoded(*journey(start=MORNING + DAY)[9]))
+
+    async def learned():
+        said = await hivewise("arrivals", "s8", "latest.pb", "--json", *agency.options)
+        return json.loads(said)[0]["learned_share"] > 0.4 and json.loads(said)[0]
+
+    assert (await eventually(learned))["time"] == "2027-01-05T08:28:00+01:00"
+
+
 async def test_files_give_each_row_once_whether_they_come_in_parts_or_again(agency):
     snapshots = sorted(morning())
     for number in range(3):

@@ -160,3 +160,11 @@ def test_a_broken_feed_names_the_cause():
         with pytest.raises(ValueError, match=cause):
             snapshot_of(content)
     assert snapshot_of(encoded(at_s, [])) == Snapshot(at_s, [])
+
+
+def test_a_cancelled_trip_is_left_out():
+    message = FeedMessage.FromString(encoded(*journey()[3]))
+    assert snapshot_of(message.SerializeToString()).positions
+    trip = message.entity[0].vehicle.trip
+    trip.schedule_relationship = trip.CANCELED
+    assert not snapshot_of(message.SerializeToString()).positions

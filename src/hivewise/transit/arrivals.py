@@ -95,6 +95,9 @@ class Board:
         if seconds and not has_yet_to_leave:
             seconds *= 1 - _MADE_UP * tanh(late_s / (2 * _MADE_UP * seconds))
         due_at_s = fix.at_s - late_s + planned_s
+        rests_m = [run.course.stops_m[place] for place in run.trip.rests]
+        if any(from_m - OFF_COURSE_M < rest_m < to_m for rest_m in rests_m):
+            leaves_s = max(leaves_s, due_at_s - seconds)  # it leaves there no sooner than is due
         times_s = *[leaves_s + part * seconds for part in (1, low, high)], due_at_s, fix.at_s
         time, earliest, latest, scheduled, seen = map(self._clock, times_s)
         return Arrival(

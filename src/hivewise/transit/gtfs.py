@@ -24,6 +24,7 @@ _Row = TypeVar("_Row")
 _TABLES: Final = "agency", "routes", "trips", "stops", "stop_times", "shapes", "frequencies"
 _FILES: Final = {f"{name}.txt" for name in _TABLES}
 _MOST_BYTES: Final = 2 << 30
+_REST_S: Final = 60
 _MODES: Final[dict[int, Mode]] = {
     **dict.fromkeys((0, 5, *range(900, 907)), "tram"),
     **dict.fromkeys((3, 11, 800, *range(200, 210), *range(700, 717)), "bus"),
@@ -48,6 +49,8 @@ class Trip(NamedTuple):
     """At each stop that has a time. They count from the start of its day, and may pass 24:00."""
     repeats: bool
     """Whether it runs at a frequency, so that its times are only a pattern for each run."""
+    rests: tuple[int, ...]
+    """The places of the stops on its way at which it waits for its time."""
 
 
 class Timetable(NamedTuple):
@@ -156,7 +159,8 @@ def _read(folder: Path) -> Timetable:
         pattern = Pattern(mode, tuple(one[1] for one in its), shape if shape in shapes else "")
         due_s = its[0][3], *(one[2] for one in its[1:])  # it may rest before it leaves
         pattern = patterns.setdefault(pattern, pattern)
-        trips[id] = Trip(name, headsign, pattern, due_s, id in repeated)
+        rests = [n for n, one in enumerate(its) if n and (one[3] or 0) >= (one[2] or 0) + _REST_S]
+        trips[id] = Trip(name, headsign, pattern, due_s, id in repeated, tuple(rests))
     if zone is None or not trips:
         raise FileError(folder, None, "it has no agency, or no trip of a bus or tram")
     return Timetable(zone, stops, shapes, trips, others)

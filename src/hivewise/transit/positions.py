@@ -75,6 +75,7 @@ def snapshot_of(content: bytes) -> Snapshot:
         )
         for id, one in vehicles
         if (one.timestamp or at_s) in _YEARS_S and one.trip.trip_id
+        and one.trip.schedule_relationship != one.trip.CANCELED
         and abs(one.position.longitude) <= 180 and 0 < abs(one.position.latitude) <= 90
     ]  # fmt: skip
     return Snapshot(at_s, positions)
