@@ -3,8 +3,6 @@
 from collections.abc import Callable
 from typing import Final
 
-from msgspec import Raw, msgpack
-
 from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.interface import MAX_DEADLINE_S, Host
 from hivewise.routing.messages import Ping, Replies, Reply, Request, View, read
@@ -24,8 +22,6 @@ _PING_BURST_S: Final = 6.0
 and so many seconds' worth may come at once."""
 _LONG: Final = 0xDC
 """MessagePack's mark for an array of over 15 fields, whose length then takes two more bytes."""
-_GAP: Final = 1 + Reply.__struct_fields__.index("gap_ms")
-_fields_of: Final = msgpack.Decoder(list[Raw]).decode
 
 
 class Visit:
@@ -56,14 +52,10 @@ class Visit:
     def repeat(self, body: bytes) -> None:
         """As `reply`, from one that is encoded with no id, load or time held. Those come first."""
         visits, (load, held_ms, gap_ms) = self._visits, self._stamp()
-        if body[0] != _LONG or not self.link.open or (self._came_twice and load < STRAINED):
+        if gap_ms or not self.link.open or (self._came_twice and load < STRAINED):
             return self.reply(read(body))
-        if gap_ms:  # the hub is crowded, and can least afford to decode the answer
-            fields: list[object] = [*_fields_of(body)]
-            fields[1], fields[2], fields[3], fields[_GAP] = self._id, load, held_ms, gap_ms
-            self.sent = encode(fields)
-        else:
-            self.sent = body[:4] + encode((self._id, load, held_ms))[1:] + body[7:]
+        id_at, stamp = 4 if body[0] == _LONG else 2, encode((self._id, load, held_ms))[1:]
+        self.sent = body[:id_at] + stamp + body[id_at + 3 :]
         if visits.observer is not None:
             visits.observer.sent(self.link.name, read(self.sent))
         self.link.recast(self.sent)
