@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from bench.rivals.base import Rival
 from hivewise.api.replies import Reply
 from hivewise.api.target import Target
 from hivewise.model.estimate import Estimate
@@ -149,6 +150,8 @@ async def test_a_far_node_is_told_to_reply_a_round_trip_sooner(town, box, monkey
         await asyncio.gather(pump(reader, far_writer), pump(far_reader, writer))
 
     class Quick(Router):
+        ask_many = Rival.ask_many
+
         def ask(self, query_id, context, left_s, hop_limit, done, *_):
             began = passed_at[-1] - 0.1  # had the way here taken no longer than it should
             given_s.append(time.monotonic() + left_s - began)

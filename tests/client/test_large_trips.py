@@ -7,6 +7,7 @@ from contextlib import nullcontext
 
 import pytest
 
+from bench.rivals.base import Rival
 from hivewise import Unavailable
 from hivewise.api import trips as trips_module
 from hivewise.api.questions import Route
@@ -51,6 +52,8 @@ async def test_a_trip_stops_asking_in_time_to_work_out_its_departures(box, monke
     given_s = []
 
     class Quick(Router):
+        ask_many = Rival.ask_many
+
         def ask(self, query_id, context, left_s, hop_limit, done, *_):
             given_s.append(left_s)
             done(Outcome(["box"], reason="unknown"))
