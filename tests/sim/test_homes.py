@@ -352,3 +352,24 @@ def test_phones_that_joined_before_the_other_boxes_leave_the_seed():
         story.start(name)
     story.run(3 * GRACE_S)
     assert max(Counter(entry_of(story, phone) for phone in named(story, "p")).values()) <= 20
+
+
+@any_seed
+@pytest.mark.long
+@pytest.mark.parametrize(("rate", "is_crowded"), [(60, True), (8, False)])
+def test_phones_leave_young_boxes_only_if_the_steady_have_room_for_all(seed, rate, is_crowded):
+    story = Story(Peer, seed=seed, links="none")
+    boxes = [f"f{n}" for n in range(4)]
+    story.boxes(boxes, capacity=40)
+    story.settle()
+    crowd_of(story, 60, lambda n: {road(f"p{n}"): 0.8}, None)
+    phones = named(story, "p")
+    roads = [road(phone) for phone in phones]
+    story.load(phones, roads, rate, GRACE_S)
+    for box in boxes[1:]:  # as after a door that stayed shut
+        mesh_of(story, box).hearing.spell.began_at = story.devices[box].agenda.now
+    story.load(phones, roads, rate, 30)
+    asked = story.load(phones, roads, rate, 5)
+    share = [entry_of(story, phone) for phone in phones].count("f0") / len(phones)
+    assert share < 0.5 if is_crowded else share > 0.8
+    assert sum(one.node is not None for one in asked) > 0.95 * len(asked)

@@ -48,6 +48,9 @@ class Advice:
         self._calls = Backoff(-inf, GRACE_S / 2)
         self._surveyed_at, self._usual_load, self._density = -inf, 0, 0.0
         """The last is in phones for each unit of capacity."""
+        self._needs_young = False
+        """Whether the steady boxes would be strained if they had everyone's load. A phone then does
+        better at a young box, which labels, than in the crowd at a steady one."""
 
     def is_due(self) -> bool:
         """Whether to advise a phone that has not asked. Each move costs a handshake."""
@@ -127,6 +130,10 @@ class Advice:
             hubs.append((members.seat, members.phones, members.load))
             self._density = median([phones / self._capacity(seat) for seat, phones, _ in hubs])
             self._usual_load, self._surveyed_at = median_low([hub[2] for hub in hubs]), now
+            work = sum([load * self._capacity(seat) for seat, _, load in hubs])
+            steady = [hub[0] for hub in hubs if not members.is_young(hub[0])] or [members.seat]
+            room = STRAINED * sum([self._capacity(seat) for seat in steady])
+            self._needs_young = members.has_boxes and work > room
 
     def _capacity(self, seat: int) -> int:
         return self._members.directory[seat].capacity + 1
@@ -198,7 +205,8 @@ class Advice:
         """Before `init` all are young, but only linked ones say so. The rest would seem better."""
         members = self._members
         shaky = members.is_flapping(seat) or members.is_late(seat)
-        return 2 if shaky else int(members.initialised and members.is_young(seat))
+        shuns_young = members.initialised and not self._needs_young
+        return 2 if shaky else int(shuns_young and members.is_young(seat))
 
     def _reach(self, zones: list[int], seat: int) -> int:
         """How many of these it keeps, from the first on."""
