@@ -102,9 +102,9 @@ class Call:
         self.timer = self._calls.agenda.at(min(self._resend_at, self.late_at), self._wake)
 
     def _wake(self) -> None:
-        agenda, link = self._calls.agenda, self.link
-        flows = link.flowed_for - _TOGETHER_S <= self.began_at < link.flowed_at
-        until = min(link.flowed_at + _FLOW_S if flows else self._first_reply_at, self._deadline)
+        calls, agenda = self._calls, self._calls.agenda
+        flows = calls.flowed_for - _TOGETHER_S <= self.began_at < calls.flowed_at
+        until = min(calls.flowed_at + _FLOW_S if flows else self._first_reply_at, self._deadline)
         if agenda.now < until:
             self.timed, self.timer = False, agenda.at(until, self._wake)
             return
@@ -128,6 +128,9 @@ class Calls:
         self.pace = Pace(agenda, host.random)
         self.hub_wait_s = 0.0
         """How long a phone's entry says that its input waits."""
+        self.flowed_at = self.flowed_for = -inf
+        """When a reply to a burst last came, and when its request began. A phone's links share one
+        radio, so the replies of one wait behind another's."""
         self.budget, self.claims = Budget(agenda), Claims(agenda)
         self.is_box, self.pings = host.settings.kind == "fog", 0
 
@@ -220,7 +223,7 @@ class Calls:
         if not isinstance(call.request, Ping):
             call.link.told_load(reply.load)
         if call.began_at <= call.link.burst_at:
-            call.link.flowed_at, call.link.flowed_for = self.agenda.now, call.began_at
+            self.flowed_at, self.flowed_for = self.agenda.now, call.began_at
         if call.timed:  # after a resend too, or a link that has slowed would never be measured
             call.link.measured(max(self.agenda.now - call.began_at - reply.held_ms / 1000, 0.0))
 
@@ -238,7 +241,7 @@ class Calls:
         """A phone also minds a box whose link is slow or lossy, since it can choose another."""
         if reply is None or self.is_box or call.link.session.role != "fog":
             return float(reply is None)
-        if call.link.flowed_at >= call.began_at:  # the wait was the phone's own queue
+        if self.flowed_at >= call.began_at:  # the wait was the phone's own queue
             return 0.0
         on_link_s = self.agenda.now - call.began_at - reply.held_ms / 1000
         resent_s = call.link.resend_s + call.link.rtt_s / 2

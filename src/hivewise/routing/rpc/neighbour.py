@@ -23,10 +23,9 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 class Neighbour(Link):
     __slots__ = (
         "alias_key", "answered_at", "answers_since", "awaited_at", "beat_at", "burst_at", "calls",
-        "compared", "far_seat", "fault", "flowed_at", "flowed_for", "foreign", "hello", "late",
-        "lessons", "linked", "load", "load_at", "member", "on_demand", "phones", "retest_at",
-        "revoked_at", "same_protocol", "seat", "settled", "spares", "steady", "unsure_at",
-        "usual_rtt_s",
+        "compared", "far_seat", "fault", "foreign", "hello", "late", "lessons", "linked", "load",
+        "load_at", "member", "on_demand", "phones", "retest_at", "revoked_at", "same_protocol",
+        "seat", "settled", "spares", "steady", "unsure_at", "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -63,9 +62,8 @@ class Neighbour(Link):
         """Queries sent to it that await their replies."""
         self.awaited_at = -inf
         """When the first request was sent after it was last heard."""
-        self.burst_at = self.flowed_at = self.flowed_for = -inf
-        """When it was last sent many queries at once, when a reply to any such last came, and when
-        that one's request began."""
+        self.burst_at = -inf
+        """When it was last sent many queries at once."""
         self.load = 0
         self.load_at = -inf
         self.fault = 0.0
