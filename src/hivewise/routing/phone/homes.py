@@ -167,7 +167,7 @@ class Homes:
         self._named, self._named_at = list[int](), -inf
         """The homes that its records name."""
         self._advised_at = self._agenda.now if memory.homes else -inf
-        self._stranded_at, self._call_at = inf, -inf
+        self._stranded_at, self._call_at, self._is_idle = inf, -inf, True
         self._tried_at, self._try_s = -inf, _FRESH_S
         self.is_calm, self._calm_until = False, -inf
 
@@ -422,13 +422,18 @@ class Homes:
                 self.check_in(home, live)
 
     def call_for_help(self) -> None:
-        """A box that is too slow or busy to take its call must still learn that it is needed."""
+        """A box that is too slow or busy to take its call must still learn that it is needed. A
+        phone that was idle tries its homes first: a needless plea that a stalled hub passes on late
+        would seem to have lasted, and cost minutes of labels.
+        """
         now, depositing = self._agenda.now, self._parts.depositing
-        if now > self._call_at + PRESENT_S or self._has_most() or not depositing.unsettled:
+        was_idle, self._is_idle = self._is_idle, not depositing.unsettled
+        if now > self._call_at + PRESENT_S or self._has_most() or self._is_idle:
             self._stranded_at = self._call_at = now
         elif now >= self._call_at + _FRESH_S / 2:
             self._call_at = now
-            if now > self._stranded_at + STRANDED_S and (zones := depositing.unreceipted()):
+            is_stranded = now > self._stranded_at + STRANDED_S and not was_idle
+            if is_stranded and (zones := depositing.unreceipted()):
                 hubs = {*self.search.answering, *self._wanted(False)}
                 hubs -= {home.link.session.address for home in self.usable() if home.view}
                 for to in self._parts.host.random.sample(sorted(hubs), min(len(hubs), _CALLS)):
