@@ -11,7 +11,7 @@ from collections import Counter
 from functools import partial
 from itertools import groupby, product
 from math import inf, log
-from statistics import median, median_low
+from statistics import fmean, median, median_low
 from typing import Final
 from zlib import crc32
 
@@ -46,8 +46,8 @@ class Advice:
         self._host, self._members, self._keepers, self._ways = host, members, keepers, ways
         self._arcs_for, self._starts = (0, 0, 0), list[int]()
         self._calls = Backoff(-inf, GRACE_S / 2)
-        self._surveyed_at, self._usual_load, self._density = -inf, 0, 0.0
-        """The last is in phones for each unit of capacity."""
+        self._surveyed_at, self._usual_load, self._density, self._mean = -inf, 0, 0.0, 0.0
+        """The last two are phones for each unit of capacity: the median, and the mean if more."""
         self._needs_young = False
         """Whether the steady boxes would be strained if they had everyone's load. A phone then does
         better at a young box, which labels, than in the crowd at a steady one."""
@@ -83,10 +83,12 @@ class Advice:
         return not self._members.is_strained and self._calls.allows(now, self._host.random, inf)
 
     def _crowd(self) -> float:
-        """How many of its phones to hand over at once: those beyond twice its share."""
+        """How many of its phones to hand over at once: those beyond twice the mean. When most boxes
+        have just come back the median is nought, and every phone would move together.
+        """
         self._survey()
         members = self._members
-        crowd = members.phones - _CROWD - 2 * self._share(members.seat)
+        crowd = members.phones - _CROWD - 2 * self._mean * self._capacity(members.seat)
         return crowd if crowd > 0 and self._lighter(members.seat) else 0.0
 
     def homes(self, phone: str, known: list[int]) -> list[tuple[int, Address]]:
@@ -128,7 +130,8 @@ class Advice:
         if now >= self._surveyed_at + EPOCH_S:
             hubs = [(link.seat, link.phones, link.load) for link in self._neighbours()]
             hubs.append((members.seat, members.phones, members.load))
-            self._density = median([phones / self._capacity(seat) for seat, phones, _ in hubs])
+            densities = [phones / self._capacity(seat) for seat, phones, _ in hubs]
+            self._density, self._mean = median(densities), max(fmean(densities), median(densities))
             self._usual_load, self._surveyed_at = median_low([hub[2] for hub in hubs]), now
             work = sum([load * self._capacity(seat) for seat, _, load in hubs])
             steady = [hub[0] for hub in hubs if not members.is_young(hub[0])] or [members.seat]
