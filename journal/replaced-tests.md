@@ -348,3 +348,9 @@ Three of the notices' tests were changed before they first landed.
 | A power cut waits for the founding to end | No notice was lost. In six simulated cuts within 0.5 s of `init`, with one box wiped, it was on all four disks. Replies were labelled and lacked it until `ca lost`, and then had it. In six cuts 1 s or 3 s later it was served with no such step. |
 | Keepers are replaced one for one | It also passed with all four retired at once, and with a 15th box that moves the whole zone. |
 | Among 70 boxes, it reads disks | Sound. It also asks every box. |
+
+### Not yet read by another
+
+| Test | What changed | Why |
+| --- | --- | --- |
+| `sim/test_links_on_demand.py`, slow dials | Each of its three questions is for another road. Its limits and timing are the same. | An entry now repeats a reply for a second, so the same road again needed no dial |

@@ -29,10 +29,10 @@ def links_of(town, box):
     return town.devices[box].router.parts.links.all
 
 
-def stranger(town, boxes=None):
+def stranger(town, boxes=None, roads=None):
     """A box, a road and its keepers, to none of which that box has a link."""
     for box in boxes or town.all_boxes:
-        for road in town.roads:
+        for road in roads or town.roads:
             keepers = town.keepers(road)
             if len(keepers) == 8 and {box, *links_of(town, box)}.isdisjoint(keepers):
                 return box, road, keepers
@@ -116,9 +116,10 @@ def test_a_keeper_that_has_just_died_costs_a_question_only_another_dial(town):
 def test_a_box_whose_dials_are_all_slow_soon_makes_only_one_for_a_question(town):
     box, *_ = stranger(town, town.all_boxes[60:])
     town.impair(box, delay_s=0.01)
-    dials = []
+    dials, unasked = [], list(town.roads)
     for _ in range(3):
-        _, road, keepers = stranger(town, [box])
+        _, road, keepers = stranger(town, [box], unasked)
+        unasked.remove(road)  # the box would repeat its reply, and dial nobody
         assert town.ask(box, road).node == "ann"
         town.run(0.5)
         dials.append(len(links_of(town, box).keys() & keepers))
