@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tests.deposits.town import ROAD, Town
+from tests.deposits.town import ROAD, SPARE, Town
 
 
 def awake_town(capacity=0):
@@ -43,10 +43,12 @@ def test_a_phone_that_asks_often_sends_once():
     assert packets_of_a_question(town) == (1, 1)
 
 
-def test_a_strained_hub_replies_once_and_is_then_asked_once():
+@pytest.mark.parametrize("busy_road", [ROAD, SPARE], ids=["cached", "made_anew"])
+def test_a_strained_hub_replies_once_and_is_then_asked_once(busy_road):
     town = awake_town(capacity=200)
+    town.publish("ann", {ROAD: 0.9})  # which ends the reply that the hub has cached
     for _ in range(300):
-        town.send("bob", ROAD)
+        town.send("bob", busy_road)
         town.run(1 / 160)
     assert packets_of_a_question(town)[1] == 1
     assert packets_of_a_question(town) == (1, 1)

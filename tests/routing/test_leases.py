@@ -85,6 +85,16 @@ def test_no_answer_is_served_over_a_second_after_its_expert_was_last_heard(seed,
     assert 0 < max(one.asked_s - lost_s for one in asked if one.node == "ann") <= 1
 
 
+def test_a_cached_reply_ends_with_its_lease_while_a_renewal_goes_unanswered():
+    story = one_keeper()
+    assert [story.ask("asker", ROAD).node for _ in range(2)] == ["ann", "ann"]
+    story.pause("ann")
+    story.run(0.8)
+    assert story.ask("asker", ROAD).node == "ann"  # and no other renewal is due for 0.7 s
+    story.run(0.25)
+    assert story.ask("asker", ROAD).node == "bob"
+
+
 def test_a_renewal_does_not_extend_an_answer_that_has_been_replaced():
     story = one_keeper()
     story.publish("ann", dict.fromkeys(ROADS, 0.8))
