@@ -354,3 +354,5 @@ Three of the notices' tests were changed before they first landed.
 | Test | What changed | Why |
 | --- | --- | --- |
 | `sim/test_links_on_demand.py`, slow dials | Each of its three questions is for another road. Its limits and timing are the same. | An entry now repeats a reply for a second, so the same road again needed no dial |
+| `deposits/test_sending_twice.py`, a strained hub | It runs twice: with a cached reply, as before, and with one that is made anew. Its limits are the same. | A cached reply has its own check of the load, so the other check went untested |
+| The mutation "a ready reply outlasts its expert's lease" | It is told by a new story in `routing/test_leases.py`, in which a renewal goes unanswered. The old story is unchanged. | The old story no longer failed with that fault |
