@@ -356,3 +356,10 @@ Three of the notices' tests were changed before they first landed.
 | `sim/test_links_on_demand.py`, slow dials | Each of its three questions is for another road. Its limits and timing are the same. | An entry now repeats a reply for a second, so the same road again needed no dial |
 | `deposits/test_sending_twice.py`, a strained hub | It runs twice: with a cached reply, as before, and with one that is made anew. Its limits are the same. | A cached reply has its own check of the load, so the other check went untested |
 | The mutation "a ready reply outlasts its expert's lease" | It is told by a new story in `routing/test_leases.py`, in which a renewal goes unanswered. The old story is unchanged. | The old story no longer failed with that fault |
+
+## A later reading
+
+Someone who wrote none of them read the changes from `ffd9c463` to `f146816c`, but for those in `tests/transit`.
+The stories of slow dials, of a strained hub's reply, of replies sent as bytes and of 0.8.0's erases are as strict or stricter. Two mutations have other stories, which need the same fault.
+The gates of meltdown and herding in `bench.failures` are new, and hold the product only to what it reaches under bug 2481, not to their aims.
+Nobody else read the tests that trams changed: two now name `boat` as the unknown mode, one looks at streets and not tracks, and `transit` is left out of an embedded node.
