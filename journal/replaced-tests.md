@@ -363,3 +363,8 @@ Someone who wrote none of them read the changes from `ffd9c463` to `f146816c`, b
 The stories of slow dials, of a strained hub's reply, of replies sent as bytes and of 0.8.0's erases are as strict or stricter. Two mutations have other stories, which need the same fault.
 The gates of meltdown and herding in `bench.failures` are new, and hold the product only to what it reaches under bug 2481, not to their aims.
 Nobody else read the tests that trams changed: two now name `boat` as the unknown mode, one looks at streets and not tracks, and `transit` is left out of an embedded node.
+
+## A change that every box has forgotten
+
+`lab/check/news.py` no longer expects a hub that was cut off to learn of a change with a receipt, once every disk that could have had it is lost ([bug 2700](bugs/2700-a-change-that-every-box-forgot.md)).
+That is looser than it was, and as strict as the promise. No existing test changed. It has had no second reader.

@@ -874,3 +874,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2582](2582-a-repeat-outlasts-a-short-lease.md) | A labelled repeat can outlast a short lease | fixed |
 | [2583](2583-a-busy-box-among-many.md) | Among over 100 boxes, an expert's only box is too busy for its call | open |
 | [2620](2620-a-copy-outlasts-the-grace.md) | A volunteer vouches for a second after its keeper has stopped | open |
+| [2700](2700-a-change-that-every-box-forgot.md) | The checker blames a keeper for a change that every box has forgotten | fixed |

@@ -9,7 +9,7 @@ from hivewise.model.citymap import zone_at
 from hivewise.model.consensus import weigh
 from hivewise.model.context import context_of, slot_of
 from hivewise.model.estimate import Stops
-from tests.check.runs import SEGMENTS, faults
+from tests.check.runs import DEVICES, SEGMENTS, Script, faults
 
 EVENING = slot_of("weekday", 17, "clear")
 
@@ -216,5 +216,34 @@ def test_a_device_that_has_its_receipt_does_not_tell_a_hub_that_was_cut_off(
         run.node("c", 20.2).receipted(zone_at(0, 0), 1, 3000)
     run.event(40, "partition", f"fog a b c {with_it}")
     run.event(41, "heal", "fog a b")
+    run.ask(at_s, best, reason, **pooled(best, old))
+    assert faults(run.check()) == ({breach: 1} if breach else {})
+
+
+@pytest.mark.parametrize(
+    ("lost", "lost_s", "reason", "at_s", "breach"),
+    [
+        ("fog2 fog3", 35, "catching_up", 100, None),
+        ("fog2", 35, "catching_up", 100, "outdated_pool"),
+        ("fog2 fog3", 45, "catching_up", 100, "outdated_pool"),
+        ("fog2 fog3", 35, None, 100, "revived"),
+        ("fog2 fog3", 35, "catching_up", 215, "revived"),
+    ],
+)
+def test_a_hub_that_was_cut_off_cannot_learn_what_every_other_has_forgotten(
+    tmp_path, lost, lost_s, reason, at_s, breach
+):
+    run = Script(tmp_path, [one._replace(dialable=one.kind == "fog") for one in DEVICES])
+    best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
+    run.node("fog", -30).keeps(zone_at(0, 0), ["fog", "fog2", "fog3"])
+    run.event(1, "partition", "fog a b")
+    change(run, "c")
+    run.node("c", 20.1).deposited(zone_at(0, 0), 1)
+    run.node("c", 20.2).receipted(zone_at(0, 0), 1, 3000)
+    steps = [
+        (lost_s + n, one, lost) for n, one in enumerate(["kill", "old_tables", "start", "ready"])
+    ]
+    for step in sorted([*steps, (41, "heal", "fog a b")]):
+        run.event(*step)
     run.ask(at_s, best, reason, **pooled(best, old))
     assert faults(run.check()) == ({breach: 1} if breach else {})

@@ -1,5 +1,7 @@
 """Pairs of runs that no box can tell apart. journal/excuses.md rests on them."""
 
+import pytest
+
 from hivewise.lab.sim.medium import Radio
 from hivewise.routing.greetings import encode
 from tests.deposits.town import ROAD, Town
@@ -36,3 +38,29 @@ def test_to_a_keeper_live_experts_that_have_just_died_are_ones_whose_radios_doze
 
     reason, said = play(dies=True)
     assert (reason, said) == play(dies=False) and reason == "timeout" and said
+
+
+@pytest.mark.long
+def test_a_keeper_that_was_cut_off_labels_for_3_minutes_an_erase_that_all_others_forgot():
+    def play(erases):
+        town = Town(6)
+        backups = {box: town.backup(box) for box in town.all_boxes}
+        apart = town.keepers()[0]
+        heal = town.partition(apart)
+        town.run(10)
+        if erases:
+            town.publish("ann", {ROAD: 0})
+            town.until_receipt("ann")
+        town.run(5)
+        town.pause("ann")
+        for box in sorted(set(town.all_boxes) - {apart}):
+            town.restore(box, backups[box])
+        heal()
+        town.run(20)
+        soon = town.said_for(30, apart)
+        town.run(130)
+        return soon, town.said_for(10, apart)
+
+    soon, late = play(erases=True)
+    assert (soon, late) == play(erases=False)
+    assert soon == {("ann", "catching_up")} and "ann" not in {node for node, _ in late}

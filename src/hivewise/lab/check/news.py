@@ -13,13 +13,12 @@ from hivewise.lab.check.receipts import Receipts
 from hivewise.lab.check.repeats import STALE_S
 from hivewise.lab.check.run import DEADLINE_S, NEWS_S, Run
 from hivewise.lab.check.scoring import Scores
+from hivewise.lab.check.spread import TELLING_S, spread
 from hivewise.lab.check.timeline import STABLE_AFTER_S
 from hivewise.lab.world import CUTS, Floats, Ints
 from hivewise.model.choosing import MOST_POOLED
 
 NO_OFFERS: Final = "no hub recorded whose they were"
-TELLING_S: Final = 1.0
-"""What an online device may take to tell a hub "at once", with its radio's waking and a resend."""
 _SURELY_POOLED: Final = 4
 _CHANCES: Final = 3
 """In so many different seconds a hub must have replied without an opinion, and never with it."""
@@ -144,6 +143,8 @@ class News:
             # A device that has its receipt tells nobody again, so then only another hub can.
             safe_s = self.receipts.replaced_s(offered[cut])
             told &= (safe_s > from_s) | self._met_another(hubs[cut], safe_s, due_s[cut] - NEWS_S)
+            for one in np.flatnonzero(told & (safe_s <= from_s)):
+                told[one] = due_s[cut[one]] < self._forgotten_s(offered[cut[one]], safe_s[one])
             overdue[rows[cut]] = told
         # So is a hub that was not running, unless a keeper that was told still runs beside it.
         back_s = timeline.running_since(hubs, due_s, due_s).clip(min=since_s)
@@ -154,6 +155,12 @@ class News:
         knew = self._kept(hubs, devices, since_s, due_s)
         overdue[rows] &= (back_s <= since_s) | knew | retold | beside
         return overdue
+
+    def _forgotten_s(self, offer: int, safe_s: float) -> float:
+        """When the last disk was lost that could have had an offer's end, which had its receipt."""
+        device, changed_s = self._offers.device[offer], self._offers.changed_s[offer]
+        _, *hubs = spread(self._run, device, changed_s, safe_s + TELLING_S)
+        return max((lost_s for _, _, lost_s in hubs), default=inf)
 
     def _met_another(self, hubs: Ints, from_s: Floats, to_s: Floats) -> Bools:
         """Whether each ran in reach of any other listed hub, for any part of its window."""

@@ -15,8 +15,9 @@ from hivewise.lab.check import check_run
 from hivewise.lab.check.breaches import LABEL, PERIOD, UNPOOLED, Breaches
 from hivewise.lab.check.durability import READY_WITHIN_S, describe_start, late_starts
 from hivewise.lab.check.findings import Finding, Findings, found, listed
-from hivewise.lab.check.news import NO_OFFERS, TELLING_S, News
+from hivewise.lab.check.news import NO_OFFERS, News
 from hivewise.lab.check.run import Run
+from hivewise.lab.check.spread import TELLING_S
 from hivewise.lab.check.tally import Judge, allow_a_few
 from hivewise.lab.check.timeline import OLD_TABLES
 from hivewise.lab.sim.city import City
