@@ -69,6 +69,7 @@ so it can label all of them or none. On a shorter list it labels all, if [that c
 
 **Blocked from each home is mended, among up to 100 boxes.** Once two hubs have taken a phone's call and then fallen silent on its change, it tries three more at a time for each further one.
 Stalled hubs set that off too, at up to 6.6 dials a second, so it is rationed once a silent link has come back. Its story is in `tests/deposits/test_delivery.py`, with one box left of 20 or 100.
+A mere renewal does not set it off while its receipt lasts. When 30 of 32 boxes died, that had a phone make up to 6.8 dials a second, on 5 of 13 seeds. The most is now 1.8, on 30 seeds.
 
 **The busy box had another attempt** (`c7c88fe1`). A phone with a change and no home nudged a box that answered its pings but took no call. If that box was behind, it had every keeper label.
 The story of 102 boxes passed. But anyone can forge a nudge, and one lagging box would label a whole city for 130 s. Naming the zones would show an onlooker where the rider drives. It was taken back.

@@ -152,17 +152,18 @@ class Carrying:
         """Whether a receipt may yet come from that hub."""
         return any(link in one.to[:HOMES] for one in self._under_way())
 
-    def widen(self, hubs: list[Address]) -> None:
+    def widen(self, hubs: list[Address], is_pressing: bool) -> None:
         """Gives its records to more hubs at once, the more have taken its call and then not them.
 
         One that falls silent has most likely died. After two, any number may be blocked in turn.
+        A mere renewal is not pressing while its receipt lasts, and can wait for the next home.
         """
         now, more = self._agenda.now, 0
         for one in [one for one in self._under_way() if one.unspread & one.records.keys()]:
             self._lost |= {to.session.address for to in one.to if to.suspect_since is not None}
             heard = [to for to in one.to if to.usable and to.delivered]
             if not heard:
-                more = max(more, _WIDER * (len(self._lost) - 1))
+                more = max(more, _WIDER * (len(self._lost) - 1) if is_pressing else 0)
             elif all(map(self._lacks_zones, heard)) and now > one.sent_at + POLL_S:
                 more = max(more, int(len(heard) <= _WIDER))
         if now < self.heard_again_at + REFRESH_S:  # so hubs are slow, and not blocked

@@ -280,7 +280,8 @@ class Phone:
             homes.call_for_help()
             self._deposit()
             if not depositing.spread and now > depositing.strained_at + REFRESH_S:
-                homes.carrying.widen([to for _, to in roster_of(homes.search.roster).hubs])
+                hubs = [to for _, to in roster_of(homes.search.roster).hubs]
+                homes.carrying.widen(hubs, depositing.has_news() or bool(depositing.unreceipted()))
             if self.joined and not self.knows_the_hubs:  # its hub was wiped, and is on an island
                 homes.search.for_a_seed()
             idle = not watchful and self._live and bool(homes.sides())
