@@ -368,3 +368,6 @@ Nobody else read the tests that trams changed: two now name `boat` as the unknow
 
 `lab/check/news.py` no longer expects a hub that was cut off to learn of a change with a receipt, once every disk that could have had it is lost ([bug 2700](bugs/2700-a-change-that-every-box-forgot.md)).
 That is looser than it was, and as strict as the promise. No existing test changed. It has had no second reader.
+
+The same reader checked bug 2700's change to the checker. The promise's 10 s begin only when a hub that still runs has learned of a change, so the old check asked too much.
+A reply with no label, or after 3 minutes, still fails. Schedules 21469, 22059 and 23179 are no longer listed, only because their draws moved. Bugs 1117 and 1119 stand.
