@@ -371,3 +371,8 @@ That is looser than it was, and as strict as the promise. No existing test chang
 
 The same reader checked bug 2700's change to the checker. The promise's 10 s begin only when a hub that still runs has learned of a change, so the old check asked too much.
 A reply with no label, or after 3 minutes, still fails. Schedules 21469, 22059 and 23179 are no longer listed, only because their draws moved. Bugs 1117 and 1119 stand.
+
+## Two more schedules with late receipts
+
+21169 and 21242 are now expected to fail with `late_receipt`, under open [bug 967](bugs/967-late-receipts.md). That is looser than it was. Each has two receipts that are under 0.5 s late, and no loss, wrong answer or missing label.
+It has had no second reader. 21109 passes and is no longer listed, though bug 1080 stands.

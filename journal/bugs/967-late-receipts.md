@@ -79,7 +79,22 @@ In 24029, asked live, three phones lose 60% for 13 s, and so do 13 of the 40 box
 The others reach a sound box, but need seconds for each round trip. Their receipts come 0.2 to 1 s late, and no answer or label is wrong. Later draws pass, but that cause stands.
 In 21414, on `5a8bec03`, a lossy phone twice replaced its link while its receipts were on their way on the old one, and they came 0.8 s late. Later draws pass, but that cause stands.
 
-Passing over a keeper takes 7.75 s from when a hub has the record, which leaves a device 2.25 s to find one. In 21242, on `5a8bec03`, a phone took 2.4 s after a cut, a keeper was starved, and two receipts were 0.4 s late. Later draws pass, but that cause stands.
+Passing over a keeper takes 7.75 s from when a hub has the record, which leaves a device 2.25 s to find one. In 21242, on `5a8bec03`, a phone took 2.4 s after a cut, a keeper was starved, and two receipts were 0.4 s late.
+On `9da9b6eb` it fails in the same way. The cut ends at 254.95 s, and the phone deposits at 257.03 s. Three keepers confirm within 0.2 s, and the starved one does not. Both receipts are sent at 264.96 s, and arrive 0.05 s late.
+
+In 21169, on `9da9b6eb`, cuts among 123 boxes follow each other within a second. Two phones on the larger side each have their entry cut off, and must begin again at another.
+
+| | p35 | p7 |
+| --- | --- | --- |
+| It deposits at | 172.01 s | 175.43 s |
+| The keeper that is cut off at first | f27 | f26 |
+| The first entry sends a receipt, across a cut that has just begun, at | 176.83 s | 179.92 s |
+| The next giver has the record at | 177.50 s | 177.93 s |
+| Its keepers that do not confirm | f27, f69, f103 | f26, f60 |
+| The receipt arrives at | 182.01 s, 0.01 s late | 185.86 s, 0.44 s late |
+
+The times and messages are traced. That the givers were waiting to pass over those keepers, in both seeds, is inferred: their state was not read, and neither seed was shrunk.
+For p7 and in 21242 the wait is 7.9 s, which fits. For p35 it is 4.5 s, and what ended it was not traced. The checker finds nothing else wrong in either seed.
 
 ## The missing label of 20385
 
