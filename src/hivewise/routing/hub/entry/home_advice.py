@@ -139,7 +139,9 @@ class Advice:
             self._needs_young = members.has_boxes and work > room
 
     def _capacity(self, seat: int) -> int:
-        return self._members.directory[seat].capacity + 1
+        """A box whose seat a list has just struck is no longer in its own directory."""
+        member = self._members.directory.get(seat)
+        return 1 if member is None else member.capacity + 1
 
     def _share(self, seat: int) -> float:
         """How many phones it should have."""
