@@ -103,6 +103,8 @@ class Search:
                 now < self.hub_heard_at + _HEARD_S,
             )
             addresses, few = self._hubs(), _DIALS if heard else _FIRST_PINGS
+            if heard and now > self.alone_at + PING_S:
+                addresses = self._past_the_crowd(addresses)
             if first or heard:  # hubs that answer and take no call are busy, and pings keep them so
                 addresses = random.sample(addresses, min(len(addresses), few))
             else:
@@ -118,6 +120,15 @@ class Search:
             self._dials_left = _DIALS
             self._call_standbys()
         return self._ping_at if due == len(homes) else self._others_at
+
+    def _past_the_crowd(self, hubs: list[Address]) -> list[Address]:
+        """Once a call with no ticket has been left in a queue, it turns to hubs for which it has
+        one. If none of those answers, a later round goes to all.
+        """
+        wire = self._host.wire
+        if any(wire.is_crowded(to) and not wire.has_ticket(to) for to in self._backoffs):
+            return [to for to in hubs if wire.has_ticket(to)] or hubs
+        return hubs
 
     def _standbys(self) -> list[Address]:
         """The strongest first, and three times as many in each turn."""
