@@ -36,12 +36,51 @@ On 1,000 real processes, old is `e893808a`. New has both bugs' fixes, and in the
 | Cores of boxes | 5.4, 5.4, 6.7 | 8.6, 8.1, 8.1 |
 
 **What is left.** The blackout is still worse than in 0.8.0, and the whole one was not played again. Boxes do more work, which fills the machine's 32 cores, and phones then lack time.
-These leads are from single runs with 44 to 60 boxes. None is confirmed as the cause.
 
-- **Sweeps through givers.** In the lab every phone is new, and its probe stays open for over 10 s after `init`. One that restarts meanwhile sweeps the whole map, as a wiped box does. 0.8.0 does that too, with no givers.
-  In one overloaded run, 111 devices swept 382 zones each, and the boxes used 11 cores for a minute with no questions.
-- **Polls.** While the boxes returned, simulated phones carried 2,179 notes a second, against 206 in 0.8.0. Each giver polls for itself.
-- **Claims.** With no fault, 44% of forwards went to another keeper than the reserved one, against 28%. Each costs a ping.
-- **A cold start.** Cryptography was under 3% of the boxes' time in the first 3 s, so dialling ahead was not tried. First consultations are the likelier cost.
+**The likeliest cause is open probes.** In the lab every phone is new, and probes one zone until a whole table gives it a receipt. One that restarts meanwhile sweeps the whole map, as a wiped box does.
+When play began, 1.5 s after `init`, 0.8.0 had no open probe. The new code had 682, and still 295 after the boxes had died. Why they now end later is not traced.
+
+These are single runs of seed 9701 on one machine of 32 cores, with every message counted and some boxes profiled. New is `f146816c`. *Later* means that play began 16 s after `init`.
+
+| | 0.8.0 | New | Later | And no shortcuts | And six keepers |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Good, % | 82.7 | **64.9** | 84.6 | 82.3 | 75.3 |
+| In the first three seconds, % | 52, 85, 95 | 17, 53, 71 | 54, 77, 94 | 56, 91, 99 | 38, 75, 85 |
+| Open probes at the start | 0 | **682** | 0 | 0 | 0 |
+| Devices seen with records in over 300 zones | 12 | **40** | 6 | 7 | 11 |
+| `Give`s a second, from 10 s on | None | **5,000** | 400 | Under 400 | Under 400 |
+| `late_ready` | 0 | 54 | 71 | 42 | 4 |
+| Starts over 5 s by the device's own clock | 0 of 148 | **26 of 135** | 4 of 119 | 4 of 148 | 4 of 148 |
+| Longest stall of the lab's director, s | 0.3 | 4.0 | 22.5 | 2.5 | 0.3 |
+| Late receipts | 0 | 31 | 89, and 18 late offers | 0 | 0 |
+| Cores of the boxes that never died | 5.4 | 7.8 | 8.8 | 7.2 | 7.3 |
+
+- **Much of `late_ready` is the lab's.** The director records when it sees a device ready, and it stalled. That also delays the faults, so the 84.6% is not of quite the same blackout. The stalls are not traced.
+- **Waiting is no fix,** and it warms more than the probes. Four starts were still late, and the boxes still use a third to two thirds more. Their profile is flat. 0.8.0 was not played later.
+- **No change to the product was tried for this.** The rule to try is that a phone which restarts with an open probe goes on probing. Today `Ledger.__init__` notes a lost past in advance, "so that it sweeps, should it stop first".
+  It would save the probe's zone and number in place of that. This touches what an erase promises, so it needs a model first.
+
+**What was not the cause.** Each of these is `ee2e9492` with one constant changed, on seeds 9701 to 9703. Boxes used 13 to 14 cores before any fault in all six runs.
+
+| | An entry is its own giver | All 60 are neighbours: no givers, and no links on demand |
+| --- | ---: | ---: |
+| Good, % | 73.0, 71.6, 68.3 | 77.6, 74.3, 67.3 |
+| In the first second, % | 28, 41, 29 | 32, 37, 31 |
+| `late_ready` | 70, 53, 11 | 73, 83, 58 |
+| Late receipts | 82, 60, 0 | 91, 38 (and 129 late offers), 40 |
+| Cores of the boxes that never died | 8.5, 7.5, 7.3 | 8.2, 7.7, 7.6 |
+
+Nor were claims. About 85% of forwards go to another keeper than the reserved one, but 62 to 75% do in 0.8.0, which sends more pings.
+These are single runs of 20 s, in which 60% of the boxes die at 6 s and return from 11 s, and 47 phones restart. Each of the last three rows is on top of the one before.
+
+| | Good, % | In the first four seconds | `late_ready` | Cores of the boxes that never died |
+| --- | ---: | ---: | ---: | ---: |
+| 0.8.0 | 60.0 | 36, 69, 92, 98 | 4 | 6.2 |
+| `f146816c` | 69.3 | 27, 63, 67, 74 | 28 | 8.8 |
+| A keeper that needs a claim is worth 0.85, affinity counts double, and a label counts in full for 5 s | 31.0 | 18, 43, 48, 52 | 26 | 7.7 |
+| No shortcuts | 58.8 | 35, 69, 85, 95 | 16 | 8.2 |
+| Six keepers, and no second tries | 67.1 | 43, 84, 98, 99 | 15 | 7.2 |
+
+So shortcuts may slow the first seconds of a surge: the second and third seconds were better without them in both comparisons.
 
 **Test.** `tests/sim/test_silent_links.py::test_a_phone_that_asks_often_tries_few_questions_twice`. What is left has only those benchmarks.

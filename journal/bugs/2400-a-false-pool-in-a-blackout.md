@@ -8,6 +8,7 @@
 
 **Cause.** Not traced, and the runs were not kept. It may be the reply, or the lab's record of it. These were the first such runs with repeats at entries.
 
-**Fix.** None was tried.
+**Fix.** Probably `255f0b98`, which joins a repeat to its pool when the lab merges them in different batches.
+Since then, ten such runs of [several variants](2361-a-long-blackout-at-a-peak.md) and four of 20 s have had no `false_pool`. Eight of the ten had the two seeds above. The first two replies cannot be checked against that cause.
 
 **Test.** None yet but that benchmark.
