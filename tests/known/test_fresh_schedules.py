@@ -49,6 +49,10 @@ def test_the_judge_blames_no_node_for_what_it_cannot_have_known(schedule):
     assert play(schedule).wrong == []
 
 
+def test_a_box_that_retires_after_carrying_an_ask_is_not_then_asked_as_an_expert():
+    assert play(all_live(24017)).wrong == []
+
+
 @known_issue("1507, phones are blocked from one of two boxes, and the other was added in a cut")
 def test_a_blocked_phone_s_change_reaches_the_box_that_was_added():
     kinds = "late_receipt", "missing_label", "outdated_deposit", "outdated_pool"

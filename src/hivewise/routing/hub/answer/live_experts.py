@@ -99,6 +99,8 @@ class Live:
             if query.hops_left <= len(carriers):
                 query.shortfall = "hop_limit"
                 return False
+            if self._would_revisit(query, offer, via):
+                return False
             query.hops_left -= len(carriers) + 1
             query.relays = [*query.relays, *carriers]
             self.asks_direct += not carriers
@@ -113,6 +115,13 @@ class Live:
         self._carry(offer.node, ask, via, fetching.began_at + patience_s, done)
         return True
 
+    def _would_revisit(self, query: Query, offer: Offer, via: list[int]) -> bool:
+        """A retired box is asked as a phone is, while older records still name it as a home."""
+        seating = self._members.seating
+        passed = [seating.holders[seat] for seat in query.seats if seat in seating.retired]
+        ahead = [seating.holders[seat] for seat in via if seat in seating.retired]
+        return offer.node in passed or any(one.node in ahead for one in query.asked)
+
     def _refer(self, query: Query, offer: Offer) -> None:
         """To go back through a hub that the question has visited would be a loop."""
         if query.expert or not query.may_ask_phones or query.target != query.context:
@@ -125,7 +134,7 @@ class Live:
             via, hops = way[1:], 2 - self._is_hub(offer, way)
             if hops > 1 and self._ways.spoils(query.claim, via[0]):
                 return
-        if query.hops_left >= hops:
+        if query.hops_left >= hops and not self._would_revisit(query, offer, via):
             query.expert, query.home = offer.node, via[0] if via else None
             query.hops_left -= hops
             query.seats += via
