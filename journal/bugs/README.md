@@ -875,4 +875,5 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2583](2583-a-busy-box-among-many.md) | Among over 100 boxes, an expert's only box is too busy for its call | open |
 | [2620](2620-a-copy-outlasts-the-grace.md) | A volunteer vouches for a second after its keeper has stopped | open |
 | [2700](2700-a-change-that-every-box-forgot.md) | The checker blames a keeper for a change that every box has forgotten | fixed |
+| [2720](2720-a-retired-box-is-visited-twice.md) | A question visits a retiring box twice | fixed |
 | [2740](2740-a-dead-experts-homes-use-up-the-hops.md) | A dead expert's homes use up a question's hops | open |
