@@ -96,6 +96,21 @@ In 21169, on `9da9b6eb`, cuts among 123 boxes follow each other within a second.
 The times and messages are traced. That the givers were waiting to pass over those keepers, in both seeds, is inferred: their state was not read, and neither seed was shrunk.
 For p7 and in 21242 the wait is 7.9 s, which fits. For p35 it is 4.5 s, and what ended it was not traced. The checker finds nothing else wrong in either seed.
 
+In 21369, on `9da9b6eb`, the cause of 20159 is followed by that wait. Most of 101 boxes are in a burst of loss from 30.41 s to 36.66 s, and three of them change an offer just as it begins.
+Each tries two givers, hears from neither, and becomes its own, which takes more than the 2.25 s that it has. At 37.02 s a cut takes away keepers that it has not yet heard from, until 41.92 s.
+
+| | f49 | f28 | f37 |
+| --- | --- | --- | --- |
+| Its offer changes at | 30.42 s | 30.47 s | 30.93 s |
+| It first sends the record to the keepers itself at | 32.89 s | 33.03 s | 33.48 s |
+| The keepers, all cut off, whose confirmation is never sent on the last hop | f95 | f44 | f44, f70 |
+| It sends the record under a new number at | 39.52 s | 39.54 s | 39.99 s |
+| The first receipt comes at | 41.89 s, 1.47 s late | 40.91 s, 0.44 s late | 42.73 s, 1.81 s late |
+
+The times and messages are traced. That each box was waiting to pass over those keepers is inferred: its state was not read, and the seed was not shrunk.
+For f28 the wait is 7.9 s, which fits. For f49 it is 9.0 s, and f37 has a receipt only for its new number, after the cut. Why these two took longer, and why each took a new number, was not traced.
+The checker finds nothing else wrong in the seed.
+
 ## The missing label of 20385
 
 A phone publishes while it and four of five boxes lose most packets. No box had its deposit 10 s later, when a keeper vouched for a poorer answer.
