@@ -383,3 +383,6 @@ In `sim/test_copies.py`, one assertion in each of two cases is now expected to f
 
 - **The hot zone at 275 questions a second, with deposits,** answers 93.8% where it should pass 95% ([bug 1083](bugs/1083-stories-that-fail-on-some-seeds.md)). That check now comes after the erase's. The share must still exceed what the keepers alone could take.
 - **A copy takes in turns,** but the phone that asked has left its volunteers ([bug 2760](bugs/2760-one-new-turn-drives-a-phone-from-its-volunteers.md)). The story now also demands that all ten answers are vouched for and alike, and that a copy serves the turn to some phone.
+
+Seed 2 of `test_slowed_keepers.py`'s keeper is now a test of its own, with the same limit, and is expected to fail under bug 2750. Nobody else checked that.
+Schedule 25003 is no longer listed, only because its draws moved.
