@@ -386,3 +386,4 @@ In `sim/test_copies.py`, one assertion in each of two cases is now expected to f
 
 Seed 2 of `test_slowed_keepers.py`'s keeper is now a test of its own, with the same limit, and is expected to fail under bug 2750. Nobody else checked that.
 Schedule 25003 is no longer listed, only because its draws moved.
+That mark has since gone, with the fix of 2750, and seed 2 is back among the others.

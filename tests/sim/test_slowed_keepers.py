@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.known.issues import known_issue, should
 from tests.sim.town import SPARE, shares, town
 
 
@@ -20,12 +19,5 @@ def refused_after_a_slowing(seed, is_hub):
 @pytest.mark.long
 @pytest.mark.parametrize("is_hub", [True, False], ids=["keeper", "expert"])
 def test_a_keeper_that_slows_while_it_is_not_used_costs_few_questions(is_hub):
-    seeds = [seed for seed in range(1, 26) if (seed, is_hub) != (2, True)]
-    refused = {seed: refused_after_a_slowing(seed, is_hub) for seed in seeds}
+    refused = {seed: refused_after_a_slowing(seed, is_hub) for seed in range(1, 26)}
     assert not {seed: share for seed, share in refused.items() if share > 0.02}
-
-
-@pytest.mark.long
-@known_issue("2750, a hub forgives a keeper that its probes show to be too slow")
-def test_a_hub_does_not_go_back_to_a_keeper_that_is_still_slow():
-    should((share := refused_after_a_slowing(2, True)) <= 0.02, f"{share:.1%} were refused")

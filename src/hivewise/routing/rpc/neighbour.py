@@ -11,6 +11,8 @@ from hivewise.routing.greetings import Hello, Member
 
 _RETEST_S: Final = 2.0
 _JITTER_S: Final = 0.02
+_TOO_SLOW_S: Final = 0.4
+"""Such a round trip takes all of a question's usual time."""
 _FORGIVING: Final = 0.7
 _FORGIVEN: Final = 0.005
 
@@ -112,9 +114,13 @@ class Neighbour(Link):
     def retest(self) -> bool:
         """A link that did badly is given no calls, so only probes can show that it is well."""
         now = self._endpoint.agenda.now
-        poor = max(self.rtt_s, self._sample_s) > 2 * self.usual_rtt_s + _JITTER_S
+        poor_s = 2 * self.usual_rtt_s + _JITTER_S
+        poor = max(self.rtt_s, self._sample_s) > poor_s
         due = now >= self.retest_at and (poor or self.fault > _FORGIVEN)
         if due:
-            self.fault, self.retest_at = self.fault * _FORGIVING, now + _RETEST_S
+            # `rtt_s` needs many probes to follow a slowing. Till then only the fault tells of it.
+            if not self._sample_s > max(poor_s, _TOO_SLOW_S) > self.rtt_s:
+                self.fault *= _FORGIVING
+            self.retest_at = now + _RETEST_S
             self.probe()
         return due
