@@ -28,11 +28,13 @@ class Resolver:
 
     def expect(self, seen: pl.DataFrame, load: pl.DataFrame | None = None) -> None:
         """A phone appears at the segments where it was `seen`, or as a relay, which serves many."""
-        zones = seen.select("device", self._zone_of(seen["segment"])).unique().drop_nulls()
+        zones = seen.select("device", self._zone_of(seen["segment"])).drop_nulls()
+        zones = zones.unique(maintain_order=True)  # so that the same records take the same work
         for (zone,), its in zones.partition_by("zone", as_dict=True).items():
             self._hints[zone].append(its["device"])
         if load is not None:
-            self._served |= dict(load.group_by("device").agg(pl.col("served").sum()).iter_rows())
+            served = load.group_by("device").agg(pl.col("served").sum())
+            self._served |= dict(served.sort("device").iter_rows())
 
     def _candidates(self, zone: int, likely: list[str]) -> Iterator[str]:
         """Each device is tried once for a zone, the likeliest first."""
