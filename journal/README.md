@@ -193,6 +193,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [second-reading](second-reading.md) | Whether changed tests and checkers are as strict as before | |
 | [interface-speed](interface-speed.md) | Every interface beside 0.5.0 | |
 | [fair-rivals](fair-rivals.md) | Rivals with deposits, and this release beside 0.6.0 | |
+| [earlier-figures](earlier-figures.md) | The figures of 0.7.0 and 0.8.0 that the manual used to give | |
 | [one-path](one-path.md) | One path for a phone's questions, sending twice, slow links and wakings | |
 | [flat-profiles](flat-profiles.md) | Small savings in a hub, a long trip and `observe`, and what stops each | |
 | [where-the-time-goes](where-the-time-goes.md) | What to speed up first, and 0.9.0 beside 0.8.0 on 1,000 processes | |

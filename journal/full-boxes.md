@@ -29,7 +29,7 @@ The guess was that the misses were `busy`, from entries that took the dead boxes
 | After | 99.6 | | 99.8 | | 99.2 |
 
 In those runs a volunteer also sent all its askers away as soon as it doubted its hub. It now does so as each asks.
-Phones of a full box with no queue have since gone back to checking in every 2 s. [Faults](../docs/faults.md#losing-boxes) has the figures with both changes.
+Phones of a full box with no queue have since gone back to checking in every 2 s. [Another entry](earlier-figures.md#losing-boxes) has the figures with both changes.
 
 ## A full volunteer
 

@@ -38,7 +38,7 @@ the causes were removed in this order, so each row includes those above it.
 
 ## What is left
 
-Five of the nine triggers miss the aim of 5 s on half-busy boxes. [Faults](../docs/faults.md#coming-back) has the figures.
+Five of the nine triggers miss the aim of 5 s on half-busy boxes.
 
 - On seed 1, losing half of the boxes takes every keeper of the zone that most phones know. Two stand-ins must each read about 2.5 MB again,
   which takes half a minute on processors that are 40 times slower.

@@ -50,7 +50,7 @@ The disk's share overlaps the others. It counts any uninterruptible sleep, so it
 ## The limits
 
 - **The wait:** the links' own delay from a phone to a box and back, with no loss (`bench/rivals/floor.py`).
-- **Boxes:** `bench.hub`'s server in C gave [114,000 answers a second](../docs/performance.md#one-hub-on-one-core) on a core of this kind, which is 9 µs each. About 60% of questions visit a second box. That server was not run again here.
+- **Boxes:** `bench.hub`'s server in C gave [114,000 answers a second](earlier-figures.md#one-hub-on-one-core) on a core of this kind, which is 9 µs each. About 60% of questions visit a second box. That server was not run again here.
 - **Phones:** an estimate from a profile of 0.8.0 on a Xeon: the kernel's share of two cold wake-ups, and the cipher.
 - No limit was counted for starting.
 

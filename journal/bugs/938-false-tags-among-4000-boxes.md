@@ -15,7 +15,7 @@ A lost machine's answers are still held to the records that it left, and any oth
 
 **Cost.** None in the product, which is unchanged.
 
-**What is not shown.** That run's replies are gone, so nobody can check them one by one, and it was not played again. [The manual](../../docs/scale.md) still calls true tags unproved at that size.
+**What is not shown.** That run's replies are gone, so nobody can check them one by one, and it was not played again. [Its account](../earlier-figures.md#070-on-80-machines) still calls true tags unproved at that size.
 
 **A second reader's verdict.** The code excuses only a model that is on no record, of a device whose machine was lost. That fits the number of false tags, and does not prove their cause.
 A third found that a machine which was only paused counted as lost. It no longer does.

@@ -21,6 +21,6 @@ The first simulation also held each device's own record for its ledger's write, 
 
 **What is left.** A receipt cannot come before half of the keepers' disks have synced, so it is late where that takes 10 s
 
-[Three later runs](../costs-of-0-8-0.md) on a quiet machine had a fifth as many late receipts as 0.7.0, and pooled no replaced answer.
+[Three later runs](../costs-of-0-8-0.md) on a quiet machine had a fifth as many late receipts as 0.7.0, and pooled no replaced answer. They had 1,175 to 1,789 late receipts, and 7 or 8 late starts.
 
 **Test.** `tests/deposits/test_slow_disks.py`
