@@ -83,7 +83,7 @@ class Giver(Box):
     def key(self) -> tuple:
         """Of another hub's stays, a receipt depends only on when the latest ended."""
         hearing = self.hearing
-        ends = {seat: stays[-1][1] for seat, stays in hearing._stays.items()}
+        ends = {seat: stays[-1] for seat, stays in hearing._stays.items()}
         hearing.passing(self.now)
         return ends, hearing.most_at, hearing._listened_at, hearing._most_since, hearing._passed
 

@@ -13,7 +13,7 @@ ENTRY, KEEPER = range(2)
 class Entry(Box):
     def key(self) -> tuple:
         stays = self.hearing._stays
-        return tuple(stays[seat][-1][seat] if seat in stays else None for seat in (ENTRY, KEEPER))
+        return tuple(stays[seat][seat - 2] if seat in stays else None for seat in (ENTRY, KEEPER))
 
     def consents(self) -> bool:
         waits = self.hearing.awaits(KEEPER, self.now, self.rule.POLL_S)

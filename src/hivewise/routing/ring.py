@@ -46,10 +46,15 @@ _GOLDEN: Final = 0x9E3779B9
 
 
 def seats_in(hubs: int) -> Iterator[int]:
+    """The highest first. It takes a word at a time, since each step on a long set copies it all."""
     while hubs:
-        seat = hubs.bit_length() - 1
-        yield seat
-        hubs ^= 1 << seat
+        first = max(hubs.bit_length() - 60, 0)
+        word = hubs >> first
+        hubs ^= word << first
+        while word:
+            bit = word.bit_length() - 1
+            yield first + bit
+            word ^= 1 << bit
 
 
 def place_of(seat: int) -> int:

@@ -31,7 +31,7 @@ so it serves sleepers only for `SERVE_S` after that, and never on the word of it
 """
 
 from math import inf
-from typing import Final, TypeAlias
+from typing import Final
 
 from hivewise.routing.params import ACTIVE_S, EPOCH_S, GRACE_S, LAST_RESORT_S, PRESENT_S, TRUST_S
 from hivewise.routing.ring import Seating, seats_in
@@ -61,7 +61,6 @@ LATE_S: Final = 0.6
 since an expert beside the asker may have missed the moments between them."""
 _STAYS: Final = 8
 """The most that are remembered of one hub. Forgetting one can only add a label."""
-_Stays: TypeAlias = tuple[tuple[float, float], ...]
 
 
 # A set of hubs is an integer with a bit for each seat. `lists` has the members of every list that
@@ -199,8 +198,8 @@ class Hearing:
         self._late: dict[int, float] = {}
         """When word of a hub last came too late to make it present."""
         self._most_since = self._shut_at = self._seen_at = now
-        self._stays: dict[int, _Stays] = {}
-        """For each seat, from when to when it has lately been present. The latest is last."""
+        self._stays: dict[int, list[float]] = {}
+        """For each seat, when each of its recent stays began and ended. The latest is last."""
 
     def see(self, now: float, present: int, third_at: float, most_at: float, shut: bool) -> None:
         """The times are when it last heard over a third, none of whom had a newer list, and two
@@ -254,19 +253,23 @@ class Hearing:
         self.spell = Spell(now, -inf)
 
     def _meet(self, present: int, now: float) -> None:
-        """Where hubs are slow, thousands come and go at each tick. This must not add to that."""
-        came, alike = (now, inf), dict[int, tuple[_Stays, _Stays]]()
+        """Where hubs are slow, thousands come and go at each tick. So the lists change in place:
+        new objects for each would keep the garbage collector busy, and the hubs slow.
+        """
+        begun, ended = [now, inf], [now]  # compiled code would make a float for each use of `now`
         for seat in seats_in(present ^ self.present):
-            old = self._stays.get(seat, ())
-            if (both := alike.get(id(old))) is None:
-                leaves = bool(old) and old[-1][1] == inf
-                new = (*old[:-1], (old[-1][0], now)) if leaves else (*old[1 - _STAYS :], came)
-                both = alike[id(old)] = old, new
-            self._stays[seat] = both[1]
+            stays = self._stays.setdefault(seat, begun)
+            if stays[-1] < inf:
+                stays += begun
+                del stays[: -2 * _STAYS]
+            elif len(stays) > 2:
+                stays[-1:] = ended
+            elif stays is not begun:  # hubs that first came together share a list until they leave
+                self._stays[seat] = stays[:1] + ended
         self.present = present
 
-    def stays(self, seat: int) -> _Stays:
-        return self._stays.get(seat, ())
+    def stays(self, seat: int) -> list[float]:
+        return self._stays.get(seat) or []
 
     def _is_excused(self, back_at: float) -> bool:
         return self.stalled_at < back_at <= self._excused_until
@@ -279,8 +282,9 @@ class Hearing:
 
     def was_with(self, seat: int, since: float, until: float, now: float) -> bool:
         """Whether that hub was on this side between those times, as far as they still matter."""
-        stayed = False
-        for back_at, lost_at in self._stays.get(seat, ()):
+        stayed, stays = False, self.stays(seat)
+        for place in range(0, len(stays), 2):
+            back_at, lost_at = stays[place], stays[place + 1]
             came = back_at <= since or not _matters(back_at, self.born_at, now)
             came |= stayed and self._is_excused(back_at)
             if came and lost_at >= until + PRESENT_S - EPOCH_S:  # an absence is noticed late
@@ -306,7 +310,7 @@ class Hearing:
         since, until = self._passed.get(seat, (inf, inf))
         if since + PASS_S <= now <= until:
             return False
-        left_at = self._stays[seat][-1][1] if seat in self._stays else -inf
+        left_at = self._stays[seat][-1] if seat in self._stays else -inf
         return now < max(left_at, self._late.get(seat, -inf) + EPOCH_S) + AWAITED_S + margin_s
 
     def has_most(self, now: float) -> bool:
@@ -318,7 +322,7 @@ class Hearing:
     def company(self, now: float) -> int:
         """The hubs that it has listened to for long enough, be they two thirds or not."""
         stays = self._stays.items()
-        return self.present & sum([1 << s for s, at in stays if now >= at[-1][0] + LISTEN_S])
+        return self.present & sum([1 << s for s, at in stays if now >= at[-2] + LISTEN_S])
 
     def may_give_receipt(self, lacking: list[int], now: float) -> bool:
         """Once half of the zone's keepers have the change on disk. The `lacking` ones do not have

@@ -90,10 +90,10 @@ class Mesh:
             return not self.hearing.is_steady(now)
         says_so = link is not None and not link.steady
         stays = self.hearing.stays(seat)
-        return says_so or (bool(stays) and stays[-1][0] > self._watching_since(TRUST_S))
+        return says_so or (bool(stays) and stays[-2] > self._watching_since(TRUST_S))
 
     def is_flapping(self, seat: int) -> bool:
-        left = [at for _, at in self.hearing.stays(seat)[-3:] if at < inf]
+        left = [at for at in self.hearing.stays(seat)[1::2] if at < inf]
         return len(left) > 1 and left[-2] > self._watching_since(FLAPPING_S)
 
     def _watching_since(self, most_s: float) -> float:
