@@ -156,3 +156,19 @@ the median of five seeds, then the worst. No reply was late. [Overload](../docs/
 
 [The audit of 0.7.0](release-audit.md) had 562,696 questions under faults, with 20 and 132 boxes. It found no lost trip, revived erase, loop, missing reply or missing label.
 Of [5,000 fresh schedules](last-checks-of-0-8-0.md) on 0.8.0, 33 failed their checks.
+
+## Enrolment
+
+From the scripts in `bench/enrolment`, on loopback on an AMD EPYC:
+
+| Script | Result |
+| --- | --- |
+| `rate` | One process enrols 420 to 498 phones a second, in two runs of 3,000, sharing two cores of a busy machine with its callers. Its own TLS is slower, so leave TLS to a proxy. |
+| `unattended` | Three 20-minute runs, with 2-minute certificates and 60 s outages, refused 0, 0 and [299](enrolment-service.md#measured) of 600,000 questions. No certificate lapsed. |
+| `spread` | 99% of 1,000 boxes have a revocation within 3.0 s, and a holiday within 8.3 s, in three rounds. |
+
+## Smaller figures
+
+- Among 36 boxes on one busy 32-core machine, `hivewise fleet` named a killed or frozen box after 3.9 to 4.4 s, in ten trials (`python -m bench.fleet`).
+- From an embedded node's launch to a first answer takes 0.55 to 0.63 s with 250,000 roads, over five runs of `bench.fleet`. That is on a busy AMD EPYC server's loopback, not on a phone.
+- In `rush-hour`, three newcomers get a reply `disputed` for 0.11% of unchanged roads, 68% of those that take 1.5 times as long, and 97% of those that take twice as long (`bench.model.news`).

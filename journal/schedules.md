@@ -142,3 +142,15 @@ On mobile links the warning `unexplained_ask` also allows for an ask that waits 
 - Volunteers of unequal capacity can still leave gaps among the seats when they retire.
 - A resting phone's first reply can overtake the news of `init`, and be labelled needlessly.
 - A phone that restarts from an exact image of an older disk believes it about where it has been.
+
+## Faults that similar systems have met
+
+| Fault | Its tests |
+| --- | --- |
+| A node misses its seeds and stays alone. Two sides of a partition never merge. | [Joining](../tests/sim/test_joining.py) |
+| One silent peer stalls queries. Everyone picks the same server. Clocks disagree. | [Routing](../tests/sim/test_routing_faults.py) |
+| A retry revisits a node, or keeps a slow server slow. | [Second tries](../tests/sim/test_second_tries.py) |
+| State about a peer outlives it. | [Churn](../tests/sim/test_churn.py) |
+| A passing socket error ends all sending. | [Sockets](../tests/client/test_sockets.py) |
+| Bad packets fill the disk with logs. Certificates lapse unannounced. | [Admission](../tests/secure/test_who_gets_in.py) |
+| A commit survives a crash but not a power cut. | [Durability](../tests/store/test_durability.py) |

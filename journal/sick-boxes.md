@@ -29,7 +29,18 @@ These are from one story of 4 boxes and 16 phones, as the share of answers label
 | A device takes back what has had a receipt. A phone tries a spare when its entry is slow or alone. | 100% | 0% | 0% | 35% |
 | A lone box is asked only where it may know more. A box whose input waits 200 ms is left, though it says that it is full. | 0% | 0% | 0% | 0% |
 
-[The manual](../docs/faults.md#sick-boxes) has the benchmark's figures.
+## The benchmark
+
+`python -m bench.sick_boxes` is simulated. These are the shares missed and labelled in the 150 s after the fault, with 40 phones. The first two columns are means of three runs. The third is one run, with 22 more boxes dead.
+
+| The box is | 4 boxes | 20 boxes | 200 boxes |
+| --- | ---: | ---: | ---: |
+| Dead, restarting every 20 s, or on another protocol | 0.0%; 0.0% | 0.0%; 0.0% | 0.0%; 0.0% |
+| In reach of phones only | 0.0%; 0.1% | 0.0%; 0.0% | 0.0%; 0.0% |
+| Frozen for 4 s in every 5 | 0.0%; 0.0% | 0.0%; 0.0% | 0.0%; 0.0% |
+| 3 s away, there and back | 0.1%; 0.0% | 0.0%; 0.0% | 0.0%; 0.0% |
+| 6 s away | 0.1%; 1.3% | 0.0%; 0.7% | 0.0%; 0.0% |
+| Running only for instants | 0.3%; 1.5% | 0.3%; 0.0% | 0.2%; 0.0% |
 
 ## What failed
 

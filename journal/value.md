@@ -56,3 +56,16 @@ An onlooker's box now keeps much of a rider's commute, and not one zone of it. W
 
 A hub dials its reserved keeper once eight questions have needed a ping for want of that link. That was not measured alone.
 Routes use shortcuts only by their first leg, and earn none.
+
+## Each term taken out
+
+`python -m bench.ablations busy-hubs --seeds 9101` simulates 400 devices, of which 20 are boxes. Twelve busy boxes die. Each row is one run, so a few tenths of a point may be chance.
+
+| Taken out | Good share | Worst 5 s | So it gains |
+| --- | ---: | ---: | --- |
+| Nothing | 98.5% | 96.3% | |
+| Silence | 93.8% | 85.0% | 4.7 points |
+| Load | 98.2% | 95.7% | 0.3 points, which may be chance |
+| Loss | 98.3% | 96.0% | Nothing measurable |
+| Confidence | 98.4% | 96.2% | Nothing measurable. A zone's keepers hold the same answers. |
+| Round trips | 98.5% | 96.3% | Nothing. No box is slow in this world. |

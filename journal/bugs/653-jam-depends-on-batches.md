@@ -35,6 +35,6 @@ These are the jams that one import finds and a road at a time does not, over ten
 | 60 and 60, mixed | 1 of 592 | 2 | 3.4 |
 | 500 and 500, mixed, in one draw | 3 of 468 | 0 | 3.4 |
 
-**What is left.** A road that passes the test only with the roads that came after the last doubling waits for its next step, or midnight. That is about 2% of a jam's roads.
+**What is left.** A road that passes the test only with the roads that came after the last doubling waits for its next step, or midnight. That is about 2% of a jam's roads. A route goes by the roads next to them.
 
 **Test.** `tests/model/test_known_truth.py`, `tests/store/test_jams.py` and `tests/known/test_stops_of_a_route.py`. `tests/model/test_same_days.py` has the first few roads, and what is left is expected to fail there.
