@@ -202,7 +202,7 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
         Witnesses, Without("max(began_at, self._shut_at)", "self._shut_at"), KEEPER,
     ),
     "nor does a hub that was too busy": (Witnesses, Without("if shut:", "if False:"), KEEPER),
-    "nor does a new keeper": (Witnesses, Without("and seasoned ", ""), KEEPER),
+    "nor does a new keeper": (Witnesses, Without("if seasoned", "if True"), KEEPER),
     "a break matters for a while": (Witnesses, Without("(now - TRUST_S", "(now - 9"), KEEPER),
     "each relay is a witness": (Witnesses, Without(step="relays"), RELAY),
     "a witness has not been away": (

@@ -275,10 +275,18 @@ class Hearing:
         return self.stalled_at < back_at <= self._excused_until
 
     def is_steady(self, now: float) -> bool:
+        return not self.doubt(now)
+
+    def doubt(self, now: float) -> str:
+        """Why it is not steady, or nothing if it is."""
+        if not self.spell.lasts(now):
+            return "no_quorum"
         began_at = -inf if self._is_excused(self.spell.began_at) else self.spell.began_at
         mended_at = max(began_at, self._shut_at)
         born_at = self.born_at if self.is_calm else -inf
-        return self.spell.lasts(now) and not _matters(mended_at, born_at, now)
+        if not _matters(mended_at, born_at, now):
+            return ""
+        return "shut" if self._shut_at > self.spell.began_at else "break"
 
     def was_with(self, seat: int, since: float, until: float, now: float) -> bool:
         """Whether that hub was on this side between those times, as far as they still matter."""
@@ -495,10 +503,18 @@ class Standing:
             self.missed_at = now
 
     def vouches(self, hearing: Hearing, now: float) -> bool:
+        return not self.doubt(hearing, now)
+
+    def doubt(self, hearing: Hearing, now: float) -> str:
+        """Why it does not vouch, or nothing if it does."""
+        if not self.is_whole(now):
+            return "not_whole" if hearing.spell.lasts(now) else "no_quorum"
+        if cause := hearing.doubt(now):
+            return cause
         if now < self.awaits_until:
-            return False
+            return "backlog"
         seasoned = not _matters(max(self.kept_at, self.missed_at), hearing.born_at, now)
-        return self.is_whole(now) and seasoned and hearing.is_steady(now)
+        return "" if seasoned else "missed" if self.missed_at > self.kept_at else "new_zone"
 
 
 class Whereabouts:
