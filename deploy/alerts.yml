@@ -26,17 +26,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has started {{ $value }} times in half an hour."
+      # On an ordinary day a tenth of the boxes are out, so these two allow for a few more.
       - alert: HivewiseBoxesOftenDown
-        expr: count_over_time((min(hivewise_routing_hubs_missing) > 0)[10m:10s]) > 36
+        expr: count_over_time((min(hivewise_routing_hubs_missing / hivewise_routing_hubs) > 0.15)[10m:10s]) > 36
         labels: {severity: warning}
         annotations:
-          summary: "Boxes were down for over 6 of the last 10 minutes."
+          summary: "Over 15% of the boxes were down for over 6 of the last 10 minutes."
       - alert: HivewiseBoxesDown
-        expr: min(hivewise_routing_hubs_missing) > 0
+        expr: min(hivewise_routing_hubs_missing / hivewise_routing_hubs) > 0.15
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} listed boxes are down. `hivewise fleet` names them."
+          summary: "{{ $value | humanizePercentage }} of the listed boxes are down. `hivewise fleet` names them."
       - alert: HivewiseTooFewBoxesForReceipts
         expr: min(hivewise_routing_hubs_missing / hivewise_routing_hubs) > 1 / 3
         for: 1m
@@ -48,7 +49,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} vouches for nothing."
+          summary: "{{ $labels.instance }} vouches for nothing. Its log says why."
       - alert: HivewiseBoxesDiffer
         expr: hivewise_differing_boxes > 0
         for: 10m

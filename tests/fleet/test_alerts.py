@@ -35,6 +35,10 @@ def crash_loop_between_scrapes(box, at):
     return sound(at) | {"routing_hubs_missing": int(at % 6 > 0)} if box else {}
 
 
+def some_of_twenty_out(count):
+    return lambda box, at: sound(at) | {"routing_hubs": 20, "routing_hubs_missing": count}
+
+
 def labelled_by_hubs(box, at):
     return sound(at) | {"judged_total vouched": 0, "judged_total degraded": at}
 
@@ -51,6 +55,8 @@ def labelled_for_calendars(box, at):
         (every_box_down, ["NoBoxUp"]),
         (crash_loop, ["RestartsOften"]),
         (crash_loop_between_scrapes, ["BoxesOftenDown"]),
+        (some_of_twenty_out(2), []),
+        (some_of_twenty_out(4), ["BoxesDown", "BoxesOftenDown"]),
         (labelled_by_hubs, ["FewAnswersVouchedFor"]),
         (labelled_for_calendars, ["BoxesDiffer"]),
     ],
