@@ -186,3 +186,24 @@ async def test_each_call_goes_to_one_box_and_ends_in_time_as_boxes_fail(town, ap
 
         await step("new", {"boxes": [paused], "token": signed(exp=1)})
         assert "expired" in (await call("ask", QUESTION))["message"]
+
+
+@pytest.mark.parametrize("call", ["ask", "trip"])
+@pytest.mark.parametrize(("reason", "leaves"), [("timeout", True), ("unknown", False)])
+async def test_it_leaves_a_ready_box_that_refuses_through_its_own_trouble(
+    app, call, reason, leaves
+):
+    async def respond(request):
+        reply = {"outcome": "refusal", "reason": reason}
+        return web.json_response([reply] if call == "ask" else {"legs": [{"reply": reply}]})
+
+    def box():
+        site = web.Application()
+        site.router.add_route("*", "/{path:.*}", respond)
+        return test_utils.TestServer(site)
+
+    async with box() as one, box() as other, in_node(app, "") as step:
+        urls = [str(each.make_url("/")) for each in (one, other)]
+        await step("new", {"boxes": urls, "token": "any"})
+        first, second = [(await step(call, QUESTION))["posts"] for _ in range(2)]
+        assert len(first) == len(second) == 1 and (first != second) == leaves

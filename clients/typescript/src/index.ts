@@ -15,6 +15,8 @@ const FRESH_MS = 250;
 /** A request outlives its call by this much, or a slow link would never finish connecting. */
 const LINGER_MS = 5000;
 const LONGEST_MS = 5000;
+/** Refusals that another box may not give: this one may be cut off from its fellows, or slow. */
+const TROUBLES = new Set(["busy", "timeout", "no_route", "catching_up"]);
 
 export interface Settings {
   /** The URLs of boxes' public listeners. Each client starts at a random one. */
@@ -54,7 +56,7 @@ export class Hivewise {
     // Not GET /v1/ask: a browser would ask leave for each new URL, which takes a round trip.
     const body = { questions: [{ segment, time, weather }], ...options };
     try {
-      return (await this.#call<Reply[]>("ask-many", body, deadline_ms))[0];
+      return (await this.#call<Reply[]>("ask-many", body, deadline_ms, (replies) => replies))[0];
     } catch (error) {
       if (!(error instanceof HivewiseError)) throw error;
       if (error.status === 429) return refusal("busy", error.message);
@@ -66,10 +68,16 @@ export class Hivewise {
   /** Gives the route's time before the deadline, or throws a `HivewiseError` by then. */
   async trip(route: Route): Promise<Trip> {
     const usualMs = route.line || route.arrive_by ? 2000 : 400;
-    return this.#call<Trip>("trip", route, route.deadline_ms ?? usualMs);
+    const replies = (trip: Trip) => trip.legs.map((leg) => leg.reply);
+    return this.#call("trip", route, route.deadline_ms ?? usualMs, replies);
   }
 
-  async #call<Result>(path: string, body: object, deadlineMs: number): Promise<Result> {
+  async #call<Result>(
+    path: string,
+    body: object,
+    deadlineMs: number,
+    repliesIn: (result: Result) => Reply[],
+  ): Promise<Result> {
     if (!(deadlineMs >= 1 && deadlineMs <= LONGEST_MS)) {
       throw new HivewiseError(400, `deadline_ms must be from 1 to ${LONGEST_MS}`);
     }
@@ -90,7 +98,9 @@ export class Hivewise {
       const leftMs = ends - performance.now();
       const deadline_ms = Math.max(1, Math.floor(leftMs - Math.min(this.#roundTripMs, leftMs / 3)));
       const reply = this.#post<Result>(asked, path, found[0], { ...body, deadline_ms });
-      return await Promise.race([reply, deadline]);
+      const result = await Promise.race([reply, deadline]);
+      if (repliesIn(result).some(isTrouble)) this.#doubt(asked);
+      return result;
     } catch (error) {
       if (asked && error instanceof HivewiseError && error.status >= 500) this.#doubt(asked);
       throw error;
@@ -165,6 +175,10 @@ async function isReady(box: string): Promise<boolean> {
   } catch {
     return false;
   }
+}
+
+function isTrouble(reply: Reply): boolean {
+  return reply.outcome === "refusal" && TROUBLES.has(reply.reason);
 }
 
 function refusal(reason: string, detail: string): Refusal {
