@@ -44,12 +44,15 @@ def say(text: str) -> None:
 def lab(*arguments: object, out: IO[bytes] | None = None) -> int:
     """Runs a command, says what it cost, and returns its status."""
     command = [sys.executable, "-m", "hivewise", "lab", *map(str, arguments)]
-    _, status, used = os.wait4(subprocess.Popen(command, stdout=out).pid, 0)
+    # If nothing referred to it, another thread's `Popen` could reap it first.
+    process = subprocess.Popen(command, stdout=out)
+    _, status, used = os.wait4(process.pid, 0)
+    process.returncode = os.waitstatus_to_exitcode(status)
     say(
         f"lab {arguments[0]} took {used.ru_utime + used.ru_stime:.0f} core-seconds, and its "
         f"largest process {used.ru_maxrss / 2**20:.1f} GiB"
     )
-    return os.waitstatus_to_exitcode(status)
+    return process.returncode
 
 
 def publish(path: Path, content: bytes) -> None:
