@@ -5,6 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from hivewise.lab.sim.story import Story
 from hivewise.model.context import MODES, context_of, slot_of
 from hivewise.model.notices import LONGEST_NOTICE_S, PATIENCE_S, RoadNotice
 from hivewise.routing.greetings import encode
@@ -12,8 +13,9 @@ from hivewise.routing.hub.storage.disk import read_row, row_without_figures
 from hivewise.routing.hub.storage.packing import pack
 from hivewise.routing.messages import Deposit, Record
 from hivewise.routing.params import GRACE_S, TRUST_S
+from hivewise.routing.peer import Peer
 from hivewise.routing.records import notice_name
-from hivewise.routing.saved import filed
+from hivewise.routing.saved import STANDING, Kept, filed, read
 from tests.deposits.town import REPEAT_S, ROAD, Town
 from tests.sim.test_copies import city, rush, volunteers
 
@@ -127,6 +129,36 @@ def test_it_outlives_a_power_cut_of_all_boxes_which_counts_toward_its_time():
     assert told(town, town.all_boxes) == {CLOSED}
     town.run(ends_at + 2 - town.now)
     assert told(town, town.all_boxes) == {CLEAR}
+
+
+@pytest.mark.parametrize("gap_s", [0.2, 0.4, 4.0])
+def test_a_new_box_that_says_it_has_caught_up_counts_as_a_disk(gap_s):
+    """`init` comes before the last box has dated its disk, or after."""
+    story, boxes = Story(Peer), ["f0", "f1", "f2", "f3"]
+    for box in boxes:
+        story.fog(box, start=False)
+    for box in boxes:
+        story.start(box)
+        story.run(gap_s)
+    story.init()
+
+    def has_caught_up(box):
+        status, shelf = story.status(box), story.devices[box].shelf
+        if not status.settled or status.gauges["zones_catching_up"]:
+            return False
+        sound = [read(row, Kept).sound for key, row in shelf.items() if key[:1] == STANDING]
+        assert sum(sound) == status.gauges["zones_kept"]
+        return True
+
+    story.run_until(lambda: all([*map(has_caught_up, boxes)]), GRACE_S, step_s=0.001)
+    story.kill("f3")
+    gives(story, "f1")
+    story.kill(*boxes)
+    story.wipe("f1")
+    for box in "f0", "f2", "f3":
+        story.start(box)
+    story.run(GRACE_S)
+    assert told(story, boxes) == {CLOSED}
 
 
 def test_it_outlasts_the_lease_and_leaves_nothing_behind():

@@ -179,9 +179,9 @@ async def test_it_outlives_a_wipe_and_a_power_cut_and_no_old_disk_brings_one_bac
             running[name][0].kill()
             running[name][0].wait()
 
-    async def all_say(*closed):
+    async def all_say(*closed, among=(1, 2, 3, 4)):
         async def check():
-            said = [[n for n in (1, 2, 3) if await notice_at(c, n)] for _, c in running.values()]
+            said = [[n for n in among if await notice_at(c, n)] for _, c in running.values()]
             assert not any(2 in one and 2 not in closed for one in said)
             return said == [list(closed)] * len(names)
 
@@ -199,9 +199,12 @@ async def test_it_outlives_a_wipe_and_a_power_cut_and_no_old_disk_brings_one_bac
     await all_say(1, 2)
     kill("d")
     await running["c"][1].notice([2], clear=True)
-    await running["b"][1].notice([3], later(seconds=25), closed=True)
+    await running["b"][1].notice([3], later(minutes=5), closed=True)
+    await running["b"][1].notice([4], soon := later(seconds=25), closed=True)
     kill("a", "b", "c")
     shutil.rmtree(town.folder / "b" / "data")
     await start("d", "a", "b", "c")
+    await all_say(1, 3, among=(1, 2, 3))
+    if later(seconds=10) < soon:  # slow starts may have used up its time
+        await all_say(1, 3, 4)
     await all_say(1, 3)
-    await all_say(1)

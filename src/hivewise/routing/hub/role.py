@@ -250,7 +250,7 @@ class Hub:
         gauges["hubs"] = (mesh.present & mesh.directory.known | self._members.missing).bit_count()
         gauges["hubs_missing"] = self._members.missing.bit_count()
         gauges["steady"] = int(self.tables.is_steady())
-        gauges["zones_kept"], gauges["zones_catching_up"] = len(tables), len(self.tables.unsure)
+        gauges["zones_kept"], gauges["zones_catching_up"] = len(tables), self.tables.catching_up()
         gauges["zones_handing_over"] = len(self.tables.leaving)
         gauges["contexts_kept"] = sum([table.context_count for table in tables])
         gauges["records_kept"] = sum([table.record_count for table in tables])

@@ -51,6 +51,8 @@ class Tables:
         self.all: dict[int, Table] = {}
         self.unsure: list[Table] = []
         """Those that it keeps, and that were not whole at the last review."""
+        self._unsure_written = self._unsure_saved = 0
+        """How many those were by its latest write, and by the latest that the disk has taken."""
         self.leaving: list[Table] = []
         """Those that it no longer keeps."""
         self.fellows: set[int] = set()
@@ -245,7 +247,14 @@ class Tables:
         if self.is_loaded:
             self.past.annals.checked_by = self.checked_by
         self.past.save()
+        unsure = len(self.unsure) if self.is_loaded else len(self.all) - len(self.leaving)
+        if unsure != self._unsure_written:
+            self._unsure_written = unsure
+            self.writing.then(partial(self._note_saved, unsure))
         self.writing.flush()
+
+    def _note_saved(self, unsure: int) -> None:
+        self._unsure_saved = unsure
 
     def _go_over(self) -> None:
         now, hearing, own, past = self._agenda.now, self._hearing, self._members.seat, self.past
@@ -359,6 +368,10 @@ class Tables:
         return table.standing.sound and self._is_listed(table)
 
     # For the hub
+
+    def catching_up(self) -> int:
+        """A zone counts until the disk says that it is whole, or a restart would undo that."""
+        return max(len(self.unsure), self._unsure_written, self._unsure_saved)
 
     def lacks_own(self) -> bool:
         """Whether some zone that the list gives this hub is not whole."""
