@@ -387,3 +387,10 @@ In `sim/test_copies.py`, one assertion in each of two cases is now expected to f
 Seed 2 of `test_slowed_keepers.py`'s keeper is now a test of its own, with the same limit, and is expected to fail under bug 2750. Nobody else checked that.
 Schedule 25003 is no longer listed, only because its draws moved.
 That mark has since gone, with the fix of 2750, and seed 2 is back among the others.
+
+## A notice through a power cut
+
+`test_it_outlives_a_wipe_and_a_power_cut_and_no_old_disk_brings_one_back` failed because of [bug 2860](bugs/2860-caught-up-before-the-disk-says-so.md), which is fixed in the product.
+It also raced the wall clock, though no run was seen to lose: the last notice before the cut lasted 25 s, and four starts and a recovery had to fit into those.
+A notice of five minutes, which outlasts all the test's waits, is now given beside it and must always survive. The short one must always end, and must be served first unless under 10 s of it are left.
+The faults and the waits are unchanged, and a cleared notice still may never show. It has had no second reader.
