@@ -1,6 +1,6 @@
 # 2740. A dead expert's homes use up a question's hops
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** `python -m bench.schedules 24218 --most-boxes 40 --deposit-s 0`
 
@@ -22,8 +22,7 @@ A keeper notes the miss only for that zone's record. So each keeper of each of t
 **Inferred, and not traced.** There are probably more misses now because [learned next hops](../value.md) spread a zone's questions over more of its keepers, so that more of them meet the dead expert for the first time.
 Three earlier misses as `hop_limit` came just after phones had left, and a fourth during the retirement. They may have this cause too. When the misses would end was not measured, since the run ends first.
 
-**Fix.** None has been built or tried. The proposal is to give back the expert's hop when a home says `no_route` without having sent the ask on.
-Three homes would then cost three hops, which leaves room for a runner-up. A home that did send it on must still be charged both, or the hop limit could be passed.
-A keeper could also skip, in all its zones, an expert that every home has disowned. Either moves the schedules, so all must be played again.
+**Fix.** The question gets the expert's hop back when a home says `no_route`, since a home says so only if it has not sent the ask on. A box that is itself the expert stays charged, since it was visited.
+Three homes now cost three hops, which leaves room for a runner-up. It costs no label.
 
-**Test.** That schedule, in `tests/known/schedules.toml`.
+**Test.** `tests/sim/test_hops.py::test_a_home_that_has_lost_its_expert_costs_one_hop`, and that schedule.

@@ -876,7 +876,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2620](2620-a-copy-outlasts-the-grace.md) | A volunteer vouches for a second after its keeper has stopped | open |
 | [2700](2700-a-change-that-every-box-forgot.md) | The checker blames a keeper for a change that every box has forgotten | fixed |
 | [2720](2720-a-retired-box-is-visited-twice.md) | A question visits a retiring box twice | fixed |
-| [2740](2740-a-dead-experts-homes-use-up-the-hops.md) | A dead expert's homes use up a question's hops | open |
+| [2740](2740-a-dead-experts-homes-use-up-the-hops.md) | A dead expert's homes use up a question's hops | fixed |
 | [2750](2750-a-slow-keeper-is-forgiven.md) | A hub forgives a keeper that its probes show to be too slow | fixed |
 | [2760](2760-one-new-turn-drives-a-phone-from-its-volunteers.md) | One new turn drives a phone from its volunteers | open |
 | [2860](2860-caught-up-before-the-disk-says-so.md) | A new box says that it has caught up before its disk does | fixed |

@@ -5,7 +5,7 @@ import pytest
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.messages import Passed
 from hivewise.routing.messages import Ask, Question
-from hivewise.routing.params import LEASE_S
+from hivewise.routing.params import GRACE_S, HOMES, LEASE_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import (
     any_seed,
@@ -90,3 +90,21 @@ def test_a_query_is_not_sent_back_to_an_expert_whose_answer_would_not_do(seed, o
     story.run(2 * LEASE_S)
     asked = story.ask(box, road)
     assert asked.node == "ann" and asked.visits.count(box) == 1
+
+
+def test_a_home_that_has_lost_its_expert_costs_one_hop(seed):
+    story, road = Story(Peer, seed=seed, deposit_s=0), Story.context(7)
+    story.boxes([f"f{n}" for n in range(20)])
+    story.phone("expert", {road: 0.9}, dialable=False)
+    story.phone("second", {road: 0.6}, dialable=False)
+    story.settle()
+    story.run(GRACE_S)
+    alias = story.devices["expert"].router.parts.expert.name_in(story.network.city.zone_of[7])
+    phones = {box: story.devices[box].router.role._live.phones for box in named(story, "f")}
+    homes = [box for box in phones if alias in phones[box]]
+    asker = next(box for box in keepers(story, road) if box not in homes)
+    story.kill("expert")
+    story.run(33)  # the homes have given it up, and the keepers still hold its offer
+    asked = story.ask(asker, road, hop_limit=len(homes) + 2)
+    assert len(homes) == HOMES and asked.node == "second"
+    assert set(homes) <= set(asked.visits)

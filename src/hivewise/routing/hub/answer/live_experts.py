@@ -111,7 +111,7 @@ class Live:
             ask.digest, self.fetching_all[held] = 0, fetching
         fetching.seats += via
         fetching.link = self._link(offer.node, via)
-        done = partial(self._answered, offer, fetching)
+        done = partial(self._answered, offer, fetching, via)
         self._carry(offer.node, ask, via, fetching.began_at + patience_s, done)
         return True
 
@@ -178,9 +178,15 @@ class Live:
                 return [relay.seat, home]
         return None if link is None or self._agenda.now > link.heard_at + _QUIET_S else []
 
-    def _answered(self, offer: Offer, fetching: Fetching, reply: Reply | None) -> None:
-        if reply is not None and reply.reason == "no_route" and self._send(offer, fetching):
-            return  # that home had lost the phone, and another may not have
+    def _answered(
+        self, offer: Offer, fetching: Fetching, via: list[int], reply: Reply | None
+    ) -> None:
+        if reply is not None and reply.reason == "no_route":
+            # That home had lost the phone, which therefore was no hop. Another may not have.
+            if fetching.starter is not None and not self._is_hub(offer, via):
+                fetching.starter.hops_left += 1
+            if self._send(offer, fetching):
+                return
         del self.fetching[offer]
         if self.fetching_all.get(offer.held) is fetching:
             del self.fetching_all[offer.held]
