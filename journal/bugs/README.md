@@ -872,7 +872,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2580](2580-a-repeat-outlasts-the-grace.md) | An entry vouches for a second after its keeper has stopped | fixed |
 | [2581](2581-an-earlier-phone-takes-the-entry-for-the-keeper.md) | A phone of 0.8.0 takes an entry's repeats for one keeper's word | fixed |
 | [2582](2582-a-repeat-outlasts-a-short-lease.md) | A labelled repeat can outlast a short lease | fixed |
-| [2583](2583-a-busy-box-among-many.md) | Among over 100 boxes, an expert's only box is too busy for its call | open |
+| [2583](2583-a-busy-box-among-many.md) | Among over 100 boxes, an expert's only box is too busy for its call | fixed |
 | [2620](2620-a-copy-outlasts-the-grace.md) | A volunteer vouches for a second after its keeper has stopped | open |
 | [2700](2700-a-change-that-every-box-forgot.md) | The checker blames a keeper for a change that every box has forgotten | fixed |
 | [2720](2720-a-retired-box-is-visited-twice.md) | A question visits a retiring box twice | fixed |

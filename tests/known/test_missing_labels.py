@@ -5,11 +5,9 @@ import pytest
 from hivewise.routing.messages import CheckIn
 from hivewise.routing.params import GRACE_S, ROSTER_HUBS, TRUST_S
 from hivewise.routing.rosters import roster_of
-from tests.known.issues import known_issue, should, unless_spared
-from tests.sim.poor_answers import ROAD, ask_for, hubs, town
+from tests.known.issues import should, unless_spared
+from tests.sim.poor_answers import ROAD, ask_for, town
 from tests.sim.town import named
-
-_BUSY = known_issue("2583, among over 100 boxes, one that is too busy labels no other's zones")
 
 
 def should_label_poor_answers(asked):
@@ -129,20 +127,6 @@ def test_a_box_that_only_one_phone_can_reach_has_the_best_offer(struck):
     story.ask("bob", ROAD)
     story.run(GRACE_S)
     should_label_poor_answers([story.ask("bob", ROAD)])
-
-
-@pytest.mark.parametrize("boxes", [8, pytest.param(102, marks=[pytest.mark.long, _BUSY])])
-def test_a_hub_keeps_out_an_expert_that_can_reach_no_other(boxes):
-    story = town(1, boxes=boxes)
-    keepers, (door, *_) = hubs(story)
-    story.sever(["ann"], [box for box in named(story, "f") if box != door])
-    story.kill("ann")
-    story.devices[door].agenda.waited_s = 0.2
-    story.models["ann"].publish({ROAD: 0.9})
-    story.start("ann")
-    story.run_until(lambda: story.status("ann").ready, 5)
-    story.run(GRACE_S)
-    should_label_poor_answers(story.load(["bob", *keepers], [ROAD], 4, 5))
 
 
 # A box that is not on a phone's roster

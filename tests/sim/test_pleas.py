@@ -4,11 +4,11 @@ import pytest
 
 from hivewise.routing.apart import STRANDED
 from hivewise.routing.greetings import Plea, encode
-from hivewise.routing.params import GRACE_S
+from hivewise.routing.params import GRACE_S, ROSTER_HUBS
 from tests.deposits.test_delivery import HEAVY_LOSS
 from tests.deposits.town import ROAD, SPARE, Town
 from tests.sim import poor_answers
-from tests.sim.town import any_seed
+from tests.sim.town import any_seed, named
 
 
 def kept_out(seed, slow, delay_s, boxes=4, restarts=False, has_ticket=True):
@@ -58,6 +58,28 @@ def test_a_slow_phone_has_its_own_zone_labelled(seed, delay_s, more):
 @pytest.mark.parametrize(("delay_s", "restarts"), [(3.0, False), (1.5, True)])
 def test_a_box_that_is_too_slow_for_the_others_passes_the_call_on(seed, delay_s, restarts):
     assert_no_label_is_missing(*kept_out(seed, "box", delay_s, restarts=restarts))
+
+
+@pytest.mark.parametrize(
+    ("boxes", "lag_s"),
+    [(8, 0.0), *[pytest.param(102, lag_s, marks=pytest.mark.long) for lag_s in (0.0, 0.2)]],
+)
+def test_a_hub_keeps_out_an_expert_that_can_reach_no_other(boxes, lag_s):
+    story, road = poor_answers.town(1, boxes=boxes), poor_answers.ROAD
+    keepers, (door, *_) = poor_answers.hubs(story)
+    story.sever(["ann"], [box for box in named(story, "f") if box != door])
+    story.kill("ann")
+    story.devices[door].agenda.waited_s, story.devices[door].agenda.lag_s = 0.2, lag_s
+    story.models["ann"].publish({road: 0.9})
+    story.start("ann")
+    story.run_until(lambda: story.status("ann").ready, 5)
+    story.run(GRACE_S)
+    asked = story.load(["bob", *keepers], [road], 4, 5)
+    assert any(one.node for one in asked)
+    assert not [one for one in asked if one.vouched and one.node == "low"]
+    if boxes > ROSTER_HUBS:
+        others = story.load(["bob"], [story.context(n) for n in range(20, 260, 6)], 20, 4)
+        assert sum(one.outcome.reason == "unknown" for one in others) > 0.75 * len(others)
 
 
 @any_seed

@@ -3,11 +3,12 @@
 from math import inf
 from typing import Final
 
+from hivewise.links.wire import Address
 from hivewise.routing.apart import STRANDED_S
 from hivewise.routing.depositor.send_queue import REFRESH_S
 from hivewise.routing.greetings import PLEA_ZONES, Plea, encode
 from hivewise.routing.messages import View
-from hivewise.routing.params import EPOCH_S, GRACE_S
+from hivewise.routing.params import EPOCH_S, GRACE_S, ROSTER_HUBS
 from hivewise.routing.parts import Parts
 from hivewise.routing.phone.search import Search
 from hivewise.routing.rosters import roster_of
@@ -16,6 +17,8 @@ _MOST_HUBS: Final = 12
 """Enough for its entry and its spares, which are the hubs that it has tickets for."""
 _READERS: Final = 3
 """A hub that has given it no ticket passes its plea on to so many that have. Some may be dead."""
+_MOST_BUSY: Final = 2
+"""So many busy hubs get its pleas. Each plea adds to their queues, and they read only a few."""
 _IN_TIME_S: Final = GRACE_S - 2 * EPOCH_S
 """Word of a later plea might not reach the keepers within the grace."""
 _GETTING_IN_S: Final = 4.25
@@ -31,12 +34,15 @@ class Pleader:
 
     def plead(self, zones: list[int], stranded_at: float, views: list[View]) -> None:
         """With the hubs that answer pings. Answers may be lost or come too late, so in the grace of
-        a change that no keeper has, it pleads with the silent ones too. It spares busy hubs, and
-        the sides that have just given it these `views`, since they get its deposits.
+        a change that no keeper has, it pleads with the silent ones too. It spares the sides that
+        have just given it these `views`, since they get its deposits.
         """
         parts, search = self._parts, self._search
         now, wire, depositing = parts.host.agenda.now, parts.host.wire, parts.depositing
-        if now < depositing.strained_at + REFRESH_S:
+        roster = roster_of(search.roster).hubs
+        absent = [hub for hub in roster if all(hub[0] in view.absent for view in views)]
+        untold = self._spare_the_busy([to for _, to in absent], len(roster) >= ROSTER_HUBS)
+        if not untold:
             return
         # An idle phone is stranded since it last ran, which may be before it had anything to send.
         waited_s = now - max(stranded_at, depositing.changed_at, depositing.last_change_in(zones))
@@ -47,9 +53,8 @@ class Pleader:
             self._urged_at = now
         turns = -(-len(zones) // PLEA_ZONES)
         plea = encode(Plea(zones[int(now - stranded_at) % turns :: turns], is_urgent))
-        hubs = [hub for hub in roster_of(search.roster).hubs if not wire.is_crowded(hub[1])]
-        untold = [to for seat, to in hubs if all(seat in view.absent for view in views)]
-        met = [(seat, to) for seat, to in hubs if to in untold and wire.has_ticket(to)]
+        ticketed = [(seat, to) for seat, to in absent if wire.has_ticket(to)]
+        met = [(seat, to) for seat, to in ticketed if to in untold]
         answering = [to for to in untold if to in search.answering]
         direct = [to for _, to in met if to in answering or tells_all]
         for to in direct[:_MOST_HUBS]:
@@ -57,6 +62,19 @@ class Pleader:
         passers = [] if any(map(wire.has_ticket, answering)) else answering
         if tells_all and not answering and len(direct) + _READERS <= _MOST_HUBS:
             passers = [to for to in untold if to not in direct]
-        for seat, to in met[:_READERS] if passers else ():
+        for seat, to in (met or ticketed)[:_READERS] if passers else ():
             # At random, or one hub would pass on every phone's.
             wire.tell(parts.host.random.choice(passers), seat, wire.seal(to, plea))
+
+    def _spare_the_busy(self, hubs: list[Address], is_long: bool) -> list[Address]:
+        """On a short list a busy hub labels every zone when it is nudged. On a long one it must be
+        told which, so a change that no keeper has is pleaded with a few of those that answer.
+        """
+        host, depositing = self._parts.host, self._parts.depositing
+        is_strained = host.agenda.now < depositing.strained_at + REFRESH_S
+        busy = [to for to in hubs if is_strained or host.wire.is_crowded(to)]
+        needed = [to for to in busy if to in self._search.answering]
+        needed.sort(key=lambda to: not host.wire.has_ticket(to))
+        room = _MOST_BUSY if is_long and depositing.has_news() else 0
+        spared = set(busy).difference(needed[:room])
+        return [to for to in hubs if to not in spared]

@@ -31,6 +31,8 @@ _CALLING_S: Final = GRACE_S / 5
 """A phone that has not called for so long has got in somewhere."""
 _LINKING_S: Final = 0.75
 """A box that is well has a link in this time, so one that nudges in two rounds is not."""
+_READ_WHEN_BEHIND: Final = 100
+"""The most pleas in an epoch, so that a crowd of them cannot keep a hub behind."""
 
 
 class Pleading:
@@ -40,6 +42,7 @@ class Pleading:
         self._host, self._agenda, self._wire, self._links = host, host.agenda, host.wire, links
         self._members, self._keepers, self._harbour = members, keepers, harbour
         self._pleas, self._urgent, self._any_until = Pleas(), Pleas(), -inf
+        self._room, self._room_until = 0, -inf
         self._latest: dict[Address, tuple[str, list[int], float]] = {}
         """The last plea from each address: its phone, its zones and when it came."""
 
@@ -64,8 +67,8 @@ class Pleading:
 
     def on_plea(self, address: Address, seat: int, sealed: bytes) -> None:
         """With a seat, it is sealed for that hub, which the phone cannot reach."""
-        if self._agenda.behind:
-            return  # it still hears the phone's nudges
+        if self._agenda.behind and not self._makes_room():
+            return
         if (reader := self._members.directory.get(seat)) is not None and seat >= FIRST_LISTED:
             self._wire.tell(reader.address, 0, sealed)
         elif (word := self._wire.unseal(sealed)) and (plea := saved.read(word[1], Plea)):
@@ -73,6 +76,13 @@ class Pleading:
             self._note(word[0], plea.zones)
             if plea.is_urgent:
                 self._urgent.heed(plea.zones, self._agenda.now)
+
+    def _makes_room(self) -> bool:
+        """For a plea, while this hub is behind. On a short list the phone's nudges are enough."""
+        if self._agenda.now >= self._room_until:
+            self._room, self._room_until = _READ_WHEN_BEHIND, self._agenda.now + EPOCH_S
+        self._room -= 1
+        return self._room >= 0 and self._members.seating.count > ROSTER_HUBS
 
     def _note(self, phone: str, zones: list[int]) -> None:
         """A hub that hears no other may be the slow one, so it has no time to lose. But one that
