@@ -39,4 +39,14 @@ The argument holds only if they lose their disks too. The expected failure, whos
 `spec/heirs.py` runs the shipped `succeed`, `bequest` and `serves`, and reading found no way to break them. It has one former keeper, one heir and one change of list.
 So it does not check `has_kept` over several lists, a loss during the move, or how `sync.py` turns ages into times. Keepers that are passed over are left to `Races`.
 
+**Three narrower ways,** weighed on paper against the expected failure. None was built.
+
+| Attempt | Why it fails |
+| --- | --- |
+| `ca lost` keeps what a former keeper still holds | The two lost disks may have confirmed an erase. A former keeper pulls only every 4 s, so it may lack that. The erased answer would return, as in bug 2342. |
+| A former keeper says that the two lost heirs were absent until a third was heard, so that no receipt can have come between | A receipt needs a keeper's disk, and not its presence in any epoch. A keeper that one giver reaches for a moment can save a change, and no former keeper need hear of it. Givers would have to refuse such a keeper, which delays receipts after every restart. |
+| The two heirs that kept their disks count as enough | They are half and no more, and the other half can confirm an erase alone. |
+
+So any mend changes when receipts are given. It needs a model with two heirs and a giver, which `spec/heirs.py` is not.
+
 **Test.** `tests/deposits/test_heirs.py`. What is left is expected to fail in `tests/known/test_moving_zones.py`.
