@@ -22,7 +22,7 @@ Without urgent pleas the first two rows were 4 s and 1.5 s. The second was 2.5 s
 | The phone | 0.7 s | 6 s | Its zones |
 | The phone, which has no ticket for that box | Under 0.3 s | 6 s | Its zones |
 | The box | 2 s | 3 s | Every zone |
-| The box, which has just restarted | 0.7 s | 1.5 s | Every zone |
+| The box, which has just restarted | 0.7 s | 2.5 s | Every zone |
 
 | The phone and four of five boxes lose 60% | Missing labels in 1,000 stories |
 | --- | ---: |
@@ -40,7 +40,7 @@ Without urgent pleas the first two rows were 4 s and 1.5 s. The second was 2.5 s
 - A cut that ends within 8 s of a change may let an urgent plea through. That phone's changed zones are then labelled for 7.5 s, or for 130 s if a box leaves or starts meanwhile.
   It happened in 6 of 40 stories with cuts of 2 to 7 s, and in none of 30 with cuts of 1, 9 or 30 s. No answer is withheld.
 - A phone that can send but not hear has its own zones labelled after each change. No hub can tell it from one whose replies are slow.
-- A phone that is cut off with a change sends up to 12 more packets a second, for 6 s. Twice as many broke its limit of packets. It sends none if its hubs were lately busy.
+- A phone that is cut off with a change sends up to 12 more packets a second, for 6 s. Twice as many broke its limit of packets. It sends none if its hubs were lately busy ([bug 2840](bugs/2840-a-phone-that-was-lately-strained-sends-no-pleas.md)), except for a few on a long list ([bug 2583](bugs/2583-a-busy-box-among-many.md)).
 - A box passes a sealed packet on to a listed box for anyone, at the same size. Whoever has seen a plea can repeat it, and so keep that phone's zones labelled while its ticket lasts.
 
 The 18 small triggers came back, with an early form of this. With the last, 60 schedules of up to 12 boxes from 20300 broke no promise.
@@ -58,5 +58,5 @@ The 18 small triggers came back, with an early form of this. With the last, 60 s
 | Count only pleas, and not the nudges between them | On seed 113 the one box that was well had a plea, lost the next six, and had two nudges meanwhile. For 5 s after a plea, a nudge from its address now counts as that plea again. Beginning a giver's quick repeats sooner did not mend that seed. |
 | Count the 2 s from when the phone was stranded | An idle phone counts that from when it last ran. If that was 2 to 3 s before a change, it pleaded at once, and a sound network labelled its zones. |
 | Make every plea in those 8 s urgent | A phone that got in at a slow box after 4 s, which is in time, had its zones labelled. To wait 4.25 s in every case lost all the gain for long delays. |
-| Have a box with no link nudge every other at each plea | A slow box that had restarted then missed no label at 2.5 s, against 1.5 s. It was left out: each plea would cost up to 100 packets, and a box that is merely slow to link could have every zone labelled. |
+| Have a box with no link nudge every other at each plea | A slow box that had restarted then missed no label at 2.5 s, against 1.5 s. It was left out: each plea would cost up to 100 packets, and a box that is merely slow to link could have every zone labelled. Nudging only those that have answered, once a second, [gains as much](bugs/2620-a-copy-outlasts-the-grace.md). |
 | Let any box act on nudges that last | Rejected on paper. One phone on a poor link, or any stranger, would label the whole network. |

@@ -394,3 +394,11 @@ That mark has since gone, with the fix of 2750, and seed 2 is back among the oth
 It also raced the wall clock, though no run was seen to lose: the last notice before the cut lasted 25 s, and four starts and a recovery had to fit into those.
 A notice of five minutes, which outlasts all the test's waits, is now given beside it and must always survive. The short one must always end, and must be served first unless under 10 s of it are left.
 The faults and the waits are unchanged, and a cleared notice still may never show. It has had no second reader.
+
+## The stories of bugs 2583 and 2620
+
+Both now pass, and have moved to `sim/test_pleas.py` and `sim/test_copies_grace.py`. They have had no second reader.
+
+- The second searched 60 seeds for a failure, and now plays the first 12, which have both known failures. It also cuts a volunteer off when its keeper labels for a plea.
+- The expected failure of bug 1920 for a restarted box has a delay of 3.5 s, since 2.5 s now passes. That case is in `sim/test_pleas.py`.
+- `known/test_copies_grace.py` has a new expected failure, for open [bug 2840](bugs/2840-a-phone-that-was-lately-strained-sends-no-pleas.md). **It is a missing label with no proof.**

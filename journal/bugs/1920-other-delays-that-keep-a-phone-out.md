@@ -18,7 +18,8 @@ Among 20 boxes a delay of 0.7 s was enough, and now and then 0.3 s, if the phone
 
 **Fix.** The phone names its zones in single sealed packets. None of those cases now misses a label. [The journal](../pleas.md) has the figures, the cost and what failed.
 
-**What is left.** Longer delays, each way: over 6 s at the phone, over 3 s at its only box, or over 1.5 s if that slow box has restarted.
+**What is left.** Longer delays, each way: over 6 s at the phone, over 3 s at its only box, or over 2.5 s if that slow box has restarted.
+The last was 1.5 s until the fix of [bug 2620](2620-a-copy-outlasts-the-grace.md). On 8 seeds, none now misses a label at 2.5 s, and each misses some at 3 s.
 A phone that has no ticket for its only box gets 6 s among a few boxes. With tickets for over nine others it must first hear that box, and gets 2.5 s.
 Among over 100 boxes, a slow one with no link passes nothing on, since its nudge would label every zone.
 

@@ -873,10 +873,11 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2581](2581-an-earlier-phone-takes-the-entry-for-the-keeper.md) | A phone of 0.8.0 takes an entry's repeats for one keeper's word | fixed |
 | [2582](2582-a-repeat-outlasts-a-short-lease.md) | A labelled repeat can outlast a short lease | fixed |
 | [2583](2583-a-busy-box-among-many.md) | Among over 100 boxes, an expert's only box is too busy for its call | fixed |
-| [2620](2620-a-copy-outlasts-the-grace.md) | A volunteer vouches for a second after its keeper has stopped | open |
+| [2620](2620-a-copy-outlasts-the-grace.md) | A volunteer vouches for a second after its keeper has stopped | fixed |
 | [2700](2700-a-change-that-every-box-forgot.md) | The checker blames a keeper for a change that every box has forgotten | fixed |
 | [2720](2720-a-retired-box-is-visited-twice.md) | A question visits a retiring box twice | fixed |
 | [2740](2740-a-dead-experts-homes-use-up-the-hops.md) | A dead expert's homes use up a question's hops | fixed |
 | [2750](2750-a-slow-keeper-is-forgiven.md) | A hub forgives a keeper that its probes show to be too slow | fixed |
 | [2760](2760-one-new-turn-drives-a-phone-from-its-volunteers.md) | One new turn drives a phone from its volunteers | open |
+| [2840](2840-a-phone-that-was-lately-strained-sends-no-pleas.md) | A slow phone whose entry was lately strained sends no pleas | open |
 | [2860](2860-caught-up-before-the-disk-says-so.md) | A new box says that it has caught up before its disk does | fixed |

@@ -55,7 +55,7 @@ def test_a_slow_phone_has_its_own_zone_labelled(seed, delay_s, more):
 
 
 @any_seed
-@pytest.mark.parametrize(("delay_s", "restarts"), [(3.0, False), (1.5, True)])
+@pytest.mark.parametrize(("delay_s", "restarts"), [(3.0, False), (1.5, True), (2.5, True)])
 def test_a_box_that_is_too_slow_for_the_others_passes_the_call_on(seed, delay_s, restarts):
     assert_no_label_is_missing(*kept_out(seed, "box", delay_s, restarts=restarts))
 

@@ -42,6 +42,7 @@ from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.on_demand import OnDemand
 from hivewise.routing.hub.membership.pace import TICK_S
+from hivewise.routing.hub.membership.presence import Epoch
 from hivewise.routing.hub.membership.remarks import zone_marks
 from hivewise.routing.hub.membership.rosters import Rostering
 from hivewise.routing.hub.membership.versions import Versions
@@ -428,12 +429,10 @@ class Hub:
         mesh.load, mesh.phones = load.percent, len(self._riders.zones)
         mesh.owed = self._intake.kept_waiting()
         mesh.behind, mesh.given_up, mesh.zones = self._errands.overdue()
-        if (pleaded := self._pleading.overdue(self._hidden)) is None:
-            mesh.owed = self._members.everyone
-        else:
-            mesh.behind |= pleaded.keepers
-            mesh.given_up |= pleaded.given_up
-            mesh.zones |= pleaded.zones
+        self._pleading.tick()
+        self._mark_overdue(mesh, self._hidden)
+        # A plea that waited for the next epoch would leave no second for a copy to go on vouching.
+        self._mark_overdue(mesh.presence.epochs[0], set())
         self._sure_at = self._sure_at if self.tables.lacks_own() else now
         mesh.troubled = now > self._sure_at + GRACE_S  # so that phones deposit here again
         if self._old_callers.may_be_stranded():
@@ -474,6 +473,14 @@ class Hub:
             self._riders.note_new_addresses()
         if now >= self._sweep_at:
             self._sweep()
+
+    def _mark_overdue(self, marks: Mesh | Epoch, hidden: set[int] | None) -> None:
+        if (pleaded := self._pleading.overdue(hidden)) is None:
+            marks.owed |= self._members.everyone
+        else:
+            marks.behind |= pleaded.keepers
+            marks.given_up |= pleaded.given_up
+            marks.zones |= pleaded.zones
 
     def _await_backlog(self, zones: int, until: float, is_lost: bool) -> None:
         for table in self.tables.all.values():

@@ -22,7 +22,7 @@ from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Unheard
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.interface import Host
-from hivewise.routing.params import EPOCH_S, GRACE_S, ROSTER_HUBS
+from hivewise.routing.params import EPOCH_S, GRACE_S, PING_S, ROSTER_HUBS
 from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.neighbours import Links
@@ -42,7 +42,9 @@ class Pleading:
         self._host, self._agenda, self._wire, self._links = host, host.agenda, host.wire, links
         self._members, self._keepers, self._harbour = members, keepers, harbour
         self._pleas, self._urgent, self._any_until = Pleas(), Pleas(), -inf
-        self._room, self._room_until = 0, -inf
+        self._room, self._room_until, self._nudge_at = 0, -inf, -inf
+        self._answered: dict[Address, float] = {}
+        """When each hub last answered a ping, while this one hears no other."""
         self._latest: dict[Address, tuple[str, list[int], float]] = {}
         """The last plea from each address: its phone, its zones and when it came."""
 
@@ -103,9 +105,19 @@ class Pleading:
         self._pleas.heed(word.zones, self._agenda.now)
 
     def answered(self, address: Address) -> None:
-        """A hub that gets answers and yet no link can pass a call on only by a nudge."""
-        if self._is_alone() and self._agenda.now < self._harbour.called_at + _CALLING_S:
-            self._wire.nudge(address, STRANDED)
+        if self._is_alone():
+            self._answered[address] = self._agenda.now
+
+    def tick(self) -> None:
+        """A hub that gets answers and yet no link can pass a call on only by a nudge. It does not
+        wait for the next round of answers, which could take all that is left of the grace.
+        """
+        now, answered = self._agenda.now, self._answered.items() if self._is_alone() else ()
+        self._answered = {to: at for to, at in answered if now < at + PING_S + EPOCH_S}
+        if self._answered and self._nudge_at <= now < self._harbour.called_at + _CALLING_S:
+            self._nudge_at = now + EPOCH_S
+            for address in self._answered:
+                self._wire.nudge(address, STRANDED)
 
     def on_nudge(self, address: Address) -> None:
         """It names no zone and can be forged, so it counts only in a missing box's name, and not
