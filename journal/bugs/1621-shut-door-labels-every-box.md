@@ -14,4 +14,4 @@
 
 **What failed.** Never marking the others was rejected, since it leaves that label out for every phone.
 
-**Test.** `tests/sim/test_sick_boxes.py::test_a_box_that_turns_callers_away_spoils_only_itself`, and `tests/known/test_missing_labels.py::test_a_hub_keeps_out_an_expert_that_can_reach_no_other`
+**Test.** `tests/sim/test_sick_boxes.py::test_a_box_that_turns_callers_away_spoils_only_itself`, and `tests/sim/test_pleas.py::test_a_hub_keeps_out_an_expert_that_can_reach_no_other`
