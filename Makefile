@@ -1,6 +1,8 @@
 # Both main targets work on a fresh clone with only Python 3.11 or later.
 PYTHON ?= python3
 BIN := .venv/bin
+# pip would hide the compiler's progress for minutes, so the targets run compile.py themselves.
+INSTALL := HIVEWISE_BUILD=source $(BIN)/pip install -c requirements.lock -e
 # It uses every core that it may. `make check CORES=8` gives it fewer.
 GATE := $(BIN)/python -m bench.gate $(if $(CORES),--cores $(CORES))
 
@@ -56,11 +58,11 @@ $(BIN)/pip:
 	$(PYTHON) -m venv .venv
 
 .venv/run.stamp: pyproject.toml requirements.lock | $(BIN)/pip
-	$(BIN)/pip install -q -c requirements.lock -e '.[compile]'
+	$(INSTALL) '.[compile]'
 	touch $@
 
 .venv/dev.stamp: pyproject.toml requirements.lock | $(BIN)/pip
-	$(BIN)/pip install -q -c requirements.lock -e '.[dev]'
+	$(INSTALL) '.[dev]'
 	touch $@
 
 lock: | $(BIN)/pip

@@ -28,6 +28,8 @@ FLAGS += ["-fvisibility=hidden", "-fno-plt"]  # calls go straight to their funct
 SHARED = ["-bundle", "-undefined", "dynamic_lookup"] if sys.platform == "darwin" else ["-shared"]
 OBJECTS = ROOT / "build" / f"objects{BUILD['SUFFIX']}"
 """The last build's object files, each named by a digest of all that it was made from."""
+FILES_A_LINE = 25
+"""How often it shows its progress."""
 
 
 def hot_modules() -> list[str]:
@@ -83,13 +85,15 @@ def build() -> bool:
     if not has_header("Python.h"):
         return False
     with tempfile.TemporaryDirectory() as scratch, contextlib.chdir(scratch):
+        print("translating the hot modules to C. A first build takes some minutes", flush=True)
         modules, libraries = translate(), {}
         if sys.platform == "linux" and has_header("openssl/evp.h"):
             modules[BUILD["NATIVE"]] = [str(BUILD["PACKAGE"] / "_packets.c")], []
             libraries[BUILD["NATIVE"]] = ["-lcrypto"]
         objects = compile_changed(modules)
         files = {name: name + BUILD["SUFFIX"] for name in modules}
-        run_all([*SHARED, *objects[n], *libraries.get(n, []), "-o", files[n]] for n in modules)
+        links = [[*SHARED, *objects[n], *libraries.get(n, []), "-o", files[n]] for n in modules]
+        run_all("linked", links)
         shutil.rmtree(BUILD["FOLDER"], ignore_errors=True)  # a running node keeps the files it has
         BUILD["FOLDER"].mkdir()
         for file in files.values():
@@ -109,7 +113,7 @@ def compile_changed(modules: dict[str, tuple[list[str], list[str]]]) -> dict[str
             objects[name].append(OBJECTS / made)
             if not (OBJECTS / made).exists():
                 missing[made] = [*FLAGS, *flags, "-c", file, "-o", made]
-    run_all(missing.values())
+    run_all("compiled", list(missing.values()))
     OBJECTS.mkdir(parents=True, exist_ok=True)
     for made in missing:
         shutil.move(made, OBJECTS / made)
@@ -118,10 +122,13 @@ def compile_changed(modules: dict[str, tuple[list[str], list[str]]]) -> dict[str
     return objects
 
 
-def run_all(commands) -> None:
+def run_all(verb: str, commands: list[list]) -> None:
     cores = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count()
     with ThreadPoolExecutor(cores) as pool:
-        list(pool.map(lambda options: subprocess.run([*COMPILER, *options], check=True), commands))
+        runs = pool.map(lambda options: subprocess.run([*COMPILER, *options], check=True), commands)
+        for done, _ in enumerate(runs, 1):
+            if done % FILES_A_LINE == 0 or done == len(commands):
+                print(f"{verb} {done} of {len(commands)} files", flush=True)
 
 
 def get_build_hook():
@@ -129,6 +136,8 @@ def get_build_hook():
 
     class Hook(BuildHookInterface):
         def initialize(self, version, build_data):
+            if version == "editable" and os.environ.get("HIVEWISE_BUILD") == "source":
+                return  # the Makefile compiles afterwards, where pip does not hide the progress
             try:
                 compiled = build()
             except (Exception, SystemExit) as error:
