@@ -95,6 +95,7 @@ class Client(AskingClient[CallLine]):
         hop_limit: int = HOP_LIMIT,
         also_at: Sequence[str | dt.datetime] = (),
         totals_only: bool = False,
+        explain: bool = False,
     ) -> Trip:
         """A route that departs at `time`, and in its `also` at each of `also_at`.
 
@@ -117,6 +118,7 @@ class Client(AskingClient[CallLine]):
             hop_limit=hop_limit,
             also_at=list(map(str, also_at)),
             totals_only=totals_only,
+            explain=bool(explain),
             mode=mode_named(mode),
         )
         check_question(weather, route.allowed_ms, hop_limit)

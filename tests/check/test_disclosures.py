@@ -70,7 +70,7 @@ FIELDS = {
     "Paces": "road road_trips kind kind_trips hour nearby_hour",
     "Consensus": "seconds low_s high_s experts stops crowded trips jam other_turn turns_s "
     "pace_spread divided",
-    "Step": "node chose expected why",
+    "Step": "node chose expected why ms cause",
     "Now": "seconds vehicles age_ms node exit",
     "Ask": "id left_ms segment slot query digest claim",
     "Claim": "query zone attempt",

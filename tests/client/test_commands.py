@@ -58,6 +58,8 @@ async def test_explain_shows_each_nodes_choice(town, box):
     result = await hivewise_command(line)
     assert "path: ann -> box" in result.stdout
     assert "ann chose box, expecting" in result.stdout
+    result = await hivewise_command(line.replace("ask 1", "trip 1,2"))
+    assert result.stdout.count("ann chose box, expecting") == 2 and " ms)" in result.stdout
 
 
 async def test_observe_names_bad_rows_stores_the_rest_and_counts_nothing_twice(town, box, local):

@@ -147,6 +147,19 @@ def test_a_roll_call_from_a_node_that_is_not_listed_is_ignored():
     assert not tree.queue
 
 
+async def test_a_box_exports_and_shows_why_it_does_not_vouch(town):
+    node, client = await town.start("new", kind="fog")
+
+    async def causes():
+        return re.findall(r'not_vouching{cause="(\w+)"', (await http(f"{node.api}/metrics"))[1])
+
+    async def has_just_started():
+        return "started" in await causes()
+
+    await eventually(has_just_started)
+    assert (await client.status()).doubts["started"] == "it has lately started"
+
+
 async def test_a_box_or_a_phone_has_every_metric_that_an_alert_reads(town, box):
     phone, client = await town.start("phone", seeds=(box[0].peer,))
     await answered(client)

@@ -197,3 +197,5 @@ class Status(msgspec.Struct, frozen=True):
     """The node's built copy of the map in force."""
     epoch: int | None = None
     """On a hub, for `ca lost`: a random name for its disk, which changes if that loses anything."""
+    doubts: dict[str, str] = {}
+    """Why a hub does not vouch in some of its zones: a sentence for each cause."""

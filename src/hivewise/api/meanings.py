@@ -29,6 +29,7 @@ REPLY_FIELDS: Final = {
     "model_version": "An opaque tag for what that node published. It cannot be ordered.",
     "degraded": "True unless a hub vouches that the confidence is within 10% of the best.",
     "vouched_by": "The hub that vouches for an answer that is not degraded, or for unknown.",
+    "detail": "Beside a reason: the node that it came from, and with explain that node's cause.",
     "best_confidence": "Beside a degraded answer: the highest offer known.",
     "consensus": "The pooled time of up to 16 devices. This is what to show a rider.",
     "successors": "With the reason retired: the segments that replace this one.",

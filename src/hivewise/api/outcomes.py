@@ -68,8 +68,10 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
             None,
             fields[10],
         )
+    if reason is not None:
+        reply.detail = outcome.detail
     if steps is not None:
-        reply.steps = [Step(s.node, s.chose, s.expected, s.why) for s in steps]
+        reply.steps = [Step(s.node, s.chose, s.expected, s.why, s.ms) for s in steps]
     return reply
 
 

@@ -45,7 +45,8 @@ class Route(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 
     Give the `time` of departure, or `arrive_by`. Either is HH:MM, or a full date and time.
     `also_at` lists further departures on the same date. `deadline_ms` is 350 by default, or 2,000
-    with a `line` or `arrive_by`. With `totals_only` the reply lists no legs.
+    with a `line` or `arrive_by`. With `totals_only` the reply lists no legs. With `explain` each
+    leg is asked by itself, and its reply has the steps.
     """
 
     segments: list[int] = []
@@ -59,6 +60,7 @@ class Route(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     also_at: list[str] = []
     mode: Mode = "car"
     totals_only: bool = False
+    explain: bool = False
 
     @property
     def allowed_ms(self) -> int:

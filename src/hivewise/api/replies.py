@@ -122,6 +122,8 @@ class Step(msgspec.Struct, frozen=True, gc=False):
     chose: str
     expected: float
     why: str
+    ms: int | None = None
+    """From when that node had the question until it replied, so the later hops are in it."""
 
 
 class Reply(msgspec.Struct, omit_defaults=True, gc=False):

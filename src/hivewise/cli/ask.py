@@ -84,6 +84,7 @@ def trip(
         int | None, typer.Option(help="Default: 350, or 2000 with a line or --arrive-by.")
     ] = None,
     hop_limit: HopLimit = HOP_LIMIT,
+    explain: Annotated[bool, typer.Option("--explain", help="Show each leg's way.")] = False,
     as_json: JsonOption = False,
     config: ConfigOption = None,
     api: ApiOption = None,
@@ -105,6 +106,7 @@ def trip(
             deadline_ms=deadline_ms,
             hop_limit=hop_limit,
             also_at=also_at,
+            explain=explain,
         )
     if as_json:
         print_json(result)

@@ -21,8 +21,6 @@ def describe_reply(reply: Reply) -> str:
     why += "; worth a retry" if reply.worth_a_retry else ""
     if reply.seconds is None or reply.low_s is None or reply.high_s is None:
         lines = [f"Refused ({why})"]
-        if reply.reason == "retired":
-            lines.append(f"  {reply.detail}")
     else:
         is_repeat = reply.age_ms and not reply.deposited  # a deposit's age is only the lease
         repeated = f", repeated after {reply.age_ms} ms" if is_repeat else ""
@@ -42,6 +40,8 @@ def describe_reply(reply: Reply) -> str:
         if (pooled := reply.consensus) is not None and pooled.experts > 1:
             times = _times(pooled.seconds, pooled.low_s, pooled.high_s)
             lines.append(f"  {pooled.experts} devices together say {times}")
+    if reply.detail:
+        lines.append(f"  {reply.detail}")
     if reply.notice is not None:
         lines.append(f"  notice: {describe_notice(reply.notice)}")
     if (now := reply.now) is not None:
@@ -57,10 +57,16 @@ def describe_reply(reply: Reply) -> str:
         )
     if reply.path:
         lines.append(f"  path: {' -> '.join(reply.path)}")
+    return "\n".join(map(printable, lines + _steps(reply)))
+
+
+def _steps(reply: Reply) -> list[str]:
+    lines = []
     for step in reply.steps or ():
         action = f"chose {step.chose}, expecting {step.expected:.2f}: it " if step.chose else ""
-        lines.append(f"    {step.node} {action}{step_in_words(step, reply)}")
-    return "\n".join(map(printable, lines))
+        took = "" if step.ms is None else f" ({step.ms} ms)"
+        lines.append(f"    {step.node} {action}{step_in_words(step, reply)}{took}")
+    return lines
 
 
 def describe_notice(notice: Notice) -> str:
@@ -70,7 +76,8 @@ def describe_notice(notice: Notice) -> str:
 
 
 def describe_trip(trip: Trip) -> str:
-    lines = [*map(_leg, trip.legs), *_whole("Total", trip)]
+    lines = [line for leg in trip.legs for line in (_leg(leg), *_steps(leg.reply))]
+    lines += _whole("Total", trip)
     if trip.off_map:
         unknown = ", ".join(map(str, trip.off_map))
         lines.append(f"  not on this device's map, so only guessed: segment {unknown}")
@@ -101,6 +108,8 @@ def _leg(leg: Leg) -> str:
         origin = f"{reply.node}{f', degraded ({reply.reason})' if reply.degraded else ''}"
     else:
         origin = f"refused ({reply.reason}), so {_RESTS_ON[leg.rests_on]}"
+    if reply.steps and reply.detail:
+        origin += f"; {reply.detail}"
     if leg.now_factor != 1:
         origin += f"; now {leg.now_factor:.1f} times the typical time"
     return f"{leg.enters:%H:%M:%S}  segment {leg.segment:<8} {leg.seconds:7.1f} s  {origin}"

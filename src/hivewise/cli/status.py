@@ -103,10 +103,10 @@ def _why_not_vouching(now: Status) -> str:
         return "; ".join(["not yet: this box is no hub", *map(printable, now.warnings)])
     if gauges.get("labelling"):
         return "not yet: it labels its answers, since it may be cut off from some hubs"
-    if not gauges.get("steady", 1):
+    if not gauges.get("steady", 1) or gauges.get("zones_catching_up"):
         missing = f"{gauges['hubs_missing']:.0f} of {gauges['hubs']:.0f} hubs are missing"
-        return f"not yet: it has lately started, gained zones or had trouble; {missing}"
-    return "not yet: it is catching up on some zones" if gauges.get("zones_catching_up") else ""
+        return "not yet: " + "; ".join([*map(printable, now.doubts.values()), missing])
+    return ""
 
 
 @on_a_node

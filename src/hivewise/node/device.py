@@ -524,6 +524,7 @@ class Device:
             overruled=[name for name in self.editions.overruled() if name in self._reloaded],
             shared_until=self.peering.shared_until(),
             epoch=routed.epoch,
+            doubts=routed.doubts,
         )
 
     async def _join(self) -> None:

@@ -107,6 +107,10 @@ class Step(msgspec.Struct, frozen=True, array_like=True, gc=False):
     expected: float
     """An expert's offered confidence, or the share of the best expected by way of a hub."""
     why: str
+    ms: int | None = None
+    """From when this node had the question until it replied. None where that was not timed."""
+    cause: str = ""
+    """Why this node labelled or refused."""
 
 
 class Outcome(msgspec.Struct, gc=False):
@@ -129,6 +133,8 @@ class Outcome(msgspec.Struct, gc=False):
     paces: Paces | None = None
     """Beside a refusal: the coarse answers, pooled."""
     notice: RoadNotice | None = None
+    detail: str | None = None
+    """Beside a label or a failure: the node that it came from, and the cause if that is known."""
 
 
 class AlreadyInitialised(Exception):
@@ -251,6 +257,8 @@ class Status:
     """How long a phone may now sleep and keep its deposits. It is 0 while any is due."""
     viewed_at: float = FOR_EVER_S
     """When a phone sent the latest check-in that a hub has answered."""
+    doubts: dict[str, str] = field(default_factory=dict)
+    """Why a hub does not vouch in some of its zones: a sentence for each cause."""
 
 
 class Router(Protocol):

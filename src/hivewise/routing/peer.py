@@ -361,7 +361,7 @@ class Peer:
         status.shared_s = depositing.shared_s()
         if not isinstance(role, Phone):
             status.warnings += role.tables.warnings()
-            status.epoch = role.tables.past.annals.disk
+            status.epoch, status.doubts = role.tables.past.annals.disk, role.tables.doubts()
         elif not alone:
             status.rest_s = min(depositing.rest_s(), FOR_EVER_S)
             views = [home.viewed_at for home in role.homes.all.values()]

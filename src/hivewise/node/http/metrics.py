@@ -70,6 +70,10 @@ class _Metrics(Collector):
             yield GaugeMetricFamily(
                 "hivewise_observations", "Observations on the disk.", status.observations
             )
+        doubts = GaugeMetricFamily("hivewise_not_vouching", "Why not.", labels=["cause", "why"])
+        for cause, why in status.doubts.items():
+            doubts.add_metric([cause, why], 1)
+        yield doubts
         for name, value in gauges.items():
             yield GaugeMetricFamily(
                 f"hivewise_routing_{re.sub(r'[^a-z0-9]', '_', name)}", f"Routing's {name}.", value

@@ -132,7 +132,7 @@ class _Asked:
 
 def _shut_out(reply: Reply) -> None:
     """Whatever routing made of its solitude, a device that is refused cannot know what is best."""
-    reply.reason, reply.vouched_by = "not_admitted", None
+    reply.reason, reply.vouched_by, reply.detail = "not_admitted", None, None
     if reply.outcome == "answer":
         reply.degraded = True
         reply.best_confidence = reply.best_confidence or reply.confidence

@@ -111,7 +111,7 @@ async def _ask_all(
     date_of: Callable[[Context], dt.date], turns: Turns, contexts: Sequence[Context],
 ) -> dict[Context, Reply]:  # fmt: skip
     deadline = Deadline(desk.driver, arrived - job.will_ask(len(contexts)), route.allowed_ms)
-    batch = Batch(desk, deadline, route.hop_limit, by_rider)
+    batch = Batch(desk, deadline, route.hop_limit, by_rider, route.explain)
     for start in range(0, len(contexts), CONTEXTS_A_TURN):
         batch.ask(contexts[start : start + CONTEXTS_A_TURN], date_of, turns)
         await job.pause()

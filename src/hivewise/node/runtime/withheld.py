@@ -42,7 +42,8 @@ def with_answer(
     mine = Outcome(outcome.path, own, reason, steps=outcome.steps, consensus=pooled)
     if reason is None:
         return replace(mine, vouched_by=outcome.vouched_by or own.node)
-    return replace(mine, best_confidence=max(outcome.best_confidence or 0.0, said.confidence))
+    best = max(outcome.best_confidence or 0.0, said.confidence)
+    return replace(mine, best_confidence=best, detail=outcome.detail)
 
 
 def with_nearby(

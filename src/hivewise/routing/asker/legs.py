@@ -30,11 +30,6 @@ def question_of(common: Question, leg: PlacedLeg) -> Question:
     return replace(common, id=id, salt=salt, segment=segment, slot=slot, exit=exit, own=None)
 
 
-def is_plain(reason: str) -> bool:
-    """Whether a reply calls for nothing from the nodes on its way back."""
-    return not reason or reason == "unknown" or reason == "disputed" or reason == "notice"
-
-
 class Legs:
     """At their asker."""
 
@@ -69,10 +64,11 @@ class Legs:
         return partial(self.end, place)
 
     def end(self, place: int, reply: Reply) -> None:
+        came_as = reply.reason
         if (judge := self.judge) is not None:
             judge(reply)
         context, zone = self.all[place][0], self.zones[place]
-        self._done(place, self._asking.outcome(context, zone, reply, self._asked_at))
+        self._done(place, self._asking.outcome(context, zone, reply, self._asked_at, came_as))
 
     def refuse(self, places: Iterable[int], reason: str) -> None:
         for place in places:

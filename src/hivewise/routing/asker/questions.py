@@ -3,7 +3,10 @@
 from math import isfinite
 from typing import Final, cast
 
+from msgspec.structs import replace
+
 from hivewise.model.context import SLOTS, Context, split, zone_for
+from hivewise.routing.greetings import in_ms
 from hivewise.routing.interface import Answer, Host, Outcome, Reason, Step
 from hivewise.routing.messages import LEVEL, Question, Reply
 from hivewise.routing.params import LEASE_S, TRUST_S
@@ -21,6 +24,23 @@ def label(reply: Reply, reason: str = "catching_up") -> None:
     """Takes back a keeper's word, if it gave one. `unknown` is a promise too."""
     if reply.reason in ("", "unknown"):
         reply.reason = reason
+
+
+def is_plain(reason: str) -> bool:
+    """Whether a reply calls for nothing from the nodes on its way back."""
+    return not reason or reason == "unknown" or reason == "disputed" or reason == "notice"
+
+
+def _detail(reply: Reply, steps: list[Step], came_as: str, name: str) -> str | None:
+    """Only an explained reply has room for a hub's cause. Any other can still say which hub."""
+    if is_plain(came_as):
+        return f"{name}: it was lately cut off, has seen a better answer, or goes by newer dates"
+    for step in reversed(steps):
+        if step.cause:
+            return f"{step.node}: {step.cause}"
+    if reply.keeper:
+        return f"it came from {reply.keeper}"
+    return f"it got as far as {reply.reached[-1]}" if reply.reached else None
 
 
 class Expert:
@@ -68,7 +88,10 @@ class Asking:
         question.edition, question.exit, question.explain = host.city.edition, exit, explain
         return question
 
-    def outcome(self, context: Context, zone: int, reply: Reply, asked_at: float) -> Outcome:
+    def outcome(
+        self, context: Context, zone: int, reply: Reply, asked_at: float, came_as: str = ""
+    ) -> Outcome:
+        """`came_as` is its reason before this node judged it."""
         if reply.answer is not None and not is_sound(reply.answer):
             reply = refusal("no_route")
         if reply.reason == TAKEN or not reply.reason.isprintable():
@@ -86,7 +109,7 @@ class Asking:
         if reply.answer is not None and reply.answer.outdated:
             label(reply)
         self._hold_to_earlier(context, reply, asked_at)
-        return self._outcome(reply, self._expert.name_in(zone))
+        return self._outcome(reply, self._expert.name_in(zone), asked_at, came_as)
 
     def _hold_to_earlier(self, context: Context, reply: Reply, asked_at: float) -> None:
         """A better answer that the app has just had may have no receipt, so that this keeper lacks
@@ -117,19 +140,19 @@ class Asking:
         if not (may_be_older and source in given):
             given[source] = max(confidence, given.get(source, (0, now))[0]), now
 
-    def _outcome(self, reply: Reply, alias: str) -> Outcome:
+    def _outcome(self, reply: Reply, alias: str, asked_at: float, came_as: str) -> Outcome:
         """To its own app a node goes by its name."""
         name, answer, pooled = self._host.settings.name, reply.answer, reply.consensus
         reason = cast("Reason | None", reply.reason or None)
         outcome = Outcome([name, *reply.reached], reason=reason)
         outcome.now, outcome.notice = reply.now, reply.notice
         if reply.steps is not None:
-            outcome.steps = [
-                Step(name, s.chose, s.expected, s.why) if s.node == alias else s
-                for s in reply.steps
-            ]
+            own = {"node": name, "ms": in_ms(self._host.agenda.now - asked_at)}
+            outcome.steps = [replace(s, **own) if s.node == alias else s for s in reply.steps]
         if reply.reason in ("", "unknown"):
             outcome.vouched_by = name if reply.keeper == alias else reply.keeper
+        elif not is_plain(reply.reason):
+            outcome.detail = _detail(reply, outcome.steps or [], came_as, name)
         if pooled is not None and isfinite(pooled.seconds + pooled.low_s + pooled.high_s):
             outcome.consensus = pooled
         if answer is None:

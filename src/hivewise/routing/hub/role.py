@@ -530,6 +530,7 @@ class Hub:
         self._riders.sweep()
         self._riders.name_standbys()
         self._versions.sweep()
+        self.tables.log_doubts()
         if now >= self._report_at:
             self._report_at = now + _REPORT_S
             self.cache.report_holdings()

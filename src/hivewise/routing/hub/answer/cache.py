@@ -151,7 +151,7 @@ class Cache:
     def vouches(self, table: Table | None, relays: list[int], witnesses: Witnesses) -> bool:
         if table is None:
             return self._consulting.was_with_all(witnesses)
-        return self._consulting.vouches(table, relays, witnesses)
+        return not self._consulting.doubt(table, relays, witnesses)
 
     def last_resort(self, query: Query) -> bytes | None:
         """For a question that no keeper will take."""

@@ -27,7 +27,7 @@ from hivewise.model.dates import goes_by_weekday, judge_on, on_day
 from hivewise.model.news import Verdict
 from hivewise.model.shrinking import pooled_paces
 from hivewise.model.weekdays import bit_of
-from hivewise.routing.asker.questions import Expert
+from hivewise.routing.asker.questions import Expert, is_plain
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.answer.live_experts import Live
 from hivewise.routing.hub.answer.query import Query
@@ -217,13 +217,22 @@ class Consulting:
                 if query.basis is not None:
                     query.basis.pooled = behind
         shortfall = query.shortfall if self._agenda.now < query.deadline else "timeout"
-        vouches = self._vouches(query, table)
-        _label(reply, have, shortfall, vouches)
+        doubt = self._doubt_of(query, table)
+        _label(reply, have, shortfall, not doubt)
         if query.basis is not None:
-            query.basis.vouched = vouches
-        query.note("", have / 1000, f"replies: {reply.reason or 'vouched for'}")
+            query.basis.vouched = not doubt
+        if query.steps is not None:
+            cause = self._cause(query, reply.reason, doubt, unheard)
+            query.note("", have / 1000, f"replies: {reply.reason or 'vouched for'}", cause)
         # A busy expert may stay so, and then a retry is better than a poor answer.
         return Reply(0, reason="busy", best=best) if reply.reason == "busy" else reply
+
+    def _cause(self, query: Query, reason: str, doubt: str, unheard: list[Offer]) -> str:
+        if reason == "catching_up":
+            witnesses = [*query.relays, *[one[0] for one in query.question.witnesses]]
+            return self._tables.describe(doubt, [query.zone], witnesses)[1]
+        whose = unheard[0].node if unheard else "a device"
+        return "" if is_plain(reason) else f"it could not get the better answer that {whose} offers"
 
     def _note_basis(self, query: Query, table: Table, unheard: list[Offer], have: int) -> None:
         """A reply has no basis if the next question might have to ask some live expert."""
@@ -444,17 +453,20 @@ class Consulting:
         age_s = self._agenda.now - max(offer.asked_at, offer.held.renewed_at)
         return 0 < _RENEW_FROM * self._host.settings.lease_s < age_s
 
-    def _vouches(self, query: Query, table: Table) -> bool:
+    def _doubt_of(self, query: Query, table: Table) -> str:
         if not is_of_its_day(self._host.calendar(), query.question.slot, query.question.day):
-            return False
-        return self.vouches(table, query.relays, query.question.witnesses)
+            return "other_day"
+        return self.doubt(table, query.relays, query.question.witnesses)
 
-    def vouches(self, table: Table, relays: list[int], witnesses: Witnesses) -> bool:
+    def doubt(self, table: Table, relays: list[int], witnesses: Witnesses) -> str:
+        """Why it does not vouch, or nothing if it does."""
         now, hearing = self._agenda.now, self._hearing
+        if cause := table.standing.doubt(hearing, now):
+            return cause
         for seat in relays:
             if not hearing.has_been_with(seat, now):
-                return False
-        return self.was_with_all(witnesses) and table.standing.vouches(hearing, now)
+                return "apart"
+        return "" if self.was_with_all(witnesses) else "apart"
 
     def was_with_all(self, witnesses: Witnesses) -> bool:
         now = self._agenda.now

@@ -81,9 +81,9 @@ class Query:
         if self not in waiting:
             waiting.append(self)
 
-    def note(self, chose: str, expected: float, why: str) -> None:
+    def note(self, chose: str, expected: float, why: str, cause: str = "") -> None:
         if self.steps is not None:
-            self.steps.append(Step(self.name, chose, expected, why))
+            self.steps.append(Step(self.name, chose, expected, why, None, cause))
 
     def finish(self, reply: Reply) -> None:
         if self.is_open:

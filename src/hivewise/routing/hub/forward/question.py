@@ -9,9 +9,12 @@ from functools import partial
 from itertools import islice
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.model.context import SLOT_BITS, SLOTS
 from hivewise.routing.asker.legs import id_of
 from hivewise.routing.asker.questions import label
+from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.answer.cache import Cache
 from hivewise.routing.hub.answer.choose import Consulting
 from hivewise.routing.hub.answer.present_times import Timing
@@ -194,12 +197,19 @@ class Serving:
         done: Callable[[Reply], None] = partial(taken.reply, leg[0])
         if zone in self._timing.zones:
             done = partial(self._timing.add_now, zone, question, done)
+        if question.explain:
+            done = partial(self._timed, name, self._agenda.now - self._agenda.waited_s, done)
         known = [answer for answer in taken.known if is_sound(answer)]
         passed = Passed(question.id, 0, 0, question, taken.path(zone), taken.relays, known)
         seat, judged = self._members.seat, self._cache.judged
         query = Query(passed, zone, name, seat, taken.deadline, done, judged)
         query.place = leg[0]
         return query
+
+    def _timed(self, name: str, since: float, done: Callable[[Reply], None], reply: Reply) -> None:
+        ms = in_ms(self._agenda.now - since)
+        reply.steps = [replace(s, ms=ms) if s.node == name else s for s in reply.steps or ()]
+        done(reply)
 
     def _is_filling(self, table: Table) -> bool:
         """Whether a fellow's table probably has more. A large one takes minutes to load."""

@@ -6,6 +6,7 @@ recovery.py, handover.py    tables that it has yet to have whole, and those it n
 origins.py                  whose tables each may merge
 """
 
+import logging
 from collections.abc import Callable, Iterator
 from functools import partial
 from math import inf
@@ -19,6 +20,7 @@ from hivewise.routing.hub.membership.remarks import Remarks
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import COMPARED
 from hivewise.routing.hub.placement.keepers import Keepers
+from hivewise.routing.hub.replica.causes import CAUSES
 from hivewise.routing.hub.replica.changes import Filing
 from hivewise.routing.hub.replica.handover import Handover
 from hivewise.routing.hub.replica.origins import Origins
@@ -31,13 +33,15 @@ from hivewise.routing.origin import Origin
 from hivewise.routing.params import GRACE_S, PRESENT_S, TRUST_S
 from hivewise.routing.records import LIVE_S
 from hivewise.routing.revisions import revision_of
-from hivewise.routing.ring import EVERYTHING, NOTHING
+from hivewise.routing.ring import EVERYTHING, NOTHING, seats_in
 from hivewise.routing.rule import Hearing, Spell, Standing, has_two_thirds
 
 _STUCK_S: Final = 30.0
 """A table that is not whole so long after its fellows had more to give needs missing disks."""
 _CALM_S: Final = 5.0
 """While every table is whole, they are gone over only this often."""
+_MOST_NAMED: Final = 5
+_log = logging.getLogger(__name__)
 
 
 class Tables:
@@ -82,6 +86,7 @@ class Tables:
         self._calm_in: Spell | None = None
         self._list_number = members.seating.number
         self._map, self.mapped_at = host.city.digest, -inf
+        self._started_at, self._logged = host.agenda.now, dict[str, str]()
 
     def _pull_anew(self) -> None:
         self.on_gain()
@@ -382,6 +387,40 @@ class Tables:
         now, hearing = self._agenda.now, self._hearing
         whole = [t.standing for t in self.all.values() if t.standing.is_whole(now)]
         return hearing.is_steady(now) and all(one.vouches(hearing, now) for one in whole)
+
+    def doubts(self) -> dict[str, str]:
+        """Each cause for which it does not vouch in some zone, with its sentence."""
+        now, hearing = self._agenda.now, self._hearing
+        zones: dict[str, list[int]] = {hearing.doubt(now): []}
+        for zone, table in self.all.items():
+            if table.left_at == inf:
+                zones.setdefault(table.standing.doubt(hearing, now), []).append(zone)
+        return dict([self.describe(cause, its, []) for cause, its in zones.items() if cause])
+
+    def log_doubts(self) -> None:
+        if (doubts := self.doubts()) != self._logged:
+            self._logged, why = doubts, "; ".join(doubts.values())
+            _log.info(f"not vouching: {why}" if why else "vouching in all its zones")
+
+    def describe(self, cause: str, zones: list[int], witnesses: list[int]) -> tuple[str, str]:
+        """The rule's cause, narrowed down where the hub knows more, and its sentence."""
+        members, hearing, seats, how = self._members, self._hearing, list[int](), "waiting for"
+        if cause == "break" and hearing.spell.began_at <= self._started_at + GRACE_S:
+            cause = "started"
+        elif cause == "no_quorum":
+            seats = [*seats_in(members.missing)]
+        elif cause == "not_whole":
+            fellows = {seat for zone in zones for seat in self._keepers.of(zone)} - {members.seat}
+            seats = [seat for seat in fellows if not members.is_present(seat)] or [*fellows]
+        elif cause == "apart":
+            seats = [s for s in witnesses if not hearing.has_been_with(s, self._agenda.now)]
+        elif cause in ("shut", "backlog", "missed"):  # heartbeats do not say whose change it is
+            seats = [s for s in members.seating.names if members.is_flapping(s)]
+            seats, how = [*seats, *seats_in(members.of_other_protocol)], "look first at"
+        names = sorted({name for seat in seats if (name := members.seating.holders.get(seat))})
+        more = f" and {len(names) - _MOST_NAMED} more" if len(names) > _MOST_NAMED else ""
+        named = f" ({how} {', '.join(names[:_MOST_NAMED])}{more})" if names else ""
+        return cause, CAUSES[cause] + named
 
     def is_empty(self) -> bool:
         return not (self.all or self._disk.unread) and (self.is_loaded or not self._disk.is_dated)
