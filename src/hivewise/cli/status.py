@@ -93,7 +93,7 @@ def wait(
 
 
 def _why_not_vouching(now: Status) -> str:
-    gauges = now.gauges
+    gauges, why = now.gauges, printable("; ".join(now.doubts.values()) or "that has just ended")
     if now.differs_from:
         other = printable(now.differs_from[0])
         return f"not yet: {other} has another map or calendar; give every box the same"
@@ -105,7 +105,7 @@ def _why_not_vouching(now: Status) -> str:
         return "not yet: it labels its answers, since it may be cut off from some hubs"
     if not gauges.get("steady", 1) or gauges.get("zones_catching_up"):
         missing = f"{gauges['hubs_missing']:.0f} of {gauges['hubs']:.0f} hubs are missing"
-        return "not yet: " + "; ".join([*map(printable, now.doubts.values()), missing])
+        return f"not yet: it has lately started or had trouble; {missing}. Why: {why}"
     return ""
 
 
