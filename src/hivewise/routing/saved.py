@@ -158,6 +158,8 @@ class Sent(Part, frozen=True):
     """The day on which they were sent, and `digest_until` that day."""
     is_highest: bool = False
     """Whether a receipt has shown its number to be the highest, and each since was saved first."""
+    probes_on: int = -1
+    """In the row with no zone, while a probe is open: the digest of the map that it began on."""
 
 
 class ZoneRows:

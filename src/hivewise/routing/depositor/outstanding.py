@@ -8,6 +8,7 @@
   hubs that have no newer one. No keeper holds the zones that are off it then.
 - A phone that is set up twice from one copy of its credentials is new each time. So a new one
   *probes*: its first record in one zone has a number that falls with time, and a past outbids it.
+  If it stops first, it goes on from its row there. spec/probes.py checks that.
 - A disk image that is rolled back looks sound. So after a start, a phone's records in a zone are
   *tentative* until one has a receipt: numbered just above its row, where a forgotten past outbids.
   That needs a row with the highest number. Release 0.7.0 saved one only with its receipt.
@@ -106,7 +107,12 @@ class Ledger:
             doubted, settings.newcomer or settings.new_key, host.memory, bool(shelved)
         )
         """Whether the receipts that it found on the shelf can be trusted."""
-        if not self.is_sound or (head is not None and head.digest < 0):
+        self.probe, self._probe_until = -1, inf
+        """The zone, until a whole table has given a receipt there."""
+        if self.is_sound and head is not None and head.probes_on == self._map():
+            # Or a phone whose runs are all short would never give up on a table that is not whole.
+            self._begin_probe(now + _PROBE_S + min(head.at - host.wall(), 0.0))
+        elif not self.is_sound or (head is not None and head.digest < 0):
             self.is_sound, self._lost_until = False, now + _longest_s(settings.kind)
             self._note_head(-1)
         elif head is not None:
@@ -115,15 +121,13 @@ class Ledger:
             self._swept = host.city.place_of if head.digest == self._map() else {}
             # Keepers drop all that they hold when they take a map that forks from the last.
             self.is_sound = f"{head.digest:012x}" in host.city.lineage
-        for entry in self.entries.values():
-            entry.is_tentative = entry.row is not None and entry.row.is_highest
+        for zone, entry in self.entries.items():
+            entry.is_tentative = zone != self.probe and bool(entry.row and entry.row.is_highest)
         if head is None or not self.is_sound:  # so any run of release 0.7.0 leaves it
             self._doubt_numbers()
-        self.probe, self._probe_until = -1, inf
-        """The zone, until a whole table has given a receipt there."""
         if settings.new_key and self.is_sound and host.city.zones and not shelved:
-            self.probe = host.city.zone_from(crc32(settings.alias_key))
-            self._note_head(-1)  # so that it sweeps, should it stop first
+            self._begin_probe(inf)
+            self._note_head(-1)  # so that it sweeps, should it next start on another map
         self._noted_map = -1 if head is None else head.digest
         self.is_unsure = not (self.is_sound and self.entries.keys() <= host.city.place_of.keys())
         self._all_until = max([self._lost_until, *[one.until for one in self.entries.values()]])
@@ -144,6 +148,10 @@ class Ledger:
             return []
         self._swept, self.is_unsure = city.place_of, True
         return [zone for zone in city.zones if zone not in swept]
+
+    def _begin_probe(self, until: float) -> None:
+        self.probe = self._host.city.zone_from(crc32(self._host.settings.alias_key))
+        self._probe_until = until
 
     def probe_had_receipt(self, is_whole: bool) -> bool:
         """A table that is not whole may lack its past. Returns whether to sweep on that guess."""
@@ -188,7 +196,8 @@ class Ledger:
     def _note_head(self, digest: int) -> None:
         left_s, self._noted_map = max(self._lost_until - self._agenda.now, 0.0), digest
         head = saved.Sent(int(not self.is_guessing), left_s, digest, self._host.wall())
-        self._note(saved.OWN, encode(head))
+        probes_on = self._map() if self.probe >= 0 and digest < 0 else -1
+        self._note(saved.OWN, encode(replace(head, probes_on=probes_on)))
 
     # The rows
 

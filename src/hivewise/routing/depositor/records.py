@@ -428,6 +428,11 @@ class Depositing:
         """Keepers that have given this device up ask it again once they have its records anew."""
         self._bring_forward(self._ledger.entries, 0.0)
 
+    def probe_again(self) -> None:
+        """No table was whole before `init`. A probe that stays open may end in a sweep."""
+        if (own := self.zones.get(self._ledger.probe)) is not None and own.turn.safe:
+            self._pacer.want_within(own.turn, _SOONEST_S)
+
     def lost(self) -> None:
         """The operator has given zones up, or replaced the signer, so no receipt may hold."""
         self._for_each(() if self.refused else self._ledger.entries, self._distrust)

@@ -155,6 +155,8 @@ class Phone:
                 caller.send(m.Elsewhere(self.homes.search.roster))
         if view.held is not None:
             self._parts.depositing.on_held(*view.held)
+        if view.born_ms is not None and view.born_ms < 1000 * GRACE_S:
+            self._parts.depositing.probe_again()
         if self._was_away or view.loss > self._loss:
             self._was_away = False
             self._parts.depositing.send_again()
